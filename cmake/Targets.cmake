@@ -1,0 +1,32 @@
+# Functions that turn a directory into a target.
+
+function(keylease_set_target_options target)
+  target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+endfunction()
+
+# Builds keylease_<name> from every .cc file below the current directory except main.cc.
+# The remaining arguments are the libraries that it links.
+function(keylease_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(keylease_${name} STATIC ${sources})
+  keylease_set_target_options(keylease_${name})
+  target_link_libraries(keylease_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds <name>_test from every .cc file in the current directory and registers its test cases.
+# The remaining arguments are the libraries that it links.
+function(keylease_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  keylease_set_target_options(${name}_test)
+  target_compile_definitions(${name}_test PRIVATE
+    KEYLEASE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+    KEYLEASE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+  set_target_properties(${name}_test PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+    DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=1)
+endfunction()

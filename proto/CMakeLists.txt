@@ -1,0 +1,19 @@
+find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
+file(GLOB proto_files CONFIGURE_DEPENDS keylease/v1/*.proto)
+
+set(generated_sources)
+foreach(proto_file ${proto_files})
+  cmake_path(GET proto_file STEM stem)
+  set(prefix ${CMAKE_CURRENT_BINARY_DIR}/keylease/v1/${stem})
+  add_custom_command(
+    OUTPUT ${prefix}.pb.cc ${prefix}.pb.h ${prefix}.grpc.pb.cc ${prefix}.grpc.pb.h
+    COMMAND protobuf::protoc --proto_path=${CMAKE_CURRENT_SOURCE_DIR}
+            --cpp_out=${CMAKE_CURRENT_BINARY_DIR} --grpc_out=${CMAKE_CURRENT_BINARY_DIR}
+            --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file}
+    DEPENDS ${proto_files})
+  list(APPEND generated_sources ${prefix}.pb.cc ${prefix}.grpc.pb.cc)
+endforeach()
+
+add_library(keylease_proto STATIC ${generated_sources})
+target_include_directories(keylease_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(keylease_proto PUBLIC protobuf::libprotobuf PkgConfig::GRPC)

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Installs the Debian packages that are missing. Usage: install_dependencies.sh [build|test]
+set -euo pipefail
+
+build_packages=(
+  ca-certificates ccache cmake g++ make mold ninja-build pkg-config
+  etcd-server libabsl-dev libcli11-dev libcsv-dev libgrpc++-dev libprotobuf-dev librocksdb-dev
+  libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler
+  protobuf-compiler-grpc zlib1g-dev libcurl4-openssl-dev libcivetweb-dev
+)
+test_packages=(
+  clang clang-format clang-tidy git iproute2 libbenchmark-dev libclang-rt-14-dev libgmock-dev
+  libgtest-dev librapidcheck-dev nftables python3-dev python3-venv
+)
+
+packages=("${build_packages[@]}")
+if [[ "${1:-build}" == test ]]; then
+  packages+=("${test_packages[@]}")
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  if [[ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ]]; then
+    missing_packages+=("$package")
+  fi
+done
+if ((${#missing_packages[@]} == 0)); then
+  exit 0
+fi
+
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+if ((EUID != 0)); then
+  as_root=(sudo "${as_root[@]}")
+fi
+"${as_root[@]}" apt-get update --quiet
+"${as_root[@]}" apt-get install --yes --quiet --no-install-recommends "${missing_packages[@]}"

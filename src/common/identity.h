@@ -1,0 +1,30 @@
+// What a certificate says about its holder.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace keylease {
+
+enum class Role { kGateway, kCoordinator, kWorker, kStore, kMetadata, kOperator, kTenant };
+
+std::string_view GetRoleName(Role role);
+std::optional<Role> ParseRole(std::string_view name);
+
+// The DNS name in the certificate of every node of `role`. Clients verify it instead of the host.
+std::string GetRoleHostName(Role role);
+
+struct Identity {
+  Role role;
+  // The node's or tenant's name.
+  std::string name;
+  // The certificate's serial number in hexadecimal.
+  std::string serial;
+};
+
+// A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL".
+std::string FormatIdentityUri(const Identity& identity);
+std::optional<Identity> ParseIdentityUri(std::string_view uri);
+
+}  // namespace keylease

@@ -1,0 +1,57 @@
+#include "common/object_names.h"
+
+#include <fmt/format.h>
+
+#include "common/digest.h"
+
+namespace keylease {
+
+std::string GetCircuitName(std::string_view tenant, std::string_view digest) {
+  return fmt::format("tenants/{}/circuits/{}", tenant, EncodeHex(digest));
+}
+
+std::string GetPlanName(std::string_view tenant, std::string_view digest) {
+  return fmt::format("tenants/{}/plans/{}", tenant, EncodeHex(digest));
+}
+
+std::string GetGenerationPrefix(std::string_view tenant, std::string_view secret_key_id) {
+  return fmt::format("tenants/{}/generations/{}/", tenant, EncodeHex(secret_key_id));
+}
+
+std::string GetKeyName(std::string_view tenant, std::string_view secret_key_id,
+                       std::string_view key_digest) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "keys/" + EncodeHex(key_digest);
+}
+
+std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view secret_key_id) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "entries/";
+}
+
+std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
+                            std::string_view digest) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "manifests/" + EncodeHex(digest);
+}
+
+std::string GetCellInputPrefix(std::string_view cell) {
+  return fmt::format("cells/{}/inputs/", cell);
+}
+
+std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::string_view tenant,
+                           std::string_view job_id) {
+  return fmt::format("{}{}/{}/{}/", GetCellInputPrefix(cell), ticket, tenant, job_id);
+}
+
+std::string GetResultPrefix(std::string_view tenant, std::string_view job_id) {
+  return fmt::format("tenants/{}/results/{}/", tenant, job_id);
+}
+
+std::string GetJobRecordPrefix(std::string_view tenant) {
+  return fmt::format("tenants/{}/jobs/", tenant);
+}
+
+std::string GetPrefixEnd(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
+}  // namespace keylease

@@ -1,0 +1,36 @@
+// The names of objects in the stores. Every argument must have been validated.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace keylease {
+
+// `digest`, `key_digest` and `secret_key_id` are raw bytes.
+std::string GetCircuitName(std::string_view tenant, std::string_view digest);
+std::string GetPlanName(std::string_view tenant, std::string_view digest);
+
+// Covers every object of one secret key: keys, their manifest entries and manifests.
+std::string GetGenerationPrefix(std::string_view tenant, std::string_view secret_key_id);
+std::string GetKeyName(std::string_view tenant, std::string_view secret_key_id,
+                       std::string_view key_digest);
+// Followed by the key digest in hexadecimal.
+std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view secret_key_id);
+std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
+                            std::string_view digest);
+
+// Inputs sort by admission ticket, so that one range covers all that can no longer be accepted.
+std::string GetCellInputPrefix(std::string_view cell);
+std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::string_view tenant,
+                           std::string_view job_id);
+
+// Followed by a suffix that is unique to the part and the attempt.
+std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
+
+// Followed by the job identifier.
+std::string GetJobRecordPrefix(std::string_view tenant);
+
+// Returns the first name after all names that start with `prefix`, which ends with '/'.
+std::string GetPrefixEnd(std::string prefix);
+
+}  // namespace keylease

@@ -1,0 +1,144 @@
+#include "common/rpc.h"
+
+#include <fmt/format.h>
+#include <grpcpp/security/tls_certificate_provider.h>
+#include <grpcpp/security/tls_credentials_options.h>
+
+#include <algorithm>
+
+#include "common/file_io.h"
+#include "common/status.h"
+
+namespace keylease {
+namespace {
+
+constexpr unsigned kCertificateReloadSeconds = 5;
+constexpr int kKeepaliveIntervalMs = 10'000;
+constexpr int kKeepaliveTimeoutMs = 10'000;
+
+template <typename Options>
+void UseProvider(
+    Options& options,
+    const std::shared_ptr<grpc::experimental::CertificateProviderInterface>& provider) {
+  options.set_certificate_provider(provider);
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
+  // gRPC would only log an unreadable file and then fail every handshake.
+  KL_RETURN_IF_ERROR(ReadFile(files.authority_certificate()).status());
+  KL_RETURN_IF_ERROR(ReadFile(files.identity()).status());
+  const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      files.identity(), files.identity(), files.authority_certificate(), kCertificateReloadSeconds);
+
+  grpc::experimental::TlsChannelCredentialsOptions channel_options;
+  UseProvider(channel_options, provider);
+  // The handshake verifies the role's host name; the check per call would compare the address.
+  channel_options.set_check_call_host(false);
+  grpc::experimental::TlsServerCredentialsOptions server_options(provider);
+  UseProvider(server_options, provider);
+  server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+
+  TlsContext context;
+  context.channel_credentials_ = grpc::experimental::TlsCredentials(channel_options);
+  context.server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
+  return context;
+}
+
+std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& address,
+                                                         Role server_role) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(GetRoleHostName(server_role));
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  // Despite its name, this is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  return grpc::CreateCustomChannel(address, channel_credentials_, arguments);
+}
+
+absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
+    const std::string& address, const std::vector<grpc::Service*>& services) const {
+  grpc::ServerBuilder builder;
+  int port = 0;
+  builder.AddListeningPort(address, server_credentials_, &port);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  // A second process on the same port must fail instead of sharing its connections.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3 * kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (!server || port == 0) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("cannot listen on {}: the address is in use or not local", address));
+  }
+  return server;
+}
+
+absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
+                                   std::initializer_list<Role> allowed_roles) {
+  for (const grpc::string_ref& name :
+       context.auth_context()->FindPropertyValues(GRPC_X509_SAN_PROPERTY_NAME)) {
+    std::optional<Identity> identity = ParseIdentityUri({name.data(), name.size()});
+    if (!identity) continue;
+    if (std::find(allowed_roles.begin(), allowed_roles.end(), identity->role) !=
+        allowed_roles.end()) {
+      return *std::move(identity);
+    }
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("a certificate of role {} cannot call this method",
+                                 GetRoleName(identity->role)));
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "the certificate has no Keylease identity");
+}
+
+void StopServer(grpc::Server& server) { server.Shutdown(std::chrono::system_clock::now()); }
+
+void SetTimeout(grpc::ClientContext& context, std::chrono::milliseconds timeout) {
+  // A monotonic deadline is unaffected by a step of the wall clock.
+  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                    gpr_time_from_millis(timeout.count(), GPR_TIMESPAN)));
+}
+
+grpc::Status ToGrpcStatus(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  v1::Error error = ToErrorProto(status);
+  // Trailers are limited to 8 KB, and the message is percent-encoded there.
+  const std::string message = error.message().substr(0, 2000);
+  error.clear_message();
+  return {static_cast<grpc::StatusCode>(status.code()), message, error.SerializeAsString()};
+}
+
+absl::Status FromGrpcStatus(const grpc::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  v1::Error error;
+  if (error.ParseFromString(status.error_details()) && !error.code().empty()) {
+    error.set_message(status.error_message());
+    return FromErrorProto(error);
+  }
+  switch (status.error_code()) {
+    case grpc::StatusCode::CANCELLED:
+    case grpc::StatusCode::UNKNOWN:
+    case grpc::StatusCode::INTERNAL:
+      return MakeError(ErrorCode::kUnavailable, status.error_message());
+    default:
+      return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+  }
+}
+
+}  // namespace keylease

@@ -1,0 +1,77 @@
+#include "common/rpc.h"
+
+#include <gtest/gtest.h>
+
+#include "common/node.h"
+#include "common/status.h"
+#include "keylease/v1/node.grpc.pb.h"
+#include "tests/common/test_authority.h"
+
+namespace keylease {
+namespace {
+
+class ServingNode : public Node {
+ public:
+  void FillStatus(v1::NodeStatus& status) const override { status.set_serving(true); }
+};
+
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    config_.mutable_node()->set_name("store-1");
+    config_.mutable_node()->set_address(test::PickLoopbackAddress());
+    server_ =
+        NodeServer::Start(config_, authority_.IssueContext(Role::kStore, "store-1"), node_, {})
+            .value();
+  }
+
+  absl::StatusOr<v1::NodeStatus> GetStatus(const TlsContext& tls, Role server_role) const {
+    grpc::ClientContext context;
+    SetTimeout(context, std::chrono::seconds(30));
+    v1::NodeStatus status;
+    KL_RETURN_IF_ERROR(FromGrpcStatus(
+        v1::NodeService::NewStub(tls.CreateChannel(config_.node().address(), server_role))
+            ->GetNodeStatus(&context, {}, &status)));
+    return status;
+  }
+
+  test::TestAuthority authority_;
+  v1::NodeConfig config_;
+  ServingNode node_;
+  std::unique_ptr<NodeServer> server_;
+};
+
+TEST_F(RpcTest, AllowsTheExpectedRole) {
+  const auto status = GetStatus(authority_.IssueContext(Role::kOperator, "root"), Role::kStore);
+  ASSERT_TRUE(status.ok()) << status.status();
+  EXPECT_EQ(status->name(), "store-1");
+  EXPECT_TRUE(status->serving());
+}
+
+TEST_F(RpcTest, RefusesATenantNamedLikeARole) {
+  const auto status = GetStatus(authority_.IssueContext(Role::kTenant, "operator"), Role::kStore);
+  EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kPermissionDenied)) << status.status();
+}
+
+TEST_F(RpcTest, RefusesAServerOfAnotherRole) {
+  const auto status = GetStatus(authority_.IssueContext(Role::kOperator, "root"), Role::kGateway);
+  EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+}
+
+TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
+  const test::TestAuthority other_authority;
+  v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
+  files.set_identity(other_authority.IssueFiles(Role::kOperator, "root").identity());
+  const auto status = GetStatus(TlsContext::Load(files).value(), Role::kStore);
+  EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+}
+
+TEST(GrpcStatusTest, KeepsCodeMessageAndRetryHint) {
+  const absl::Status status =
+      MakeError(ErrorCode::kOverloaded, "queue is full", std::chrono::milliseconds(250));
+  EXPECT_EQ(FromGrpcStatus(ToGrpcStatus(status)), status);
+  EXPECT_EQ(GetRetryAfter(FromErrorProto(ToErrorProto(status))).count(), 250);
+}
+
+}  // namespace
+}  // namespace keylease

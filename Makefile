@@ -1,0 +1,35 @@
+# Entry points. CMake does the work; see README.md.
+
+BUILD_DIRECTORY ?= build
+# One compiler process needs up to 1.5 GB.
+JOBS ?= $(shell scripts/count_build_jobs.sh)
+CMAKE_OPTIONS ?=
+
+.PHONY: all demo test build-tests lint sanitize package clean
+
+all:
+	scripts/install_dependencies.sh build
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja $(CMAKE_OPTIONS)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target keylease keyleased
+
+demo: all
+	scripts/demo.sh
+
+build-tests:
+	scripts/install_dependencies.sh test
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DKEYLEASE_BUILD_TESTS=ON $(CMAKE_OPTIONS)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+
+# A live-cluster test runs a dozen processes, so each test gets four cores.
+test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($$(nproc) + 3) / 4 ))
+	scripts/test_python.sh
+
+lint: build-tests
+	scripts/lint.sh $(BUILD_DIRECTORY)
+
+package: all
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) dist

@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Prints how many compiler processes fit this machine's cores and available memory.
+set -euo pipefail
+
+awk -v core_count="$(nproc)" '/^MemAvailable:/ {
+  job_count = int($2 / 1500000)
+  print (job_count < 1 ? 1 : job_count < core_count ? job_count : core_count)
+}' /proc/meminfo

@@ -37,6 +37,9 @@ void EventLoop::Stop() {
     changed_.notify_one();
   }
   if (thread_.joinable()) thread_.join();
+  // The functions may own this loop.
+  tasks_.clear();
+  timers_.clear();
 }
 
 void EventLoop::Run() {

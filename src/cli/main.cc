@@ -1,0 +1,7 @@
+// The `keylease` program: the client and operator tool.
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  keylease::cli::CommandRegistry registry;
+  return registry.Run(argument_count, arguments);
+}

@@ -1,0 +1,34 @@
+// A progress bar on standard error.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+namespace keylease::cli {
+
+// Draws only if standard error is a terminal. Thread-safe.
+class ProgressBar {
+ public:
+  ProgressBar();
+  // Erases the bar.
+  ~ProgressBar();
+
+  // A `total` of zero means that it is unknown; the bar then shows `completed` only.
+  void Update(std::string_view label, uint64_t completed, uint64_t total);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  const bool is_terminal_;
+
+  // Guards the members below.
+  std::mutex mutex_;
+  std::string label_;
+  Clock::time_point label_start_time_;
+  Clock::time_point next_draw_time_;
+};
+
+}  // namespace keylease::cli

@@ -1,0 +1,177 @@
+#include "placement/lease_cache.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <queue>
+#include <tuple>
+
+namespace keylease::placement {
+namespace {
+
+// A use counts 1/e as much after this time.
+constexpr double kReuseDecaySeconds = 10;
+constexpr double kNoReuse = std::numeric_limits<double>::lowest();
+
+// Returns log(exp(left) + exp(right)).
+double AddLogarithms(double left, double right) {
+  const auto [low, high] = std::minmax(left, right);
+  return high + std::log1p(std::exp(low - high));
+}
+
+}  // namespace
+
+LeaseCache::LeaseCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+void LeaseCache::SetEvictionPolicy(v1::EvictionPolicy policy) {
+  if (policy != v1::EVICTION_POLICY_UNSPECIFIED) policy_ = policy;
+}
+
+bool LeaseCache::CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const {
+  uint64_t available_bytes = budget_bytes_ - leased_bytes_;
+  if (scratch_bytes > available_bytes) return false;
+  available_bytes -= scratch_bytes;
+  for (const Request& request : requests) {
+    if (request.prefix_bytes.empty()) continue;
+    const auto found = entries_.find(request.id);
+    const uint64_t pinned_bytes =
+        found == entries_.end() ? 0 : GetPrefixBytes(found->second, found->second.leased_depth);
+    const uint64_t added_bytes = std::max(request.prefix_bytes.back(), pinned_bytes) - pinned_bytes;
+    if (added_bytes > available_bytes) return false;
+    available_bytes -= added_bytes;
+  }
+  return true;
+}
+
+std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Request> requests,
+                                                           uint64_t scratch_bytes, Purpose purpose,
+                                                           TimePoint now) {
+  if (!CanReserve(requests, scratch_bytes)) return std::nullopt;
+  Lease lease{.scratch_bytes = scratch_bytes};
+  lease.entry_depths.reserve(requests.size());
+  charged_bytes_ += scratch_bytes;
+  leased_bytes_ += scratch_bytes;
+  for (const Request& request : requests) {
+    if (request.prefix_bytes.empty()) continue;
+    Entry& entry = PinEntry(request);
+    if (purpose == Purpose::kUse) RecordUse(entry, request.prefix_bytes.size(), now);
+    lease.entry_depths.emplace_back(&entry, request.prefix_bytes.size());
+  }
+  Reservation reservation{.lease_id = next_lease_id_++, .evictions = EvictToBudget()};
+  leases_.emplace(reservation.lease_id, std::move(lease));
+  peak_bytes_ = std::max(peak_bytes_, charged_bytes_);
+  return reservation;
+}
+
+void LeaseCache::Release(LeaseId lease_id) {
+  const auto found = leases_.find(lease_id);
+  if (found == leases_.end()) return;
+  for (const auto& [entry, depth] : found->second.entry_depths) {
+    for (uint32_t index = 0; index < depth; ++index) --entry->segments[index].lease_count;
+    leased_bytes_ -= GetPrefixBytes(*entry, entry->leased_depth);
+    while (entry->leased_depth > 0 && entry->segments[entry->leased_depth - 1].lease_count == 0) {
+      --entry->leased_depth;
+    }
+    leased_bytes_ += GetPrefixBytes(*entry, entry->leased_depth);
+  }
+  charged_bytes_ -= found->second.scratch_bytes;
+  leased_bytes_ -= found->second.scratch_bytes;
+  leases_.erase(found);
+}
+
+uint32_t LeaseCache::Trim(const std::string& id, uint32_t depth) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return 0;
+  Entry& entry = found->second;
+  const auto remaining_depth =
+      std::clamp<uint32_t>(depth, entry.leased_depth, entry.segments.size());
+  charged_bytes_ -=
+      GetPrefixBytes(entry, entry.segments.size()) - GetPrefixBytes(entry, remaining_depth);
+  entry.segments.resize(remaining_depth);
+  if (remaining_depth == 0) entries_.erase(found);
+  return remaining_depth;
+}
+
+void LeaseCache::Demote(const std::string& id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  found->second.is_demoted = true;
+  for (Segment& segment : found->second.segments) segment.reuse_score = kNoReuse;
+}
+
+uint32_t LeaseCache::GetDepth(const std::string& id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? 0 : found->second.segments.size();
+}
+
+uint64_t LeaseCache::GetPrefixBytes(const Entry& entry, size_t depth) {
+  return depth == 0 ? 0 : entry.segments[depth - 1].prefix_bytes;
+}
+
+LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
+  Entry& entry = entries_[request.id];
+  const size_t depth = request.prefix_bytes.size();
+  charged_bytes_ -= GetPrefixBytes(entry, entry.segments.size());
+  leased_bytes_ -= GetPrefixBytes(entry, entry.leased_depth);
+  for (size_t index = entry.segments.size(); index < depth; ++index) {
+    entry.segments.push_back(
+        {.prefix_bytes = request.prefix_bytes[index], .reuse_score = kNoReuse});
+  }
+  for (size_t index = 0; index < depth; ++index) ++entry.segments[index].lease_count;
+  entry.leased_depth = std::max<uint32_t>(entry.leased_depth, depth);
+  charged_bytes_ += GetPrefixBytes(entry, entry.segments.size());
+  leased_bytes_ += GetPrefixBytes(entry, entry.leased_depth);
+  return entry;
+}
+
+void LeaseCache::RecordUse(Entry& entry, size_t depth, TimePoint now) {
+  entry.last_use = ++use_count_;
+  entry.is_demoted = false;
+  const double use_score = ToSeconds(now.time_since_epoch()) / kReuseDecaySeconds;
+  // Adjacent segments mostly have one history, so the logarithm is computed once for each run.
+  double previous_score = std::nan("");
+  double updated_score = 0;
+  for (Segment& segment : std::span(entry.segments).first(depth)) {
+    if (segment.reuse_score != previous_score) {
+      previous_score = segment.reuse_score;
+      updated_score = AddLogarithms(previous_score, use_score);
+    }
+    segment.reuse_score = updated_score;
+  }
+}
+
+// The time to fetch a segment again is proportional to its size, so the loss per evicted byte is
+// the rate of use alone.
+double LeaseCache::GetRetentionScore(const Entry& entry) const {
+  if (entry.is_demoted) return kNoReuse;
+  if (policy_ == v1::EVICTION_POLICY_LRU) return static_cast<double>(entry.last_use);
+  return policy_ == v1::EVICTION_POLICY_REUSE ? entry.segments[entry.leased_depth].reuse_score
+                                              : entry.segments.back().reuse_score;
+}
+
+std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget() {
+  std::vector<Eviction> evictions;
+  if (charged_bytes_ <= budget_bytes_) return evictions;
+  // `last_use` makes the order independent of the hash table's.
+  using Candidate = std::tuple<double, uint64_t, const std::string*>;
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.segments.size() > entry.leased_depth) {
+      candidates.emplace(GetRetentionScore(entry), entry.last_use, &id);
+    }
+  }
+  const bool trims_segments = policy_ == v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
+  while (charged_bytes_ > budget_bytes_) {
+    const std::string* stored_id = std::get<2>(candidates.top());
+    candidates.pop();
+    const Entry& entry = entries_.at(*stored_id);
+    const uint32_t depth = trims_segments ? entry.segments.size() - 1 : entry.leased_depth;
+    const bool remains_evictable = depth > entry.leased_depth;
+    if (evictions.empty() || evictions.back().id != *stored_id) evictions.push_back({*stored_id});
+    evictions.back().depth = Trim(evictions.back().id, depth);
+    if (remains_evictable) candidates.emplace(GetRetentionScore(entry), entry.last_use, stored_id);
+  }
+  return evictions;
+}
+
+}  // namespace keylease::placement

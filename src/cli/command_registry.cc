@@ -62,7 +62,7 @@ CLI::App& CommandRegistry::AddHandler(const std::string& group, const std::strin
                                       const std::string& description, Handler handler) {
   CLI::App* parent = group.empty() ? &root_ : root_.get_subcommand(group);
   CLI::App* app = parent->add_subcommand(name, description);
-  app->add_flag("--json", "Print one JSON object on standard output");
+  app->add_flag("--json")->description("Print one JSON object on standard output");
   handlers_.emplace_back(app, std::move(handler));
   return *app;
 }

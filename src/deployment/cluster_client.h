@@ -1,0 +1,75 @@
+// The operator's connection to a running cluster, local or on several hosts.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/rpc.h"
+#include "deployment/cluster_directory.h"
+#include "keylease/v1/coordinator.grpc.pb.h"
+
+namespace keylease::deployment {
+
+enum class NodeState { kServing, kRecovering, kDown };
+
+std::string_view GetNodeStateName(NodeState state);
+
+struct NodeReport {
+  v1::NodeDescription description;
+  NodeState state = NodeState::kDown;
+  // If the node did not answer, only `pid` (zero if unknown) and `detail` are set.
+  v1::NodeStatus status;
+};
+
+// Thread-safe. Calls to the coordinator are retried across a failover.
+class ClusterClient {
+ public:
+  static absl::StatusOr<std::unique_ptr<ClusterClient>> Open(const std::filesystem::path& path);
+  ClusterClient(ClusterDirectory directory, TlsContext tls);
+
+  const ClusterDirectory& directory() const { return directory_; }
+
+  // Asks the nodes concurrently. A node that does not answer delays the call by a few seconds.
+  std::vector<NodeReport> GetNodeReports() const { return GetNodeReports(directory_.nodes()); }
+  std::vector<NodeReport> GetNodeReports(const std::vector<v1::NodeDescription>& nodes) const;
+
+  // Creates the metadata cluster if that has not happened yet, waits until every node serves,
+  // and registers the topology's new store groups. Fails at once if a local node exits.
+  absl::Status Initialize(std::chrono::seconds timeout) const;
+  absl::Status WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
+                                std::chrono::seconds timeout) const;
+
+  absl::StatusOr<v1::GetCellResponse> GetCell() const;
+  absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
+  absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
+  absl::Status SetWorkerDraining(const std::string& worker_name, bool draining) const;
+
+  // Restarts the metadata cluster from the reachable member with the most recent log, and returns
+  // its name. Writes that only unreachable or emptied members held are lost.
+  absl::StatusOr<std::string> ForceMetadataRecovery() const;
+
+ private:
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallCoordinator(
+      grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+      const Request& request) const;
+  std::shared_ptr<grpc::Channel> GetChannel(const v1::NodeDescription& node) const;
+  absl::Status CreateMetadataCluster(std::chrono::seconds timeout) const;
+  absl::Status RegisterStoreGroups() const;
+
+  const ClusterDirectory directory_;
+  const TlsContext tls_;
+
+  // Guards the members below.
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, std::shared_ptr<grpc::Channel>> channels_by_name_;
+};
+
+}  // namespace keylease::deployment

@@ -1,0 +1,73 @@
+// The operator's directory of a cluster: topology, certificate authority and node configurations.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "common/pki.h"
+#include "keylease/v1/node.pb.h"
+#include "keylease/v1/topology.pb.h"
+
+namespace keylease::deployment {
+
+// Layout:
+//   topology.json
+//   authority/            the certificate authority and the operator's certificate
+//   nodes/NAME/           config.json, authority.pem, identity.pem and the systemd unit
+//   data/NAME/            a local cluster's data directories
+//   logs/, run/           logs and pid files of the nodes started on this machine
+//   tenants/NAME/         the tenant certificates issued so far, without their private keys
+//
+// Not thread-safe. Cheap to copy.
+class ClusterDirectory {
+ public:
+  static bool Exists(const std::filesystem::path& path);
+  static absl::StatusOr<ClusterDirectory> Open(const std::filesystem::path& path);
+
+  // Creates or updates the directory. Existing certificates are kept unless a node's role or host
+  // has changed. A new directory must be empty or absent.
+  static absl::StatusOr<ClusterDirectory> Configure(const std::filesystem::path& path,
+                                                    const v1::Topology& topology);
+
+  const std::filesystem::path& path() const { return path_; }
+  const v1::Topology& topology() const { return topology_; }
+  const std::vector<v1::NodeDescription>& nodes() const { return nodes_; }
+
+  // Whether `cluster up` created the cluster, so that all its nodes run on this machine.
+  bool IsLocal() const { return topology_.data_root().empty(); }
+  absl::StatusOr<v1::NodeDescription> FindNode(const std::string& name) const;
+  std::vector<v1::NodeDescription> GetNodes(Role role) const;
+
+  std::filesystem::path GetConfigPath(const std::string& node_name) const;
+  std::filesystem::path GetDataDirectory(const std::string& node_name) const;
+  std::filesystem::path GetLogPath(const std::string& node_name) const;
+  std::filesystem::path GetPidPath(const std::string& node_name) const;
+  std::filesystem::path GetTenantDirectory(const std::string& tenant_name) const;
+  v1::TlsFiles GetOperatorTlsFiles() const;
+
+  // Whether the metadata cluster has been created. It is created only once.
+  bool IsInitialized() const;
+  absl::Status MarkInitialized() const;
+
+  // Writes the authority's certificate and a new identity to the paths in `files`.
+  absl::StatusOr<Credential> IssueIdentity(const CertificateRequest& request,
+                                           const v1::TlsFiles& files) const;
+
+  // Replaces the certificates of the operator and of every node.
+  absl::Status RenewCertificates(std::chrono::days validity) const;
+
+ private:
+  static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,
+                                                 const v1::Topology& topology);
+  absl::Status CreateAuthorityIfAbsent() const;
+  absl::Status IssueNodeIdentity(const v1::TopologyNode& node, std::chrono::days validity) const;
+  absl::Status WriteNodeFiles(size_t node_index, const v1::Topology& previous_topology) const;
+
+  std::filesystem::path path_;
+  v1::Topology topology_;
+  std::vector<v1::NodeDescription> nodes_;
+};
+
+}  // namespace keylease::deployment

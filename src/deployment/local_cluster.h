@@ -1,0 +1,63 @@
+// Starts and stops the processes of a cluster on this machine.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "deployment/cluster_client.h"
+#include "deployment/local_topology.h"
+
+namespace keylease::deployment {
+
+struct LaunchOptions {
+  // The default is the `keyleased` beside the running program, or else the one in PATH.
+  std::filesystem::path daemon_path;
+  // Makes the nodes exit when this process ends, however it ends. For tests and benchmarks.
+  bool exit_with_caller = false;
+  // How long to wait for nodes to serve.
+  std::chrono::seconds timeout{180};
+};
+
+// Each node is a detached process group, which outlives this object. Thread-safe.
+class LocalCluster {
+ public:
+  // Creates the cluster directory if necessary, applies `options`, starts the nodes that are not
+  // running, and returns when all serve. Changing the configuration of a running node is refused.
+  // If a new cluster fails to start, its nodes are stopped.
+  static absl::StatusOr<std::unique_ptr<LocalCluster>> Start(const std::filesystem::path& path,
+                                                             const LocalClusterOptions& options,
+                                                             const LaunchOptions& launch = {});
+  // Starts nothing.
+  static absl::StatusOr<std::unique_ptr<LocalCluster>> Open(const std::filesystem::path& path,
+                                                            const LaunchOptions& launch = {});
+  LocalCluster(std::unique_ptr<ClusterClient> client, LaunchOptions launch);
+
+  const ClusterClient& client() const { return *client_; }
+  const ClusterDirectory& directory() const { return client_->directory(); }
+
+  // Starts those of the nodes that are not running. Returns once they listen, before they serve.
+  absl::Status StartNodes(const std::vector<std::string>& names) const;
+  // Sends SIGTERM, and SIGKILL after a timeout. Returns once the processes have ended.
+  absl::Status StopNodes(const std::vector<std::string>& names) const;
+  // Sends SIGKILL, as in a crash. Returns once the processes have ended.
+  absl::Status KillNodes(const std::vector<std::string>& names) const;
+  // Signals the node's process group, which includes its etcd: SIGSTOP pauses, SIGCONT resumes.
+  absl::Status SignalNode(const std::string& name, int signal_number) const;
+
+  // Starts every node that is not running, and waits until all serve.
+  absl::Status StartAllNodes() const;
+  absl::Status StopAllNodes() const;
+
+  // Restarts a store with an empty data directory and waits until it has caught up. Refused
+  // unless the other two stores of its group serve.
+  absl::Status ReplaceStore(const std::string& name) const;
+
+ private:
+  const std::unique_ptr<ClusterClient> client_;
+  const LaunchOptions launch_;
+};
+
+}  // namespace keylease::deployment

@@ -1,0 +1,37 @@
+// Tenants' records, certificates and home directories.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "deployment/cluster_client.h"
+
+namespace keylease::deployment {
+
+// Registers a tenant and writes `client.json` and its certificate to `home`. Returns the
+// certificate's serial number. Repeating the call with the same `home` is harmless; for another
+// `home`, an existing tenant gives ALREADY_EXISTS. Thread-safe.
+absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
+                                         const std::filesystem::path& home,
+                                         const v1::TenantSettings& settings = {});
+
+// Writes a new certificate and the current gateway addresses of an existing tenant to `home`.
+// Secret keys and earlier certificates are unaffected. Returns the serial number.
+absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
+                                                   const std::string& name,
+                                                   const std::filesystem::path& home,
+                                                   std::chrono::days validity);
+
+// Revokes the given certificates, or all that were issued to the tenant if `serials` is empty.
+// Returns the revoked serial numbers.
+absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(const ClusterClient& cluster,
+                                                                  const std::string& name,
+                                                                  std::vector<std::string> serials);
+
+// The serial numbers of all certificates issued to the tenant, revoked or not.
+std::vector<std::string> ListIssuedSerials(const ClusterDirectory& directory,
+                                           const std::string& name);
+
+}  // namespace keylease::deployment

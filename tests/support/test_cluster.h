@@ -1,0 +1,42 @@
+// A live local cluster for tests.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "deployment/local_cluster.h"
+#include "tests/common/test_authority.h"
+
+namespace keylease::test {
+
+// Runs every role as a real process under a temporary directory. The destructor kills the nodes,
+// prints the ends of their logs if the test has failed, and removes the directory. The nodes also
+// exit if the test process crashes. Failures of the fixture itself throw std::runtime_error.
+class TestCluster {
+ public:
+  // Unless `options` says otherwise: two workers, each with one thread and a key budget of 256
+  // MiB. Insecure parameters are allowed.
+  explicit TestCluster(deployment::LocalClusterOptions options = {});
+  ~TestCluster();
+
+  // For killing, pausing and restarting nodes.
+  const deployment::LocalCluster& processes() const { return *cluster_; }
+  const deployment::ClusterClient& client() const { return cluster_->client(); }
+  const deployment::ClusterDirectory& directory() const { return cluster_->directory(); }
+
+  // A directory for the test's own files. It is outside the cluster directory.
+  const std::filesystem::path& GetScratchDirectory() const { return root_.GetPath(); }
+
+  // Returns the new tenant's home directory.
+  std::filesystem::path CreateTenant(const std::string& name) const;
+
+  // Waits until a coordinator or metadata node, as `role` says, is the leader. Returns its name.
+  std::string WaitForLeader(Role role) const;
+
+ private:
+  const TemporaryDirectory root_;
+  std::unique_ptr<deployment::LocalCluster> cluster_;
+};
+
+}  // namespace keylease::test

@@ -1,0 +1,52 @@
+// Conversion between slot values and plaintext polynomials. Slot j is m(zeta^(3^j)) / scale.
+#pragma once
+
+#include <complex>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "ckks/polynomial.h"
+
+namespace keylease::ckks {
+
+// Besides the rounding of coefficients, encoding or decoding adds at most this fraction of the
+// largest slot magnitude to each slot, through floating-point error.
+inline constexpr double kEncoderRelativeError = 0x1p-46;
+
+struct Plaintext {
+  // If its limb size is below N, the plaintext is compact: each residue stands for a run of equal
+  // residues. Only the evaluator reads compact plaintexts.
+  Polynomial polynomial;
+  double scale = 0;
+};
+
+struct EncodingOptions {
+  double scale = 0;
+  size_t limb_count = 0;
+  Basis basis = Basis::kQ;
+};
+
+// Fills the first slots with `values` and the rest with zeros, and rounds each coefficient to the
+// nearest integer. Fails if a value is not finite or a coefficient reaches half the modulus Q.
+absl::StatusOr<Plaintext> Encode(const Context& context,
+                                 std::span<const std::complex<double>> values,
+                                 const EncodingOptions& options);
+absl::StatusOr<Plaintext> Encode(const Context& context, std::span<const double> values,
+                                 const EncodingOptions& options);
+
+// Repeats `period`, whose length is a power of two, over all slots. A period of at most an eighth
+// of the slots gives a compact plaintext: memory, encoding time and rounding variance are then
+// those of a ring of degree 2 * period.size().
+absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const double> period,
+                                         const EncodingOptions& options);
+
+// The memory of a plaintext from EncodePeriodic. For Encode, `period_length` is the slot count.
+size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, size_t limb_count,
+                         Basis basis);
+
+// Returns all slots of a polynomial over Q with N residues per limb.
+std::vector<std::complex<double>> Decode(const Context& context, const Polynomial& polynomial,
+                                         double scale);
+
+}  // namespace keylease::ckks

@@ -1,0 +1,51 @@
+// The process-wide allocator of limbs, for ciphertexts, plaintexts and resident keys.
+//
+// Blocks come from slabs of transparent huge pages and are reused, so that steady-state evaluation
+// makes no system call and takes no page fault. Everything here is thread-safe.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+namespace keylease::ckks {
+
+struct MemoryPoolUsage {
+  size_t allocated_bytes = 0;
+  // The largest `allocated_bytes` since the last ResetPeakMemoryUsage.
+  size_t peak_allocated_bytes = 0;
+  // Freed blocks that are still resident.
+  size_t idle_bytes = 0;
+};
+
+MemoryPoolUsage GetMemoryPoolUsage();
+void ResetPeakMemoryUsage();
+
+// Idle blocks beyond `max_idle_bytes` return to the operating system. The default is 512 MiB.
+void SetMaxIdleBytes(size_t max_idle_bytes);
+
+// An uninitialized block, aligned to 64 bytes. Kernels may read 64 bytes past its end.
+class Block {
+ public:
+  Block() = default;
+  explicit Block(size_t byte_count);
+  Block(Block&& other) noexcept
+      : data_(std::exchange(other.data_, nullptr)), byte_count_(other.byte_count_) {}
+  Block& operator=(Block&& other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(byte_count_, other.byte_count_);
+    return *this;
+  }
+  ~Block();
+
+  template <typename Element = uint64_t>
+  Element* GetData() const {
+    return static_cast<Element*>(data_);
+  }
+
+ private:
+  void* data_ = nullptr;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace keylease::ckks

@@ -1,0 +1,117 @@
+// Evaluation keys in a worker's memory.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ckks/key_format.h"
+
+namespace keylease::ckks {
+
+// How a resident key holds its residues. All forms give identical results. See
+// journal/resident-key-storage.md.
+enum class KeyStorage {
+  // One 64-bit word per residue, as in SEAL. Gains: no unpacking, which helps the portable
+  // kernels. Off because it takes 1.4 times the memory and bandwidth. Use it without AVX2.
+  kWords,
+  // Both halves bit-packed, and unpacked in registers.
+  kPacked,
+  // As kPacked, but the uniform half is expanded from its seed at each use. Gains: half the
+  // memory. Off because key switches are slower. Use it when the working set exceeds the budgets.
+  kSeeded,
+};
+inline constexpr KeyStorage kDefaultKeyStorage = KeyStorage::kPacked;
+
+// The names are "words", "packed" and "seeded".
+absl::StatusOr<KeyStorage> ParseKeyStorage(std::string_view name);
+std::string_view GetKeyStorageName(KeyStorage storage);
+
+// The memory of segments 1 to `limb_count`; zero for zero limbs. A key that has no seed takes
+// under kSeeded what it takes under kPacked. kWords gives the conventional size of a key.
+size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count,
+                           KeyStorage storage = kDefaultKeyStorage,
+                           KeyEncoding encoding = KeyEncoding::kSeeded);
+
+struct KeySegment;
+
+// A key prefix whose identity has been checked: the only form that the evaluator accepts. It holds
+// exactly the segments of its slice, and keeps them allocated. Immutable and cheap to copy.
+class BoundKey {
+ public:
+  // The slice that was requested, not the depth of the key.
+  const v1::KeySlice& GetSlice() const { return slice_; }
+
+  // The rest is for src/ckks.
+  const v1::KeyHeader& GetHeader() const { return *header_; }
+  KeyStorage GetStorage() const { return storage_; }
+  // Half 0 is b and half 1 is a. `limb_index` == `limb_count` selects the special prime.
+  const uint8_t* GetLimb(size_t digit_index, size_t limb_index, size_t limb_count,
+                         size_t half_index) const;
+
+ private:
+  friend class ResidentKey;
+  BoundKey() = default;
+
+  v1::KeySlice slice_;
+  std::shared_ptr<const v1::KeyHeader> header_;
+  KeyStorage storage_ = kDefaultKeyStorage;
+  std::vector<std::shared_ptr<const KeySegment>> segments_;
+};
+
+// A verified header and a prefix of the key's segments, each allocated separately. Thread-safe:
+// segments can be appended and trimmed while other threads evaluate with earlier ones.
+class ResidentKey {
+ public:
+  // Checks `header_bytes` as ParseKeyHeader does. The key starts with no segment.
+  static absl::StatusOr<std::shared_ptr<ResidentKey>> Create(
+      std::shared_ptr<const Context> context, const v1::GenerationIdentity& identity,
+      const v1::ManifestEntry& entry, std::string_view header_bytes,
+      KeyStorage storage = kDefaultKeyStorage);
+
+  // As Create, then appends every segment in `bytes`: a key object, or a slice of one.
+  static absl::StatusOr<std::shared_ptr<ResidentKey>> Load(std::shared_ptr<const Context> context,
+                                                           const v1::GenerationIdentity& identity,
+                                                           const v1::ManifestEntry& entry,
+                                                           std::string_view bytes,
+                                                           KeyStorage storage = kDefaultKeyStorage);
+
+  const std::string& GetHeaderBytes() const { return header_bytes_; }
+  // The number of resident segments.
+  size_t GetLimbCount() const;
+  size_t GetResidentBytes() const;
+  // The wire size of the segment for `limb_count` limbs.
+  size_t GetSegmentBytes(size_t limb_count) const;
+
+  // Appends the segment for `limb_count` limbs, which must be GetLimbCount() + 1. Returns
+  // DATA_LOSS if `bytes` do not have the digest in the header.
+  absl::Status AppendSegment(size_t limb_count, std::string_view bytes);
+
+  // Keeps at most `limb_count` segments. The others are freed once no BoundKey holds them.
+  void Trim(size_t limb_count);
+
+  // The wire bytes of the segment for `limb_count` limbs, or NOT_FOUND if it is not resident.
+  absl::StatusOr<std::string> SerializeSegment(size_t limb_count) const;
+
+  // Returns KEY_MISMATCH unless this key has `identity` and `key_digest`, and the role, Galois
+  // element and target of `slice`. Returns MISSING_KEY if too few segments are resident.
+  absl::StatusOr<BoundKey> Bind(const v1::GenerationIdentity& identity, std::string_view key_digest,
+                                const v1::KeySlice& slice) const;
+
+ private:
+  ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader header,
+              std::string_view header_bytes, KeyStorage storage);
+
+  const std::shared_ptr<const Context> context_;
+  const std::shared_ptr<const v1::KeyHeader> header_;
+  const std::string header_bytes_;
+  const std::string key_digest_;
+  const KeyStorage storage_;
+
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<const KeySegment>> segments_;  // Guarded by mutex_.
+};
+
+}  // namespace keylease::ckks

@@ -1,0 +1,13 @@
+// The store role.
+#pragma once
+
+#include <memory>
+
+#include "common/node.h"
+
+namespace keylease::store {
+
+// Returns once the node listens. It serves after it has caught up with both peers of its group.
+absl::StatusOr<std::unique_ptr<Node>> StartStore(const v1::NodeConfig& config);
+
+}  // namespace keylease::store

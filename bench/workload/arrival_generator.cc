@@ -1,0 +1,121 @@
+// Bursty arrivals with Zipf popularity and a shifting hot set.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+#include "bench/workload/workload.h"
+#include "common/status.h"
+
+namespace keylease::bench {
+namespace {
+
+constexpr double kMaxJobCount = 5e7;
+constexpr size_t kHotTenantCount = 3;
+
+// Maps popularity ranks to tenants over time.
+class TenantRanking {
+ public:
+  TenantRanking(const v1::Scenario& scenario, uint64_t seed)
+      : interval_s_(scenario.shift_interval_s()),
+        next_shift_s_(scenario.warmup_s() + interval_s_),
+        first_movable_rank_(scenario.noisy_tenant_factor() > 1 ? 1 : 0),
+        tenants_(scenario.tenant_count()),
+        random_(seed) {
+    std::iota(tenants_.begin(), tenants_.end(), 0);
+  }
+
+  // `time_s` never decreases.
+  uint32_t GetTenant(size_t rank, double time_s) {
+    for (; next_shift_s_ <= time_s; next_shift_s_ += interval_s_) ShiftHotSet();
+    return tenants_[rank];
+  }
+
+ private:
+  void ShiftHotSet() {
+    if (tenants_.size() <= kHotTenantCount) return;
+    using Ranks = std::uniform_int_distribution<size_t>;
+    const size_t hot_rank = Ranks(first_movable_rank_, kHotTenantCount - 1)(random_);
+    const size_t cold_rank =
+        Ranks(std::max(kHotTenantCount, tenants_.size() / 2), tenants_.size() - 1)(random_);
+    std::swap(tenants_[hot_rank], tenants_[cold_rank]);
+  }
+
+  const double interval_s_;
+  double next_shift_s_;
+  const size_t first_movable_rank_;
+  std::vector<uint32_t> tenants_;
+  std::mt19937_64 random_;
+};
+
+// Returns the jobs per second of each popularity rank.
+std::vector<double> GetRankRates(const v1::Scenario& scenario) {
+  std::vector<double> rates(scenario.tenant_count());
+  for (size_t rank = 0; rank < rates.size(); ++rank) {
+    rates[rank] = std::pow(rank + 1, -scenario.zipf_exponent());
+  }
+  const double scale = scenario.jobs_per_minute() / 60 / std::reduce(rates.begin(), rates.end());
+  for (double& rate : rates) rate *= scale;
+  rates[0] *= std::max(1.0, scenario.noisy_tenant_factor());
+  return rates;
+}
+
+absl::StatusOr<std::vector<Event>> ConvertScenarioEvents(const v1::Scenario& scenario,
+                                                         uint64_t seed) {
+  std::vector<Event> events;
+  for (const v1::ScenarioEvent& source : scenario.events()) {
+    KL_ASSIGN_OR_RETURN(Event event, ParseEventName(source.event()));
+    event.time_s = scenario.warmup_s() + source.time_s();
+    event.tenant_index = TenantRanking(scenario, seed).GetTenant(0, event.time_s);
+    event.in_flight_job_count = source.in_flight_job_count();
+    if (source.time_s() < scenario.duration_s()) events.push_back(event);
+  }
+  return events;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, uint64_t seed) {
+  const std::vector<double> rates = GetRankRates(scenario);
+  const double jobs_per_second = std::reduce(rates.begin(), rates.end());
+  const double end_s = scenario.warmup_s() + scenario.duration_s();
+  if (jobs_per_second * end_s > kMaxJobCount) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the run has {:.0f} jobs, but the limit is {:.0f}; lower the rate "
+                                 "or the duration",
+                                 jobs_per_second * end_s, kMaxJobCount));
+  }
+  std::vector<double> shares;
+  for (const double share : GetCircuitShares(scenario.mix())) {
+    if (share > 0) shares.push_back(share);
+  }
+  // The complement keeps this stream apart from those of the ranking and the circuits.
+  std::mt19937_64 random(~seed);
+  std::discrete_distribution<uint32_t> draw_circuit(shares.begin(), shares.end());
+  std::discrete_distribution<size_t> draw_rank(rates.begin(), rates.end());
+  std::exponential_distribution draw_burst_gap(jobs_per_second / scenario.mean_burst_job_count());
+  std::exponential_distribution draw_job_gap(1 / scenario.mean_burst_gap_s());
+  std::bernoulli_distribution draw_burst_end(1 / scenario.mean_burst_job_count());
+
+  KL_ASSIGN_OR_RETURN(std::vector<Event> events, ConvertScenarioEvents(scenario, seed));
+  for (uint32_t i = 0; i < scenario.initial_job_count() * scenario.tenant_count(); ++i) {
+    events.push_back(
+        {.tenant_index = i % scenario.tenant_count(), .circuit_index = draw_circuit(random)});
+  }
+  TenantRanking ranking(scenario, seed);
+  for (double burst_s = draw_burst_gap(random); burst_s < end_s;
+       burst_s += draw_burst_gap(random)) {
+    const uint32_t tenant = ranking.GetTenant(draw_rank(random), burst_s);
+    for (double job_s = burst_s; job_s < end_s; job_s += draw_job_gap(random)) {
+      events.push_back(
+          {.time_s = job_s, .tenant_index = tenant, .circuit_index = draw_circuit(random)});
+      if (draw_burst_end(random)) break;
+    }
+  }
+  SortEvents(events);
+  return events;
+}
+
+}  // namespace keylease::bench

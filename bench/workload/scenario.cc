@@ -1,0 +1,106 @@
+#include "bench/workload/scenario.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <filesystem>
+#include <map>
+
+#include "bench/workload/workload.h"
+#include "common/file_io.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+
+namespace keylease::bench {
+namespace {
+
+const std::map<std::string, std::string>& GetBuiltInScenarios() {
+  static const std::map<std::string, std::string> kScenarios = {
+#include "built_in_scenarios.inc"
+  };
+  return kScenarios;
+}
+
+absl::StatusOr<v1::Scenario> ReadScenario(const std::string& name_or_path) {
+  v1::Scenario scenario;
+  std::error_code error;
+  if (const auto entry = GetBuiltInScenarios().find(name_or_path);
+      entry != GetBuiltInScenarios().end()) {
+    const auto status = google::protobuf::util::JsonStringToMessage(entry->second, &scenario);
+    if (!status.ok()) return MakeError(ErrorCode::kInternal, status.ToString());
+  } else if (std::filesystem::exists(name_or_path, error)) {
+    KL_RETURN_IF_ERROR(ReadProtoJson(name_or_path, scenario));
+  } else {
+    return MakeError(ErrorCode::kNotFound,
+                     fmt::format("scenario {} is neither a file nor one of: {}",
+                                 QuoteText(name_or_path), fmt::join(ListScenarioNames(), ", ")));
+  }
+  KL_RETURN_IF_ERROR(CheckFormatVersion("scenario", scenario.format_version()));
+  if (scenario.name().empty()) scenario.set_name(name_or_path);
+  return scenario;
+}
+
+absl::Status ValidateScenario(const v1::Scenario& scenario) {
+  absl::Status status;
+  const auto check_range = [&](std::string_view field, double value, double min, double max) {
+    if (value >= min && value <= max) return;
+    status.Update(MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("scenario field {} is {}, but must be from {} to {}", field, value, min, max)));
+  };
+  constexpr double kDaySeconds = 86400;
+  check_range("tenant_count", scenario.tenant_count(), 1, 10000);
+  check_range("worker_count", scenario.worker_count(), 1, 2000);
+  check_range("worker_core_count", scenario.worker_core_count(), 1, 256);
+  check_range("jobs_per_minute", scenario.jobs_per_minute(), 1, 1e7);
+  check_range("max_rate_fraction", scenario.max_rate_fraction(), 0, 10);
+  check_range("warmup_s", scenario.warmup_s(), 0, kDaySeconds);
+  check_range("duration_s", scenario.duration_s(), 0.1, kDaySeconds);
+  check_range("p99_limit_s", scenario.p99_limit_s(), 0.001, 3600);
+  check_range("zipf_exponent", scenario.zipf_exponent(), 0, 10);
+  check_range("shift_interval_s", scenario.shift_interval_s(), 0.1, kDaySeconds);
+  check_range("mean_burst_job_count", scenario.mean_burst_job_count(), 1, 1000);
+  check_range("mean_burst_gap_s", scenario.mean_burst_gap_s(), 1e-6, 60);
+  check_range("initial_job_count", scenario.initial_job_count(), 0, 1000);
+  check_range("noisy_tenant_factor", scenario.noisy_tenant_factor(), 0, 1000);
+  // At most one of these is set.
+  check_range("key_budget_*",
+              scenario.key_budget_bytes() + scenario.key_budget_whole_keys() +
+                  scenario.key_budget_pool_fraction() + scenario.key_budget_job_fraction(),
+              0.001, 1e13);
+  double share_sum = 0;
+  for (const double share : GetCircuitShares(scenario.mix())) {
+    check_range("mix.*", share, 0, 1e6);
+    share_sum += share;
+  }
+  check_range("mix, in total,", share_sum, 0.001, 1e7);
+  for (const v1::ScenarioEvent& event : scenario.events()) {
+    check_range("events.time_s", event.time_s(), 0, kDaySeconds);
+    check_range("events.in_flight_job_count", event.in_flight_job_count(), 0, 10000);
+    status.Update(ParseEventName(event.event()).status());
+  }
+  return status;
+}
+
+}  // namespace
+
+std::vector<std::string> ListScenarioNames() {
+  std::vector<std::string> names;
+  for (const auto& [name, json] : GetBuiltInScenarios()) names.push_back(name);
+  return names;
+}
+
+absl::StatusOr<v1::Scenario> LoadScenario(const std::string& name_or_path,
+                                          const v1::Scenario& overrides) {
+  KL_ASSIGN_OR_RETURN(v1::Scenario scenario, ReadScenario("scarce"));
+  KL_ASSIGN_OR_RETURN(const v1::Scenario selected, ReadScenario(name_or_path));
+  scenario.clear_description();
+  if (selected.has_mix()) scenario.clear_mix();
+  scenario.MergeFrom(selected);
+  scenario.MergeFrom(overrides);
+  KL_RETURN_IF_ERROR(ValidateScenario(scenario));
+  return scenario;
+}
+
+}  // namespace keylease::bench

@@ -1,0 +1,47 @@
+#include "bench/workload/workload.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/identifiers.h"
+#include "common/status.h"
+
+namespace keylease::bench {
+
+absl::StatusOr<Event> ParseEventName(std::string_view name) {
+  // Processes on one machine share a network, so a partition is a pause: the peers see the same.
+  if (name == "partition") return Event{.kind = EventKind::kPause, .role = Role::kCoordinator};
+  for (const EventKind kind :
+       {EventKind::kJob, EventKind::kRotateKeys, EventKind::kKill, EventKind::kPause}) {
+    for (const Role role :
+         {Role::kWorker, Role::kStore, Role::kGateway, Role::kCoordinator, Role::kMetadata}) {
+      const Event event{.kind = kind, .role = role};
+      if (GetEventName(event) == name) return event;
+    }
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("event {} is not job, rotate_keys, partition, kill_ROLE or "
+                  "pause_ROLE with ROLE worker, store, gateway, coordinator or metadata",
+                  QuoteText(name)));
+}
+
+std::string GetEventName(const Event& event) {
+  if (event.kind == EventKind::kJob) return "job";
+  if (event.kind == EventKind::kRotateKeys) return "rotate_keys";
+  return fmt::format("{}_{}", event.kind == EventKind::kKill ? "kill" : "pause",
+                     GetRoleName(event.role));
+}
+
+void SortEvents(std::vector<Event>& events) {
+  std::stable_sort(events.begin(), events.end(), [](const Event& left, const Event& right) {
+    return left.time_s < right.time_s;
+  });
+}
+
+std::array<double, 4> GetCircuitShares(const v1::CircuitMix& mix) {
+  return {mix.risk_score(), mix.matrix_product(), mix.rolling_sum(), mix.deep_network()};
+}
+
+}  // namespace keylease::bench

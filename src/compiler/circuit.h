@@ -1,0 +1,100 @@
+// A validated circuit: the language of docs/circuits.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace keylease::compiler {
+
+inline constexpr size_t kMaxCircuitBytes = size_t{64} << 20;
+// Inputs and nodes together.
+inline constexpr size_t kMaxNodeCount = 1024;
+inline constexpr size_t kMaxVectorLength = 32768;
+inline constexpr size_t kMaxPolynomialDegree = 511;
+// The weights of all affine and convolve nodes together.
+inline constexpr size_t kMaxWeightCount = size_t{1} << 22;
+inline constexpr uint64_t kMaxBatchRecords = 1'000'000'000;
+// The largest absolute value of any number in a circuit.
+inline constexpr double kMaxNumber = 1e30;
+
+enum class Operation {
+  kInput,
+  kAdd,
+  kSubtract,
+  kMultiply,
+  kRotate,
+  kAffine,
+  kSum,
+  kSumRecords,
+  kRollingSum,
+  kConvolve,
+  kPolynomial,
+  kSigmoid,
+  kTanh,
+  kExp,
+  kConjugate,
+  kSwitchKey,
+};
+
+struct MatrixEntry {
+  uint32_t row = 0;
+  uint32_t column = 0;
+  double value = 0;
+};
+
+// An input or an operation. A field that its operation does not use keeps its default.
+struct CircuitNode {
+  std::string name;
+  Operation operation = Operation::kInput;
+  // Indices of earlier nodes.
+  std::vector<size_t> operands;
+  size_t length = 0;
+  bool is_complex = false;
+  bool is_per_batch = false;
+
+  // Inputs. The ranges have one entry per element and apply to both parts of a complex element.
+  std::vector<std::string> columns;
+  std::vector<double> minimum;
+  std::vector<double> maximum;
+
+  // `constant` or `bias`, with one entry per element.
+  std::vector<double> constants;
+  // `kernel` or `coefficients`.
+  std::vector<double> coefficients;
+  // The nonzero weights of an affine node, in order of row and then column.
+  std::vector<MatrixEntry> entries;
+  // In [0, length).
+  size_t steps = 0;
+  size_t window = 0;
+  size_t dilation = 1;
+  std::string target;
+
+  // The numbers in one record: two per complex element.
+  size_t GetColumnCount() const { return is_complex ? 2 * length : length; }
+};
+
+struct Circuit {
+  std::string name;
+  // SHA-256 of the JSON text.
+  std::string digest;
+  double max_error = 0;
+  // Zero if the circuit sets no limit.
+  uint64_t max_records = 0;
+  // In topological order. The first `input_count` are the inputs.
+  std::vector<CircuitNode> nodes;
+  size_t input_count = 0;
+  // Indices into `nodes`.
+  std::vector<size_t> outputs;
+
+  bool IsPerBatch() const { return nodes[outputs.front()].is_per_batch; }
+};
+
+// Returns INVALID_CIRCUIT with a message that names the node and the field. Safe on any bytes.
+absl::StatusOr<Circuit> ParseCircuit(std::string_view json_text);
+
+}  // namespace keylease::compiler

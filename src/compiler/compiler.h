@@ -1,0 +1,59 @@
+// Circuit + parameters + available keys -> plan. Deterministic, thread-safe and free of I/O.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "ckks/parameters.h"
+#include "compiler/circuit.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::compiler {
+
+enum class Objective {
+  // The least compute time plus a charge for each key byte.
+  kKeyAware,
+  // The least compute time. For policies that lease whole keys; see journal/rotation-schedules.md.
+  kConventional,
+};
+
+// The baby-step/giant-step variants of a matrix product.
+enum class TransformVariant {
+  // One hoisted rotation and one key per diagonal.
+  kHoisted,
+  // Hoisted baby steps, and one key per giant step.
+  kDoubleHoisted,
+  // Hoisted baby steps, and one key for all giant steps.
+  kHorner,
+  // Only keys for powers of two.
+  kPowerOfTwo,
+  // One key for all baby steps and one for all giant steps.
+  kTwoKey,
+  // Baby and giant steps that a search selects for a few scattered diagonals.
+  kSparse,
+};
+
+struct CompileOptions {
+  // The tenant's keys, as from GetManifestKeys. Without a value, the compiler chooses freely.
+  std::optional<std::vector<v1::KeySlice>> available_keys;
+  Objective objective = Objective::kKeyAware;
+  // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
+  // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
+  std::optional<TransformVariant> variant;
+};
+
+// Returns INVALID_CIRCUIT if the circuit is too long, too deep or cannot meet `max_error`, with the
+// node and a parameter set that would do, and MISSING_KEY if `available_keys` do not suffice.
+absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
+                                 const CompileOptions& options = {});
+
+// Returns the slices to generate in addition to `existing_keys`, so that every circuit compiles
+// against the union. The circuits share keys where that pays. A returned slice may be a deeper
+// version of an existing key. The result is empty if the existing keys serve all circuits well.
+absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
+    std::span<const Circuit> circuits, const ckks::Parameters& parameters,
+    std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware);
+
+}  // namespace keylease::compiler

@@ -1,0 +1,32 @@
+// Conversion between records and the slots of one chunk. plan.proto describes the layout.
+#pragma once
+
+#include <complex>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::compiler {
+
+// Returns all slots of one chunk, to be encoded at `input.scale()`. `records` holds 1 to
+// `records_per_chunk` records, one after another; the known-answer record fills the rest.
+// Returns INPUT_OUT_OF_RANGE for a number that is outside its declared range or not finite. The
+// message counts records from `first_record_index` + 1.
+absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
+                                                            const v1::PlanInput& input,
+                                                            std::span<const double> records,
+                                                            uint64_t first_record_index = 0);
+
+// Returns the `output.length()` elements of one record from all decoded slots of a chunk. The
+// row of a per-batch plan has `record_index` 0. In other plans, each index that the batch did not
+// use holds `output.known_answer()`.
+std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::PlanOutput& output,
+                                               std::span<const std::complex<double>> slots,
+                                               size_t record_index);
+
+// Rounds to the nearest multiple of `output.rounding_grid()`. The result prints in few digits.
+double RoundOutput(const v1::PlanOutput& output, double value);
+
+}  // namespace keylease::compiler

@@ -55,10 +55,32 @@ absl::StatusOr<CsvFile> CsvFile::Open(const std::filesystem::path& path) {
   file.path_ = path;
   file.file_.reset(std::fopen(path.c_str(), "rbe"));
   if (!file.file_) return MakeFileError("open", path, errno);
-  KL_RETURN_IF_ERROR(file.FillBlock());
+  if (std::fseek(file.file_.get(), 0, SEEK_SET) != 0)
+    KL_RETURN_IF_ERROR(file.CopyToTemporaryFile());
+  KL_RETURN_IF_ERROR(file.Rewind());
   KL_RETURN_IF_ERROR(CheckFileType(path, file.block_));
-  if (file.block_.starts_with(kUtf8ByteOrderMark)) file.block_.erase(0, kUtf8ByteOrderMark.size());
   return file;
+}
+
+absl::Status CsvFile::CopyToTemporaryFile() {
+  decltype(file_) copy(std::tmpfile(), std::fclose);
+  if (!copy) return MakeFileError("create a temporary copy of", path_, errno);
+  do {
+    KL_RETURN_IF_ERROR(FillBlock());
+    if (std::fwrite(block_.data(), 1, block_.size(), copy.get()) != block_.size()) {
+      return MakeFileError("write a temporary copy of", path_, errno);
+    }
+  } while (!block_.empty());
+  file_ = std::move(copy);
+  return absl::OkStatus();
+}
+
+absl::Status CsvFile::Rewind() {
+  if (std::fseek(file_.get(), 0, SEEK_SET) != 0) return MakeFileError("rewind", path_, errno);
+  has_returned_head_ = false;
+  KL_RETURN_IF_ERROR(FillBlock());
+  if (block_.starts_with(kUtf8ByteOrderMark)) block_.erase(0, kUtf8ByteOrderMark.size());
+  return absl::OkStatus();
 }
 
 absl::Status CsvFile::FillBlock() {
@@ -76,11 +98,10 @@ absl::StatusOr<std::string_view> CsvFile::ReadBlock() {
   return std::string_view(block_);
 }
 
-CsvRowReader::CsvRowReader(CsvFile file, char delimiter)
-    : CsvRowReader(std::move(file), {}, delimiter) {}
+CsvRowReader::CsvRowReader(CsvFile& file, char delimiter) : CsvRowReader(&file, {}, delimiter) {}
 
-CsvRowReader::CsvRowReader(std::optional<CsvFile> file, std::string_view unparsed, char delimiter)
-    : file_(std::move(file)), unparsed_(unparsed) {
+CsvRowReader::CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter)
+    : file_(file), unparsed_(unparsed) {
   // Without CSV_STRICT, a stray quote would silently join several rows into one cell.
   csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser_, delimiter);
@@ -91,7 +112,7 @@ CsvRowReader::~CsvRowReader() { csv_free(&parser_); }
 
 std::vector<CsvRow> CsvRowReader::PreviewRows(const CsvFile& file, char delimiter,
                                               size_t max_row_count) {
-  CsvRowReader reader(std::nullopt, file.GetHead(), delimiter);
+  CsvRowReader reader(nullptr, file.GetHead(), delimiter);
   std::vector<CsvRow> rows;
   while (rows.size() < max_row_count) {
     const absl::StatusOr<const CsvRow*> row = reader.ReadRow();
@@ -105,7 +126,7 @@ absl::StatusOr<const CsvRow*> CsvRowReader::ReadRow() {
   has_row_ = false;
   row_bytes_ = 0;
   while (!has_row_ && !is_finished_) {
-    if (unparsed_.empty() && file_) {
+    if (unparsed_.empty() && file_ != nullptr) {
       KL_ASSIGN_OR_RETURN(unparsed_, file_->ReadBlock());
     }
     is_finished_ = unparsed_.empty();

@@ -7,7 +7,6 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,8 +30,11 @@ struct CsvRow {
 // The bytes of a file or pipe, without a UTF-8 byte-order mark. Not thread-safe.
 class CsvFile {
  public:
-  // Refuses workbooks and UTF-16 text, saying how to convert them.
+  // Refuses workbooks and UTF-16 text, saying how to convert them. A pipe is copied to an unnamed
+  // temporary file, so that it can be read twice.
   static absl::StatusOr<CsvFile> Open(const std::filesystem::path& path);
+
+  absl::Status Rewind();
 
   // The first block, of up to kMaxRowBytes. Valid until the second call of ReadBlock.
   std::string_view GetHead() const { return block_; }
@@ -41,6 +43,7 @@ class CsvFile {
   absl::StatusOr<std::string_view> ReadBlock();
 
  private:
+  absl::Status CopyToTemporaryFile();
   absl::Status FillBlock();
 
   std::filesystem::path path_;
@@ -52,7 +55,8 @@ class CsvFile {
 // Splits a CsvFile into rows, reusing one row's memory. Not thread-safe.
 class CsvRowReader {
  public:
-  CsvRowReader(CsvFile file, char delimiter);
+  // `file` must be at its start and outlive the reader.
+  CsvRowReader(CsvFile& file, char delimiter);
   CsvRowReader(const CsvRowReader&) = delete;
   CsvRowReader& operator=(const CsvRowReader&) = delete;
   ~CsvRowReader();
@@ -64,14 +68,15 @@ class CsvRowReader {
   absl::StatusOr<const CsvRow*> ReadRow();
 
  private:
-  CsvRowReader(std::optional<CsvFile> file, std::string_view unparsed, char delimiter);
+  CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter);
 
   static void HandleCell(void* text, size_t size, void* reader);
   static void HandleRowEnd(int terminator, void* reader);
   absl::Status ParseLine();
   absl::Status MakeRowError(std::string_view problem) const;
 
-  std::optional<CsvFile> file_;
+  // Null for a preview.
+  CsvFile* file_;
   std::string_view unparsed_;
   csv_parser parser_{};
   CsvRow row_;

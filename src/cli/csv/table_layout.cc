@@ -98,13 +98,13 @@ bool HasDataCell(const CsvRow& row) {
   return std::any_of(row.cells.begin(), row.cells.end(), IsDataCell);
 }
 
-// A title has no number, and is narrower than the table or, in a table of one column, is followed
-// by a blank row and the header.
+// A title has no number. It is one cell above a wider table, or else precedes the header and is
+// narrower than that or separated from it.
 bool IsTitle(const CsvRow& row, const CsvRow& next_row, size_t column_count) {
-  if (HasDataCell(row) || HasDataCell(next_row)) return false;
-  return row.GetWidth() < column_count ||
-         (row.GetWidth() == 1 && next_row.number > row.number + 1) ||
-         row.GetWidth() < next_row.GetWidth();
+  if (HasDataCell(row)) return false;
+  if (row.GetWidth() == 1 && column_count > 1) return true;
+  return !HasDataCell(next_row) && (row.GetWidth() < next_row.GetWidth() ||
+                                    (row.GetWidth() == 1 && next_row.number > row.number + 1));
 }
 
 // Data frames without column names are saved with the header 0, 1, 2, ... above fractional values.

@@ -27,8 +27,15 @@ absl::StatusOr<TableReader> TableReader::Open(const std::filesystem::path& path,
   TableReader reader;
   reader.path_ = path;
   reader.layout_ = *std::move(layout);
-  reader.rows_ = std::make_unique<CsvRowReader>(std::move(file), reader.layout_.delimiter);
+  reader.file_ = std::make_unique<CsvFile>(std::move(file));
+  KL_RETURN_IF_ERROR(reader.Rewind());
   return reader;
+}
+
+absl::Status TableReader::Rewind() {
+  previous_record_row_ = 0;
+  rows_ = std::make_unique<CsvRowReader>(*file_, layout_.delimiter);
+  return file_->Rewind();
 }
 
 absl::StatusOr<bool> TableReader::ReadRecord() {

@@ -18,6 +18,9 @@ class TableReader {
   static absl::StatusOr<TableReader> Open(const std::filesystem::path& path,
                                           const TableSchema& schema, const CsvDialect& dialect);
 
+  // Returns to the position before the first record.
+  absl::Status Rewind();
+
   // Advances to the next record, skipping blank rows. Returns false at the end.
   absl::StatusOr<bool> ReadRecord();
 
@@ -38,6 +41,7 @@ class TableReader {
 
   std::string path_;
   TableLayout layout_;
+  std::unique_ptr<CsvFile> file_;
   std::unique_ptr<CsvRowReader> rows_;
   const CsvRow* row_ = nullptr;
   uint64_t previous_record_row_ = 0;

@@ -4,10 +4,11 @@
 
 namespace keylease {
 
-EventLoop::EventLoop(Task after_batch)
-    : after_batch_(std::move(after_batch)), thread_([this] { Run(); }) {}
-
 EventLoop::~EventLoop() { Stop(); }
+
+void EventLoop::Start() {
+  thread_ = std::thread([this] { Run(); });
+}
 
 void EventLoop::Post(Task task) {
   const std::lock_guard lock(mutex_);

@@ -17,9 +17,13 @@ class EventLoop {
   using Clock = std::chrono::steady_clock;
   using Task = std::function<void()>;
 
-  // `after_batch` runs each time the functions that were due have run.
-  explicit EventLoop(Task after_batch = {});
+  // Starts at once.
+  EventLoop() { Start(); }
+  // Runs nothing until Start. `after_batch` runs each time the functions that were due have run.
+  explicit EventLoop(Task after_batch) : after_batch_(std::move(after_batch)) {}
   ~EventLoop();
+
+  void Start();
 
   void Post(Task task);
   void PostAt(Clock::time_point time, Task task);

@@ -40,6 +40,10 @@ absl::Status ValidateJobId(std::string_view job_id) {
       fmt::format("job identifier {} is not 32 lower-case hexadecimal digits", QuoteText(job_id)));
 }
 
+uint64_t GetJobCreationTime(const std::string& job_id) {
+  return std::stoull(job_id.substr(0, 12), nullptr, 16);
+}
+
 absl::Status ValidateName(std::string_view kind, std::string_view name) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || character == '.' || character == '_' ||

@@ -17,6 +17,8 @@ uint64_t GetUnixMilliseconds();
 // Returns 32 hexadecimal digits: 48 bits of Unix milliseconds, then 80 random bits.
 std::string GenerateJobId();
 absl::Status ValidateJobId(std::string_view job_id);
+// In Unix milliseconds. Requires a valid identifier.
+uint64_t GetJobCreationTime(const std::string& job_id);
 
 // Checks a tenant, node or secret name: 1 to 63 ASCII letters, digits, '.', '_' or '-', starting
 // with a letter or digit. Such a name is safe in a path, an object name and a metric label.

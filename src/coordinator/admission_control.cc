@@ -1,0 +1,219 @@
+#include "coordinator/admission_control.h"
+
+#include <fmt/format.h>
+
+#include "common/digest.h"
+#include "common/format_version.h"
+#include "common/generation_identity.h"
+#include "common/identifiers.h"
+#include "common/metrics.h"
+#include "common/object_names.h"
+#include "compiler/plan.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::minutes kAdmissionLifetime{5};
+constexpr std::chrono::seconds kExpiryCheckInterval{5};
+constexpr std::chrono::seconds kRetryHint{1};
+constexpr uint32_t kDefaultTimeoutSeconds = 3600;
+// Bounds etcd while archival cannot keep up, as when a store group is down.
+constexpr size_t kMaxRecentJobCount = 250'000;
+
+absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader& header) {
+  if (!tenant.has_current()) {
+    return MakeError(
+        ErrorCode::kMissingKey,
+        fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant.name()));
+  }
+  const v1::GenerationIdentity& current = tenant.current().identity();
+  if (IsSameGeneration(header.identity(), current)) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kStaleGeneration,
+      fmt::format(
+          "job {} is encrypted under {}, but the current one is {}; encrypt the batch again",
+          header.job_id(), DescribeGeneration(header.identity()), DescribeGeneration(current)));
+}
+
+absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {
+  if (IsSameGeneration(known.identity(), submitted.identity()) &&
+      known.plan_digest() == submitted.plan_digest() &&
+      known.record_count() == submitted.record_count()) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kAlreadyExists,
+                   fmt::format("job identifier {} belongs to a batch with another generation, plan "
+                               "or record count",
+                               submitted.job_id()));
+}
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs)
+    : context_(dependencies.context),
+      caches_(dependencies.caches),
+      table_(dependencies.table),
+      tickets_(dependencies.tickets),
+      scheduler_(dependencies.scheduler),
+      jobs_(jobs) {
+  context_.GetLoop().PostPeriodically(kExpiryCheckInterval, [this] { ExpireAdmissions(); });
+}
+
+void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, const v1::JobHeader& header,
+                                Reply reply) {
+  if (!tenant.has_current()) {
+    return context_.FailWhenDurable(std::move(reply), CheckGeneration(tenant, header));
+  }
+  v1::ObjectReference plan;
+  plan.set_group(tenant.home_group());
+  plan.set_name(GetPlanName(tenant.name(), header.plan_digest()));
+  plan.set_digest(header.plan_digest());
+  // The lookup comes last, because its answer is exact only while its callback runs.
+  auto on_loaded = [this, &tenant, header,
+                    reply = std::move(reply)](absl::StatusOr<JobDefinition> definition) {
+    table_.Find(tenant, header.job_id(),
+                [this, &tenant, header, reply,
+                 definition = std::move(definition)](const absl::StatusOr<JobPointer>& job) {
+                  if (job.ok()) return ReplyWithKnownJob(*job, header, reply);
+                  if (!HasErrorCode(job.status(), ErrorCode::kNotFound)) {
+                    return context_.FailWhenDurable(reply, job.status());
+                  }
+                  const auto admission = GrantAdmission(tenant, header, definition);
+                  if (!admission.ok()) return context_.FailWhenDurable(reply, admission.status());
+                  v1::TenantResponse response;
+                  response.mutable_admission()->set_input_prefix(FormatInputPrefix(**admission));
+                  *response.mutable_admission()->mutable_plan() =
+                      (*admission)->definition.plan.reference;
+                  reply(std::move(response));
+                });
+  };
+  LoadJobDefinition(context_, caches_, plan, tenant.current().manifest(), std::move(on_loaded));
+}
+
+absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmission(
+    const v1::TenantRecord& tenant, const v1::JobHeader& header,
+    const absl::StatusOr<JobDefinition>& definition) {
+  KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
+  const JobKey key(tenant.name(), header.job_id());
+  const auto expiry = EventLoop::Clock::now() + kAdmissionLifetime;
+  if (const auto known = admissions_.find(key); known != admissions_.end()) {
+    KL_RETURN_IF_ERROR(CheckSameJob(known->second.header, header));
+    known->second.expiry = expiry;
+    return &known->second;
+  }
+  if (HasErrorCode(definition.status(), ErrorCode::kNotFound)) {
+    return MakeError(ErrorCode::kPlanMismatch,
+                     fmt::format("tenant {} has no plan {}; encrypt the batch again", tenant.name(),
+                                 EncodeHex(header.plan_digest())));
+  }
+  KL_RETURN_IF_ERROR(definition.status());
+  if (!IsSameGeneration(definition->manifest.message->identity(), header.identity())) {
+    return MakeError(ErrorCode::kUnavailable, "the generation changed during admission");
+  }
+  const v1::Plan& plan = *definition->plan.message;
+  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, header.record_count()));
+  KL_RETURN_IF_ERROR(compiler::CheckKeysCoverPlan(plan, *definition->manifest.message));
+  if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
+    static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
+    refused_count.Increment();
+    return capacity;
+  }
+  ++admission_counts_[tenant.name()];
+  return &(admissions_[key] = {header, *definition, tickets_.IssueTicket(), expiry});
+}
+
+absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
+                                             const v1::JobHeader& header, const v1::Plan& plan) {
+  const size_t open_count = admission_counts_[tenant.name()] +
+                            jobs_.CountOpenJobs(tenant.name(), header.identity().generation());
+  if (open_count >= tenant.settings().open_job_quota()) {
+    return MakeError(ErrorCode::kOverloaded,
+                     fmt::format("tenant {} has reached its quota of {} unfinished jobs",
+                                 tenant.name(), tenant.settings().open_job_quota()),
+                     kRetryHint);
+  }
+  if (table_.GetRecentJobs().size() >= kMaxRecentJobCount) {
+    return MakeError(
+        ErrorCode::kOverloaded,
+        fmt::format("the cell has reached its limit of {} unarchived jobs", kMaxRecentJobCount),
+        kRetryHint);
+  }
+  return scheduler_.CheckAdmission(tenant.name(), plan, header.record_count());
+}
+
+void AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
+                                 const v1::TenantRequest::AcceptJob& request, Reply reply) {
+  const absl::StatusOr<JobPointer> job = StartAdmittedJob(tenant, request);
+  if (!job.ok()) return context_.FailWhenDurable(std::move(reply), job.status());
+  jobs_.ReplyWithJob(*job, request.wait_ms(), std::move(reply));
+}
+
+absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
+    const v1::TenantRecord& tenant, const v1::TenantRequest::AcceptJob& request) {
+  // Another submission may have used the admission. Either way, a retry finds out.
+  const auto make_expired_error = [&] {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("the admission of job {} has ended", request.header().job_id()));
+  };
+  const auto entry = admissions_.find({tenant.name(), request.header().job_id()});
+  if (entry == admissions_.end()) return make_expired_error();
+  const Admission admission = entry->second;
+  const std::string prefix = FormatInputPrefix(admission);
+  for (const v1::ObjectReference& input : request.inputs()) {
+    if (!input.name().starts_with(prefix)) return make_expired_error();
+  }
+  EraseAdmission(entry);
+  if (absl::Status status = CheckGeneration(tenant, admission.header); !status.ok()) {
+    tickets_.ReleaseTicket(admission.ticket);
+    return status;
+  }
+
+  const auto job = std::make_shared<v1::JobRecord>();
+  job->set_format_version(kFormatVersion);
+  *job->mutable_header() = admission.header;
+  job->set_circuit_name(admission.definition.plan.message->circuit_name());
+  job->set_state(v1::JOB_STATE_QUEUED);
+  *job->mutable_plan() = admission.definition.plan.reference;
+  *job->mutable_manifest() = admission.definition.manifest.reference;
+  *job->mutable_inputs() = request.inputs();
+  job->set_ticket(admission.ticket);
+  job->set_accepted_unix_ms(GetUnixMilliseconds());
+  const uint64_t timeout_s =
+      admission.header.timeout_s() != 0 ? admission.header.timeout_s() : kDefaultTimeoutSeconds;
+  job->set_deadline_unix_ms(job->accepted_unix_ms() + timeout_s * 1000);
+  jobs_.StartJob(job, admission.definition);
+  return job;
+}
+
+void AdmissionControl::ReplyWithKnownJob(const JobPointer& job, const v1::JobHeader& header,
+                                         Reply reply) {
+  if (const absl::Status status = CheckSameJob(job->header(), header); !status.ok()) {
+    return context_.FailWhenDurable(std::move(reply), status);
+  }
+  jobs_.ReplyWithJob(job, 0, std::move(reply));
+}
+
+std::string AdmissionControl::FormatInputPrefix(const Admission& admission) const {
+  return GetInputPrefix(context_.GetCellName(), admission.ticket,
+                        admission.header.identity().tenant(), admission.header.job_id());
+}
+
+AdmissionControl::Admissions::iterator AdmissionControl::EraseAdmission(
+    Admissions::iterator admission) {
+  --admission_counts_[admission->first.first];
+  return admissions_.erase(admission);
+}
+
+void AdmissionControl::ExpireAdmissions() {
+  const auto now = EventLoop::Clock::now();
+  for (auto entry = admissions_.begin(); entry != admissions_.end();) {
+    if (entry->second.expiry > now) {
+      ++entry;
+      continue;
+    }
+    tickets_.ReleaseTicket(entry->second.ticket);
+    entry = EraseAdmission(entry);
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,13 @@
+// The coordinator role.
+#pragma once
+
+#include <memory>
+
+#include "common/node.h"
+
+namespace keylease::coordinator {
+
+// Starts as a standby, and leads the cell whenever it wins the election.
+absl::StatusOr<std::unique_ptr<Node>> StartCoordinator(const v1::NodeConfig& config);
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,45 @@
+#include "coordinator/job_loader.h"
+
+#include <memory>
+
+#include "common/format_version.h"
+#include "common/status_join.h"
+#include "compiler/plan.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr size_t kPlanCacheBytes = size_t{1} << 30;
+constexpr size_t kManifestCacheBytes = size_t{64} << 20;
+
+template <typename Message>
+auto MakeAssignment(store::StoredMessage<Message>& target, StatusJoin& join) {
+  return [&target, finish = join.AddOperation()](
+             const absl::StatusOr<store::StoredMessage<Message>>& result) {
+    if (result.ok()) target = *result;
+    finish(result.status());
+  };
+}
+
+}  // namespace
+
+ObjectCaches::ObjectCaches()
+    : plans(kPlanCacheBytes, compiler::ParsePlan),
+      manifests(kManifestCacheBytes, [](std::string_view bytes) {
+        return ParseVersioned<v1::Manifest>("manifest", bytes);
+      }) {}
+
+void LoadJobDefinition(TermContext& context, ObjectCaches& caches, const v1::ObjectReference& plan,
+                       const v1::ObjectReference& manifest,
+                       std::function<void(absl::StatusOr<JobDefinition>)> done) {
+  const auto definition = std::make_shared<JobDefinition>();
+  StatusJoin join(
+      context.BindToLoop([definition, done = std::move(done)](const absl::Status& status) {
+        if (!status.ok()) return done(status);
+        done(std::move(*definition));
+      }));
+  caches.plans.Get(context.GetStores(), plan, MakeAssignment(definition->plan, join));
+  caches.manifests.Get(context.GetStores(), manifest, MakeAssignment(definition->manifest, join));
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,221 @@
+#include "coordinator/job_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/identifiers.h"
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "common/status.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kDeadlineCheckInterval{200};
+constexpr milliseconds kLoadRetryDelay{500};
+
+std::pair<std::string, uint64_t> GetGenerationKey(const v1::JobRecord& job) {
+  return {job.header().identity().tenant(), job.header().identity().generation()};
+}
+
+v1::JobState GetOutcomeState(const absl::Status& status) {
+  if (status.ok()) return v1::JOB_STATE_SUCCEEDED;
+  return HasErrorCode(status, ErrorCode::kCancelled) ? v1::JOB_STATE_CANCELLED
+                                                     : v1::JOB_STATE_FAILED;
+}
+
+void ReportOutcome(const v1::JobRecord& job) {
+  const auto get_counter = [](const char* state) {
+    return &GetCounter("jobs_finished_total", "Jobs with an outcome", {{"state", state}});
+  };
+  static const std::map<v1::JobState, prometheus::Counter*> kCounters = {
+      {v1::JOB_STATE_SUCCEEDED, get_counter("succeeded")},
+      {v1::JOB_STATE_FAILED, get_counter("failed")},
+      {v1::JOB_STATE_CANCELLED, get_counter("cancelled")}};
+  static auto& durations =
+      GetDurationHistogram("job_duration_seconds", "Time from acceptance to outcome");
+  const double duration_s =
+      static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms()) / 1000.0;
+  kCounters.at(job.state())->Increment();
+  durations.Observe(duration_s);
+  LogEvent(job.state() == v1::JOB_STATE_FAILED ? LogLevel::kWarning : LogLevel::kInfo,
+           "job_finished",
+           {{"tenant", job.header().identity().tenant()},
+            {"job_id", job.header().job_id()},
+            {"duration_s", duration_s},
+            {"code", job.error().code()},
+            {"error", job.error().message()}});
+}
+
+}  // namespace
+
+JobManager::JobManager(const Dependencies& dependencies)
+    : context_(dependencies.context),
+      caches_(dependencies.caches),
+      table_(dependencies.table),
+      tickets_(dependencies.tickets),
+      collector_(dependencies.collector),
+      scheduler_(dependencies.scheduler) {
+  context_.GetLoop().PostPeriodically(kDeadlineCheckInterval, [this] { ExpireDeadlines(); });
+}
+
+void JobManager::Recover() {
+  for (const auto& [key, job] : table_.GetRecentJobs()) {
+    if (HasOutcome(*job)) {
+      collector_.ScheduleArchival(job);
+      continue;
+    }
+    job->set_has_losing_attempts(true);
+    tickets_.HoldTicket(job->ticket());
+    OpenRecord(job);
+    ResumeJob(job);
+  }
+}
+
+void JobManager::OpenRecord(const JobPointer& job) {
+  // The timeout bounds the remaining time even if this node's clock is behind.
+  const int64_t remaining_ms =
+      std::min(static_cast<int64_t>(job->deadline_unix_ms() - GetUnixMilliseconds()),
+               static_cast<int64_t>(job->deadline_unix_ms() - job->accepted_unix_ms()));
+  open_jobs_[GetJobKey(*job)] = {job, Clock::now() + milliseconds(remaining_ms)};
+  ++open_job_counts_[GetGenerationKey(*job)];
+}
+
+void JobManager::ResumeJob(const JobPointer& job) {
+  if (HasOutcome(*job)) return;
+  LoadJobDefinition(context_, caches_, job->plan(), job->manifest(),
+                    [this, job](const absl::StatusOr<JobDefinition>& definition) {
+                      if (definition.ok()) return ScheduleJob(job, *definition);
+                      if (!IsRetryable(definition.status())) {
+                        return FailJob(GetJobKey(*job), definition.status());
+                      }
+                      context_.GetLoop().PostAfter(kLoadRetryDelay,
+                                                   [this, job] { ResumeJob(job); });
+                    });
+}
+
+void JobManager::StartJob(const JobPointer& job, const JobDefinition& definition) {
+  static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
+  OpenRecord(job);
+  table_.Save(job, [this, job, definition] {
+    accepted_count.Increment();
+    LogEvent(LogLevel::kDebug, "job_accepted",
+             {{"tenant", job->header().identity().tenant()}, {"job_id", job->header().job_id()}});
+    ScheduleJob(job, definition);
+  });
+}
+
+void JobManager::ScheduleJob(const JobPointer& job, const JobDefinition& definition) {
+  if (HasOutcome(*job)) return;
+  scheduler_.AddJob({job, definition.plan.message, definition.manifest.message});
+}
+
+void JobManager::CompleteJob(placement::JobCompletion completion) {
+  auto entry = open_jobs_.extract({completion.tenant, completion.job_id});
+  if (entry.empty()) return;
+  const JobPointer job = entry.mapped().record;
+  const auto count = open_job_counts_.find(GetGenerationKey(*job));
+  if (--count->second == 0) open_job_counts_.erase(count);
+  tickets_.ReleaseTicket(job->ticket());
+
+  job->set_state(GetOutcomeState(completion.status));
+  job->set_finished_unix_ms(GetUnixMilliseconds());
+  if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
+  if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
+  for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
+  for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
+  table_.Save(job, [this, job, waiters = std::move(entry.mapped().waiters)] {
+    for (const Waiter& waiter : waiters) waiter.reply(DescribeJob(*job));
+    ReportOutcome(*job);
+    collector_.ScheduleArchival(job);
+  });
+}
+
+void JobManager::FailJob(const JobKey& key, const absl::Status& error) {
+  placement::JobCompletion completion =
+      scheduler_.RemoveJob(key.first, key.second)
+          .value_or(placement::JobCompletion{.tenant = key.first, .job_id = key.second});
+  completion.status = error;
+  CompleteJob(std::move(completion));
+}
+
+void JobManager::CancelJob(const JobPointer& job) {
+  FailJob(GetJobKey(*job), MakeError(ErrorCode::kCancelled,
+                                     fmt::format("job {} was cancelled", job->header().job_id())));
+}
+
+void JobManager::DeleteJob(const JobPointer& job) {
+  CancelJob(job);
+  const bool was_archived = !table_.GetRecentJobs().contains(GetJobKey(*job));
+  job->set_deleted(true);
+  job->clear_tasks();
+  table_.Save(job);
+  if (was_archived) collector_.ScheduleArchival(job);
+}
+
+void JobManager::FailGeneration(const std::string& tenant, uint64_t generation,
+                                const absl::Status& error) {
+  std::vector<JobKey> keys;
+  for (auto entry = open_jobs_.lower_bound({tenant, ""});
+       entry != open_jobs_.end() && entry->first.first == tenant; ++entry) {
+    if (entry->second.record->header().identity().generation() == generation) {
+      keys.push_back(entry->first);
+    }
+  }
+  for (const JobKey& key : keys) FailJob(key, error);
+}
+
+size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation) const {
+  const auto count = open_job_counts_.find({tenant, generation});
+  return count == open_job_counts_.end() ? 0 : count->second;
+}
+
+void JobManager::ReplyWithJob(const JobPointer& job, uint32_t wait_ms, Reply reply) {
+  if (HasOutcome(*job) || wait_ms == 0) {
+    return context_.ReplyWhenDurable(std::move(reply), DescribeJob(*job));
+  }
+  open_jobs_.at(GetJobKey(*job))
+      .waiters.push_back({Clock::now() + milliseconds(wait_ms), std::move(reply)});
+}
+
+v1::TenantResponse JobManager::DescribeJob(const v1::JobRecord& job) const {
+  v1::TenantResponse response;
+  v1::JobRecord& description = *response.mutable_job() = job;
+  description.clear_inputs();
+  const auto [tenant, job_id] = GetJobKey(job);
+  if (!HasOutcome(job) && scheduler_.IsJobRunning(tenant, job_id)) {
+    description.set_state(v1::JOB_STATE_RUNNING);
+    for (v1::TaskTrace& trace : scheduler_.GetJobTraces(tenant, job_id)) {
+      *description.add_tasks() = std::move(trace);
+    }
+  }
+  return response;
+}
+
+void JobManager::ExpireDeadlines() {
+  static auto& open_job_count = GetGauge("open_jobs", "Accepted jobs without an outcome");
+  open_job_count.Set(static_cast<double>(open_jobs_.size()));
+  const Clock::time_point now = Clock::now();
+  std::vector<JobPointer> expired_jobs;
+  for (auto& entry : open_jobs_) {
+    OpenJob& job = entry.second;
+    if (job.deadline <= now) expired_jobs.push_back(job.record);
+    std::erase_if(job.waiters, [&](const Waiter& waiter) {
+      if (waiter.deadline > now) return false;
+      context_.ReplyWhenDurable(waiter.reply, DescribeJob(*job.record));
+      return true;
+    });
+  }
+  for (const JobPointer& job : expired_jobs) {
+    FailJob(GetJobKey(*job),
+            MakeError(ErrorCode::kDeadlineExceeded,
+                      fmt::format("job {} did not finish within its timeout of {} s",
+                                  job->header().job_id(),
+                                  (job->deadline_unix_ms() - job->accepted_unix_ms()) / 1000)));
+  }
+}
+
+}  // namespace keylease::coordinator

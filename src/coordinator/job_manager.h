@@ -1,0 +1,85 @@
+// Takes each accepted job to exactly one outcome.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "coordinator/collector.h"
+#include "coordinator/job_loader.h"
+#include "coordinator/job_table.h"
+#include "coordinator/term_context.h"
+#include "coordinator/ticket_book.h"
+#include "placement/scheduler.h"
+
+namespace keylease::coordinator {
+
+class JobManager {
+ public:
+  struct Dependencies {
+    TermContext& context;
+    ObjectCaches& caches;
+    JobTable& table;
+    TicketBook& tickets;
+    Collector& collector;
+    placement::Scheduler& scheduler;
+  };
+
+  explicit JobManager(const Dependencies& dependencies);
+
+  // Resumes the jobs that the table recovered.
+  void Recover();
+
+  // Commits the acceptance of `job`, which holds a ticket, and then schedules it.
+  void StartJob(const JobPointer& job, const JobDefinition& definition);
+
+  // Commits the outcome, unless the job already has one.
+  void CompleteJob(placement::JobCompletion completion);
+
+  // Replies when the job has a durable outcome, or after `wait_ms`.
+  void ReplyWithJob(const JobPointer& job, uint32_t wait_ms, Reply reply);
+
+  // Does nothing if the job has an outcome.
+  void CancelJob(const JobPointer& job);
+  // `job` is what JobTable::Find has just returned.
+  void DeleteJob(const JobPointer& job);
+
+  void FailGeneration(const std::string& tenant, uint64_t generation, const absl::Status& error);
+
+  size_t CountOpenJobs() const { return open_jobs_.size(); }
+  size_t CountOpenJobs(const std::string& tenant, uint64_t generation) const;
+
+ private:
+  using Clock = EventLoop::Clock;
+
+  struct Waiter {
+    Clock::time_point deadline;
+    Reply reply;
+  };
+  struct OpenJob {
+    JobPointer record;
+    Clock::time_point deadline;
+    std::vector<Waiter> waiters;
+  };
+
+  void OpenRecord(const JobPointer& job);
+  void ResumeJob(const JobPointer& job);
+  void ScheduleJob(const JobPointer& job, const JobDefinition& definition);
+  void FailJob(const JobKey& key, const absl::Status& error);
+  void ExpireDeadlines();
+  v1::TenantResponse DescribeJob(const v1::JobRecord& job) const;
+
+  TermContext& context_;
+  ObjectCaches& caches_;
+  JobTable& table_;
+  TicketBook& tickets_;
+  Collector& collector_;
+  placement::Scheduler& scheduler_;
+  std::map<JobKey, OpenJob> open_jobs_;
+  // By tenant and generation.
+  std::map<std::pair<std::string, uint64_t>, size_t> open_job_counts_;
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,195 @@
+#include "coordinator/job_table.h"
+
+#include <fmt/format.h>
+
+#include "common/format_version.h"
+#include "common/object_names.h"
+#include "common/status_join.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr char kJobKeyPrefix[] = "jobs/";
+constexpr char kArchivedKeyPrefix[] = "archived/";
+constexpr size_t kListPageSize = 500;
+
+// By job identifier.
+using JobPage = std::map<std::string, v1::JobRecord>;
+
+std::string FormatRecordKey(const JobKey& key) {
+  return kJobKeyPrefix + key.first + "/" + key.second;
+}
+
+absl::Status MakeNotFoundError(const JobKey& key) {
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("tenant {} has no job {}", key.first, key.second));
+}
+
+absl::Status MakeDeletedError(const JobKey& key) {
+  return MakeError(
+      ErrorCode::kDeleted,
+      fmt::format("job {} was deleted; to run its batch again, encrypt it again", key.second));
+}
+
+absl::StatusOr<JobPointer> ParseArchivedJob(const JobKey& key,
+                                            const absl::StatusOr<store::Object>& object) {
+  if (HasErrorCode(object.status(), ErrorCode::kNotFound)) return MakeNotFoundError(key);
+  if (HasErrorCode(object.status(), ErrorCode::kDeleted)) return MakeDeletedError(key);
+  KL_RETURN_IF_ERROR(object.status());
+  KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", object->content));
+  return std::make_shared<v1::JobRecord>(std::move(job));
+}
+
+absl::StatusOr<std::vector<v1::JobRecord>> ParseJobRecords(
+    const std::vector<store::Object>& objects) {
+  std::vector<v1::JobRecord> jobs;
+  for (const store::Object& object : objects) {
+    KL_ASSIGN_OR_RETURN(jobs.emplace_back(),
+                        ParseVersioned<v1::JobRecord>("job record", object.content));
+  }
+  return jobs;
+}
+
+v1::JobRecord SummarizeJob(v1::JobRecord job) {
+  job.clear_plan();
+  job.clear_manifest();
+  job.clear_inputs();
+  job.clear_results();
+  job.clear_tasks();
+  return job;
+}
+
+// A recent record takes precedence over an archived one, which it may have marked as deleted.
+v1::TenantResponse MergePages(JobPage page, std::vector<v1::JobRecord> archived_jobs) {
+  for (v1::JobRecord& job : archived_jobs) {
+    const std::string job_id = job.header().job_id();
+    page.try_emplace(job_id, SummarizeJob(std::move(job)));
+  }
+  v1::TenantResponse response;
+  size_t visited_count = 0;
+  for (auto& [job_id, job] : page) {
+    if (!job.deleted()) *response.add_jobs() = std::move(job);
+    if (++visited_count == kListPageSize) {
+      response.set_next_start_after_job_id(job_id);
+      break;
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+JobKey GetJobKey(const v1::JobRecord& job) {
+  return {job.header().identity().tenant(), job.header().job_id()};
+}
+
+absl::Status JobTable::Recover(const metadata::Snapshot& snapshot) {
+  KL_RETURN_IF_ERROR(
+      VisitRecords(snapshot, kArchivedKeyPrefix, [this](const auto& tenant, const auto& job_id) {
+        greatest_archived_ids_[tenant] = job_id;
+        return absl::OkStatus();
+      }));
+  return VisitRecords(snapshot, kJobKeyPrefix, [this](const auto& /*key*/, const auto& value) {
+    KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", value));
+    const JobKey key = GetJobKey(job);
+    recent_jobs_[key] = std::make_shared<v1::JobRecord>(std::move(job));
+    return absl::OkStatus();
+  });
+}
+
+void JobTable::Find(const v1::TenantRecord& tenant, const std::string& job_id, FindCallback done) {
+  const JobKey key(tenant.name(), job_id);
+  if (const auto recent = recent_jobs_.find(key); recent != recent_jobs_.end()) {
+    if (recent->second->deleted()) return done(MakeDeletedError(key));
+    return done(recent->second);
+  }
+  if (job_id > greatest_archived_ids_[tenant.name()]) return done(MakeNotFoundError(key));
+  Lookup& lookup = lookups_[key];
+  lookup.callbacks.push_back(std::move(done));
+  if (lookup.callbacks.size() == 1) ReadArchive(tenant, key);
+}
+
+void JobTable::ReadArchive(const v1::TenantRecord& tenant, const JobKey& key) {
+  context_.GetStores().GetByNameAsync(
+      tenant.home_group(), GetJobRecordPrefix(key.first) + key.second,
+      context_.BindToLoop([this, &tenant, key](const absl::StatusOr<store::Object>& object) {
+        const Lookup lookup = std::move(lookups_.extract(key).mapped());
+        const absl::StatusOr<JobPointer> archived = ParseArchivedJob(key, object);
+        for (const FindCallback& done : lookup.callbacks) {
+          if (lookup.is_stale || recent_jobs_.contains(key)) {
+            Find(tenant, key.second, done);
+          } else {
+            done(archived);
+          }
+        }
+      }));
+}
+
+void JobTable::Save(const JobPointer& job, EventLoop::Task on_durable) {
+  const JobKey key = GetJobKey(*job);
+  recent_jobs_[key] = job;
+  context_.Commit({metadata::Mutation::Put(FormatRecordKey(key), job->SerializeAsString())},
+                  std::move(on_durable));
+}
+
+void JobTable::RemoveArchived(const JobKey& key) {
+  std::vector<metadata::Mutation> mutations = {metadata::Mutation::Delete(FormatRecordKey(key))};
+  if (std::string& greatest_id = greatest_archived_ids_[key.first]; key.second > greatest_id) {
+    greatest_id = key.second;
+    mutations.push_back(metadata::Mutation::Put(kArchivedKeyPrefix + key.first, greatest_id));
+  }
+  context_.Commit(std::move(mutations));
+  if (const auto lookup = lookups_.find(key); lookup != lookups_.end()) {
+    lookup->second.is_stale = true;
+  }
+  recent_jobs_.erase(key);
+}
+
+void JobTable::List(const v1::TenantRecord& tenant, const std::string& start_after_job_id,
+                    Reply reply) {
+  // Memory is read first: a job that leaves it afterwards is already in the archive.
+  JobPage page;
+  for (auto entry = recent_jobs_.upper_bound({tenant.name(), start_after_job_id});
+       entry != recent_jobs_.end() && entry->first.first == tenant.name() &&
+       page.size() < kListPageSize;
+       ++entry) {
+    page[entry->first.second] = SummarizeJob(*entry->second);
+  }
+  ListArchived(
+      tenant, start_after_job_id,
+      [this, page = std::move(page),
+       reply = std::move(reply)](absl::StatusOr<std::vector<v1::JobRecord>> archived_jobs) mutable {
+        if (!archived_jobs.ok()) {
+          return context_.FailWhenDurable(reply, archived_jobs.status());
+        }
+        context_.ReplyWhenDurable(reply, MergePages(std::move(page), *std::move(archived_jobs)));
+      });
+}
+
+void JobTable::ListArchived(const v1::TenantRecord& tenant, const std::string& start_after_job_id,
+                            ListCallback done) {
+  const std::string prefix = GetJobRecordPrefix(tenant.name());
+  context_.GetStores().ListAsync(
+      tenant.home_group(), {prefix, prefix + start_after_job_id, kListPageSize, true},
+      context_.BindToLoop(
+          [this, done = std::move(done)](absl::StatusOr<std::vector<store::Object>> listing) {
+            if (!listing.ok()) return done(listing.status());
+            const auto objects = std::make_shared<std::vector<store::Object>>(*std::move(listing));
+            StatusJoin join(context_.BindToLoop([objects, done](const absl::Status& status) {
+              // A record that was deleted between the two reads only needs another listing.
+              if (!status.ok()) return done(MakeError(ErrorCode::kUnavailable, status.ToString()));
+              done(ParseJobRecords(*objects));
+            }));
+            for (store::Object& object : *objects) {
+              if (object.reference.size() <= store::kMaxListedContentSize) continue;
+              context_.GetStores().GetAsync(
+                  object.reference,
+                  [&object, finish = join.AddOperation()](absl::StatusOr<std::string> content) {
+                    if (content.ok()) object.content = std::move(*content);
+                    finish(content.status());
+                  });
+            }
+          }));
+}
+
+}  // namespace keylease::coordinator

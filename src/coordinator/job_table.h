@@ -1,0 +1,70 @@
+// Every job of the cell: recent ones in memory and etcd, older ones in the stores.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "coordinator/term_context.h"
+#include "keylease/v1/job.pb.h"
+#include "keylease/v1/tenant.pb.h"
+
+namespace keylease::coordinator {
+
+// Tenant and job identifier.
+using JobKey = std::pair<std::string, std::string>;
+using JobPointer = std::shared_ptr<v1::JobRecord>;
+
+JobKey GetJobKey(const v1::JobRecord& job);
+inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB_STATE_QUEUED; }
+
+class JobTable {
+ public:
+  using FindCallback = std::function<void(absl::StatusOr<JobPointer>)>;
+  using ListCallback = std::function<void(absl::StatusOr<std::vector<v1::JobRecord>>)>;
+
+  explicit JobTable(TermContext& context) : context_(context) {}
+
+  absl::Status Recover(const metadata::Snapshot& snapshot);
+
+  const std::map<JobKey, JobPointer>& GetRecentJobs() const { return recent_jobs_; }
+
+  // Calls `done` on the loop with the job, DELETED, NOT_FOUND or a store's error. The answer is
+  // exact at the time of that call, so `done` may accept a job that was not found.
+  void Find(const v1::TenantRecord& tenant, const std::string& job_id, FindCallback done);
+
+  // Makes `job` recent if it is not, and commits its present content.
+  void Save(const JobPointer& job, EventLoop::Task on_durable = {});
+
+  // Forgets a recent job whose record or tombstone is durable in the tenant's home group.
+  void RemoveArchived(const JobKey& key);
+
+  // Replies with one page of the jobs after `start_after_job_id`.
+  void List(const v1::TenantRecord& tenant, const std::string& start_after_job_id, Reply reply);
+
+  // Calls `done` on the loop with one page of archived jobs. An empty page is the end.
+  void ListArchived(const v1::TenantRecord& tenant, const std::string& start_after_job_id,
+                    ListCallback done);
+
+ private:
+  // The reads of one archived record that are in progress.
+  struct Lookup {
+    std::vector<FindCallback> callbacks;
+    // The job was archived meanwhile, so the read may have missed it.
+    bool is_stale = false;
+  };
+
+  void ReadArchive(const v1::TenantRecord& tenant, const JobKey& key);
+
+  TermContext& context_;
+  std::map<JobKey, JobPointer> recent_jobs_;
+  // By tenant. A greater identifier is not archived, so a new job needs no store read.
+  std::unordered_map<std::string, std::string> greatest_archived_ids_;
+  std::map<JobKey, Lookup> lookups_;
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,168 @@
+#include "coordinator/registry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/logging.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr char kCellKey[] = "cell";
+constexpr char kTenantKeyPrefix[] = "tenants/";
+constexpr uint32_t kDefaultOpenJobQuota = 10'000;
+constexpr double kMinWeight = 0.001;
+constexpr double kMaxWeight = 1000;
+constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
+
+template <typename Strings>
+bool Contains(const Strings& strings, const std::string& value) {
+  return std::find(strings.begin(), strings.end(), value) != strings.end();
+}
+
+absl::Status ValidateSettings(const v1::TenantSettings& settings) {
+  if (settings.has_weight() &&
+      !(settings.weight() >= kMinWeight && settings.weight() <= kMaxWeight)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("weight {} is outside [{}, {}]", settings.weight(), kMinWeight, kMaxWeight));
+  }
+  if (settings.has_open_job_quota() && settings.open_job_quota() == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "open_job_quota must be at least 1");
+  }
+  if (settings.retention_s() > kMaxRetentionSeconds) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("retention_s {} exceeds the limit of {}; 0 keeps results forever",
+                                 settings.retention_s(), kMaxRetentionSeconds));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
+                               const std::vector<v1::StoreGroup>& configured_groups) {
+  cell_.set_format_version(kFormatVersion);
+  if (const auto record = snapshot.find(kCellKey); record != snapshot.end()) {
+    KL_ASSIGN_OR_RETURN(cell_, ParseVersioned<v1::CellRecord>("cell record", record->second));
+  }
+  for (const v1::StoreGroup& group : configured_groups) {
+    const auto has_index = [&](const v1::StoreGroup& known) {
+      return known.index() == group.index();
+    };
+    if (std::none_of(cell_.store_groups().begin(), cell_.store_groups().end(), has_index)) {
+      *cell_.add_store_groups() = group;
+    }
+  }
+  CommitCell();
+  return VisitRecords(snapshot, kTenantKeyPrefix, [this](const auto& name, const auto& value) {
+    KL_ASSIGN_OR_RETURN(tenants_[name], ParseVersioned<v1::TenantRecord>("tenant record", value));
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Registry::PutStoreGroup(const v1::StoreGroup& group) {
+  if (group.addresses_size() != 3) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("store group {} has {} addresses instead of 3", group.index(),
+                                 group.addresses_size()));
+  }
+  auto& groups = *cell_.mutable_store_groups();
+  const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
+    return other.index() == group.index();
+  });
+  *(known == groups.end() ? groups.Add() : &*known) = group;
+  CommitCell();
+  return absl::OkStatus();
+}
+
+absl::Status Registry::SetWorkerDraining(const std::string& worker, bool draining) {
+  KL_RETURN_IF_ERROR(ValidateName("worker name", worker));
+  auto& workers = *cell_.mutable_draining_workers();
+  workers.erase(std::remove(workers.begin(), workers.end(), worker), workers.end());
+  if (draining) cell_.add_draining_workers(worker);
+  CommitCell();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
+  const auto tenant = tenants_.find(name);
+  if (tenant != tenants_.end()) return &tenant->second;
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("tenant {} does not exist; an operator creates it with `keylease "
+                               "tenant create`",
+                               QuoteText(name)));
+}
+
+absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequest& request) {
+  KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.tenant()));
+  if (Contains(tenant->revoked_serials(), request.certificate_serial())) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("certificate {} of tenant {} is revoked; ask an operator for a "
+                                 "new one",
+                                 request.certificate_serial(), request.tenant()));
+  }
+  return tenant;
+}
+
+absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantRequest& request) {
+  KL_RETURN_IF_ERROR(ValidateName("tenant name", request.name()));
+  KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
+  const auto [entry, is_new] = tenants_.try_emplace(request.name());
+  v1::TenantRecord& tenant = entry->second;
+  if (!is_new) {
+    if (request.allow_existing()) return &tenant;
+    return MakeError(ErrorCode::kAlreadyExists,
+                     fmt::format("tenant {} already exists", request.name()));
+  }
+  tenant.set_format_version(kFormatVersion);
+  tenant.set_name(request.name());
+  tenant.set_home_group(context_.GetStores().ChooseGroup(request.name()));
+  tenant.mutable_settings()->set_weight(1);
+  tenant.mutable_settings()->set_open_job_quota(kDefaultOpenJobQuota);
+  tenant.mutable_settings()->MergeFrom(request.settings());
+  CommitTenant(tenant);
+  LogEvent(LogLevel::kInfo, "tenant_created", {{"tenant", tenant.name()}});
+  return &tenant;
+}
+
+absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantRequest& request) {
+  KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.name()));
+  KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
+  tenant->mutable_settings()->MergeFrom(request.settings());
+  for (const std::string& serial : request.revoke_serials()) {
+    if (!Contains(tenant->revoked_serials(), serial)) tenant->add_revoked_serials(serial);
+  }
+  CommitTenant(*tenant);
+  return tenant;
+}
+
+absl::Status Registry::PutCircuit(v1::TenantRecord& tenant,
+                                  const v1::TenantRequest::PutCircuit& request) {
+  if (!tenant.circuits().contains(request.name()) && tenant.circuits().size() >= kMaxCircuitCount) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("tenant {} has reached the limit of {} circuits; register this "
+                                 "one under an existing name",
+                                 tenant.name(), kMaxCircuitCount));
+  }
+  (*tenant.mutable_circuits())[request.name()] = request.object();
+  CommitTenant(tenant);
+  return absl::OkStatus();
+}
+
+void Registry::CommitTenant(const v1::TenantRecord& tenant, EventLoop::Task on_durable) {
+  context_.Commit(
+      {metadata::Mutation::Put(kTenantKeyPrefix + tenant.name(), tenant.SerializeAsString())},
+      std::move(on_durable));
+}
+
+void Registry::CommitCell() {
+  // An object reference to a new group is committed after this record, never without it.
+  context_.GetStores().SetGroups({cell_.store_groups().begin(), cell_.store_groups().end()});
+  context_.Commit({metadata::Mutation::Put(kCellKey, cell_.SerializeAsString())});
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,52 @@
+#include "coordinator/retention.h"
+
+#include "common/identifiers.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::seconds kSweepInterval{10};
+
+}  // namespace
+
+RetentionSweeper::RetentionSweeper(TermContext& context, Registry& registry, JobTable& table,
+                                   JobManager& jobs)
+    : registry_(registry), table_(table), jobs_(jobs) {
+  context.GetLoop().PostPeriodically(kSweepInterval, [this] { StartSweeps(); });
+}
+
+void RetentionSweeper::StartSweeps() {
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    if (tenant.settings().retention_s() != 0 && sweeping_tenants_.insert(name).second) {
+      SweepPage(tenant, "");
+    }
+  }
+}
+
+void RetentionSweeper::SweepPage(const v1::TenantRecord& tenant,
+                                 const std::string& start_after_job_id) {
+  table_.ListArchived(tenant, start_after_job_id,
+                      [this, &tenant](const absl::StatusOr<std::vector<v1::JobRecord>>& page) {
+                        if (page.ok() && DeleteExpiredJobs(tenant, *page)) {
+                          return SweepPage(tenant, page->back().header().job_id());
+                        }
+                        sweeping_tenants_.erase(tenant.name());
+                      });
+}
+
+bool RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
+                                         const std::vector<v1::JobRecord>& page) {
+  const uint64_t retention_ms = tenant.settings().retention_s() * 1000;
+  if (page.empty() || retention_ms == 0) return false;
+  const uint64_t now_ms = GetUnixMilliseconds();
+  for (const v1::JobRecord& job : page) {
+    if (job.finished_unix_ms() + retention_ms <= now_ms &&
+        !table_.GetRecentJobs().contains(GetJobKey(job))) {
+      jobs_.DeleteJob(std::make_shared<v1::JobRecord>(job));
+    }
+  }
+  // Pages are in order of creation, and a job finishes after its creation.
+  return GetJobCreationTime(page.back().header().job_id()) + retention_ms <= now_ms;
+}
+
+}  // namespace keylease::coordinator

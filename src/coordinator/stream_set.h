@@ -1,0 +1,121 @@
+// The attach streams of gateways or of workers.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "common/coordinator_link.h"
+#include "common/message_stream.h"
+#include "coordinator/term_context.h"
+
+namespace keylease::coordinator {
+
+// Exchanges heartbeats, closes silent streams, and writes to each stream once per batch of events.
+// Only Accept and CloseAll may be called outside the event loop.
+template <typename Incoming, typename Outgoing>
+class StreamSet {
+ public:
+  using Stream = ServerStream<Incoming, Outgoing>;
+
+  struct Peer {
+    // From the peer's certificate.
+    std::string name;
+    std::shared_ptr<Stream> stream;
+    Outgoing outbox;
+    bool is_dirty = false;
+    bool has_sent = false;
+    int silent_intervals = 0;
+  };
+  using PeerPointer = std::shared_ptr<Peer>;
+
+  struct Handlers {
+    std::function<void(const PeerPointer&)> on_attach;
+    std::function<void(const PeerPointer&, Incoming&)> on_message;
+    std::function<void(const PeerPointer&)> on_detach;
+  };
+
+  StreamSet(TermContext& context, Handlers handlers)
+      : context_(context), handlers_(std::move(handlers)) {
+    context_.GetLoop().PostPeriodically(kHeartbeatInterval, [this] { ExchangeHeartbeats(); });
+  }
+
+  // Must not be called during or after CloseAll.
+  typename Stream::Reactor* Accept(grpc::CallbackServerContext* call, const std::string& name) {
+    return Stream::Accept(call, [&](const std::shared_ptr<Stream>& stream) {
+      auto peer = std::make_shared<Peer>(Peer{.name = name, .stream = stream});
+      {
+        const std::lock_guard lock(open_streams_mutex_);
+        open_streams_.insert(stream);
+      }
+      context_.GetLoop().Post([this, peer] {
+        peers_.insert(peer);
+        handlers_.on_attach(peer);
+      });
+      return typename Stream::Handlers{
+          context_.BindToLoop([this, peer](Incoming message) {
+            if (!peers_.contains(peer)) return;
+            peer->silent_intervals = 0;
+            handlers_.on_message(peer, message);
+          }),
+          context_.BindToLoop([this, peer](const absl::Status& /*status*/) {
+            Detach(peer);
+            const std::lock_guard lock(open_streams_mutex_);
+            open_streams_.erase(peer->stream);
+          })};
+    });
+  }
+
+  // Returns the message that the next Flush sends to `peer`.
+  Outgoing& GetOutbox(const PeerPointer& peer) {
+    if (!std::exchange(peer->is_dirty, true)) dirty_peers_.push_back(peer);
+    return peer->outbox;
+  }
+
+  const std::unordered_set<PeerPointer>& GetPeers() const { return peers_; }
+
+  // Closes the stream and ignores what still arrives on it.
+  void Detach(const PeerPointer& peer) {
+    peer->stream->Close();
+    if (peers_.erase(peer) > 0) handlers_.on_detach(peer);
+  }
+
+  void Flush() {
+    for (const PeerPointer& peer : dirty_peers_) {
+      peer->stream->Send([&](Outgoing& message) { message.MergeFrom(peer->outbox); });
+      peer->outbox.Clear();
+      peer->is_dirty = false;
+      peer->has_sent = true;
+    }
+    dirty_peers_.clear();
+  }
+
+  void CloseAll() {
+    const std::lock_guard lock(open_streams_mutex_);
+    for (const std::shared_ptr<Stream>& stream : open_streams_) stream->Close();
+  }
+
+ private:
+  void ExchangeHeartbeats() {
+    std::vector<PeerPointer> silent_peers;
+    for (const PeerPointer& peer : peers_) {
+      if (++peer->silent_intervals > kMaxSilentIntervals) silent_peers.push_back(peer);
+      if (!std::exchange(peer->has_sent, false)) GetOutbox(peer);
+    }
+    for (const PeerPointer& peer : silent_peers) Detach(peer);
+  }
+
+  TermContext& context_;
+  const Handlers handlers_;
+  std::unordered_set<PeerPointer> peers_;
+  std::vector<PeerPointer> dirty_peers_;
+
+  // Includes streams whose attachment the loop has not processed yet.
+  std::mutex open_streams_mutex_;
+  std::unordered_set<std::shared_ptr<Stream>> open_streams_;
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,61 @@
+#include "coordinator/term_context.h"
+
+#include "common/status.h"
+#include "common/status_join.h"
+
+namespace keylease::coordinator {
+
+TermContext::TermContext(std::string cell_name, metadata::CellSession& session,
+                         store::StoreClient& stores, EventLoop::Task after_batch)
+    : cell_name_(std::move(cell_name)),
+      session_(session),
+      stores_(stores),
+      loop_(std::make_shared<EventLoop>(std::move(after_batch))) {}
+
+void TermContext::Commit(std::vector<metadata::Mutation> mutations, EventLoop::Task on_durable) {
+  session_.Commit(std::move(mutations),
+                  [loop = loop_, task = std::move(on_durable)](const absl::Status& status) mutable {
+                    if (status.ok() && task) loop->Post(std::move(task));
+                  });
+}
+
+void TermContext::ReplyWhenDurable(Reply reply, v1::TenantResponse response) {
+  RunWhenDurable([reply = std::move(reply), response = std::move(response)]() mutable {
+    reply(std::move(response));
+  });
+}
+
+void TermContext::FailWhenDurable(Reply reply, const absl::Status& status) {
+  // A request to retry asserts nothing about the state.
+  if (IsRetryable(status)) {
+    reply(MakeErrorResponse(status));
+  } else {
+    ReplyWhenDurable(std::move(reply), MakeErrorResponse(status));
+  }
+}
+
+void TermContext::DeleteRangeInAllGroups(const std::string& begin, const std::string& end,
+                                         store::StoreClient::StatusCallback done) {
+  StatusJoin join(std::move(done));
+  for (const uint32_t group : stores_.GetGroupIndexes()) {
+    stores_.DeleteRangeAsync(group, begin, end, join.AddOperation());
+  }
+}
+
+v1::TenantResponse MakeErrorResponse(const absl::Status& status) {
+  v1::TenantResponse response;
+  *response.mutable_error() = ToErrorProto(status);
+  return response;
+}
+
+absl::Status VisitRecords(
+    const metadata::Snapshot& snapshot, const std::string& prefix,
+    const std::function<absl::Status(const std::string&, const std::string&)>& visit) {
+  for (auto record = snapshot.lower_bound(prefix);
+       record != snapshot.end() && record->first.starts_with(prefix); ++record) {
+    KL_RETURN_IF_ERROR(visit(record->first.substr(prefix.size()), record->second));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,1 @@
+keylease_add_library(gateway keylease_compiler keylease_store)

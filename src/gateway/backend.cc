@@ -1,0 +1,66 @@
+#include "gateway/backend.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "common/await.h"
+#include "common/format_version.h"
+#include "common/generation_identity.h"
+#include "common/identifiers.h"
+#include "compiler/plan.h"
+
+namespace keylease::gateway {
+namespace {
+
+constexpr uint64_t kCallMemoryBytes = uint64_t{2} << 30;
+constexpr size_t kPlanCacheBytes = size_t{512} << 20;
+constexpr size_t kManifestCacheBytes = size_t{64} << 20;
+
+size_t CountComputeThreads() {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  return std::clamp(CPU_COUNT(&cpus), 1, 8);
+}
+
+}  // namespace
+
+Backend::Backend(const v1::NodeConfig& config, const TlsContext& tls,
+                 std::unique_ptr<store::StoreClient> stores)
+    : settings_(config.settings()),
+      quota_(kCallMemoryBytes),
+      plans_(kPlanCacheBytes, compiler::ParsePlan),
+      manifests_(kManifestCacheBytes,
+                 std::bind_front(ParseVersioned<v1::Manifest>, std::string_view("manifest"))),
+      loops_(CountComputeThreads()),
+      stores_(std::move(stores)),
+      cells_(config, tls, *stores_) {}
+
+absl::StatusOr<std::shared_ptr<const v1::Manifest>> Backend::LoadManifest(
+    const v1::ObjectReference& reference) {
+  const auto manifest = AwaitResult<store::MessageCache<v1::Manifest>::Result>(
+      [&](auto done) { manifests_.Get(*stores_, reference, std::move(done)); });
+  if (HasErrorCode(manifest.status(), ErrorCode::kDeleted)) {
+    return MakeError(ErrorCode::kUnavailable, "the generation changed during the call");
+  }
+  KL_RETURN_IF_ERROR(manifest.status());
+  return manifest->message;
+}
+
+absl::Status ValidateIdentity(const Identity& caller, const v1::GenerationIdentity& identity) {
+  if (identity.tenant() != caller.name) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("the request names tenant {}, but the certificate is that of {}",
+                                 QuoteText(identity.tenant()), caller.name));
+  }
+  if (identity.generation() == 0 || identity.secret_key_id().size() != kSecretKeyIdSize ||
+      identity.parameters_digest().size() != kDigestSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("an identity needs a generation from 1, a secret_key_id of {} "
+                                 "bytes and a parameters_digest of {} bytes",
+                                 kSecretKeyIdSize, kDigestSize));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::gateway

@@ -1,0 +1,59 @@
+// Sends tenants' requests to the active coordinator of one cell.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "common/coordinator_link.h"
+#include "common/event_loop.h"
+#include "store/store_client.h"
+
+namespace keylease::gateway {
+
+using ResponseCallback = std::function<void(absl::StatusOr<v1::TenantResponse>)>;
+
+// Thread-safe.
+class CellClient {
+ public:
+  // Passes the cell's store groups on to `stores`.
+  CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
+             store::StoreClient& stores);
+
+  bool IsAttached() const { return link_.IsAttached(); }
+
+  // Calls `done` once, on any thread; it must not block. During a failover the request waits a few
+  // seconds for the next coordinator. After UNAVAILABLE it may or may not have taken effect.
+  void Call(v1::TenantRequest request, ResponseCallback done);
+
+  // Fails the pending calls and all later ones.
+  void Stop();
+
+ private:
+  struct QueuedCall {
+    EventLoop::Clock::time_point deadline;
+    v1::TenantRequest request;
+    ResponseCallback done;
+  };
+
+  void HandleMessage(v1::CoordinatorToGateway& message);
+  void FailSentCalls();
+  void FlushQueue();
+
+  store::StoreClient& stores_;
+
+  // Guards the members below.
+  std::mutex mutex_;
+  uint64_t next_request_id_ = 0;
+  std::unordered_map<uint64_t, ResponseCallback> sent_calls_;
+  std::vector<QueuedCall> queued_calls_;
+  bool is_stopped_ = false;
+
+  CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link_;
+  EventLoop timer_;
+};
+
+}  // namespace keylease::gateway

@@ -1,0 +1,12 @@
+// The gateway role.
+#pragma once
+
+#include <memory>
+
+#include "common/node.h"
+
+namespace keylease::gateway {
+
+absl::StatusOr<std::unique_ptr<Node>> StartGateway(const v1::NodeConfig& config);
+
+}  // namespace keylease::gateway

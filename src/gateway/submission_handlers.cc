@@ -1,0 +1,182 @@
+#include "gateway/submission_handlers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ckks/context.h"
+#include "common/digest.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "compiler/plan.h"
+
+namespace keylease::gateway {
+namespace {
+
+constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
+
+struct Admission {
+  std::string input_prefix;
+  std::shared_ptr<const v1::Plan> plan;
+};
+
+// Each finishes the call itself, unless it returns an error.
+using AdmissionHandler = std::function<absl::Status(const Admission&)>;
+using KnownJobHandler = std::function<void(const v1::JobRecord&)>;
+
+absl::Status ValidateHeader(const Identity& caller, const v1::JobHeader& header) {
+  KL_RETURN_IF_ERROR(ValidateJobId(header.job_id()));
+  KL_RETURN_IF_ERROR(ValidateIdentity(caller, header.identity()));
+  if (header.plan_digest().size() != kDigestSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("plan_digest has {} bytes instead of {}",
+                                 header.plan_digest().size(), kDigestSize));
+  }
+  if (header.timeout_s() > kMaxTimeoutSeconds) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("timeout_s {} exceeds the limit of {}", header.timeout_s(),
+                                 kMaxTimeoutSeconds));
+  }
+  return absl::OkStatus();
+}
+
+void RequestAdmission(const Call& call, const v1::JobHeader& header, AdmissionHandler on_admitted,
+                      KnownJobHandler on_known) {
+  v1::TenantRequest request;
+  *request.mutable_admit_job() = header;
+  // The header is stored in etcd, so its size must not be the tenant's choice.
+  request.DiscardUnknownFields();
+  call.backend.GetCells().CallAsync(
+      call.caller, std::move(request),
+      [call, on_admitted = std::move(on_admitted),
+       on_known = std::move(on_known)](const absl::StatusOr<v1::TenantResponse>& reply) {
+        if (!reply.ok()) return call.finish(reply.status());
+        if (reply->has_job()) return on_known(reply->job());
+        call.backend.LoadPlan(
+            reply->admission().plan(),
+            call.backend.BindToPool([call, on_admitted, prefix = reply->admission().input_prefix()](
+                                        const store::MessageCache<v1::Plan>::Result& plan) {
+              const absl::Status status =
+                  plan.ok() ? on_admitted({prefix, plan->message}) : plan.status();
+              if (!status.ok()) call.finish(status);
+            }));
+      });
+}
+
+std::string GetPartName(const Admission& admission, uint32_t part_index) {
+  return fmt::format("{}{}", admission.input_prefix, part_index);
+}
+
+// `on_stored` finishes the call.
+absl::Status StorePart(const Call& call, const Admission& admission, const v1::JobHeader& header,
+                       const std::string& payload,
+                       std::function<void(const v1::ObjectReference&)> on_stored) {
+  KL_ASSIGN_OR_RETURN(const auto part, ParseVersioned<v1::JobPart>("job part", payload));
+  KL_ASSIGN_OR_RETURN(const auto context, ckks::Context::FromProto(admission.plan->parameters()));
+  KL_RETURN_IF_ERROR(
+      compiler::ValidateJobPart(context->GetParameters(), *admission.plan, header, part));
+  const std::string name = GetPartName(admission, part.part_index());
+  store::StoreClient& stores = call.backend.GetStores();
+  stores.PutAsync(
+      stores.ChooseGroup(name), name, payload,
+      [call, on_stored = std::move(on_stored)](const absl::StatusOr<v1::ObjectReference>& object) {
+        if (object.ok()) return on_stored(*object);
+        // The admission was collected meanwhile. A retry gets a new one, or the finished job.
+        const bool has_ended = HasErrorCode(object.status(), ErrorCode::kDeleted);
+        call.finish(has_ended ? MakeError(ErrorCode::kUnavailable, "the job's admission has ended")
+                              : object.status());
+      });
+  return absl::OkStatus();
+}
+
+// A receipt is trusted only for the tenant's own job: the worker verifies what it names.
+absl::Status ValidateReceipts(const Admission& admission, const v1::SubmitJobRequest& request,
+                              const std::vector<uint32_t>& groups) {
+  for (int index = 0; index < request.receipts_size(); ++index) {
+    const v1::ObjectReference& receipt = request.receipts(index);
+    if (receipt.name() != GetPartName(admission, index) || receipt.size() > kMaxMessageBytes ||
+        receipt.digest().size() != kDigestSize ||
+        !std::binary_search(groups.begin(), groups.end(), receipt.group())) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("the receipt of part {} of job {} has expired or is not that "
+                                   "part's; upload the parts again",
+                                   index, request.header().job_id()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void AcceptJob(const Call& call, const v1::SubmitJobRequest& request,
+               const std::vector<v1::ObjectReference>& inputs, v1::JobResponse& response) {
+  v1::TenantRequest acceptance;
+  *acceptance.mutable_accept_job()->mutable_header() = request.header();
+  acceptance.mutable_accept_job()->mutable_inputs()->Add(inputs.begin(), inputs.end());
+  acceptance.mutable_accept_job()->set_wait_ms(std::min(request.wait_ms(), kMaxWaitMs));
+  acceptance.DiscardUnknownFields();
+  FinishWithJob(call, std::move(acceptance), request.include_result(), response);
+}
+
+absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& request,
+                               v1::JobResponse& response, const Admission& admission) {
+  const size_t expected_count =
+      compiler::GetPartCount(*admission.plan, request.header().record_count());
+  const size_t part_count = request.receipts_size() + (request.payload().empty() ? 0 : 1);
+  if (part_count != expected_count || (!request.payload().empty() && part_count > 1)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("a job of {} records has {} parts; send the payload of a single "
+                                 "part, or the receipts of all parts",
+                                 request.header().record_count(), expected_count));
+  }
+  if (!request.payload().empty()) {
+    return StorePart(call, admission, request.header(), request.payload(),
+                     [call, &request, &response](const v1::ObjectReference& input) {
+                       AcceptJob(call, request, {input}, response);
+                     });
+  }
+  KL_RETURN_IF_ERROR(
+      ValidateReceipts(admission, request, call.backend.GetStores().GetGroupIndexes()));
+  AcceptJob(call, request, {request.receipts().begin(), request.receipts().end()}, response);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& request,
+                           v1::UploadJobPartResponse& response) {
+  KL_RETURN_IF_ERROR(ValidateHeader(call.caller, request.header()));
+  RequestAdmission(
+      call, request.header(),
+      [call, &request, &response](const Admission& admission) {
+        if (request.payload().empty()) {
+          call.finish(absl::OkStatus());
+          return absl::OkStatus();
+        }
+        return StorePart(call, admission, request.header(), request.payload(),
+                         [call, &response](const v1::ObjectReference& input) {
+                           *response.mutable_receipt() = input;
+                           call.finish(absl::OkStatus());
+                         });
+      },
+      [call, &response](const v1::JobRecord& job) {
+        *response.mutable_job() = job;
+        call.finish(absl::OkStatus());
+      });
+  return absl::OkStatus();
+}
+
+absl::Status SubmitJob(const Call& call, const v1::SubmitJobRequest& request,
+                       v1::JobResponse& response) {
+  KL_RETURN_IF_ERROR(ValidateHeader(call.caller, request.header()));
+  RequestAdmission(
+      call, request.header(),
+      [call, &request, &response](const Admission& admission) {
+        return SubmitAdmittedJob(call, request, response, admission);
+      },
+      [call, &request, &response](const v1::JobRecord& /*job*/) {
+        FinishWithJob(call, MakeReadJobRequest(request.header().job_id(), request.wait_ms()),
+                      request.include_result(), response);
+      });
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::gateway

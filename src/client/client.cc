@@ -1,0 +1,227 @@
+#include "client/client.h"
+
+#include <fmt/format.h>
+
+#include "common/file_io.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "compiler/plan.h"
+
+namespace keylease::client {
+namespace {
+
+using Calls = GatewayPool::Calls;
+
+constexpr size_t kMaxCachedPlanCount = 64;
+constexpr size_t kMaxCachedSecretKeyCount = 4;
+
+absl::StatusOr<v1::ClientConfig> ReadClientConfig(const std::filesystem::path& home_directory) {
+  const std::filesystem::path path = home_directory / "client.json";
+  v1::ClientConfig config;
+  const absl::Status status = ReadProtoJson(path, config);
+  if (HasErrorCode(status, ErrorCode::kNotFound)) {
+    return MakeError(ErrorCode::kNotFound,
+                     fmt::format("{} has no client.json; `keylease tenant create` makes a tenant's "
+                                 "home directory",
+                                 QuoteText(home_directory.string())));
+  }
+  KL_RETURN_IF_ERROR(status);
+  KL_RETURN_IF_ERROR(CheckFormatVersion(QuoteText(path.string()), config.format_version()));
+  if (config.gateway_addresses().empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("gateway_addresses in {} is empty", QuoteText(path.string())));
+  }
+  v1::TlsFiles& tls = *config.mutable_tls();
+  tls.set_authority_certificate(home_directory / tls.authority_certificate());
+  tls.set_identity(home_directory / tls.identity());
+  return config;
+}
+
+// A tenant uses few plans and secrets at a time, so a full cache simply starts again.
+template <typename Cache>
+void InsertBounded(Cache& cache, const typename Cache::key_type& key,
+                   const typename Cache::mapped_type& value, size_t max_size) {
+  if (cache.size() >= max_size) cache.clear();
+  cache.insert_or_assign(key, value);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path& home_directory,
+                                                     const ClientOptions& options) {
+  std::error_code ignored;
+  const std::filesystem::path absolute_home = std::filesystem::absolute(home_directory, ignored);
+  KL_ASSIGN_OR_RETURN(const v1::ClientConfig config, ReadClientConfig(absolute_home));
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+  const std::vector<std::string> addresses(config.gateway_addresses().begin(),
+                                           config.gateway_addresses().end());
+  return std::unique_ptr<Client>(
+      new Client(absolute_home, std::make_unique<GatewayPool>(tls, addresses, options.retry),
+                 options.thread_count));
+}
+
+Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
+               size_t thread_count)
+    : home_directory_(home_directory),
+      thread_count_(thread_count),
+      keyring_(home_directory),
+      gateways_(std::move(gateways)),
+      keys_(*gateways_, keyring_, thread_count),
+      jobs_(*gateways_) {}
+
+Client::~Client() { gateways_->Shutdown(); }
+
+absl::StatusOr<v1::GetTenantResponse> Client::GetTenant() {
+  return gateways_->Call(&Calls::GetTenant, v1::GetTenantRequest());
+}
+
+absl::StatusOr<std::string> Client::RegisterCircuit(std::string_view circuit_json) {
+  v1::RegisterCircuitRequest request;
+  request.set_circuit_json(std::string(circuit_json));
+  KL_ASSIGN_OR_RETURN(const auto response,
+                      gateways_->Call(&Calls::RegisterCircuit, std::move(request)));
+  return response.circuit_name();
+}
+
+absl::StatusOr<std::string> Client::GetCircuit(const std::string& circuit_name) {
+  KL_RETURN_IF_ERROR(ValidateName("circuit name", circuit_name));
+  v1::GetCircuitRequest request;
+  request.set_circuit_name(circuit_name);
+  KL_ASSIGN_OR_RETURN(const auto response, gateways_->Call(&Calls::GetCircuit, request));
+  return response.circuit_json();
+}
+
+absl::StatusOr<BoundPlan> Client::GetPlan(const std::string& circuit_name,
+                                          compiler::Objective objective) {
+  KL_RETURN_IF_ERROR(ValidateName("circuit name", circuit_name));
+  v1::GetPlanRequest request;
+  request.set_circuit_name(circuit_name);
+  request.set_conventional(objective == compiler::Objective::kConventional);
+  std::unique_lock lock(mutex_);
+  const std::string last_digest = plan_digests_by_circuit_[{circuit_name, objective}];
+  lock.unlock();
+  std::optional<BoundPlan> cached_plan = FindPlan(last_digest);
+  if (cached_plan) request.set_cached_plan_digest(last_digest);
+  KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
+  lock.lock();
+  plan_digests_by_circuit_[{circuit_name, objective}] = plan.digest;
+  return plan;
+}
+
+absl::StatusOr<BoundPlan> Client::GetJobPlan(const v1::JobHeader& header) {
+  std::optional<BoundPlan> plan = FindPlan(header.plan_digest());
+  if (!plan) {
+    v1::GetPlanRequest request;
+    request.set_plan_digest(header.plan_digest());
+    KL_ASSIGN_OR_RETURN(plan, FetchPlan(request, std::nullopt));
+  }
+  plan->identity = header.identity();
+  return *std::move(plan);
+}
+
+absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
+                                                       const InputSources& sources,
+                                                       EncryptOptions options,
+                                                       std::shared_ptr<const SlotCipher> cipher) {
+  if (!cipher) {
+    KL_ASSIGN_OR_RETURN(cipher, LoadSecretKey(plan));
+  }
+  if (options.thread_count == 0) options.thread_count = thread_count_;
+  return EncryptBatch(plan, std::move(cipher), sources, std::move(options));
+}
+
+absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
+                             const ProgressCallback& progress,
+                             std::shared_ptr<const SlotCipher> cipher) {
+  const v1::JobHeader& header = result.job.header();
+  KL_ASSIGN_OR_RETURN(const BoundPlan plan, GetJobPlan(header));
+  KL_ASSIGN_OR_RETURN(const ResultKeys keys, LoadResultKeys(plan, std::move(cipher)));
+  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*plan.plan, header.record_count()));
+  const int part_count = compiler::GetResultPartCount(*plan.plan, header.record_count());
+  if (result.job.results_size() != part_count) {
+    return MakeError(ErrorCode::kVerificationFailed,
+                     fmt::format("job {} has {} result parts instead of {}", header.job_id(),
+                                 result.job.results_size(), part_count));
+  }
+  const uint64_t total_row_count = plan.plan->is_per_batch() ? 1 : header.record_count();
+  uint32_t part_index = 0;
+  return jobs_.VisitResultParts(result, [&](const std::string& payload) -> absl::Status {
+    KL_ASSIGN_OR_RETURN(const ResultRows rows, DecryptResultPart(plan, keys, header, part_index++,
+                                                                 payload, thread_count_));
+    KL_RETURN_IF_ERROR(sink(rows));
+    return ReportProgress(
+        progress, {Phase::kDecrypting, rows.first_row_index + rows.row_count, total_row_count});
+  });
+}
+
+absl::StatusOr<v1::JobRecord> Client::Run(const BoundPlan& plan, const InputSources& sources,
+                                          const ResultSink& sink, const EncryptOptions& options) {
+  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Batch> batch, Encrypt(plan, sources, options));
+  WaitOptions wait_options;
+  if (options.progress) {
+    // Encryption already reports the progress of the upload, with which it overlaps.
+    wait_options.progress = [&options](const Progress& progress) {
+      return progress.phase == Phase::kUploading ? absl::OkStatus() : options.progress(progress);
+    };
+  }
+  KL_ASSIGN_OR_RETURN(const JobResult result, jobs_.SubmitAndWait(*batch, wait_options));
+  KL_RETURN_IF_ERROR(Decrypt(result, sink, options.progress));
+  return result.job;
+}
+
+absl::StatusOr<BoundPlan> Client::FetchPlan(const v1::GetPlanRequest& request,
+                                            std::optional<BoundPlan> cached_plan) {
+  KL_ASSIGN_OR_RETURN(const auto response, gateways_->Call(&Calls::GetPlan, request));
+  if (cached_plan && cached_plan->digest == response.plan_digest()) {
+    cached_plan->identity = response.identity();
+    return *std::move(cached_plan);
+  }
+  KL_ASSIGN_OR_RETURN(BoundPlan plan, BoundPlan::Parse(response.plan(), response.identity()));
+  if (plan.digest != (request.has_plan_digest() ? request.plan_digest() : response.plan_digest())) {
+    return MakeError(ErrorCode::kDataLoss, "the plan from the service does not match its digest");
+  }
+  const std::lock_guard lock(mutex_);
+  InsertBounded(plans_by_digest_, plan.digest, plan, kMaxCachedPlanCount);
+  return plan;
+}
+
+std::optional<BoundPlan> Client::FindPlan(const std::string& digest) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = plans_by_digest_.find(digest);
+  if (entry == plans_by_digest_.end()) return std::nullopt;
+  return entry->second;
+}
+
+absl::StatusOr<std::shared_ptr<const SecretKey>> Client::LoadSecretKey(const BoundPlan& plan) {
+  if (plan.identity.parameters_digest() != plan.context->GetParameters().GetDigest()) {
+    return MakeError(
+        ErrorCode::kPlanMismatch,
+        fmt::format("the plan has parameters {}, but generation {} has others",
+                    plan.context->GetParameters().GetName(), plan.identity.generation()));
+  }
+  const std::string cache_key = plan.identity.SerializeAsString();
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = secret_keys_.find(cache_key); entry != secret_keys_.end()) {
+    return entry->second;
+  }
+  KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadGeneration(plan.identity));
+  auto secret = std::make_shared<const SecretKey>(plan.context, seed);
+  InsertBounded(secret_keys_, cache_key, secret, kMaxCachedSecretKeyCount);
+  return secret;
+}
+
+absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
+                                                  std::shared_ptr<const SlotCipher> cipher) {
+  ResultKeys keys{.generation = std::move(cipher)};
+  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+    if (!output.switch_target().empty()) {
+      KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadTarget(output.switch_target()));
+      keys.targets[output.switch_target()] = std::make_shared<SecretKey>(plan.context, seed);
+    } else if (!keys.generation) {
+      KL_ASSIGN_OR_RETURN(keys.generation, LoadSecretKey(plan));
+    }
+  }
+  return keys;
+}
+
+}  // namespace keylease::client

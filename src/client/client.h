@@ -1,0 +1,101 @@
+// A tenant's connection to a cluster.
+//
+//   KL_ASSIGN_OR_RETURN(const auto client, Client::Open(home_directory));
+//   KL_ASSIGN_OR_RETURN(const std::string name, client->RegisterCircuit(json));
+//   KL_RETURN_IF_ERROR(client->keys().Generate(parameters).status());
+//   KL_ASSIGN_OR_RETURN(const BoundPlan plan, client->GetPlan(name));
+//   ResultRows rows;
+//   KL_RETURN_IF_ERROR(
+//       client->Run(plan, {{"x", MakeMatrixSource(values, 3)}},
+//       MakeCollectingSink(rows)).status());
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "client/batch_encryptor.h"
+#include "client/job_service.h"
+#include "client/key_service.h"
+#include "client/result_decryptor.h"
+
+namespace keylease::client {
+
+struct ClientOptions {
+  RetryOptions retry;
+  // For key generation, encryption and decryption. Zero means one per available CPU.
+  size_t thread_count = 0;
+};
+
+// Thread-safe.
+class Client {
+ public:
+  // Reads `client.json` and the certificates in a tenant's home directory. Connects at first use.
+  static absl::StatusOr<std::unique_ptr<Client>> Open(const std::filesystem::path& home_directory,
+                                                      const ClientOptions& options = {});
+  // Ends the asynchronous waits with CANCELLED. Their jobs continue.
+  ~Client();
+
+  const KeyService& keys() const { return keys_; }
+  JobService& jobs() { return jobs_; }
+  GatewayPool& gateways() { return *gateways_; }
+  const std::filesystem::path& home_directory() const { return home_directory_; }
+
+  absl::StatusOr<v1::GetTenantResponse> GetTenant();
+
+  // Returns the circuit's name.
+  absl::StatusOr<std::string> RegisterCircuit(std::string_view circuit_json);
+  absl::StatusOr<std::string> GetCircuit(const std::string& circuit_name);
+
+  // The circuit's plan for the current generation and its keys.
+  absl::StatusOr<BoundPlan> GetPlan(const std::string& circuit_name,
+                                    compiler::Objective objective = compiler::Objective::kKeyAware);
+  // The plan and generation of a batch or job. Makes no call if the plan was used recently.
+  absl::StatusOr<BoundPlan> GetJobPlan(const v1::JobHeader& header);
+
+  // EncryptBatch with the generation's secret from the keyring, or with `cipher` if it is given.
+  // Pass the batch to WriteBatchFile, MemoryBatch::Load or jobs().Submit.
+  absl::StatusOr<std::unique_ptr<Batch>> Encrypt(const BoundPlan& plan, const InputSources& sources,
+                                                 EncryptOptions options = {},
+                                                 std::shared_ptr<const SlotCipher> cipher = {});
+
+  // Fetches the parts that `result` lacks, and decrypts and checks them as DecryptResultPart does.
+  // The service learns nothing about the outcome of the checks.
+  absl::Status Decrypt(const JobResult& result, const ResultSink& sink,
+                       const ProgressCallback& progress = {},
+                       std::shared_ptr<const SlotCipher> cipher = {});
+
+  // Encrypts, submits, waits and decrypts, in bounded memory. Returns the succeeded job.
+  absl::StatusOr<v1::JobRecord> Run(const BoundPlan& plan, const InputSources& sources,
+                                    const ResultSink& sink, const EncryptOptions& options = {});
+
+ private:
+  Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
+         size_t thread_count);
+
+  absl::StatusOr<BoundPlan> FetchPlan(const v1::GetPlanRequest& request,
+                                      std::optional<BoundPlan> cached_plan);
+  std::optional<BoundPlan> FindPlan(const std::string& digest);
+  absl::StatusOr<std::shared_ptr<const SecretKey>> LoadSecretKey(const BoundPlan& plan);
+  absl::StatusOr<ResultKeys> LoadResultKeys(const BoundPlan& plan,
+                                            std::shared_ptr<const SlotCipher> cipher);
+
+  const std::filesystem::path home_directory_;
+  const size_t thread_count_;
+  const Keyring keyring_;
+  std::unique_ptr<GatewayPool> gateways_;
+  const KeyService keys_;
+  JobService jobs_;
+
+  // Guards the caches below.
+  std::mutex mutex_;
+  std::map<std::string, BoundPlan> plans_by_digest_;
+  std::map<std::pair<std::string, compiler::Objective>, std::string> plan_digests_by_circuit_;
+  // By serialized identity.
+  std::map<std::string, std::shared_ptr<const SecretKey>> secret_keys_;
+};
+
+}  // namespace keylease::client

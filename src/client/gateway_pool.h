@@ -1,0 +1,159 @@
+// Calls to the tenant API, with retries and failover between gateways.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/rpc.h"
+#include "common/status.h"
+#include "keylease/v1/gateway.grpc.pb.h"
+
+namespace keylease::client {
+
+// How long one request is repeated, counted from its first failure of that kind.
+struct RetryOptions {
+  // While no gateway answers, or the service answers UNAVAILABLE.
+  std::chrono::milliseconds unavailable_timeout = std::chrono::seconds(30);
+  // While the service answers OVERLOADED. Each retry waits as long as the service asks.
+  std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
+};
+
+// All calls go to one gateway until it fails, then to the next. A gateway that has been silent
+// with calls outstanding is probed on a separate connection; if it does not answer and another
+// does, its calls move there. So a paused gateway costs about a second, while a slow transfer or a
+// long poll is left alone. Thread-safe.
+class GatewayPool {
+ public:
+  using Stub = v1::Gateway::Stub;
+  // Names the unary methods, as in &Calls::GetJob.
+  using Calls = class Stub::async;
+  template <typename Request, typename Response>
+  using Method = void (Calls::*)(grpc::ClientContext*, const Request*, Response*,
+                                 std::function<void(grpc::Status)>);
+  template <typename Response>
+  using Callback = std::function<void(absl::StatusOr<Response>)>;
+
+  // Requires at least one address.
+  GatewayPool(const TlsContext& tls, const std::vector<std::string>& addresses,
+              RetryOptions retry_options);
+  ~GatewayPool();
+
+  // Ends the outstanding and all later requests with CANCELLED, and waits for the callbacks.
+  void Shutdown();
+
+  // Repeats a unary call until it has a final answer. `callback` must not block.
+  template <typename Request, typename Response>
+  void CallAsync(Method<Request, Response> method, Request request,
+                 std::type_identity_t<Callback<Response>> callback) {
+    auto messages = std::make_shared<std::pair<Request, Response>>(std::move(request), Response());
+    Start(
+        [method, messages](Stub& stub, grpc::ClientContext& context, AttemptCallback done) {
+          (stub.async()->*method)(&context, &messages->first, &messages->second, std::move(done));
+        },
+        [messages, callback = std::move(callback)](const absl::Status& status) {
+          status.ok() ? callback(std::move(messages->second)) : callback(status);
+        });
+  }
+
+  template <typename Request, typename Response>
+  std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method,
+                                                  Request request) {
+    auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
+    auto future = promise->get_future();
+    CallAsync(method, std::move(request), [promise](absl::StatusOr<Response> response) {
+      promise->set_value(std::move(response));
+    });
+    return future;
+  }
+
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> Call(Method<Request, Response> method, Request request) {
+    return StartCall(method, std::move(request)).get();
+  }
+
+  // Repeats a blocking call, such as a streaming one, on the caller's thread.
+  absl::Status CallBlocking(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& call);
+
+  // The number of attempts that the service has answered with OVERLOADED.
+  uint64_t GetOverloadedCount() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using AttemptCallback = std::function<void(grpc::Status)>;
+  using AttemptStarter = std::function<void(Stub&, grpc::ClientContext&, AttemptCallback)>;
+
+  struct Gateway {
+    std::string address;
+    std::unique_ptr<Stub> stub;
+    std::unique_ptr<Stub> probe_stub;
+    // The attempts in progress.
+    std::list<std::shared_ptr<grpc::ClientContext>> contexts;
+    // The last answer, or the start of the oldest attempt after an idle period.
+    Clock::time_point silent_since;
+  };
+
+  struct Attempt {
+    size_t gateway_index;
+    std::shared_ptr<grpc::ClientContext> context;
+    std::list<std::shared_ptr<grpc::ClientContext>>::iterator registration;
+  };
+
+  struct RetryState {
+    int failure_count = 0;
+    std::optional<Clock::time_point> unavailable_since;
+    std::optional<Clock::time_point> overloaded_since;
+  };
+
+  // What follows an attempt: a retry after `retry_delay` if that is set, and else `status`.
+  struct Verdict {
+    absl::Status status;
+    std::optional<Clock::duration> retry_delay;
+  };
+
+  struct AsyncRequest {
+    AttemptStarter start_attempt;
+    std::function<void(const absl::Status&)> finish;
+    RetryState retry;
+  };
+
+  void Start(AttemptStarter start_attempt, std::function<void(const absl::Status&)> finish);
+  void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
+  void ScheduleRetry(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
+  void FinishRequest(const AsyncRequest& request, const absl::Status& status);
+  absl::StatusOr<Attempt> BeginAttempt();
+  Verdict EndAttempt(const Attempt& attempt, const grpc::Status& grpc_status, RetryState& retry);
+  Verdict DecideRetry(const absl::Status& status, RetryState& retry) const;
+  void ScheduleSilenceCheck();
+  void CheckSilence();
+  bool ProbeGateway(size_t gateway_index) const;
+  void CancelAttempts(size_t gateway_index);
+
+  const RetryOptions retry_options_;
+
+  // Guards the members below, apart from the addresses and stubs.
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Gateway> gateways_;
+  size_t preferred_index_;
+  size_t open_request_count_ = 0;
+  // Requests between attempts.
+  std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
+  uint64_t overloaded_count_ = 0;
+  bool is_silence_check_scheduled_ = false;
+  bool is_shut_down_ = false;
+
+  EventLoop retry_loop_;
+  // Blocks in probes, so it is separate from `retry_loop_`.
+  EventLoop probe_loop_;
+};
+
+}  // namespace keylease::client

@@ -1,0 +1,289 @@
+#include "client/job_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "absl/strings/ascii.h"
+#include "common/identifiers.h"
+
+namespace keylease::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Calls = GatewayPool::Calls;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMaxConcurrentTransfers = 4;
+constexpr size_t kMaxJobsPerDeletion = 1000;
+constexpr int kMaxUploadCount = 5;
+constexpr std::chrono::milliseconds kPollInterval = 10s;
+// Lets a progress callback redraw and interrupt.
+constexpr std::chrono::milliseconds kInteractivePollInterval = 250ms;
+
+bool IsFinished(const v1::JobRecord& job) {
+  return job.state() != v1::JOB_STATE_QUEUED && job.state() != v1::JOB_STATE_RUNNING;
+}
+
+std::chrono::milliseconds GetPollInterval(const WaitOptions& options) {
+  return std::clamp(options.timeout.value_or(kPollInterval), 0ms,
+                    options.progress ? kInteractivePollInterval : kPollInterval);
+}
+
+template <typename Request>
+Request MakeWaitingRequest(std::chrono::milliseconds wait) {
+  Request request;
+  request.set_wait_ms(wait.count());
+  request.set_include_result(true);
+  return request;
+}
+
+v1::GetJobRequest MakePollRequest(const std::string& job_id, std::chrono::milliseconds wait) {
+  auto request = MakeWaitingRequest<v1::GetJobRequest>(wait);
+  request.set_job_id(job_id);
+  return request;
+}
+
+v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_index) {
+  v1::GetResultPartRequest request;
+  request.set_job_id(job.header().job_id());
+  request.set_part_index(part_index);
+  return request;
+}
+
+absl::StatusOr<JobResult> ExtractResult(v1::JobResponse response) {
+  const v1::JobRecord& job = response.job();
+  if (job.state() != v1::JOB_STATE_SUCCEEDED) {
+    const absl::Status error = job.error().code().empty()
+                                   ? MakeError(ErrorCode::kCancelled, "it has no result")
+                                   : FromErrorProto(job.error());
+    return AddContext(
+        error, fmt::format("job {} {}", job.header().job_id(), GetJobStateName(job.state())));
+  }
+  JobResult result{.job = std::move(*response.mutable_job())};
+  if (!response.result().empty()) result.parts.push_back(std::move(*response.mutable_result()));
+  return result;
+}
+
+}  // namespace
+
+std::string GetJobStateName(v1::JobState state) {
+  const std::string& name = v1::JobState_Name(state);
+  return absl::AsciiStrToLower(name.substr(name.rfind('_') + 1));
+}
+
+absl::StatusOr<v1::JobRecord> JobService::Submit(const Batch& batch,
+                                                 const ProgressCallback& progress) const {
+  KL_ASSIGN_OR_RETURN(const v1::JobResponse response, SendBatch(batch, {}, progress));
+  return response.job();
+}
+
+absl::StatusOr<JobResult> JobService::Wait(const std::string& job_id,
+                                           const WaitOptions& options) const {
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  KL_ASSIGN_OR_RETURN(v1::JobResponse response,
+                      gateways_.Call(&Calls::GetJob, MakePollRequest(job_id, 0ms)));
+  return PollUntilFinished(std::move(response), options);
+}
+
+absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
+                                                    const WaitOptions& options) const {
+  // The timeout starts at acceptance, which a waiting submission would not reveal.
+  const auto wait = options.timeout ? 0ms : GetPollInterval(options);
+  KL_ASSIGN_OR_RETURN(
+      v1::JobResponse response,
+      SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(wait), options.progress));
+  return PollUntilFinished(std::move(response), options);
+}
+
+void JobService::SubmitAndWaitAsync(const MemoryBatch& batch, JobCallbacks callbacks) {
+  auto request =
+      MakeWaitingRequest<v1::SubmitJobRequest>(callbacks.on_accepted ? 0ms : kPollInterval);
+  auto continue_job =
+      [this, callbacks = std::move(callbacks)](absl::StatusOr<v1::JobResponse> response) mutable {
+        if (response.ok() && callbacks.on_accepted) callbacks.on_accepted();
+        ContinueAsync(std::move(response), std::move(callbacks));
+      };
+  if (batch.GetPartCount() == 1) {
+    *request.mutable_header() = batch.GetHeader();
+    request.set_payload(batch.GetParts().front());
+    return gateways_.CallAsync(&Calls::SubmitJob, std::move(request), std::move(continue_job));
+  }
+  const std::lock_guard lock(mutex_);
+  uploads_.remove_if([](const std::future<void>& upload) {
+    return upload.wait_for(0s) == std::future_status::ready;
+  });
+  uploads_.push_back(std::async(std::launch::async, [this, batch, continue_job]() mutable {
+    continue_job(SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(0ms), {}));
+  }));
+}
+
+absl::Status JobService::VisitResultParts(const JobResult& result,
+                                          const PartVisitor& visitor) const {
+  const size_t part_count = result.job.results_size();
+  std::deque<std::future<absl::StatusOr<v1::GetResultPartResponse>>> fetches;
+  size_t next_fetch_index = result.parts.size();
+  for (size_t part_index = 0; part_index < part_count; ++part_index) {
+    while (next_fetch_index < std::min(part_count, part_index + kMaxConcurrentTransfers)) {
+      fetches.push_back(gateways_.StartCall(&Calls::GetResultPart,
+                                            MakePartRequest(result.job, next_fetch_index++)));
+    }
+    if (part_index < result.parts.size()) {
+      KL_RETURN_IF_ERROR(visitor(result.parts[part_index]));
+      continue;
+    }
+    KL_ASSIGN_OR_RETURN(v1::GetResultPartResponse response, fetches.front().get());
+    fetches.pop_front();
+    KL_RETURN_IF_ERROR(visitor(std::move(*response.mutable_payload())));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::JobRecord> JobService::GetStatus(const std::string& job_id) const {
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  v1::GetJobRequest request;
+  request.set_job_id(job_id);
+  KL_ASSIGN_OR_RETURN(const v1::JobResponse response, gateways_.Call(&Calls::GetJob, request));
+  return response.job();
+}
+
+absl::StatusOr<v1::JobRecord> JobService::Cancel(const std::string& job_id) const {
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  v1::CancelJobRequest request;
+  request.set_job_id(job_id);
+  KL_ASSIGN_OR_RETURN(const v1::JobResponse response, gateways_.Call(&Calls::CancelJob, request));
+  return response.job();
+}
+
+absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
+  for (const std::string& job_id : job_ids) KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  for (size_t begin = 0; begin < job_ids.size(); begin += kMaxJobsPerDeletion) {
+    const size_t end = std::min(job_ids.size(), begin + kMaxJobsPerDeletion);
+    v1::DeleteJobsRequest request;
+    request.mutable_job_ids()->Add(job_ids.begin() + begin, job_ids.begin() + end);
+    KL_RETURN_IF_ERROR(gateways_.Call(&Calls::DeleteJobs, std::move(request)).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<v1::JobRecord>> JobService::List() const {
+  std::vector<v1::JobRecord> jobs;
+  v1::ListJobsRequest request;
+  do {
+    KL_ASSIGN_OR_RETURN(const v1::ListJobsResponse page, gateways_.Call(&Calls::ListJobs, request));
+    jobs.insert(jobs.end(), page.jobs().begin(), page.jobs().end());
+    request.set_start_after_job_id(page.next_start_after_job_id());
+  } while (!request.start_after_job_id().empty());
+  return jobs;
+}
+
+absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
+                                                      v1::SubmitJobRequest request,
+                                                      const ProgressCallback& progress) const {
+  *request.mutable_header() = batch.GetHeader();
+  if (batch.GetPartCount() == 1) {
+    KL_RETURN_IF_ERROR(batch.VisitParts([&request](std::string payload) {
+      request.set_payload(std::move(payload));
+      return absl::OkStatus();
+    }));
+    return gateways_.Call(&Calls::SubmitJob, std::move(request));
+  }
+  for (int upload_count = 1;; ++upload_count) {
+    KL_ASSIGN_OR_RETURN(const std::optional<v1::JobRecord> existing_job,
+                        UploadParts(batch, request, progress));
+    absl::StatusOr<v1::JobResponse> response = v1::JobResponse();
+    if (existing_job) {
+      *response->mutable_job() = *existing_job;
+      return response;
+    }
+    response = gateways_.Call(&Calls::SubmitJob, request);
+    const bool have_receipts_expired =
+        HasErrorCode(response.status(), ErrorCode::kFailedPrecondition);
+    if (!have_receipts_expired || upload_count == kMaxUploadCount) return response;
+  }
+}
+
+// Sets the receipts of `request`, or returns the job if the service already has it.
+absl::StatusOr<std::optional<v1::JobRecord>> JobService::UploadParts(
+    const Batch& batch, v1::SubmitJobRequest& request, const ProgressCallback& progress) const {
+  v1::UploadJobPartRequest admission_request;
+  *admission_request.mutable_header() = batch.GetHeader();
+  KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse admission,
+                      gateways_.Call(&Calls::UploadJobPart, admission_request));
+  if (admission.has_job()) return admission.job();
+
+  request.clear_receipts();
+  std::optional<v1::JobRecord> existing_job;
+  std::deque<std::future<absl::StatusOr<v1::UploadJobPartResponse>>> uploads;
+  const auto finish_oldest_upload = [&]() -> absl::Status {
+    KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response, uploads.front().get());
+    uploads.pop_front();
+    if (response.has_job()) existing_job = response.job();
+    *request.add_receipts() = response.receipt();
+    return ReportProgress(
+        progress,
+        {Phase::kUploading, static_cast<uint64_t>(request.receipts_size()), batch.GetPartCount()});
+  };
+  KL_RETURN_IF_ERROR(batch.VisitParts([&](std::string payload) {
+    v1::UploadJobPartRequest part_request = admission_request;
+    part_request.set_payload(std::move(payload));
+    uploads.push_back(gateways_.StartCall(&Calls::UploadJobPart, std::move(part_request)));
+    return uploads.size() < kMaxConcurrentTransfers ? absl::OkStatus() : finish_oldest_upload();
+  }));
+  while (!uploads.empty()) KL_RETURN_IF_ERROR(finish_oldest_upload());
+  return existing_job;
+}
+
+absl::StatusOr<JobResult> JobService::PollUntilFinished(v1::JobResponse response,
+                                                        const WaitOptions& options) const {
+  const Clock::time_point start = Clock::now();
+  while (!IsFinished(response.job())) {
+    const std::string job_id = response.job().header().job_id();
+    KL_RETURN_IF_ERROR(ReportProgress(options.progress, {Phase::kWaiting}));
+    std::chrono::milliseconds wait = GetPollInterval(options);
+    if (options.timeout) {
+      const auto elapsed = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start);
+      wait = std::min(wait, *options.timeout - elapsed);
+    }
+    if (wait <= 0ms) {
+      return MakeError(ErrorCode::kDeadlineExceeded,
+                       fmt::format("job {} is still {} after the timeout of {} ms; wait again",
+                                   job_id, GetJobStateName(response.job().state()),
+                                   options.timeout.value_or(0ms).count()));
+    }
+    KL_ASSIGN_OR_RETURN(response, gateways_.Call(&Calls::GetJob, MakePollRequest(job_id, wait)));
+  }
+  return ExtractResult(std::move(response));
+}
+
+void JobService::ContinueAsync(absl::StatusOr<v1::JobResponse> response,
+                               JobCallbacks callbacks) const {
+  if (!response.ok()) return callbacks.on_finished(response.status());
+  if (!IsFinished(response->job())) {
+    return gateways_.CallAsync(
+        &Calls::GetJob, MakePollRequest(response->job().header().job_id(), kPollInterval),
+        [this, callbacks = std::move(callbacks)](absl::StatusOr<v1::JobResponse> next) mutable {
+          ContinueAsync(std::move(next), std::move(callbacks));
+        });
+  }
+  absl::StatusOr<JobResult> result = ExtractResult(*std::move(response));
+  if (!result.ok()) return callbacks.on_finished(result.status());
+  FetchRemainingPartsAsync(*std::move(result), std::move(callbacks));
+}
+
+void JobService::FetchRemainingPartsAsync(JobResult result, JobCallbacks callbacks) const {
+  if (std::ssize(result.parts) >= result.job.results_size()) {
+    return callbacks.on_finished(std::move(result));
+  }
+  v1::GetResultPartRequest request = MakePartRequest(result.job, result.parts.size());
+  gateways_.CallAsync(&Calls::GetResultPart, std::move(request),
+                      [this, result = std::move(result), callbacks = std::move(callbacks)](
+                          absl::StatusOr<v1::GetResultPartResponse> response) mutable {
+                        if (!response.ok()) return callbacks.on_finished(response.status());
+                        result.parts.push_back(std::move(*response->mutable_payload()));
+                        FetchRemainingPartsAsync(std::move(result), std::move(callbacks));
+                      });
+}
+
+}  // namespace keylease::client

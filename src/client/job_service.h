@@ -1,0 +1,90 @@
+// The calls of the tenant API that move jobs. Nothing here needs a secret key.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <future>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/batch.h"
+#include "client/gateway_pool.h"
+#include "client/progress.h"
+
+namespace keylease::client {
+
+// A succeeded job with its encrypted result.
+struct JobResult {
+  v1::JobRecord job;
+  // Serialized v1::JobParts. Those beyond the end are fetched when they are needed.
+  std::vector<std::string> parts;
+};
+
+struct WaitOptions {
+  // After this time the wait fails with DEADLINE_EXCEEDED, and the job continues.
+  std::optional<std::chrono::milliseconds> timeout;
+  ProgressCallback progress;
+};
+
+struct JobCallbacks {
+  // Optional. Runs at most once, when the client learns that the job is accepted.
+  std::function<void()> on_accepted;
+  // Runs once and last, with all result parts, or with the reason for the refusal or failure.
+  std::function<void(absl::StatusOr<JobResult>)> on_finished;
+};
+
+// "queued", "running", "succeeded", "failed" or "cancelled".
+std::string GetJobStateName(v1::JobState state);
+
+// Every method retries as GatewayPool does. A retry never makes a second job. Thread-safe.
+class JobService {
+ public:
+  explicit JobService(GatewayPool& gateways) : gateways_(gateways) {}
+
+  // Returns once the job is accepted, or the existing job if its identifier is known. Holds a few
+  // parts in memory at a time.
+  absl::StatusOr<v1::JobRecord> Submit(const Batch& batch,
+                                       const ProgressCallback& progress = {}) const;
+  // Returns the job once it has succeeded, with its first result part. Returns the job's error if
+  // it failed or was cancelled.
+  absl::StatusOr<JobResult> Wait(const std::string& job_id, const WaitOptions& options = {}) const;
+  // Submit and Wait, in one round trip for a short job of one part.
+  absl::StatusOr<JobResult> SubmitAndWait(const Batch& batch,
+                                          const WaitOptions& options = {}) const;
+
+  // Returns at once. A job of one part occupies no thread while it is in flight. The callbacks run
+  // on the client's threads, and must neither block nor destroy the client.
+  void SubmitAndWaitAsync(const MemoryBatch& batch, JobCallbacks callbacks);
+
+  // Visits the result parts in order, fetching the next ones meanwhile.
+  absl::Status VisitResultParts(const JobResult& result, const PartVisitor& visitor) const;
+
+  absl::StatusOr<v1::JobRecord> GetStatus(const std::string& job_id) const;
+  // Returns the job with its outcome, which is the earlier one if it had finished.
+  absl::StatusOr<v1::JobRecord> Cancel(const std::string& job_id) const;
+  // Deletes any number of jobs and their results, cancelling unfinished ones.
+  absl::Status Delete(const std::vector<std::string>& job_ids) const;
+  // In order of creation, without traces.
+  absl::StatusOr<std::vector<v1::JobRecord>> List() const;
+
+ private:
+  absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
+                                            const ProgressCallback& progress) const;
+  absl::StatusOr<std::optional<v1::JobRecord>> UploadParts(const Batch& batch,
+                                                           v1::SubmitJobRequest& request,
+                                                           const ProgressCallback& progress) const;
+  absl::StatusOr<JobResult> PollUntilFinished(v1::JobResponse response,
+                                              const WaitOptions& options) const;
+  void ContinueAsync(absl::StatusOr<v1::JobResponse> response, JobCallbacks callbacks) const;
+  void FetchRemainingPartsAsync(JobResult result, JobCallbacks callbacks) const;
+
+  GatewayPool& gateways_;
+  std::mutex mutex_;
+  // Uploads of asynchronous jobs with several parts. Guarded by mutex_.
+  std::list<std::future<void>> uploads_;
+};
+
+}  // namespace keylease::client

@@ -1,0 +1,84 @@
+// Generation, upload and activation of evaluation keys.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "ckks/key_format.h"
+#include "client/gateway_pool.h"
+#include "client/keyring.h"
+#include "client/progress.h"
+#include "compiler/compiler.h"
+
+namespace keylease::client {
+
+struct KeyOptions {
+  // The keys to upload, as from ListWholeKeys. Without a value, those that the registered circuits
+  // need.
+  std::optional<std::vector<v1::KeySlice>> slices;
+  // For a new generation: fails the previous one's jobs instead of draining them.
+  bool immediate = false;
+  ProgressCallback progress;
+};
+
+struct KeyReport {
+  // After the change.
+  v1::Manifest manifest;
+  // Without the keys that an interrupted upload had already stored.
+  size_t uploaded_key_count = 0;
+  uint64_t uploaded_byte_count = 0;
+};
+
+// Returns a checked key. Called from several threads.
+using KeyFactory = std::function<absl::StatusOr<ckks::SerializedKey>(const v1::KeySlice&)>;
+
+// Thread-safe.
+class KeyService {
+ public:
+  KeyService(GatewayPool& gateways, const Keyring& keyring, size_t thread_count)
+      : gateways_(gateways), keyring_(keyring), thread_count_(thread_count) {}
+
+  // Creates the next generation and returns once it is acknowledged. Repeating an interrupted call
+  // uploads only the missing keys, unless `immediate` is set. If a concurrent call takes the
+  // generation first, this one fails with GENERATION_CONFLICT, and both secrets stay in the
+  // keyring.
+  absl::StatusOr<KeyReport> Generate(const ckks::Parameters& parameters,
+                                     const KeyOptions& options = {}) const;
+  // Adds the keys that the current generation lacks.
+  absl::StatusOr<KeyReport> Extend(const KeyOptions& options = {}) const;
+  // Creates a named secret for switch_key outputs. Sends nothing.
+  absl::Status AddTarget(std::string_view name) const { return keyring_.AddTarget(name).status(); }
+
+  // Fails with MISSING_KEY before the first generation.
+  absl::StatusOr<v1::Manifest> GetManifest() const;
+  // The keys that the registered circuits need besides `existing_keys`.
+  absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
+      const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys = {},
+      compiler::Objective objective = compiler::Objective::kKeyAware) const;
+
+  // The steps of Generate and Extend, for keys from another source. The identity lacks its
+  // `secret_key_id`. Install extends the generation of `identity` if that is the current one.
+  absl::StatusOr<v1::GenerationIdentity> GetNextIdentity(const ckks::Parameters& parameters) const;
+  absl::StatusOr<KeyReport> Install(const v1::GenerationIdentity& identity,
+                                    const ckks::Parameters& parameters,
+                                    const std::vector<v1::KeySlice>& slices,
+                                    const KeyFactory& make_key, const KeyOptions& options) const;
+
+ private:
+  absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
+  absl::StatusOr<KeyFactory> MakeKeyFactory(const v1::GenerationIdentity& identity,
+                                            const ckks::Parameters& parameters,
+                                            const SecretSeed& seed,
+                                            const std::vector<v1::KeySlice>& slices) const;
+  absl::Status UploadKey(const v1::CommitKeysRequest& commit, const ckks::SerializedKey& key) const;
+  absl::StatusOr<v1::Manifest> Commit(const v1::CommitKeysRequest& request,
+                                      const ProgressCallback& progress) const;
+
+  GatewayPool& gateways_;
+  const Keyring& keyring_;
+  const size_t thread_count_;
+};
+
+}  // namespace keylease::client

@@ -1,0 +1,55 @@
+// The secret keys of one tenant, in TENANT_DIR/secrets/.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "client/secret_seed.h"
+#include "keylease/v1/keys.pb.h"
+
+namespace keylease::client {
+
+// An open file with an exclusive flock, which ends with the object or the process.
+using FileLock = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+// The secret of a generation that is being uploaded. No other upload uses it while it exists.
+struct PendingSecret {
+  SecretSeed seed;
+  // Whether an earlier, interrupted upload created it.
+  bool is_resumed = false;
+  FileLock lock{nullptr, &fclose};
+};
+
+// Each secret is one file of mode 0600, synchronized before any method returns it and never
+// changed or removed. Safe for concurrent threads and processes.
+class Keyring {
+ public:
+  explicit Keyring(const std::filesystem::path& home_directory)
+      : directory_(home_directory / "secrets") {}
+
+  // Creates a secret for a generation that the service does not have yet. With `allow_resume` it
+  // returns instead an existing one of the same generation and parameters that no upload is using.
+  absl::StatusOr<PendingSecret> BeginGeneration(uint64_t generation,
+                                                std::string_view parameters_digest,
+                                                bool allow_resume) const;
+  // Fails with MISSING_KEY if the keyring does not hold the secret.
+  absl::StatusOr<SecretSeed> LoadGeneration(const v1::GenerationIdentity& identity) const;
+
+  // Fails with ALREADY_EXISTS if there is a target of that name.
+  absl::StatusOr<SecretSeed> AddTarget(std::string_view name) const;
+  // Fails with MISSING_KEY if there is no target of that name.
+  absl::StatusOr<SecretSeed> LoadTarget(std::string_view name) const;
+
+ private:
+  std::filesystem::path GetGenerationPath(uint64_t generation,
+                                          std::string_view secret_key_id) const;
+  absl::StatusOr<std::filesystem::path> GetTargetPath(std::string_view name) const;
+
+  std::filesystem::path directory_;
+};
+
+}  // namespace keylease::client

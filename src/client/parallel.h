@@ -1,0 +1,20 @@
+// Parallel loops that can fail.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+#include "absl/status/status.h"
+
+namespace keylease::client {
+
+// The number of CPUs on which this process may run.
+size_t GetAvailableCpuCount();
+
+// Calls `body` for each index below `index_count` on up to `thread_count` threads, the caller's
+// included. Zero threads means GetAvailableCpuCount(). Starts no call after the first error, and
+// returns that error.
+absl::Status RunInParallel(size_t index_count, size_t thread_count,
+                           const std::function<absl::Status(size_t index)>& body);
+
+}  // namespace keylease::client

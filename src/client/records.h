@@ -1,0 +1,52 @@
+// Cleartext records on their way into and out of a job.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace keylease::client {
+
+// The records of one circuit input. Each pass over them must give the same values. A record has
+// one number per element, or two for a complex input: real, then imaginary. Not thread-safe.
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+
+  // Starts a pass at the first record. Each record must have `column_count` numbers.
+  virtual absl::Status Rewind(size_t column_count) = 0;
+  // Fills `values` with the next record. Returns false after the last.
+  virtual absl::StatusOr<bool> ReadRecord(std::span<double> values) = 0;
+  // Locates a value of the record just read for an error message, as in `row 7, column "age"`.
+  virtual std::string DescribeValue(size_t column_index) const = 0;
+};
+
+// By input name.
+using InputSources = std::map<std::string, std::shared_ptr<RecordSource>>;
+
+// Returns a source over row-major `values`, which must outlive it.
+std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count);
+
+// Consecutive rows of a result. Each row has the plan's outputs side by side, and a complex
+// element takes two columns.
+struct ResultRows {
+  uint64_t first_row_index = 0;
+  size_t row_count = 0;
+  size_t column_count = 0;
+  // Row-major.
+  std::vector<double> values;
+};
+
+// Receives the rows of a result in order. If the operation fails later, discard all of them.
+using ResultSink = std::function<absl::Status(const ResultRows&)>;
+
+// Returns a sink that appends to `rows`, which must outlive it.
+ResultSink MakeCollectingSink(ResultRows& rows);
+
+}  // namespace keylease::client

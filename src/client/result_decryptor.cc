@@ -1,0 +1,201 @@
+#include "client/result_decryptor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "ckks/evaluator.h"
+#include "client/parallel.h"
+#include "common/format_version.h"
+#include "common/generation_identity.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+#include "compiler/packing.h"
+#include "compiler/plan.h"
+
+namespace keylease::client {
+namespace {
+
+// One ciphertext, and where its records go.
+struct ChunkTask {
+  const v1::PlanOutput* output;
+  const SlotCipher* cipher;
+  std::string_view ciphertext;
+  size_t record_count;
+  size_t first_value_index;
+};
+
+// No message quotes a decrypted value: with its ciphertext, that could reveal the secret.
+absl::Status MakeVerificationError(std::string_view problem) {
+  return MakeError(ErrorCode::kVerificationFailed,
+                   fmt::format("{}; the result was discarded, so run the job again", problem));
+}
+
+absl::Status MakeOutputError(const v1::PlanOutput& output, std::string_view problem) {
+  return MakeVerificationError(fmt::format("output {} {}", QuoteText(output.name()), problem));
+}
+
+absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1::PlanOutput& output,
+                                               const v1::EncryptedValue& value) {
+  if (output.switch_target().empty() && keys.generation) return keys.generation.get();
+  const auto target = keys.targets.find(output.switch_target());
+  if (target == keys.targets.end()) {
+    return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
+                                                         QuoteText(output.name())));
+  }
+  if (target->second->GetId() != value.target_secret_key_id()) {
+    return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
+                                               QuoteText(output.switch_target())));
+  }
+  return target->second.get();
+}
+
+absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
+                                                    const v1::PlanOutput& output,
+                                                    const v1::JobHeader& header, int chunk_count) {
+  const auto value =
+      std::find_if(part.values().begin(), part.values().end(),
+                   [&](const v1::EncryptedValue& other) { return other.name() == output.name(); });
+  if (value == part.values().end()) return MakeOutputError(output, "is missing");
+  if (!IsSameGeneration(value->identity(), header.identity())) {
+    return MakeOutputError(output, "belongs to another tenant or generation");
+  }
+  if (value->plan_digest() != header.plan_digest()) {
+    return MakeOutputError(output, "was computed by another plan");
+  }
+  if (value->ciphertexts_size() != chunk_count) {
+    return MakeOutputError(output, fmt::format("has {} ciphertexts instead of {}",
+                                               value->ciphertexts_size(), chunk_count));
+  }
+  return &*value;
+}
+
+absl::StatusOr<Slots> DecryptSlots(const ckks::Context& context, const ChunkTask& task) {
+  const v1::PlanOutput& output = *task.output;
+  const absl::StatusOr<ckks::Ciphertext> ciphertext =
+      ckks::ParseCiphertext(context, task.ciphertext);
+  if (!ciphertext.ok()) {
+    return MakeOutputError(output, "is malformed: " + std::string(ciphertext.status().message()));
+  }
+  if (ciphertext->GetLimbCount() != output.limb_count() ||
+      ciphertext->GetBasis() != ckks::Basis::kQ ||
+      !(std::abs(ciphertext->scale / output.scale() - 1) <= ckks::kScaleTolerance)) {
+    return MakeOutputError(
+        output, fmt::format("has {} limbs and scale {}, but the plan has {} limbs and scale {}",
+                            ciphertext->GetLimbCount(), ciphertext->scale, output.limb_count(),
+                            output.scale()));
+  }
+  return task.cipher->Decrypt(*ciphertext);
+}
+
+// Checks the elements of one record and writes its unrounded columns. The comparisons fail for NaN.
+absl::Status CheckRecord(const v1::PlanOutput& output, const Slots& elements,
+                         std::span<double> columns) {
+  const double bound = output.unrounded_error_bound();
+  size_t column_count = 0;
+  for (const std::complex<double>& element : elements) {
+    columns[column_count++] = element.real();
+    if (output.is_complex()) {
+      columns[column_count++] = element.imag();
+    } else if (!(std::abs(element.imag()) <= bound)) {
+      return MakeOutputError(output, "has an imaginary part above its error bound");
+    }
+  }
+  for (size_t index = 0; index < column_count; ++index) {
+    if (!(columns[index] >= output.minimum(index) - bound &&
+          columns[index] <= output.maximum(index) + bound)) {
+      return MakeOutputError(output, "is outside the interval that the circuit can produce");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckKnownAnswer(const v1::PlanOutput& output, std::span<const double> columns) {
+  for (int index = 0; index < output.known_answer_size(); ++index) {
+    if (std::abs(columns[index] - output.known_answer(index)) > output.unrounded_error_bound()) {
+      return MakeOutputError(output, "is wrong for the known-answer record");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultRows& rows) {
+  const v1::Plan& plan = *bound.plan;
+  const v1::PlanOutput& output = *task.output;
+  KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(*bound.context, task));
+  std::vector<double> columns(output.minimum_size());
+  const size_t checked_count = plan.is_per_batch() ? 1 : plan.records_per_chunk();
+  for (size_t record_index = 0; record_index < checked_count; ++record_index) {
+    KL_RETURN_IF_ERROR(
+        CheckRecord(output, compiler::UnpackOutput(plan, output, slots, record_index), columns));
+    if (record_index >= task.record_count) {
+      KL_RETURN_IF_ERROR(CheckKnownAnswer(output, columns));
+      continue;
+    }
+    std::transform(columns.begin(), columns.end(),
+                   rows.values.begin() + task.first_value_index + record_index * rows.column_count,
+                   [&output](double value) { return compiler::RoundOutput(output, value); });
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::JobHeader& header,
+                                            uint32_t part_index, std::string_view payload) {
+  if (header.plan_digest() != bound.digest) {
+    return MakeError(ErrorCode::kPlanMismatch,
+                     fmt::format("job {} was encrypted for another plan", header.job_id()));
+  }
+  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*bound.plan, header.record_count()));
+  absl::StatusOr<v1::JobPart> part = ParseVersioned<v1::JobPart>("result part", payload);
+  if (!part.ok()) return MakeVerificationError(std::string(part.status().message()));
+  if (part->job_id() != header.job_id() || part->part_index() != part_index ||
+      part_index >= compiler::GetResultPartCount(*bound.plan, header.record_count())) {
+    return MakeVerificationError(
+        fmt::format("expected part {} of job {}, but got part {} of job {}", part_index,
+                    header.job_id(), part->part_index(), QuoteText(part->job_id())));
+  }
+  return part;
+}
+
+}  // namespace
+
+size_t GetResultColumnCount(const v1::Plan& plan) {
+  size_t column_count = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) column_count += output.minimum_size();
+  return column_count;
+}
+
+absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
+                                             const v1::JobHeader& header, uint32_t part_index,
+                                             std::string_view payload, size_t thread_count) {
+  KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseResultPart(plan, header, part_index, payload));
+  const uint64_t rows_per_chunk = plan.plan->records_per_chunk();
+  const uint64_t rows_per_part = rows_per_chunk * plan.plan->chunks_per_part();
+  const uint64_t total_row_count = plan.plan->is_per_batch() ? 1 : header.record_count();
+  ResultRows rows{.first_row_index = part_index * rows_per_part,
+                  .column_count = GetResultColumnCount(*plan.plan)};
+  rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
+  const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
+
+  std::vector<ChunkTask> tasks;
+  size_t first_column_index = 0;
+  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+    KL_ASSIGN_OR_RETURN(const auto* value, FindValue(part, output, header, chunk_count));
+    KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
+    for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
+      const size_t row_index = chunk_index * rows_per_chunk;
+      tasks.push_back({&output, cipher, value->ciphertexts(chunk_index),
+                       std::min(rows_per_chunk, rows.row_count - row_index),
+                       row_index * rows.column_count + first_column_index});
+    }
+    first_column_index += output.minimum_size();
+  }
+  rows.values.resize(rows.row_count * rows.column_count);
+  KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
+    return DecryptChunk(plan, tasks[index], rows);
+  }));
+  return rows;
+}
+
+}  // namespace keylease::client

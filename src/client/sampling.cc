@@ -1,0 +1,75 @@
+#include "client/sampling.h"
+
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <array>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "absl/cleanup/cleanup.h"
+
+namespace keylease::client {
+namespace {
+
+constexpr std::string_view kSecretLabel = "keylease ternary secret v1";
+
+unsigned char* GetBytes(SecretCoefficients& coefficients) {
+  return reinterpret_cast<unsigned char*>(coefficients.values.data());
+}
+
+// Unlike std::popcount without the POPCNT instruction, this reads no table and vectorizes.
+uint64_t CountBits(uint64_t word) {
+  word -= (word >> 1) & 0x5555555555555555;
+  word = (word & 0x3333333333333333) + ((word >> 2) & 0x3333333333333333);
+  word = (word + (word >> 4)) & 0x0f0f0f0f0f0f0f0f;
+  word += word >> 8;
+  word += word >> 16;
+  return (word + (word >> 32)) & 0xff;
+}
+
+}  // namespace
+
+SecretCoefficients SampleErrors(size_t coefficient_count) {
+  SecretCoefficients errors{std::vector<int64_t>(coefficient_count)};
+  if (RAND_priv_bytes(GetBytes(errors), coefficient_count * sizeof(int64_t)) != 1) {
+    throw std::runtime_error("OpenSSL cannot generate random bytes");
+  }
+  constexpr uint64_t kMask = (uint64_t{1} << (2 * kMaxErrorMagnitude)) - 1;
+  for (int64_t& value : errors.values) {
+    value = static_cast<int64_t>(CountBits(value & kMask)) - kMaxErrorMagnitude;
+  }
+  return errors;
+}
+
+SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,
+                                       size_t coefficient_count) {
+  const std::string label = std::string(kSecretLabel).append(parameters_digest);
+  std::array<unsigned char, 32> key{};
+  const absl::Cleanup cleanser = [&key] { OPENSSL_cleanse(key.data(), key.size()); };
+  const std::array<unsigned char, 16> counter{};
+  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
+                                                                          &EVP_CIPHER_CTX_free);
+  SecretCoefficients secret{std::vector<int64_t>(coefficient_count)};
+  int byte_count = coefficient_count * sizeof(int64_t);
+  if (!HMAC(EVP_sha256(), seed.bytes.data(), seed.bytes.size(),
+            reinterpret_cast<const unsigned char*>(label.data()), label.size(), key.data(),
+            nullptr) ||
+      !cipher ||
+      !EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ctr(), nullptr, key.data(), counter.data()) ||
+      !EVP_EncryptUpdate(cipher.get(), GetBytes(secret), &byte_count, GetBytes(secret),
+                         byte_count)) {
+    throw std::runtime_error("OpenSSL cannot derive a key stream with HMAC and AES-256-CTR");
+  }
+  // floor(3 * word / 2^64) is uniform to within 2^-64 and needs no rejection.
+  for (int64_t& value : secret.values) {
+    value =
+        static_cast<int64_t>((static_cast<__uint128_t>(static_cast<uint64_t>(value)) * 3) >> 64) -
+        1;
+  }
+  return secret;
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,34 @@
+// Secret and error coefficients. No branch or memory address depends on a sampled value.
+#pragma once
+
+#include <openssl/crypto.h>
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "client/secret_seed.h"
+
+namespace keylease::client {
+
+// An error is the sum of twice this many random bits, minus this, as in SEAL. The variance is 10.5.
+inline constexpr int64_t kMaxErrorMagnitude = 21;
+
+// Coefficients that are overwritten on destruction.
+struct SecretCoefficients {
+  explicit SecretCoefficients(std::vector<int64_t> initial_values)
+      : values(std::move(initial_values)) {}
+  SecretCoefficients(SecretCoefficients&&) = default;
+  ~SecretCoefficients() { OPENSSL_cleanse(values.data(), values.size() * sizeof(int64_t)); }
+
+  std::vector<int64_t> values;
+};
+
+// Centered binomial errors from OpenSSL's private generator, which reseeds after a fork.
+SecretCoefficients SampleErrors(size_t coefficient_count);
+
+// Uniform values in {-1, 0, 1}, determined by `seed` and independent for each `parameters_digest`.
+SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,
+                                       size_t coefficient_count);
+
+}  // namespace keylease::client

@@ -1,10 +1,11 @@
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
-file(GLOB proto_files CONFIGURE_DEPENDS keylease/v1/*.proto)
+file(GLOB proto_files CONFIGURE_DEPENDS etcd/*.proto keylease/v1/*.proto)
 
 set(generated_sources)
 foreach(proto_file ${proto_files})
-  cmake_path(GET proto_file STEM stem)
-  set(prefix ${CMAKE_CURRENT_BINARY_DIR}/keylease/v1/${stem})
+  cmake_path(RELATIVE_PATH proto_file OUTPUT_VARIABLE stem)
+  cmake_path(REMOVE_EXTENSION stem)
+  set(prefix ${CMAKE_CURRENT_BINARY_DIR}/${stem})
   add_custom_command(
     OUTPUT ${prefix}.pb.cc ${prefix}.pb.h ${prefix}.grpc.pb.cc ${prefix}.grpc.pb.h
     COMMAND protobuf::protoc --proto_path=${CMAKE_CURRENT_SOURCE_DIR}

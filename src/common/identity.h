@@ -15,6 +15,9 @@ std::optional<Role> ParseRole(std::string_view name);
 // The DNS name in the certificate of every node of `role`. Clients verify it instead of the host.
 std::string GetRoleHostName(Role role);
 
+// The DNS name that etcd requires of its clients. Only coordinators and metadata nodes have it.
+inline constexpr char kEtcdClientHostName[] = "etcd-client.keylease.internal";
+
 struct Identity {
   Role role;
   // The node's or tenant's name.

@@ -132,6 +132,9 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
   std::string names =
       fmt::format("URI:{},DNS:{}", FormatIdentityUri({request.role, request.name, serial}),
                   GetRoleHostName(request.role));
+  if (request.role == Role::kCoordinator || request.role == Role::kMetadata) {
+    names += fmt::format(",DNS:{}", kEtcdClientHostName);
+  }
   for (const std::string& host : request.hosts) {
     KL_ASSIGN_OR_RETURN(const std::string name, FormatHostName(host));
     names += "," + name;

@@ -93,7 +93,7 @@ struct CampaignConfig {
 // commit: after the last successful callback and before the first failed one. It may run before
 // Campaign returns. Afterwards, destroy the session and campaign again.
 absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& config,
-                                                      StatusCallback on_lost,
-                                                      std::stop_token stop_token);
+                                                      const StatusCallback& on_lost,
+                                                      const std::stop_token& stop_token);
 
 }  // namespace keylease::metadata

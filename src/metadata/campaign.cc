@@ -1,0 +1,90 @@
+// The election of a cell's leader. It uses neither etcd leases nor watches, and timing affects
+// only who leads: the compare-and-swap of the leader record fences every earlier session.
+
+#include <algorithm>
+
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/interruptible_sleep.h"
+#include "common/logging.h"
+#include "common/status.h"
+#include "metadata/cell_session.h"
+#include "metadata/etcd_session.h"
+
+namespace keylease::metadata {
+namespace {
+
+using Clock = CellStorage::Clock;
+
+constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr size_t kSessionIdBytes = 16;
+
+// Measures how long the leader record has been unchanged while etcd was answering. The time that
+// etcd was unavailable or this process was paused says nothing about the leader.
+class StallTimer {
+ public:
+  Clock::duration RecordRead(const absl::StatusOr<std::string>& record) {
+    const Clock::time_point now = Clock::now();
+    if (record.ok() && record == last_record_) {
+      stall_duration_ += std::min<Clock::duration>(now - last_read_time_, 2 * kPollInterval);
+    } else {
+      stall_duration_ = {};
+    }
+    last_record_ = record;
+    last_read_time_ = now;
+    return stall_duration_;
+  }
+
+ private:
+  absl::StatusOr<std::string> last_record_;
+  Clock::time_point last_read_time_;
+  Clock::duration stall_duration_{};
+};
+
+absl::StatusOr<std::unique_ptr<CellSession>> TakeOver(const CampaignConfig& config,
+                                                      CellStorage& storage,
+                                                      const std::string& stored_record,
+                                                      uint64_t epoch, StatusCallback on_lost,
+                                                      const std::stop_token& stop_token) {
+  v1::LeaderRecord record;
+  record.set_format_version(kFormatVersion);
+  record.set_epoch(epoch);
+  record.set_node_name(config.node_name);
+  record.set_session_id(GenerateRandomBytes(kSessionIdBytes));
+  KL_RETURN_IF_ERROR(storage.Advance(stored_record, record.SerializeAsString(), {},
+                                     {config.commit_timeout, stop_token}));
+  auto session = std::make_unique<EtcdSession>(config, storage, std::move(record));
+  KL_RETURN_IF_ERROR(session->LoadSnapshot(storage, std::move(on_lost), stop_token));
+  return session;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& config,
+                                                      const StatusCallback& on_lost,
+                                                      const std::stop_token& stop_token) {
+  KL_RETURN_IF_ERROR(ValidateName("cell name", config.cell_name));
+  if (config.member_channels.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the configuration names no metadata node");
+  }
+  CellStorage storage(config);
+  StallTimer stall_timer;
+  for (Clock::duration delay{}; SleepUnlessStopped(delay, stop_token); delay = kPollInterval) {
+    const absl::StatusOr<std::string> stored_record = storage.ReadLeaderRecord();
+    const bool is_stalled = stall_timer.RecordRead(stored_record) >= config.takeover_timeout;
+    if (!stored_record.ok()) continue;
+    v1::LeaderRecord leader;
+    if (!stored_record->empty()) {
+      KL_ASSIGN_OR_RETURN(leader,
+                          ParseVersioned<v1::LeaderRecord>("leader record", *stored_record));
+      if (!is_stalled && !leader.resigned() && leader.node_name() != config.node_name) continue;
+    }
+    auto session =
+        TakeOver(config, storage, *stored_record, leader.epoch() + 1, on_lost, stop_token);
+    if (session.ok()) return session;
+    LogEvent(LogLevel::kWarning, "takeover_failed", {{"error", session.status()}});
+  }
+  return MakeError(ErrorCode::kCancelled, "the campaign was stopped");
+}
+
+}  // namespace keylease::metadata

@@ -1,0 +1,59 @@
+// A cell's keys in etcd, reached through whichever member answers.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "metadata/cell_session.h"
+#include "metadata/etcd_client.h"
+
+namespace keylease::metadata {
+
+// The final value of each written key. No value means a delete.
+using WriteSet = std::map<std::string, std::optional<std::string>>;
+
+// The leader record is passed as its stored bytes, which are empty while it is absent.
+// Not thread-safe. Copies are independent and share the connections.
+class CellStorage {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // When retries end. At least one attempt is made.
+  struct RetryLimit {
+    Clock::duration timeout;
+    std::stop_token stop_token;
+  };
+
+  explicit CellStorage(const CampaignConfig& config);
+
+  // Makes one attempt.
+  absl::StatusOr<std::string> ReadLeaderRecord();
+
+  // If the leader record is `expected`, replaces it with `next` and applies `writes`, atomically.
+  // `next` must differ from every other record ever written. That makes the transaction
+  // idempotent: a retry finds `next` if an earlier attempt was applied, and a delayed attempt
+  // fails its comparison. Returns FAILED_PRECONDITION if another record is found.
+  absl::Status Advance(const std::string& expected, const std::string& next, WriteSet writes,
+                       const RetryLimit& limit);
+
+  // Reads all records, no older than the last Advance. The pages are consistent with each other
+  // only if a later Advance succeeds.
+  absl::StatusOr<Snapshot> ReadRecords(const RetryLimit& limit);
+
+ private:
+  // Calls `attempt(member, timeout)` on the members in turn until it succeeds.
+  template <typename Attempt>
+  auto Retry(const RetryLimit& limit, size_t request_bytes, Attempt attempt);
+
+  std::string leader_key_;
+  std::string record_prefix_;
+  std::vector<EtcdClient> members_;
+  size_t member_index_ = 0;
+  int64_t written_revision_ = 0;
+};
+
+}  // namespace keylease::metadata

@@ -1,0 +1,154 @@
+#include "metadata/etcd_process.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <thread>
+
+#include "common/file_io.h"
+#include "common/identity.h"
+#include "common/program.h"
+#include "common/status.h"
+#include "metadata/cell_session.h"
+
+namespace keylease::metadata {
+namespace {
+
+constexpr std::chrono::milliseconds kShutdownTimeout{300};
+constexpr std::chrono::milliseconds kExitPollInterval{5};
+// A transaction holds one commit of the largest size, and the leader record.
+constexpr size_t kMaxTransactionOperations = kMaxCommitMutationCount + 8;
+constexpr size_t kMaxRequestBytes = kMaxCommitBytes + (size_t{2} << 20);
+
+// etcd binds the same host as the supervisor.
+std::string GetListenUrl(const v1::NodeConfig& config, const std::string& address) {
+  const std::string& listen_address =
+      config.listen_address().empty() ? address : config.listen_address();
+  return fmt::format("https://{}:{}", listen_address.substr(0, listen_address.rfind(':')),
+                     address.substr(address.rfind(':') + 1));
+}
+
+std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMode mode,
+                                       const std::vector<v1::NodeDescription>& members) {
+  const v1::NodeDescription& node = config.node();
+  std::vector<std::string> member_entries;
+  member_entries.reserve(members.size());
+  for (const v1::NodeDescription& member : members) {
+    member_entries.push_back(member.name() + "=" + GetPeerUrl(member));
+  }
+  const bool is_sole_voter = mode == EtcdStartMode::kSoleVoter;
+  std::vector<std::string> arguments = {
+      "--name=" + node.name(),
+      "--data-dir=" + GetEtcdDirectory(config).string(),
+      "--listen-client-urls=" + GetListenUrl(config, node.etcd_client_address()),
+      "--listen-peer-urls=" + GetListenUrl(config, node.etcd_peer_address()),
+      "--advertise-client-urls=https://" + node.etcd_client_address(),
+      "--initial-advertise-peer-urls=" + GetPeerUrl(node),
+      fmt::format("--initial-cluster={}", fmt::join(member_entries, ",")),
+      fmt::format("--initial-cluster-state={}",
+                  mode == EtcdStartMode::kBootstrap ? "new" : "existing"),
+      fmt::format("--force-new-cluster={}", is_sole_voter),
+      // A sole voter would confirm writes that are on one disk.
+      fmt::format("--max-txn-ops={}", is_sole_voter ? 1 : kMaxTransactionOperations),
+      fmt::format("--max-request-bytes={}", kMaxRequestBytes),
+      fmt::format("--client-cert-allowed-hostname={}", kEtcdClientHostName),
+      fmt::format("--peer-cert-allowed-cn={}", GetRoleName(Role::kMetadata)),
+      // A peer's source address need not be the one in its certificate.
+      "--experimental-peer-skip-client-san-verification",
+      "--enable-grpc-gateway=false",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--pre-vote",
+      // The check refuses additions for 5 s after a peer connects.
+      "--strict-reconfig-check=false",
+      // Nothing reads old revisions, and the entries since the last snapshot stay in memory.
+      "--snapshot-count=5000",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10s",
+      "--quota-backend-bytes=8589934592",
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--experimental-corrupt-check-time=5m",
+      "--experimental-warning-apply-duration=1s",
+      "--logger=zap",
+      "--log-outputs=stderr",
+      "--log-level=error",
+  };
+  for (const char* prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, config.tls().identity()));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, config.tls().identity()));
+    arguments.push_back(
+        fmt::format("{}trusted-ca-file={}", prefix, config.tls().authority_certificate()));
+  }
+  return arguments;
+}
+
+// Runs between fork and exec, so it makes only async-signal-safe calls. The environment is empty
+// because etcd reads settings and proxies from it.
+[[noreturn]] void ExecuteChild(pid_t parent_pid, char* const* arguments) {
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  closefrom(STDERR_FILENO + 1);
+  std::array<char*, 1> environment{};
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid) {
+    execve(arguments[0], arguments, environment.data());
+  }
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+std::string_view GetStartModeName(EtcdStartMode mode) {
+  constexpr std::array kNames = {"bootstrap", "join", "resume", "sole_voter"};
+  return kNames[static_cast<size_t>(mode)];
+}
+
+std::filesystem::path GetEtcdDirectory(const v1::NodeConfig& config) {
+  return std::filesystem::path(config.data_directory()) / "etcd";
+}
+
+std::string GetPeerUrl(const v1::NodeDescription& member) {
+  return "https://" + member.etcd_peer_address();
+}
+
+absl::StatusOr<std::filesystem::path> EtcdProcess::FindProgram() {
+  auto path = FindInSearchPath("etcd");
+  if (!path.ok()) return AddContext(path.status(), "install the Debian package etcd-server");
+  return path;
+}
+
+absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
+    const v1::NodeConfig& config, EtcdStartMode mode,
+    const std::vector<v1::NodeDescription>& members) {
+  KL_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram());
+  std::vector<std::string> arguments = MakeArguments(config, mode, members);
+  arguments.insert(arguments.begin(), program);
+  const std::vector<char*> argument_pointers = MakeArgumentPointers(arguments);
+  const pid_t parent_pid = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return MakeFileError("start", program, errno);
+  if (pid == 0) ExecuteChild(parent_pid, argument_pointers.data());
+  return std::make_unique<EtcdProcess>(pid);
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (HasExited()) return;
+  kill(pid_, SIGTERM);
+  const auto deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
+  while (!HasExited()) {
+    if (std::chrono::steady_clock::now() >= deadline) kill(pid_, SIGKILL);
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+}
+
+bool EtcdProcess::HasExited() {
+  has_exited_ = has_exited_ || waitpid(pid_, nullptr, WNOHANG) != 0;
+  return has_exited_;
+}
+
+}  // namespace keylease::metadata

@@ -1,0 +1,56 @@
+// The etcd child process of a metadata node.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/node.pb.h"
+
+namespace keylease::metadata {
+
+enum class EtcdStartMode {
+  // An empty directory, in a new cluster.
+  kBootstrap,
+  // An empty directory, after this member was added to a running cluster.
+  kJoin,
+  // An existing log.
+  kResume,
+  // An existing log, with every other member removed and the transactions of cells refused.
+  kSoleVoter,
+};
+
+std::string_view GetStartModeName(EtcdStartMode mode);
+std::filesystem::path GetEtcdDirectory(const v1::NodeConfig& config);
+std::string GetPeerUrl(const v1::NodeDescription& member);
+
+// The kernel kills the child when the thread that started it ends, so that killing the supervisor
+// leaves no etcd behind. Not thread-safe.
+class EtcdProcess {
+ public:
+  // Returns the `etcd` program in PATH.
+  static absl::StatusOr<std::filesystem::path> FindProgram();
+
+  // `members` is the initial membership, for kBootstrap and kJoin.
+  static absl::StatusOr<std::unique_ptr<EtcdProcess>> Start(
+      const v1::NodeConfig& config, EtcdStartMode mode,
+      const std::vector<v1::NodeDescription>& members);
+
+  explicit EtcdProcess(pid_t pid) : pid_(pid) {}
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+  // Gives a leader a moment to transfer its leadership, then kills the process.
+  ~EtcdProcess();
+
+  bool HasExited();
+
+ private:
+  const pid_t pid_;
+  bool has_exited_ = false;
+};
+
+}  // namespace keylease::metadata

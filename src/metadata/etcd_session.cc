@@ -1,0 +1,156 @@
+#include "metadata/etcd_session.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "common/status.h"
+
+namespace keylease::metadata {
+namespace {
+
+// A batch stays within these unless its first commit alone exceeds them.
+constexpr size_t kBatchMutationCount = 2048;
+constexpr size_t kBatchBytes = size_t{1} << 20;
+
+}  // namespace
+
+EtcdSession::EtcdSession(const CampaignConfig& config, CellStorage storage, v1::LeaderRecord record)
+    : config_(config),
+      epoch_(record.epoch()),
+      storage_(std::move(storage)),
+      record_(std::move(record)),
+      callback_thread_([this](const std::stop_token& stop) { RunCallbacks(stop); }),
+      writer_thread_([this](const std::stop_token& stop) { RunWriter(stop); }) {}
+
+EtcdSession::~EtcdSession() {
+  // The writer queues the last callbacks, so it must end first.
+  writer_thread_ = {};
+  callback_thread_ = {};
+}
+
+absl::Status EtcdSession::LoadSnapshot(CellStorage reader, StatusCallback on_lost,
+                                       const std::stop_token& stop_token) {
+  KL_ASSIGN_OR_RETURN(Snapshot snapshot, reader.ReadRecords({config_.commit_timeout, stop_token}));
+  const auto confirmation = std::make_shared<std::promise<void>>();
+  Commit({}, [confirmation](const absl::Status& /*status*/) { confirmation->set_value(); });
+  confirmation->get_future().wait();
+  const std::lock_guard lock(mutex_);
+  snapshot_ = std::move(snapshot);
+  on_lost_ = std::move(on_lost);
+  return status_;
+}
+
+Snapshot EtcdSession::TakeSnapshot() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(snapshot_, {});
+}
+
+void EtcdSession::Commit(std::vector<Mutation> mutations, StatusCallback done) {
+  size_t byte_count = 0;
+  for (const Mutation& mutation : mutations) {
+    byte_count += mutation.key.size() + (mutation.value ? mutation.value->size() : 0);
+  }
+  const std::lock_guard lock(mutex_);
+  if (!status_.ok()) return QueueCallback(std::move(done));
+  commits_.push_back({std::move(mutations), byte_count, std::move(done)});
+  commit_queued_.notify_one();
+}
+
+void EtcdSession::QueueCallback(StatusCallback callback) {
+  if (!callback) return;
+  callbacks_.emplace_back(std::move(callback), status_);
+  callback_queued_.notify_one();
+}
+
+void EtcdSession::RunCallbacks(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (callback_queued_.wait(lock, stop_token, [this] { return !callbacks_.empty(); })) {
+    auto callbacks = std::exchange(callbacks_, {});
+    lock.unlock();
+    for (const auto& [callback, status] : callbacks) callback(status);
+    callbacks.clear();
+    lock.lock();
+  }
+}
+
+void EtcdSession::RunWriter(const std::stop_token& stop_token) {
+  absl::Status status;
+  while (status.ok()) {
+    std::vector<PendingCommit> batch = TakeBatch(stop_token);
+    const bool is_closing = stop_token.stop_requested();
+    status = is_closing ? absl::CancelledError("it was closed") : WriteBatch(batch, stop_token);
+    if (is_closing) Resign();
+
+    const std::lock_guard lock(mutex_);
+    if (!status.ok()) {
+      status_ =
+          MakeError(ErrorCode::kUnavailable, fmt::format("the session of epoch {} has ended: {}",
+                                                         epoch_, std::string(status.message())));
+      if (!stop_token.stop_requested()) QueueCallback(std::move(on_lost_));
+      std::move(commits_.begin(), commits_.end(), std::back_inserter(batch));
+      commits_.clear();
+    }
+    for (PendingCommit& commit : batch) QueueCallback(std::move(commit.done));
+  }
+  LogEvent(LogLevel::kInfo, "cell_session_ended", {{"epoch", epoch_}, {"reason", status}});
+}
+
+std::vector<EtcdSession::PendingCommit> EtcdSession::TakeBatch(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  commit_queued_.wait_for(lock, stop_token, config_.heartbeat_interval,
+                          [this] { return !commits_.empty(); });
+  std::vector<PendingCommit> batch;
+  size_t mutation_count = 0;
+  size_t byte_count = 0;
+  for (; !commits_.empty(); commits_.pop_front()) {
+    mutation_count += commits_.front().mutations.size();
+    byte_count += commits_.front().byte_count;
+    if (!batch.empty() && (mutation_count > kBatchMutationCount || byte_count > kBatchBytes)) break;
+    batch.push_back(std::move(commits_.front()));
+  }
+  return batch;
+}
+
+absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,
+                                     const std::stop_token& stop_token) {
+  static prometheus::Counter& record_counter =
+      GetCounter("metadata_written_records_total", "Records put into or deleted from etcd.");
+  static prometheus::Histogram& duration_histogram = GetDurationHistogram(
+      "metadata_transaction_seconds", "Duration of etcd transactions, retries included.");
+  // etcd refuses a transaction that writes a key twice.
+  WriteSet writes;
+  for (PendingCommit& commit : batch) {
+    if (commit.mutations.size() > kMaxCommitMutationCount || commit.byte_count > kMaxCommitBytes) {
+      return MakeError(
+          ErrorCode::kLimitExceeded,
+          fmt::format("a commit of {} mutations and {} bytes exceeds the limits of {} and {}",
+                      commit.mutations.size(), commit.byte_count, kMaxCommitMutationCount,
+                      kMaxCommitBytes));
+    }
+    for (Mutation& mutation : commit.mutations) {
+      writes.insert_or_assign(std::move(mutation.key), std::move(mutation.value));
+    }
+  }
+  const size_t record_count = writes.size();
+  const CellStorage::Clock::time_point start_time = CellStorage::Clock::now();
+  const std::string expected = record_.SerializeAsString();
+  record_.set_sequence(record_.sequence() + 1);
+  KL_RETURN_IF_ERROR(storage_.Advance(expected, record_.SerializeAsString(), std::move(writes),
+                                      {config_.commit_timeout, stop_token}));
+  record_counter.Increment(static_cast<double>(record_count));
+  duration_histogram.Observe(
+      std::chrono::duration<double>(CellStorage::Clock::now() - start_time).count());
+  return absl::OkStatus();
+}
+
+void EtcdSession::Resign() {
+  const std::string expected = record_.SerializeAsString();
+  record_.set_resigned(true);
+  // If this fails, a standby takes over after its timeout instead.
+  storage_.Advance(expected, record_.SerializeAsString(), {}, {}).IgnoreError();
+}
+
+}  // namespace keylease::metadata

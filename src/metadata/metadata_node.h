@@ -1,0 +1,13 @@
+// The metadata role.
+#pragma once
+
+#include <memory>
+
+#include "common/node.h"
+
+namespace keylease::metadata {
+
+// Starts the supervisor of one etcd member. The node serves while its member has a quorum.
+absl::StatusOr<std::unique_ptr<Node>> StartMetadata(const v1::NodeConfig& config);
+
+}  // namespace keylease::metadata

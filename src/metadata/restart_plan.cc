@@ -1,0 +1,70 @@
+#include "metadata/restart_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "absl/algorithm/container.h"
+#include "common/status.h"
+
+namespace keylease::metadata {
+namespace {
+
+v1::RestartPlan MakePlan(v1::RestartPlan::Mode mode, const std::vector<v1::MemberState>& members) {
+  v1::RestartPlan plan;
+  plan.set_mode(mode);
+  for (const v1::MemberState& member : members) {
+    (*plan.mutable_stop_tokens())[member.name()] = member.stop_token();
+  }
+  return plan;
+}
+
+std::vector<v1::MemberState> SelectMembers(std::vector<v1::MemberState> members,
+                                           const google::protobuf::RepeatedField<uint64_t>& ids) {
+  std::erase_if(members, [&](const v1::MemberState& member) {
+    return !absl::c_linear_search(ids, member.log().member_id());
+  });
+  return members;
+}
+
+}  // namespace
+
+std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members) {
+  std::erase_if(members, [](const v1::MemberState& member) { return !member.has_log(); });
+  std::sort(members.begin(), members.end(), [](const auto& left, const auto& right) {
+    return std::tuple(right.log().last_term(), right.log().last_index(), left.name()) <
+           std::tuple(left.log().last_term(), left.log().last_index(), right.name());
+  });
+  return members;
+}
+
+absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members) {
+  const std::vector<v1::MemberState> ranked = RankByLog(members);
+  if (ranked.empty()) {
+    if (absl::c_any_of(members, [](const auto& member) { return member.bootstrap_permitted(); })) {
+      return MakePlan(v1::RestartPlan::BOOTSTRAP, members);
+    }
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "no metadata node has a usable log: restore their data directories, or run "
+                     "`keylease cluster init` if the cluster is new");
+  }
+  const v1::LogSummary& newest = ranked.front().log();
+  const std::vector<v1::MemberState> voters = SelectMembers(ranked, newest.voter_ids());
+  const size_t voter_count = newest.voter_ids().size();
+  if (voters.empty() || voters.size() + 1 < voter_count) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("only {} of {} voters have a usable log, so confirmed writes may "
+                                 "be missing: restore a data directory, or run `keylease cluster "
+                                 "recover-metadata`",
+                                 voters.size(), voter_count));
+  }
+  // The election uses the committed membership, and later commits use the last one.
+  const std::vector<v1::MemberState> electors = SelectMembers(voters, newest.committed_voter_ids());
+  if (electors.size() >= 2 && electors[0].name() == voters[0].name()) {
+    return MakePlan(v1::RestartPlan::RESUME, {electors[0], electors[1]});
+  }
+  return MakePlan(v1::RestartPlan::SOLE_VOTER, {voters[0]});
+}
+
+}  // namespace keylease::metadata

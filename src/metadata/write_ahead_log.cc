@@ -1,0 +1,227 @@
+#include "metadata/write_ahead_log.h"
+
+#include <endian.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "common/file_io.h"
+#include "common/status.h"
+#include "etcd/wal.pb.h"
+
+namespace keylease::metadata {
+namespace {
+
+// A frame is a little-endian header, a Record, and padding to a multiple of the header's size. The
+// header's low 56 bits are the record's size, and its top byte is 0x80 | padding size, or zero.
+constexpr size_t kHeaderBytes = 8;
+constexpr int kSizeBits = 56;
+constexpr uint64_t kTermIncrement = 1'000'000;
+
+constexpr std::array<uint32_t, 256> kCrc32cTable = [] {
+  std::array<uint32_t, 256> table{};
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    uint32_t value = index;
+    for (int bit = 0; bit < 8; ++bit) value = (value >> 1) ^ ((value & 1) * 0x82F63B78);
+    table[index] = value;
+  }
+  return table;
+}();
+
+uint32_t ExtendChecksum(uint32_t checksum, std::string_view bytes) {
+  checksum = ~checksum;
+  for (const uint8_t byte : bytes)
+    checksum = (checksum >> 8) ^ kCrc32cTable[(checksum ^ byte) & 255];
+  return ~checksum;
+}
+
+size_t GetPaddingBytes(size_t record_bytes) { return -record_bytes % kHeaderBytes; }
+
+struct LogContent {
+  uint64_t member_id = 0;
+  uint64_t last_term = 0;
+  uint64_t last_index = 0;
+  etcdwal::HardState hard_state;
+  // Both are by entry index.
+  std::map<uint64_t, etcdwal::MembershipChange> membership_changes;
+  std::map<uint64_t, uint64_t> snapshot_terms;
+  // The newest snapshot that etcd would load. Zero if there is none.
+  uint64_t snapshot_index = 0;
+
+  uint32_t checksum = 0;
+  std::filesystem::path last_path;
+  // The intact frames of the last file.
+  std::string last_file_frames;
+};
+
+bool ApplyEntry(const std::string& bytes, LogContent& log) {
+  etcdwal::Entry entry;
+  if (!entry.ParseFromString(bytes)) return false;
+  log.last_term = entry.term();
+  log.last_index = entry.index();
+  // An entry replaces those at and after its index.
+  log.membership_changes.erase(log.membership_changes.lower_bound(entry.index()),
+                               log.membership_changes.end());
+  return entry.type() != etcdwal::Entry::MEMBERSHIP_CHANGE ||
+         log.membership_changes[entry.index()].ParseFromString(entry.data());
+}
+
+// Returns false if the record is damaged.
+bool ApplyRecord(const etcdwal::Record& record, LogContent& log) {
+  const bool is_first_checksum = record.type() == etcdwal::Record::CHECKSUM && log.checksum == 0;
+  if (!is_first_checksum && ExtendChecksum(log.checksum, record.data()) != record.checksum()) {
+    return false;
+  }
+  log.checksum = record.checksum();
+  switch (record.type()) {
+    case etcdwal::Record::METADATA: {
+      etcdwal::Metadata metadata;
+      if (!metadata.ParseFromString(record.data())) return false;
+      log.member_id = metadata.member_id();
+      return true;
+    }
+    case etcdwal::Record::SNAPSHOT: {
+      etcdwal::SnapshotMarker marker;
+      if (!marker.ParseFromString(record.data())) return false;
+      log.snapshot_terms[marker.index()] = marker.term();
+      return true;
+    }
+    case etcdwal::Record::ENTRY:
+      return ApplyEntry(record.data(), log);
+    case etcdwal::Record::HARD_STATE:
+      return log.hard_state.ParseFromString(record.data());
+    default:
+      return record.type() == etcdwal::Record::CHECKSUM;
+  }
+}
+
+// Returns the size of the intact frames at the start of `bytes`.
+size_t ApplyFrames(std::string_view bytes, LogContent& log) {
+  size_t offset = 0;
+  etcdwal::Record record;
+  while (bytes.size() - offset >= kHeaderBytes) {
+    uint64_t header = 0;
+    std::memcpy(&header, &bytes[offset], kHeaderBytes);
+    const size_t size = le64toh(header) & ((uint64_t{1} << kSizeBits) - 1);
+    const size_t end = offset + kHeaderBytes + size + GetPaddingBytes(size);
+    if (size == 0 || end > bytes.size() ||
+        !record.ParseFromArray(&bytes[offset + kHeaderBytes], static_cast<int>(size)) ||
+        !ApplyRecord(record, log)) {
+      break;
+    }
+    offset = end;
+  }
+  return offset;
+}
+
+absl::StatusOr<LogContent> ReadLog(const std::filesystem::path& directory) {
+  std::set<std::filesystem::path> paths;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(directory / "member/wal", ignored)) {
+    if (file.path().extension() == ".wal") paths.insert(file.path());
+  }
+  LogContent log;
+  for (const std::filesystem::path& path : paths) {
+    KL_ASSIGN_OR_RETURN(std::string bytes, ReadFile(path));
+    const size_t intact_bytes = ApplyFrames(bytes, log);
+    if (path != *paths.rbegin() && bytes.find_first_not_of('\0', intact_bytes) != bytes.npos) {
+      return MakeError(ErrorCode::kDataLoss,
+                       fmt::format("{} is damaged at offset {}", path.string(), intact_bytes));
+    }
+    bytes.resize(intact_bytes);
+    log.last_path = path;
+    log.last_file_frames = std::move(bytes);
+  }
+  // etcd ignores a snapshot beyond the commit index. One from the leader supersedes the entries.
+  for (const auto& [index, term] : log.snapshot_terms) {
+    if (index > log.hard_state.commit_index()) break;
+    log.snapshot_index = index;
+    if (std::pair(term, index) > std::pair(log.last_term, log.last_index)) {
+      log.last_term = term;
+      log.last_index = index;
+    }
+  }
+  if (log.last_index == 0) {
+    return MakeError(ErrorCode::kNotFound, fmt::format("{} has no log", directory.string()));
+  }
+  return log;
+}
+
+absl::StatusOr<std::set<uint64_t>> ReadSnapshotVoters(const std::filesystem::path& directory,
+                                                      const LogContent& log) {
+  if (log.snapshot_index == 0) return std::set<uint64_t>();
+  const std::filesystem::path path =
+      directory / fmt::format("member/snap/{:016x}-{:016x}.snap",
+                              log.snapshot_terms.at(log.snapshot_index), log.snapshot_index);
+  const absl::StatusOr<std::string> bytes = ReadFile(path);
+  etcdwal::SnapshotFile file;
+  if (!bytes.ok() || !file.ParseFromString(*bytes)) {
+    return MakeError(ErrorCode::kDataLoss, fmt::format("{} is missing or damaged", path.string()));
+  }
+  const auto& voter_ids = file.snapshot().description().membership().voter_ids();
+  return std::set<uint64_t>(voter_ids.begin(), voter_ids.end());
+}
+
+// Applies the changes after the snapshot, up to the entry at `last_index`.
+std::set<uint64_t> ApplyMembershipChanges(const LogContent& log, uint64_t last_index,
+                                          std::set<uint64_t> voter_ids) {
+  std::set<uint64_t> removed_ids;
+  for (const auto& [index, change] : log.membership_changes) {
+    if (index <= log.snapshot_index || index > last_index) continue;
+    if (change.type() == etcdwal::MembershipChange::REMOVE) {
+      voter_ids.erase(change.member_id());
+      removed_ids.insert(change.member_id());
+    } else if (change.type() == etcdwal::MembershipChange::ADD_VOTER &&
+               !removed_ids.contains(change.member_id())) {
+      voter_ids.insert(change.member_id());
+    }
+  }
+  return voter_ids;
+}
+
+std::string EncodeFrame(const etcdwal::Record& record) {
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_bytes = GetPaddingBytes(bytes.size());
+  const uint64_t header =
+      htole64(bytes.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << kSizeBits));
+  return std::string(reinterpret_cast<const char*>(&header), kHeaderBytes) + bytes +
+         std::string(padding_bytes, '\0');
+}
+
+}  // namespace
+
+absl::StatusOr<v1::LogSummary> ReadLogSummary(const std::filesystem::path& directory) {
+  KL_ASSIGN_OR_RETURN(const LogContent log, ReadLog(directory));
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> base_ids, ReadSnapshotVoters(directory, log));
+  v1::LogSummary summary;
+  summary.set_member_id(log.member_id);
+  summary.set_last_term(log.last_term);
+  summary.set_last_index(log.last_index);
+  for (const uint64_t id : ApplyMembershipChanges(log, log.last_index, base_ids)) {
+    summary.add_voter_ids(id);
+  }
+  for (const uint64_t id : ApplyMembershipChanges(log, log.hard_state.commit_index(), base_ids)) {
+    summary.add_committed_voter_ids(id);
+  }
+  return summary;
+}
+
+absl::Status CommitWholeLog(const std::filesystem::path& directory) {
+  KL_ASSIGN_OR_RETURN(const LogContent log, ReadLog(directory));
+  etcdwal::HardState hard_state;
+  hard_state.set_term(std::max(log.hard_state.term(), log.last_term) + kTermIncrement);
+  hard_state.set_commit_index(log.last_index);
+  etcdwal::Record record;
+  record.set_type(etcdwal::Record::HARD_STATE);
+  record.set_data(hard_state.SerializeAsString());
+  record.set_checksum(ExtendChecksum(log.checksum, record.data()));
+  return WriteFileAtomically(log.last_path, log.last_file_frames + EncodeFrame(record),
+                             kPrivateFileMode);
+}
+
+}  // namespace keylease::metadata

@@ -10,13 +10,11 @@
 namespace keylease::coordinator {
 namespace {
 
-using std::chrono_literals::operator""ms;
-
-constexpr auto kInputCollectionInterval = 500ms;
-constexpr auto kArchivalInterval = 50ms;
+constexpr std::chrono::milliseconds kInputCollectionInterval{500};
+constexpr std::chrono::milliseconds kArchivalInterval{50};
 // Within this time most clients have fetched the result, and one range deletion has covered the
 // inputs of many jobs.
-constexpr auto kArchivalDelay = 2000ms;
+constexpr std::chrono::seconds kArchivalDelay{2};
 constexpr size_t kMaxArchivingCount = 4096;
 
 }  // namespace

@@ -145,10 +145,11 @@ void Term::HandleRequest(const v1::TenantRequest& request, Reply reply) {
     case v1::TenantRequest::kAcceptJob:
       return admissions_.AcceptJob(tenant, request.accept_job(), std::move(reply));
     case v1::TenantRequest::kReadJob:
-      return VisitJob(tenant, request.read_job().job_id(), std::move(reply),
-                      [this, wait_ms = request.read_job().wait_ms()](const auto& job, Reply send) {
-                        jobs_.ReplyWithJob(job, wait_ms, std::move(send));
-                      });
+      return VisitJob(
+          tenant, request.read_job().job_id(), std::move(reply),
+          [this, wait_ms = request.read_job().wait_ms()](const JobPointer& job, Reply send) {
+            jobs_.ReplyWithJob(job, wait_ms, std::move(send));
+          });
     case v1::TenantRequest::kCancelJob:
       return VisitJob(tenant, request.cancel_job(), std::move(reply),
                       [this](const JobPointer& job, Reply send) {
@@ -191,7 +192,7 @@ void Term::VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, R
 void Term::FinishBatch() {
   const EventLoop::Clock::time_point now = EventLoop::Clock::now();
   placement::SchedulerOutput output = scheduler_->Advance(now);
-  for (auto& command : output.commands) workers_.SendCommand(std::move(command));
+  for (const auto& command : output.commands) workers_.SendCommand(command);
   for (auto& completion : output.completions) jobs_.CompleteJob(std::move(completion));
   if (output.wake_time != placement::TimePoint::max() &&
       (wake_time_ <= now || output.wake_time < wake_time_)) {

@@ -75,7 +75,7 @@ void WorkerPool::HandleDetach(const Streams::PeerPointer& peer) {
   LogEvent(LogLevel::kWarning, "worker_detached", {{"worker", peer->name}});
 }
 
-void WorkerPool::SendCommand(placement::AddressedCommand command) {
+void WorkerPool::SendCommand(const placement::AddressedCommand& command) {
   const auto worker = workers_.find(command.worker);
   if (worker == workers_.end()) return;
   streams_.GetOutbox(worker->second.peer).mutable_command()->MergeFrom(command.command);

@@ -47,19 +47,20 @@ void CellRouter::SearchCells(size_t cell_index, absl::Status error, v1::TenantRe
   }
   v1::TenantRequest probe = request;
   probe.mutable_read_tenant();
-  cells_[cell_index]->Call(std::move(probe), [=, this, request = std::move(request)](
-                                                 const absl::StatusOr<v1::TenantResponse>& reply) {
-    if (!reply.ok()) {
-      // NOT_FOUND is the answer only if every cell gives it.
-      const bool keeps_error = !error.ok() && !HasErrorCode(error, ErrorCode::kNotFound);
-      return SearchCells(cell_index + 1, keeps_error ? error : reply.status(), request, done);
-    }
-    {
-      const std::lock_guard lock(mutex_);
-      cells_by_tenant_[request.tenant()] = cells_[cell_index].get();
-    }
-    cells_[cell_index]->Call(request, done);
-  });
+  cells_[cell_index]->Call(
+      std::move(probe), [this, cell_index, error = std::move(error), request = std::move(request),
+                         done = std::move(done)](const absl::StatusOr<v1::TenantResponse>& reply) {
+        if (!reply.ok()) {
+          // NOT_FOUND is the answer only if every cell gives it.
+          const bool keeps_error = !error.ok() && !HasErrorCode(error, ErrorCode::kNotFound);
+          return SearchCells(cell_index + 1, keeps_error ? error : reply.status(), request, done);
+        }
+        {
+          const std::lock_guard lock(mutex_);
+          cells_by_tenant_[request.tenant()] = cells_[cell_index].get();
+        }
+        cells_[cell_index]->Call(request, done);
+      });
 }
 
 absl::StatusOr<v1::TenantResponse> CellRouter::Call(const Identity& caller,

@@ -55,6 +55,13 @@ NodeServer::~NodeServer() {
   if (server_) StopServer(*server_);
 }
 
+std::string GetBindAddress(const v1::NodeConfig& config, const std::string& address) {
+  const std::string& listen_address = config.listen_address();
+  if (listen_address.empty()) return address;
+  return listen_address.substr(0, listen_address.rfind(':') + 1) +
+         address.substr(address.rfind(':') + 1);
+}
+
 std::vector<v1::NodeDescription> GetPeers(const v1::NodeConfig& config, Role role) {
   std::vector<v1::NodeDescription> peers;
   for (const v1::NodeDescription& peer : config.peers()) {

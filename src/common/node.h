@@ -33,6 +33,9 @@ class NodeServer {
   std::unique_ptr<grpc::Server> server_;
 };
 
+// Returns the port of `address`, one of the node's own, on the host that the node binds.
+std::string GetBindAddress(const v1::NodeConfig& config, const std::string& address);
+
 std::vector<v1::NodeDescription> GetPeers(const v1::NodeConfig& config, Role role);
 std::vector<std::string> GetCoordinatorAddresses(const v1::NodeConfig& config,
                                                  const std::string& cell);

@@ -6,6 +6,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <ctime>
 #include <memory>
 #include <utility>
 
@@ -148,6 +149,15 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                           {NID_authority_key_identifier, "keyid"},
                           {NID_subject_alt_name, names}},
                          issuer.get(), issuer_key.get());
+}
+
+absl::StatusOr<int64_t> GetExpiryUnixSeconds(const std::string& pem) {
+  const Certificate certificate(PEM_read_bio_X509(OpenText(pem).get(), nullptr, nullptr, nullptr));
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+    return MakeOpenSslError("read a certificate");
+  }
+  return timegm(&expiry);
 }
 
 }  // namespace keylease

@@ -21,12 +21,14 @@ struct Credential {
   std::string GetIdentityPem() const { return private_key + certificate; }
 };
 
+inline constexpr std::chrono::days kDefaultCertificateValidity{730};
+
 struct CertificateRequest {
   Role role;
   std::string name;
   // Host names and IP addresses besides GetRoleHostName(role).
   std::vector<std::string> hosts;
-  std::chrono::days validity{730};
+  std::chrono::days validity = kDefaultCertificateValidity;
 };
 
 absl::StatusOr<Credential> CreateAuthority();
@@ -35,5 +37,8 @@ absl::StatusOr<Credential> CreateAuthority();
 // authenticate a server.
 absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                                             const CertificateRequest& request);
+
+// Returns when the first certificate in `pem` expires, in seconds since the Unix epoch.
+absl::StatusOr<int64_t> GetExpiryUnixSeconds(const std::string& pem);
 
 }  // namespace keylease

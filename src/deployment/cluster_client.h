@@ -1,9 +1,9 @@
 // The operator's connection to a running cluster, local or on several hosts.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -43,6 +43,8 @@ class ClusterClient {
   // Creates the metadata cluster if that has not happened yet, waits until every node serves,
   // and registers the topology's new store groups. Fails at once if a local node exits.
   absl::Status Initialize(std::chrono::seconds timeout) const;
+  // The first step of Initialize. Members that have a log ignore it.
+  absl::Status CreateMetadataCluster(std::chrono::seconds timeout) const;
   absl::Status WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
                                 std::chrono::seconds timeout) const;
 
@@ -50,6 +52,7 @@ class ClusterClient {
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
   absl::Status SetWorkerDraining(const std::string& worker_name, bool draining) const;
+  absl::Status WaitUntilWorkerIdle(const std::string& worker_name, std::chrono::seconds timeout) const;
 
   // Restarts the metadata cluster from the reachable member with the most recent log, and returns
   // its name. Writes that only unreachable or emptied members held are lost.
@@ -61,11 +64,12 @@ class ClusterClient {
       grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
       const Request& request) const;
   std::shared_ptr<grpc::Channel> GetChannel(const v1::NodeDescription& node) const;
-  absl::Status CreateMetadataCluster(std::chrono::seconds timeout) const;
   absl::Status RegisterStoreGroups() const;
 
   const ClusterDirectory directory_;
   const TlsContext tls_;
+  // Selects the coordinator that answered last.
+  mutable std::atomic<size_t> coordinator_index_ = 0;
 
   // Guards the members below.
   mutable std::mutex mutex_;

@@ -61,7 +61,7 @@ class ClusterDirectory {
  private:
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,
                                                  const v1::Topology& topology);
-  absl::Status CreateAuthorityIfAbsent() const;
+  absl::Status CreateAuthority() const;
   absl::Status IssueNodeIdentity(const v1::TopologyNode& node, std::chrono::days validity) const;
   absl::Status WriteNodeFiles(size_t node_index, const v1::Topology& previous_topology) const;
 

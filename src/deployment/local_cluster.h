@@ -1,7 +1,6 @@
 // Starts and stops the processes of a cluster on this machine.
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -9,17 +8,9 @@
 
 #include "deployment/cluster_client.h"
 #include "deployment/local_topology.h"
+#include "deployment/node_launcher.h"
 
 namespace keylease::deployment {
-
-struct LaunchOptions {
-  // The default is the `keyleased` beside the running program, or else the one in PATH.
-  std::filesystem::path daemon_path;
-  // Makes the nodes exit when this process ends, however it ends. For tests and benchmarks.
-  bool exit_with_caller = false;
-  // How long to wait for nodes to serve.
-  std::chrono::seconds timeout{180};
-};
 
 // Each node is a detached process group, which outlives this object. Thread-safe.
 class LocalCluster {
@@ -50,12 +41,15 @@ class LocalCluster {
   // Starts every node that is not running, and waits until all serve.
   absl::Status StartAllNodes() const;
   absl::Status StopAllNodes() const;
+  absl::Status KillAllNodes() const;
 
   // Restarts a store with an empty data directory and waits until it has caught up. Refused
   // unless the other two stores of its group serve.
   absl::Status ReplaceStore(const std::string& name) const;
 
  private:
+  absl::Status EndNodes(const std::vector<std::string>& names, int signal_number) const;
+
   const std::unique_ptr<ClusterClient> client_;
   const LaunchOptions launch_;
 };

@@ -11,6 +11,7 @@
 
 #include "common/file_io.h"
 #include "common/identity.h"
+#include "common/node.h"
 #include "common/program.h"
 #include "common/status.h"
 #include "metadata/cell_session.h"
@@ -24,14 +25,6 @@ constexpr std::chrono::milliseconds kExitPollInterval{5};
 constexpr size_t kMaxTransactionOperations = kMaxCommitMutationCount + 8;
 constexpr size_t kMaxRequestBytes = kMaxCommitBytes + (size_t{2} << 20);
 
-// etcd binds the same host as the supervisor.
-std::string GetListenUrl(const v1::NodeConfig& config, const std::string& address) {
-  const std::string& listen_address =
-      config.listen_address().empty() ? address : config.listen_address();
-  return fmt::format("https://{}:{}", listen_address.substr(0, listen_address.rfind(':')),
-                     address.substr(address.rfind(':') + 1));
-}
-
 std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMode mode,
                                        const std::vector<v1::NodeDescription>& members) {
   const v1::NodeDescription& node = config.node();
@@ -44,8 +37,8 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
   std::vector<std::string> arguments = {
       "--name=" + node.name(),
       "--data-dir=" + GetEtcdDirectory(config).string(),
-      "--listen-client-urls=" + GetListenUrl(config, node.etcd_client_address()),
-      "--listen-peer-urls=" + GetListenUrl(config, node.etcd_peer_address()),
+      "--listen-client-urls=https://" + GetBindAddress(config, node.etcd_client_address()),
+      "--listen-peer-urls=https://" + GetBindAddress(config, node.etcd_peer_address()),
       "--advertise-client-urls=https://" + node.etcd_client_address(),
       "--initial-advertise-peer-urls=" + GetPeerUrl(node),
       fmt::format("--initial-cluster={}", fmt::join(member_entries, ",")),

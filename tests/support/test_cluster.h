@@ -10,6 +10,8 @@
 
 namespace keylease::test {
 
+enum class StartedRoles { kAll, kMetadataOnly };
+
 // Runs every role as a real process under a temporary directory. The destructor kills the nodes,
 // prints the ends of their logs if the test has failed, and removes the directory. The nodes also
 // exit if the test process crashes. Failures of the fixture itself throw std::runtime_error.
@@ -17,7 +19,7 @@ class TestCluster {
  public:
   // Unless `options` says otherwise: two workers, each with one thread and a key budget of 256
   // MiB. Insecure parameters are allowed.
-  explicit TestCluster(deployment::LocalClusterOptions options = {});
+  explicit TestCluster(deployment::LocalClusterOptions options = {}, StartedRoles roles = StartedRoles::kAll);
   ~TestCluster();
 
   // For killing, pausing and restarting nodes.

@@ -1,0 +1,89 @@
+#include "daemon/http_endpoint.h"
+
+#include <CivetServer.h>
+#include <fmt/format.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "common/file_io.h"
+#include "common/metrics.h"
+#include "common/pki.h"
+#include "common/status.h"
+
+namespace keylease::daemon {
+namespace {
+
+class RequestHandler final : public CivetHandler {
+ public:
+  RequestHandler(const v1::NodeConfig& config, const Node& node)
+      : identity_path_(config.tls().identity()), node_(node) {}
+
+  bool handleGet(CivetServer* /*server*/, mg_connection* connection) override {
+    v1::NodeStatus status;
+    node_.FillStatus(status);
+    const std::string_view path = mg_get_request_info(connection)->local_uri;
+    if (path == "/metrics") {
+      UpdateProcessMetrics(status);
+      Respond(connection, "200 OK",
+              prometheus::TextSerializer().Serialize(GetMetricRegistry()->Collect()));
+    } else if (path != "/health") {
+      Respond(connection, "404 Not Found", "the paths are /metrics and /health\n");
+    } else if (status.serving()) {
+      Respond(connection, "200 OK", "serving\n");
+    } else {
+      Respond(connection, "503 Service Unavailable", "recovering: " + status.detail() + "\n");
+    }
+    return true;
+  }
+
+ private:
+  static void Respond(mg_connection* connection, std::string_view status, const std::string& body) {
+    const std::string response = fmt::format(
+        "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+        "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
+        status, body.size(), body);
+    mg_write(connection, response.data(), response.size());
+  }
+
+  void UpdateProcessMetrics(const v1::NodeStatus& status) const {
+    GetGauge("node_serving", "1 while the node serves, 0 while it recovers.").Set(status.serving());
+    GetGauge("node_leader", "1 on the active coordinator and the etcd leader.").Set(status.leader());
+    GetGauge("process_cpu_seconds", "User and system time of the process.")
+        .Set(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+    double virtual_page_count = 0;
+    double resident_page_count = 0;
+    std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+    GetGauge("process_resident_bytes", "Resident set size of the process.")
+        .Set(resident_page_count * getpagesize());
+    GetGauge("certificate_expiry_unix_seconds", "When the node's certificate expires.")
+        .Set(GetExpiryUnixSeconds(ReadFile(identity_path_).value_or("")).value_or(0));
+  }
+
+  const std::string identity_path_;
+  const Node& node_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpEndpoint>> HttpEndpoint::Start(const v1::NodeConfig& config,
+                                                                  const Node& node) {
+  const std::string address = GetBindAddress(config, config.node().metrics_address());
+  auto endpoint = std::make_unique<HttpEndpoint>();
+  endpoint->handler_ = std::make_unique<RequestHandler>(config, node);
+  try {
+    endpoint->server_ = std::make_unique<CivetServer>(std::vector<std::string>{
+        "listening_ports", address, "num_threads", "2", "request_timeout_ms", "3000"});
+  } catch (const CivetException&) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("cannot listen on {}: the address is in use or not local", address));
+  }
+  endpoint->server_->addHandler("", *endpoint->handler_);
+  return endpoint;
+}
+
+HttpEndpoint::~HttpEndpoint() = default;
+
+}  // namespace keylease::daemon

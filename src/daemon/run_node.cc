@@ -1,0 +1,111 @@
+#include "daemon/run_node.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/file_io.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/logging.h"
+#include "common/status.h"
+#include "daemon/http_endpoint.h"
+#include "daemon/process_setup.h"
+#include "deployment/pid_file.h"
+#include "metadata/metadata_node.h"
+#ifdef HAS_coordinator
+#include "coordinator/coordinator_node.h"
+#endif
+#ifdef HAS_gateway
+#include "gateway/gateway_node.h"
+#endif
+#ifdef HAS_store
+#include "store/store_node.h"
+#endif
+#ifdef HAS_worker
+#include "worker/worker_node.h"
+#endif
+
+namespace keylease::daemon {
+namespace {
+
+// SIGALRM ends a process whose shutdown takes longer. Every role tolerates a crash.
+constexpr unsigned kShutdownTimeoutSeconds = 10;
+
+absl::StatusOr<v1::NodeConfig> LoadConfig(const DaemonOptions& options) {
+  v1::NodeConfig config;
+  KL_RETURN_IF_ERROR(ReadProtoJson(options.config_path, config));
+  KL_RETURN_IF_ERROR(CheckFormatVersion(options.config_path.string(), config.format_version()));
+  if (config.node().role() != options.role) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} configures the role {}, not {}", options.config_path.string(),
+                                 QuoteText(config.node().role()), options.role));
+  }
+  const std::filesystem::path base = std::filesystem::canonical(options.config_path).parent_path();
+  for (std::string* path : {config.mutable_data_directory(), config.mutable_tls()->mutable_identity(),
+                            config.mutable_tls()->mutable_authority_certificate()}) {
+    if (path->empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("{} must set data_directory and both files of tls",
+                                   options.config_path.string()));
+    }
+    *path = (base / *path).lexically_normal();
+  }
+  return config;
+}
+
+absl::StatusOr<std::unique_ptr<Node>> StartRole(Role role, const v1::NodeConfig& config) {
+  switch (role) {
+#ifdef HAS_coordinator
+    case Role::kCoordinator:
+      return coordinator::StartCoordinator(config);
+#endif
+#ifdef HAS_gateway
+    case Role::kGateway:
+      return gateway::StartGateway(config);
+#endif
+#ifdef HAS_store
+    case Role::kStore:
+      return store::StartStore(config);
+#endif
+#ifdef HAS_worker
+    case Role::kWorker:
+      return worker::StartWorker(config);
+#endif
+    case Role::kMetadata:
+      return metadata::StartMetadata(config);
+    default:
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("{} is not a server role", GetRoleName(role)));
+  }
+}
+
+}  // namespace
+
+absl::Status RunNode(const DaemonOptions& options) {
+  KL_ASSIGN_OR_RETURN(const v1::NodeConfig config, LoadConfig(options));
+  std::function<void()> report_start = [] {};
+  if (options.detach) {
+    KL_ASSIGN_OR_RETURN(report_start, Detach());
+  }
+  KL_RETURN_IF_ERROR(PrepareProcess(config.node()));
+  if (!options.pid_path.empty()) KL_RETURN_IF_ERROR(deployment::LockPidFile(options.pid_path));
+  KL_RETURN_IF_ERROR(InitializeLogging(config.node().name(), config.settings().log_level()));
+  KL_RETURN_IF_ERROR(CreateDirectories(config.data_directory(), S_IRWXU));
+
+  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, StartRole(*ParseRole(options.role), config));
+  std::unique_ptr<HttpEndpoint> endpoint;
+  if (!config.node().metrics_address().empty()) {
+    KL_ASSIGN_OR_RETURN(endpoint, HttpEndpoint::Start(config, *node));
+  }
+  LogEvent(LogLevel::kInfo, "node_started",
+           {{"role", options.role}, {"address", config.node().address()}, {"pid", getpid()}});
+  report_start();
+
+  WaitForShutdown(options.watched_pid);
+  LogEvent(LogLevel::kInfo, "node_stopping");
+  alarm(kShutdownTimeoutSeconds);
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::daemon

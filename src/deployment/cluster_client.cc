@@ -1,0 +1,254 @@
+#include "deployment/cluster_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "absl/algorithm/container.h"
+#include "common/node.h"
+#include "common/unary_call.h"
+#include "deployment/pid_file.h"
+#include "keylease/v1/metadata.grpc.pb.h"
+#include "keylease/v1/node.grpc.pb.h"
+#include "metadata/restart_plan.h"
+
+namespace keylease::deployment {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kStatusTimeout{3};
+constexpr std::chrono::seconds kCoordinatorCallTimeout{4};
+constexpr std::chrono::seconds kFailoverTimeout{30};
+constexpr std::chrono::seconds kLogReadTimeout{30};
+constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr size_t kMaxListedNodeCount = 5;
+
+// Repeats `attempt`, which returns a Status, while its error is retryable.
+template <typename Attempt>
+absl::Status RetryUntilTimeout(std::chrono::seconds timeout, Attempt attempt) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  while (true) {
+    absl::Status status = attempt();
+    if (!IsRetryable(status) || Clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+struct StatusCall {
+  std::unique_ptr<v1::NodeService::Stub> stub;
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<v1::NodeStatus>> reader;
+  grpc::Status result;
+};
+
+std::string DescribeWaitingNodes(const std::vector<NodeReport>& reports) {
+  std::vector<std::string> lines;
+  for (size_t index = 0; index < std::min(reports.size(), kMaxListedNodeCount); ++index) {
+    const NodeReport& report = reports[index];
+    lines.push_back(fmt::format("{} is {} ({})", report.description.name(),
+                                GetNodeStateName(report.state), report.status.detail()));
+  }
+  return fmt::format("{} nodes do not serve: {}", reports.size(), fmt::join(lines, "; "));
+}
+
+}  // namespace
+
+std::string_view GetNodeStateName(NodeState state) {
+  constexpr std::array kNames = {"serving", "recovering", "down"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Open(
+    const std::filesystem::path& path) {
+  KL_ASSIGN_OR_RETURN(ClusterDirectory directory, ClusterDirectory::Open(path));
+  KL_ASSIGN_OR_RETURN(TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
+  return std::make_unique<ClusterClient>(std::move(directory), std::move(tls));
+}
+
+ClusterClient::ClusterClient(ClusterDirectory directory, TlsContext tls)
+    : directory_(std::move(directory)), tls_(std::move(tls)) {}
+
+std::shared_ptr<grpc::Channel> ClusterClient::GetChannel(const v1::NodeDescription& node) const {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<grpc::Channel>& channel = channels_by_name_[node.name()];
+  // A new channel connects at once, without the backoff of one that has failed.
+  if (!channel || channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    channel = tls_.CreateChannel(node.address(), *ParseRole(node.role()));
+  }
+  return channel;
+}
+
+std::vector<NodeReport> ClusterClient::GetNodeReports(
+    const std::vector<v1::NodeDescription>& nodes) const {
+  std::vector<NodeReport> reports(nodes.size());
+  grpc::CompletionQueue queue;
+  std::vector<StatusCall> calls(nodes.size());
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    StatusCall& call = calls[index];
+    call.stub = v1::NodeService::NewStub(GetChannel(nodes[index]));
+    // Each new connection costs a handshake on this thread.
+    SetTimeout(call.context, kStatusTimeout + nodes.size() * std::chrono::milliseconds(10));
+    call.reader = call.stub->AsyncGetNodeStatus(&call.context, {}, &queue);
+    call.reader->Finish(&reports[index].status, &call.result, &call);
+  }
+  void* tag = nullptr;
+  bool ok = false;
+  for (size_t count = 0; count < nodes.size(); ++count) queue.Next(&tag, &ok);
+
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeReport& report = reports[index];
+    report.description = nodes[index];
+    if (calls[index].result.ok()) {
+      report.state = report.status.serving() ? NodeState::kServing : NodeState::kRecovering;
+    } else if (const auto pid = FindPidFileHolder(directory_.GetPidPath(nodes[index].name()))) {
+      report.state = NodeState::kRecovering;
+      report.status.set_pid(*pid);
+      report.status.set_detail("the process is running but does not answer");
+    } else {
+      report.status.set_detail(directory_.IsLocal() ? "not running"
+                                                    : calls[index].result.error_message());
+    }
+  }
+  return reports;
+}
+
+absl::Status ClusterClient::WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
+                                             std::chrono::seconds timeout) const {
+  std::vector<v1::NodeDescription> waiting_nodes = nodes;
+  return RetryUntilTimeout(timeout, [&] {
+    std::vector<NodeReport> reports = GetNodeReports(waiting_nodes);
+    std::erase_if(reports, [](const auto& report) { return report.state == NodeState::kServing; });
+    waiting_nodes.clear();
+    for (const NodeReport& report : reports) {
+      const std::string& name = report.description.name();
+      if (report.state == NodeState::kDown && directory_.IsLocal()) {
+        return MakeError(ErrorCode::kFailedPrecondition,
+                         fmt::format("{} is not running; its log is {}", name,
+                                     directory_.GetLogPath(name).string()));
+      }
+      waiting_nodes.push_back(report.description);
+    }
+    if (reports.empty()) return absl::OkStatus();
+    return MakeError(ErrorCode::kUnavailable, DescribeWaitingNodes(reports));
+  });
+}
+
+absl::Status ClusterClient::CreateMetadataCluster(std::chrono::seconds timeout) const {
+  const std::vector<v1::NodeDescription> members = directory_.GetNodes(Role::kMetadata);
+  const absl::Status status = RetryUntilTimeout(timeout, [&] {
+    return CallUnary(*v1::Supervisor::NewStub(GetChannel(members.front())),
+                     &v1::Supervisor::Stub::PermitBootstrap, {}, kStatusTimeout)
+        .status();
+  });
+  KL_RETURN_IF_ERROR(AddContext(status, "cannot reach " + members.front().name()));
+  KL_RETURN_IF_ERROR(WaitUntilServing(members, timeout));
+  return directory_.MarkInitialized();
+}
+
+absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
+  if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
+  KL_RETURN_IF_ERROR(WaitUntilServing(directory_.nodes(), timeout));
+  return RegisterStoreGroups();
+}
+
+absl::Status ClusterClient::RegisterStoreGroups() const {
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
+  v1::NodeConfig config;
+  config.mutable_peers()->Add(directory_.nodes().begin(), directory_.nodes().end());
+  const std::vector<v1::StoreGroup> groups = GetStoreGroups(config);
+  for (size_t index = cell.cell().store_groups_size(); index < groups.size(); ++index) {
+    KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
+  }
+  return absl::OkStatus();
+}
+
+template <typename Request, typename Response>
+absl::StatusOr<Response> ClusterClient::CallCoordinator(
+    grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+    const Request& request) const {
+  const std::vector<v1::NodeDescription> coordinators = directory_.GetNodes(Role::kCoordinator);
+  absl::StatusOr<Response> response;
+  const absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
+    bool is_any_running = !directory_.IsLocal();
+    for (size_t count = 0; count < coordinators.size(); ++count, ++coordinator_index_) {
+      const v1::NodeDescription& node = coordinators[coordinator_index_ % coordinators.size()];
+      response = CallUnary(*v1::Operator::NewStub(GetChannel(node)), method, request,
+                           kCoordinatorCallTimeout);
+      if (!IsRetryable(response.status())) return response.status();
+      is_any_running = is_any_running || FindPidFileHolder(directory_.GetPidPath(node.name()));
+    }
+    if (is_any_running) return AddContext(response.status(), "no coordinator is active");
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "no coordinator is running; start the cluster with `keylease cluster up`");
+  });
+  if (!status.ok()) return status;
+  return response;
+}
+
+absl::StatusOr<v1::GetCellResponse> ClusterClient::GetCell() const {
+  return CallCoordinator(&v1::Operator::Stub::GetCell, v1::GetCellRequest());
+}
+
+absl::StatusOr<v1::TenantRecord> ClusterClient::CreateTenant(
+    const v1::CreateTenantRequest& request) const {
+  return CallCoordinator(&v1::Operator::Stub::CreateTenant, request);
+}
+
+absl::StatusOr<v1::TenantRecord> ClusterClient::UpdateTenant(
+    const v1::UpdateTenantRequest& request) const {
+  return CallCoordinator(&v1::Operator::Stub::UpdateTenant, request);
+}
+
+absl::Status ClusterClient::SetWorkerDraining(const std::string& worker_name, bool draining) const {
+  KL_ASSIGN_OR_RETURN(const v1::NodeDescription node, directory_.FindNode(worker_name));
+  if (node.role() != GetRoleName(Role::kWorker)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} is a {} node, not a worker", node.name(), node.role()));
+  }
+  v1::SetWorkerDrainingRequest request;
+  request.set_worker(worker_name);
+  request.set_draining(draining);
+  return CallCoordinator(&v1::Operator::Stub::SetWorkerDraining, request).status();
+}
+
+absl::Status ClusterClient::WaitUntilWorkerIdle(const std::string& worker_name,
+                                                std::chrono::seconds timeout) const {
+  return RetryUntilTimeout(timeout, [&]() -> absl::Status {
+    KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
+    for (const v1::WorkerSnapshot& worker : cell.pool().workers()) {
+      if (worker.name() != worker_name || worker.task_count() == 0) continue;
+      return MakeError(ErrorCode::kDeadlineExceeded,
+                       fmt::format("{} still has {} tasks after {} s", worker_name,
+                                   worker.task_count(), timeout.count()));
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<std::string> ClusterClient::ForceMetadataRecovery() const {
+  v1::GetMemberStateRequest request;
+  request.set_read_log(true);
+  std::vector<v1::MemberState> voters;
+  for (const v1::NodeDescription& node : directory_.GetNodes(Role::kMetadata)) {
+    auto state = CallUnary(*v1::Supervisor::NewStub(GetChannel(node)),
+                           &v1::Supervisor::Stub::GetMemberState, request, kLogReadTimeout);
+    if (state.ok() && absl::c_linear_search(state->log().voter_ids(), state->log().member_id())) {
+      voters.push_back(*std::move(state));
+    }
+  }
+  if (voters.empty()) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "no running metadata node has a usable log; start one that has its data");
+  }
+  KL_ASSIGN_OR_RETURN(const v1::NodeDescription node,
+                      directory_.FindNode(metadata::RankByLog(voters).front().name()));
+  KL_RETURN_IF_ERROR(CallUnary(*v1::Supervisor::NewStub(GetChannel(node)),
+                               &v1::Supervisor::Stub::ForceRecovery, {}, kLogReadTimeout)
+                         .status());
+  return node.name();
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,249 @@
+#include "deployment/cluster_directory.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "absl/algorithm/container.h"
+#include "common/file_io.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+#include "deployment/systemd_unit.h"
+#include "deployment/topology.h"
+
+namespace keylease::deployment {
+namespace {
+
+constexpr char kTopologyFile[] = "topology.json";
+constexpr char kAuthorityDirectory[] = "authority";
+constexpr char kAuthorityIdentityFile[] = "authority/identity.pem";
+constexpr char kAuthorityCertificateFile[] = "authority/certificate.pem";
+constexpr char kInitializedFile[] = "initialized";
+
+bool FileExists(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return std::filesystem::exists(path, ignored);
+}
+
+absl::Status WriteIfChanged(const std::filesystem::path& path, const std::string& content) {
+  return ReadFile(path).value_or("") == content ? absl::OkStatus()
+                                                : WriteFileAtomically(path, content);
+}
+
+v1::TlsFiles GetNodeTlsFiles(const std::filesystem::path& node_directory) {
+  v1::TlsFiles files;
+  files.set_authority_certificate(node_directory / "authority.pem");
+  files.set_identity(node_directory / "identity.pem");
+  return files;
+}
+
+// The addresses and order of the durable nodes are recorded in etcd.
+absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const ClusterDirectory& after) {
+  if (before.topology().data_root() != after.topology().data_root()) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("data_root cannot change from {} to {}",
+                                 QuoteText(before.topology().data_root()),
+                                 QuoteText(after.topology().data_root())));
+  }
+  for (const Role role : {Role::kMetadata, Role::kStore}) {
+    const std::vector<v1::NodeDescription> old_nodes = before.GetNodes(role);
+    const std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);
+    for (size_t index = 0; index < old_nodes.size(); ++index) {
+      const v1::NodeDescription& node = old_nodes[index];
+      if (index >= new_nodes.size() || new_nodes[index].name() != node.name() ||
+          new_nodes[index].address() != node.address() ||
+          new_nodes[index].store_group() != node.store_group()) {
+        return MakeError(
+            ErrorCode::kFailedPrecondition,
+            fmt::format("{} holds data, so it must keep its name, its address {} and its position "
+                        "among the {} nodes; give a replacement machine the same host name",
+                        node.name(), node.address(), node.role()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool ClusterDirectory::Exists(const std::filesystem::path& path) {
+  return FileExists(path / kTopologyFile);
+}
+
+absl::StatusOr<ClusterDirectory> ClusterDirectory::Create(const std::filesystem::path& path,
+                                                          const v1::Topology& topology) {
+  ClusterDirectory directory;
+  std::error_code error;
+  directory.path_ = std::filesystem::absolute(path, error);
+  if (error) return MakeFileError("use", path, error.value());
+  directory.topology_ = topology;
+  KL_ASSIGN_OR_RETURN(directory.nodes_, DescribeNodes(topology));
+  return directory;
+}
+
+absl::StatusOr<ClusterDirectory> ClusterDirectory::Open(const std::filesystem::path& path) {
+  if (!Exists(path)) {
+    return MakeError(ErrorCode::kNotFound,
+                     fmt::format("{} is not a cluster directory; create one with `keylease "
+                                 "cluster up` or `keylease cluster configure`",
+                                 QuoteText(path.string())));
+  }
+  v1::Topology topology;
+  KL_RETURN_IF_ERROR(ReadProtoJson(path / kTopologyFile, topology));
+  return Create(path, topology);
+}
+
+absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesystem::path& path,
+                                                             const v1::Topology& topology) {
+  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, Create(path, topology));
+  ClusterDirectory previous;
+  if (Exists(path)) {
+    KL_ASSIGN_OR_RETURN(previous, Open(path));
+    if (previous.IsInitialized()) KL_RETURN_IF_ERROR(CheckDurableNodesKept(previous, directory));
+  } else {
+    KL_RETURN_IF_ERROR(directory.CreateAuthority());
+  }
+  for (size_t index = 0; index < directory.nodes_.size(); ++index) {
+    KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
+  }
+  KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, FormatProtoJson(topology)));
+  for (const v1::NodeDescription& node : previous.nodes_) {
+    if (directory.FindNode(node.name()).ok()) continue;
+    std::error_code ignored;
+    std::filesystem::remove_all(directory.GetConfigPath(node.name()).parent_path(), ignored);
+  }
+  return directory;
+}
+
+absl::Status ClusterDirectory::CreateAuthority() const {
+  KL_RETURN_IF_ERROR(CreateDirectories(path_));
+  // An interrupted creation leaves the authority's directory.
+  std::error_code ignored;
+  if (!std::filesystem::is_empty(path_, ignored) && !FileExists(path_ / kAuthorityDirectory)) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     fmt::format("{} is neither empty nor a cluster directory; choose another",
+                                 QuoteText(path_.string())));
+  }
+  KL_RETURN_IF_ERROR(CreateDirectories(path_ / kAuthorityDirectory, S_IRWXU));
+  if (!FileExists(path_ / kAuthorityIdentityFile)) {
+    KL_ASSIGN_OR_RETURN(const Credential authority, keylease::CreateAuthority());
+    KL_RETURN_IF_ERROR(
+        WriteFileAtomically(path_ / kAuthorityCertificateFile, authority.certificate));
+    KL_RETURN_IF_ERROR(WriteFileAtomically(path_ / kAuthorityIdentityFile,
+                                           authority.GetIdentityPem(), kPrivateFileMode));
+  }
+  return IssueIdentity({Role::kOperator, "operator"}, GetOperatorTlsFiles()).status();
+}
+
+absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
+                                              const v1::Topology& previous_topology) const {
+  const v1::TopologyNode& entry = topology_.nodes(static_cast<int>(node_index));
+  const std::filesystem::path node_directory = GetConfigPath(entry.name()).parent_path();
+  KL_RETURN_IF_ERROR(CreateDirectories(node_directory));
+  const bool is_unchanged = absl::c_any_of(previous_topology.nodes(), [&](const auto& node) {
+    return node.name() == entry.name() && node.role() == entry.role() &&
+           node.host() == entry.host();
+  });
+  if (!is_unchanged || !FileExists(GetNodeTlsFiles(node_directory).identity())) {
+    KL_RETURN_IF_ERROR(IssueNodeIdentity(entry, kDefaultCertificateValidity));
+  }
+
+  v1::NodeConfig config;
+  config.set_format_version(kFormatVersion);
+  *config.mutable_node() = nodes_[node_index];
+  config.set_listen_address(GetListenAddress(entry));
+  // Relative paths let the directory be moved or copied to its host.
+  const std::filesystem::path data_directory = GetDataDirectory(entry.name());
+  config.set_data_directory(IsLocal() ? data_directory.lexically_relative(node_directory)
+                                      : data_directory);
+  *config.mutable_tls() = GetNodeTlsFiles("");
+  *config.mutable_settings() = topology_.settings();
+  for (const v1::NodeDescription& node : nodes_) {
+    const Role role = *ParseRole(node.role());
+    if (role != Role::kWorker && role != Role::kGateway) *config.add_peers() = node;
+  }
+  KL_RETURN_IF_ERROR(WriteIfChanged(GetConfigPath(entry.name()), FormatProtoJson(config)));
+  if (IsLocal()) return absl::OkStatus();
+  return WriteIfChanged(node_directory / GetUnitFileName(config.node()),
+                        FormatSystemdUnit(config.node(), data_directory));
+}
+
+absl::StatusOr<v1::NodeDescription> ClusterDirectory::FindNode(const std::string& name) const {
+  for (const v1::NodeDescription& node : nodes_) {
+    if (node.name() == name) return node;
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("the cluster has no node {}; `keylease cluster status` lists them",
+                               QuoteText(name)));
+}
+
+std::vector<v1::NodeDescription> ClusterDirectory::GetNodes(Role role) const {
+  std::vector<v1::NodeDescription> nodes;
+  absl::c_copy_if(nodes_, std::back_inserter(nodes),
+                  [&](const v1::NodeDescription& node) { return node.role() == GetRoleName(role); });
+  return nodes;
+}
+
+std::filesystem::path ClusterDirectory::GetConfigPath(const std::string& node_name) const {
+  return path_ / "nodes" / node_name / "config.json";
+}
+
+std::filesystem::path ClusterDirectory::GetDataDirectory(const std::string& node_name) const {
+  return (IsLocal() ? path_ / "data" : std::filesystem::path(topology_.data_root())) / node_name;
+}
+
+std::filesystem::path ClusterDirectory::GetLogPath(const std::string& node_name) const {
+  return path_ / "logs" / (node_name + ".log");
+}
+
+std::filesystem::path ClusterDirectory::GetPidPath(const std::string& node_name) const {
+  return path_ / "run" / (node_name + ".pid");
+}
+
+std::filesystem::path ClusterDirectory::GetTenantDirectory(const std::string& tenant_name) const {
+  return path_ / "tenants" / tenant_name;
+}
+
+v1::TlsFiles ClusterDirectory::GetOperatorTlsFiles() const {
+  v1::TlsFiles files;
+  files.set_authority_certificate(path_ / kAuthorityCertificateFile);
+  files.set_identity(path_ / kAuthorityDirectory / "operator.pem");
+  return files;
+}
+
+bool ClusterDirectory::IsInitialized() const { return FileExists(path_ / kInitializedFile); }
+
+absl::Status ClusterDirectory::MarkInitialized() const {
+  return WriteFileAtomically(path_ / kInitializedFile,
+                             "While this file exists, no new metadata cluster is created.\n");
+}
+
+absl::StatusOr<Credential> ClusterDirectory::IssueIdentity(const CertificateRequest& request,
+                                                           const v1::TlsFiles& files) const {
+  KL_ASSIGN_OR_RETURN(const std::string authority, ReadFile(path_ / kAuthorityIdentityFile));
+  KL_ASSIGN_OR_RETURN(const std::string certificate, ReadFile(path_ / kAuthorityCertificateFile));
+  KL_ASSIGN_OR_RETURN(Credential credential, IssueCertificate(authority, request));
+  KL_RETURN_IF_ERROR(WriteIfChanged(files.authority_certificate(), certificate));
+  KL_RETURN_IF_ERROR(
+      WriteFileAtomically(files.identity(), credential.GetIdentityPem(), kPrivateFileMode));
+  return credential;
+}
+
+absl::Status ClusterDirectory::IssueNodeIdentity(const v1::TopologyNode& node,
+                                                 std::chrono::days validity) const {
+  CertificateRequest request{*ParseRole(node.role()), node.name(), {}, validity};
+  // etcd members verify each other's hosts, and other gRPC clients verify a gateway's.
+  if (request.role == Role::kMetadata || request.role == Role::kGateway) {
+    request.hosts = {node.host()};
+  }
+  return IssueIdentity(request, GetNodeTlsFiles(GetConfigPath(node.name()).parent_path())).status();
+}
+
+absl::Status ClusterDirectory::RenewCertificates(std::chrono::days validity) const {
+  for (const v1::TopologyNode& node : topology_.nodes()) {
+    KL_RETURN_IF_ERROR(IssueNodeIdentity(node, validity));
+  }
+  return IssueIdentity({Role::kOperator, "operator", {}, validity}, GetOperatorTlsFiles()).status();
+}
+
+}  // namespace keylease::deployment

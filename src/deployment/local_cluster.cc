@@ -1,0 +1,202 @@
+#include "deployment/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "absl/cleanup/cleanup.h"
+#include "common/file_io.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+#include "deployment/pid_file.h"
+#include "deployment/topology.h"
+
+namespace keylease::deployment {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using google::protobuf::util::MessageDifferencer;
+
+constexpr std::chrono::seconds kShutdownTimeout{15};
+constexpr std::chrono::seconds kKillTimeout{60};
+constexpr std::chrono::milliseconds kExitPollInterval{10};
+
+std::vector<std::string> GetNames(const std::vector<v1::NodeDescription>& nodes) {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const v1::NodeDescription& node : nodes) names.push_back(node.name());
+  return names;
+}
+
+bool IsRunning(const ClusterDirectory& directory, const std::string& name) {
+  return FindPidFileHolder(directory.GetPidPath(name)).has_value();
+}
+
+// A process reads its configuration only when it starts.
+absl::Status CheckRunningNodesUnchanged(const ClusterDirectory& directory,
+                                        const v1::Topology& topology) {
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::NodeDescription> nodes, DescribeNodes(topology));
+  std::map<std::string, const v1::NodeDescription*> nodes_by_name;
+  for (const v1::NodeDescription& node : nodes) nodes_by_name[node.name()] = &node;
+  const bool has_same_settings =
+      MessageDifferencer::Equivalent(directory.topology().settings(), topology.settings());
+  for (const v1::NodeDescription& node : directory.nodes()) {
+    const v1::NodeDescription* const new_node = nodes_by_name[node.name()];
+    const bool is_unchanged =
+        has_same_settings && new_node != nullptr && MessageDifferencer::Equals(node, *new_node);
+    if (!is_unchanged && IsRunning(directory, node.name())) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("these options {} {}, which is running; stop it first with "
+                                   "`keylease cluster down`",
+                                   new_node == nullptr ? "remove" : "reconfigure", node.name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckLocal(const ClusterDirectory& directory) {
+  if (directory.IsLocal()) return absl::OkStatus();
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("{} describes a cluster on several hosts; start and stop its nodes "
+                               "there with systemctl",
+                               QuoteText(directory.path().string())));
+}
+
+absl::Status ConfigureLocally(const std::filesystem::path& path,
+                              const LocalClusterOptions& options) {
+  if (!ClusterDirectory::Exists(path)) {
+    KL_ASSIGN_OR_RETURN(const v1::Topology topology, ApplyLocalOptions({}, options));
+    return ClusterDirectory::Configure(path, topology).status();
+  }
+  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(path));
+  KL_RETURN_IF_ERROR(CheckLocal(directory));
+  KL_ASSIGN_OR_RETURN(const v1::Topology topology, ApplyLocalOptions(directory.topology(), options));
+  KL_RETURN_IF_ERROR(CheckRunningNodesUnchanged(directory, topology));
+  return ClusterDirectory::Configure(path, topology).status();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
+    const std::filesystem::path& path, const LocalClusterOptions& options,
+    const LaunchOptions& launch) {
+  // Concurrent starts of one directory run one after the other.
+  KL_RETURN_IF_ERROR(CreateDirectories(path));
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("open", path, errno);
+  const absl::Cleanup closer = [descriptor] { close(descriptor); };
+  TEMP_FAILURE_RETRY(flock(descriptor, LOCK_EX));
+
+  const bool is_new = !ClusterDirectory::Exists(path);
+  KL_RETURN_IF_ERROR(ConfigureLocally(path, options));
+  KL_ASSIGN_OR_RETURN(std::unique_ptr<LocalCluster> cluster, Open(path, launch));
+  const absl::Status status = cluster->StartAllNodes();
+  if (status.ok()) return cluster;
+  if (is_new) cluster->StopAllNodes().IgnoreError();
+  return status;
+}
+
+absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Open(const std::filesystem::path& path,
+                                                                 const LaunchOptions& launch) {
+  KL_ASSIGN_OR_RETURN(std::unique_ptr<ClusterClient> client, ClusterClient::Open(path));
+  KL_RETURN_IF_ERROR(CheckLocal(client->directory()));
+  return std::make_unique<LocalCluster>(std::move(client), launch);
+}
+
+LocalCluster::LocalCluster(std::unique_ptr<ClusterClient> client, LaunchOptions launch)
+    : client_(std::move(client)), launch_(std::move(launch)) {}
+
+absl::Status LocalCluster::StartNodes(const std::vector<std::string>& names) const {
+  std::vector<v1::NodeDescription> nodes;
+  for (const std::string& name : names) {
+    KL_ASSIGN_OR_RETURN(v1::NodeDescription node, directory().FindNode(name));
+    if (!IsRunning(directory(), name)) nodes.push_back(std::move(node));
+  }
+  return LaunchNodes(directory(), nodes, launch_);
+}
+
+absl::Status LocalCluster::SignalNode(const std::string& name, int signal_number) const {
+  KL_RETURN_IF_ERROR(directory().FindNode(name).status());
+  const std::optional<pid_t> pid = FindPidFileHolder(directory().GetPidPath(name));
+  // Only the supervisor gets SIGTERM, because it stops its etcd itself.
+  if (pid && kill(signal_number == SIGTERM ? *pid : -*pid, signal_number) == 0) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("{} is not running, or belongs to another user", name));
+}
+
+absl::Status LocalCluster::EndNodes(const std::vector<std::string>& names,
+                                    int signal_number) const {
+  for (const std::string& name : names) KL_RETURN_IF_ERROR(directory().FindNode(name).status());
+  for (const std::string& name : names) {
+    // A paused process handles SIGTERM only after it resumes.
+    if (SignalNode(name, signal_number).ok()) SignalNode(name, SIGCONT).IgnoreError();
+  }
+  const auto deadline = Clock::now() + (signal_number == SIGKILL ? kKillTimeout : kShutdownTimeout);
+  for (const std::string& name : names) {
+    while (IsRunning(directory(), name)) {
+      if (Clock::now() >= deadline) {
+        return MakeError(ErrorCode::kDeadlineExceeded,
+                         fmt::format("{} is still running after signal {}", name, signal_number));
+      }
+      std::this_thread::sleep_for(kExitPollInterval);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LocalCluster::StopNodes(const std::vector<std::string>& names) const {
+  return EndNodes(names, SIGTERM).ok() ? absl::OkStatus() : KillNodes(names);
+}
+
+absl::Status LocalCluster::KillNodes(const std::vector<std::string>& names) const {
+  return EndNodes(names, SIGKILL);
+}
+
+absl::Status LocalCluster::StartAllNodes() const {
+  KL_RETURN_IF_ERROR(StartNodes(GetNames(directory().nodes())));
+  return client_->Initialize(launch_.timeout);
+}
+
+absl::Status LocalCluster::StopAllNodes() const {
+  // The durable nodes stop last, so that the others do not wait for them while they stop.
+  std::vector<v1::NodeDescription> nodes = directory().nodes();
+  std::erase_if(nodes, [](const v1::NodeDescription& node) {
+    return node.role() == GetRoleName(Role::kMetadata) || node.role() == GetRoleName(Role::kStore);
+  });
+  absl::Status status = StopNodes(GetNames(nodes));
+  status.Update(StopNodes(GetNames(directory().nodes())));
+  return status;
+}
+
+absl::Status LocalCluster::KillAllNodes() const { return KillNodes(GetNames(directory().nodes())); }
+
+absl::Status LocalCluster::ReplaceStore(const std::string& name) const {
+  KL_ASSIGN_OR_RETURN(const v1::NodeDescription store, directory().FindNode(name));
+  if (store.role() != GetRoleName(Role::kStore)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} is a {} node, not a store", name, store.role()));
+  }
+  for (const NodeReport& peer : client_->GetNodeReports(directory().GetNodes(Role::kStore))) {
+    if (peer.description.store_group() == store.store_group() && peer.description.name() != name &&
+        peer.state != NodeState::kServing) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("{} is {}, so erasing {} could lose data; start it first",
+                                   peer.description.name(), GetNodeStateName(peer.state), name));
+    }
+  }
+  KL_RETURN_IF_ERROR(StopNodes({name}));
+  std::error_code error;
+  std::filesystem::remove_all(directory().GetDataDirectory(name), error);
+  if (error) return MakeFileError("erase", directory().GetDataDirectory(name), error.value());
+  KL_RETURN_IF_ERROR(StartNodes({name}));
+  return client_->WaitUntilServing({store}, launch_.timeout);
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,197 @@
+#include "deployment/topology.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <map>
+#include <regex>
+#include <set>
+
+#include "common/byte_size.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+
+namespace keylease::deployment {
+namespace {
+
+constexpr uint32_t kMaxPort = 65535;
+constexpr uint32_t kMaxThreadCount = 1024;
+
+absl::Status MakeTopologyError(std::string_view message) {
+  return MakeError(ErrorCode::kInvalidArgument, message);
+}
+
+bool IsIpAddress(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+// The roles have ten ports each, from 7400.
+uint32_t GetFirstPort(const v1::TopologyNode& node) {
+  if (node.port() != 0) return node.port();
+  return 7400 + 10 * static_cast<uint32_t>(ParseRole(node.role()).value_or(Role::kGateway));
+}
+
+absl::Status CheckPlacement(const v1::TopologyNode& node, Role role) {
+  static const std::regex kHostName("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+  if (!IsIpAddress(node.host()) && !std::regex_match(node.host(), kHostName)) {
+    return MakeTopologyError(
+        fmt::format("host {} is not a host name or an IP address", QuoteText(node.host())));
+  }
+  if (!node.listen_host().empty() && !IsIpAddress(node.listen_host())) {
+    return MakeTopologyError(
+        fmt::format("listen_host {} is not an IP address", QuoteText(node.listen_host())));
+  }
+  const uint32_t max_port = kMaxPort + 1 - GetPortCount(role);
+  if (node.port() > max_port) {
+    return MakeTopologyError(fmt::format("port {} exceeds {}", node.port(), max_port));
+  }
+  for (const uint32_t cpu : node.cpus()) {
+    if (cpu >= CPU_SETSIZE) {
+      return MakeTopologyError(fmt::format("CPU {} exceeds {}", cpu, CPU_SETSIZE - 1));
+    }
+  }
+  if ((role != Role::kWorker && node.has_resources()) ||
+      (role != Role::kStore && node.store_group() != 0)) {
+    return MakeTopologyError("resources is only for workers, and store_group only for stores");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DescribeResources(const v1::WorkerResources& resources, v1::NodeDescription& node) {
+  if (resources.key_budget().empty()) {
+    return MakeTopologyError("key_budget is missing; set it in worker_defaults or resources");
+  }
+  KL_ASSIGN_OR_RETURN(const uint64_t key_bytes, ParseByteSize(resources.key_budget()));
+  if (key_bytes == 0) return MakeTopologyError("key_budget is 0, but must be positive");
+  node.set_key_budget_bytes(key_bytes);
+  if (!resources.workspace_budget().empty()) {
+    KL_ASSIGN_OR_RETURN(const uint64_t bytes, ParseByteSize(resources.workspace_budget()));
+    node.set_workspace_budget_bytes(bytes);
+  }
+  if (resources.thread_count() > kMaxThreadCount) {
+    return MakeTopologyError(
+        fmt::format("thread_count {} exceeds {}", resources.thread_count(), kMaxThreadCount));
+  }
+  node.set_thread_count(resources.thread_count());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
+                                                 const v1::TopologyNode& entry) {
+  KL_RETURN_IF_ERROR(ValidateName("node name", entry.name()));
+  const Role role = ParseRole(entry.role()).value_or(Role::kTenant);
+  if (role == Role::kTenant || role == Role::kOperator) {
+    return MakeTopologyError(
+        fmt::format("role {} is not gateway, coordinator, worker, store or metadata",
+                    QuoteText(entry.role())));
+  }
+  KL_RETURN_IF_ERROR(CheckPlacement(entry, role));
+  v1::NodeDescription node;
+  node.set_name(entry.name());
+  node.set_role(entry.role());
+  const uint32_t port = GetFirstPort(entry);
+  node.set_address(FormatAddress(entry.host(), port));
+  node.set_metrics_address(FormatAddress(entry.host(), port + 1));
+  node.set_store_group(entry.store_group());
+  *node.mutable_cpus() = entry.cpus();
+  if (role == Role::kCoordinator || role == Role::kWorker) node.set_cell(kCellName);
+  if (role == Role::kMetadata) {
+    node.set_etcd_client_address(FormatAddress(entry.host(), port + 2));
+    node.set_etcd_peer_address(FormatAddress(entry.host(), port + 3));
+  }
+  if (role == Role::kWorker) {
+    v1::WorkerResources resources = topology.worker_defaults();
+    resources.MergeFrom(entry.resources());
+    KL_RETURN_IF_ERROR(DescribeResources(resources, node));
+  }
+  return node;
+}
+
+absl::Status CheckUniqueness(const v1::Topology& topology) {
+  std::set<std::string> names;
+  std::map<std::string, std::string> names_by_address;
+  for (const v1::TopologyNode& node : topology.nodes()) {
+    if (!names.insert(node.name()).second) {
+      return MakeTopologyError(fmt::format("two nodes are named {}", node.name()));
+    }
+    for (uint32_t offset = 0; offset < GetPortCount(*ParseRole(node.role())); ++offset) {
+      const auto [entry, is_new] = names_by_address.emplace(
+          FormatAddress(node.host(), GetFirstPort(node) + offset), node.name());
+      if (!is_new) {
+        return MakeTopologyError(fmt::format("nodes {} and {} both use {}; give one another port",
+                                             entry->second, node.name(), entry->first));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckNodeCounts(const v1::Topology& topology) {
+  std::map<Role, uint32_t> counts;
+  std::map<uint32_t, uint32_t> group_sizes;
+  for (const v1::TopologyNode& node : topology.nodes()) {
+    const Role role = *ParseRole(node.role());
+    ++counts[role];
+    if (role == Role::kStore) ++group_sizes[node.store_group()];
+  }
+  for (const Role role : {Role::kGateway, Role::kCoordinator, Role::kWorker, Role::kStore}) {
+    if (counts[role] == 0) {
+      return MakeTopologyError(fmt::format("the cluster needs at least one {}", GetRoleName(role)));
+    }
+  }
+  if (counts[Role::kMetadata] != kReplicaCount) {
+    return MakeTopologyError(fmt::format("the cluster has {} metadata nodes, but needs {}",
+                                         counts[Role::kMetadata], kReplicaCount));
+  }
+  for (uint32_t group = 0; group < group_sizes.size(); ++group) {
+    if (group_sizes[group] != kReplicaCount) {
+      return MakeTopologyError(fmt::format("store group {} has {} stores, but needs {}", group,
+                                           group_sizes[group], kReplicaCount));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+uint32_t GetPortCount(Role role) { return role == Role::kMetadata ? 4 : 2; }
+
+std::string FormatAddress(const std::string& host, uint32_t port) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+absl::StatusOr<std::vector<v1::NodeDescription>> DescribeNodes(const v1::Topology& topology) {
+  KL_RETURN_IF_ERROR(CheckFormatVersion("the topology", topology.format_version()));
+  if (static_cast<uint32_t>(topology.nodes_size()) > kMaxNodeCount) {
+    return MakeTopologyError(fmt::format("the topology has {} nodes, but the limit is {}",
+                                         topology.nodes_size(), kMaxNodeCount));
+  }
+  // The path is written into systemd units without quoting.
+  if (!std::regex_match(topology.data_root(), std::regex("(/[A-Za-z0-9._/-]{1,1000})?"))) {
+    return MakeTopologyError(
+        fmt::format("data_root {} is not an absolute path of letters, digits, '.', '_' and '-'",
+                    QuoteText(topology.data_root())));
+  }
+  std::vector<v1::NodeDescription> nodes;
+  for (const v1::TopologyNode& entry : topology.nodes()) {
+    absl::StatusOr<v1::NodeDescription> node = DescribeNode(topology, entry);
+    if (!node.ok()) return AddContext(node.status(), "node " + QuoteText(entry.name()));
+    nodes.push_back(*std::move(node));
+  }
+  KL_RETURN_IF_ERROR(CheckUniqueness(topology));
+  KL_RETURN_IF_ERROR(CheckNodeCounts(topology));
+  return nodes;
+}
+
+std::string GetListenAddress(const v1::TopologyNode& node) {
+  const std::string default_host = IsIpAddress(node.host()) ? node.host() : "0.0.0.0";
+  return FormatAddress(node.listen_host().empty() ? default_host : node.listen_host(),
+                       GetFirstPort(node));
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,84 @@
+#include "tests/support/test_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+#include <stdexcept>
+
+#include "common/status.h"
+#include "deployment/tenants.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::test {
+namespace {
+
+using deployment::LocalCluster;
+
+constexpr size_t kPrintedLogLineCount = 25;
+
+void ThrowIfError(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+}
+
+void PrintLogs(const deployment::ClusterDirectory& directory) {
+  for (const v1::NodeDescription& node : directory.nodes()) {
+    const std::string tail = deployment::ReadLogTail(directory, node.name(), kPrintedLogLineCount);
+    if (!tail.empty()) std::cerr << "--- " << node.name() << "\n" << tail << "\n";
+  }
+}
+
+absl::Status StartRoles(const LocalCluster& cluster, StartedRoles roles) {
+  if (roles == StartedRoles::kAll) return cluster.StartAllNodes();
+  for (const v1::NodeDescription& node : cluster.directory().GetNodes(Role::kMetadata)) {
+    KL_RETURN_IF_ERROR(cluster.StartNodes({node.name()}));
+  }
+  return cluster.client().CreateMetadataCluster(deployment::LaunchOptions().timeout);
+}
+
+}  // namespace
+
+TestCluster::TestCluster(deployment::LocalClusterOptions options, StartedRoles roles) {
+  options.worker_count = options.worker_count.value_or(2);
+  options.worker_thread_count = options.worker_thread_count.value_or(1);
+  options.key_budget_bytes = options.key_budget_bytes.value_or(uint64_t{256} << 20);
+  options.settings.set_allow_insecure_parameters(true);
+  const std::filesystem::path path = root_.GetPath() / "cluster";
+  ThrowIfError(
+      deployment::ClusterDirectory::Configure(path, ApplyLocalOptions({}, options).value()).status());
+  cluster_ =
+      LocalCluster::Open(path, {.daemon_path = KEYLEASE_DAEMON_PATH, .exit_with_caller = true}).value();
+  const absl::Status status = StartRoles(*cluster_, roles);
+  if (!status.ok()) {
+    cluster_->KillAllNodes().IgnoreError();
+    PrintLogs(directory());
+  }
+  ThrowIfError(status);
+}
+
+TestCluster::~TestCluster() {
+  // The test may have added nodes to the topology.
+  const auto current = LocalCluster::Open(directory().path());
+  const LocalCluster& cluster = current.ok() ? **current : *cluster_;
+  EXPECT_EQ(cluster.KillAllNodes(), absl::OkStatus());
+  if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) PrintLogs(cluster.directory());
+}
+
+std::filesystem::path TestCluster::CreateTenant(const std::string& name) const {
+  std::filesystem::path home = root_.GetPath() / "homes" / name;
+  ThrowIfError(deployment::CreateTenant(client(), name, home).status());
+  return home;
+}
+
+std::string TestCluster::WaitForLeader(Role role) const {
+  std::string name;
+  const bool has_leader = WaitUntil([&] {
+    for (const deployment::NodeReport& report : client().GetNodeReports(directory().GetNodes(role))) {
+      if (report.status.leader()) name = report.description.name();
+    }
+    return !name.empty();
+  });
+  if (!has_leader) throw std::runtime_error(std::string(GetRoleName(role)) + " has no leader");
+  return name;
+}
+
+}  // namespace keylease::test

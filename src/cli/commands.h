@@ -3,4 +3,11 @@
 
 #include "cli/command_registry.h"
 
-namespace keylease::cli {}  // namespace keylease::cli
+namespace keylease::cli {
+
+void RegisterClusterCommands(CommandRegistry& registry);
+// Called by RegisterClusterCommands.
+void RegisterClusterStatusCommands(CommandRegistry& registry);
+void RegisterTenantCommands(CommandRegistry& registry);
+
+}  // namespace keylease::cli

@@ -3,5 +3,7 @@
 
 int main(int argument_count, char** arguments) {
   keylease::cli::CommandRegistry registry;
+  keylease::cli::RegisterClusterCommands(registry);
+  keylease::cli::RegisterTenantCommands(registry);
   return registry.Run(argument_count, arguments);
 }

@@ -50,7 +50,8 @@ class RequestHandler final : public CivetHandler {
 
   void UpdateProcessMetrics(const v1::NodeStatus& status) const {
     GetGauge("node_serving", "1 while the node serves, 0 while it recovers.").Set(status.serving());
-    GetGauge("node_leader", "1 on the active coordinator and the etcd leader.").Set(status.leader());
+    GetGauge("node_leader", "1 on the active coordinator and the etcd leader.")
+        .Set(status.leader());
     GetGauge("process_cpu_seconds", "User and system time of the process.")
         .Set(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
     double virtual_page_count = 0;
@@ -77,8 +78,9 @@ absl::StatusOr<std::unique_ptr<HttpEndpoint>> HttpEndpoint::Start(const v1::Node
     endpoint->server_ = std::make_unique<CivetServer>(std::vector<std::string>{
         "listening_ports", address, "num_threads", "2", "request_timeout_ms", "3000"});
   } catch (const CivetException&) {
-    return MakeError(ErrorCode::kUnavailable,
-                     fmt::format("cannot listen on {}: the address is in use or not local", address));
+    return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("cannot listen on {}: the address is in use or not local", address));
   }
   endpoint->server_->addHandler("", *endpoint->handler_);
   return endpoint;

@@ -42,8 +42,9 @@ absl::StatusOr<v1::NodeConfig> LoadConfig(const DaemonOptions& options) {
                                  QuoteText(config.node().role()), options.role));
   }
   const std::filesystem::path base = std::filesystem::canonical(options.config_path).parent_path();
-  for (std::string* path : {config.mutable_data_directory(), config.mutable_tls()->mutable_identity(),
-                            config.mutable_tls()->mutable_authority_certificate()}) {
+  for (std::string* path :
+       {config.mutable_data_directory(), config.mutable_tls()->mutable_identity(),
+        config.mutable_tls()->mutable_authority_certificate()}) {
     if (path->empty()) {
       return MakeError(ErrorCode::kInvalidArgument,
                        fmt::format("{} must set data_directory and both files of tls",
@@ -93,7 +94,8 @@ absl::Status RunNode(const DaemonOptions& options) {
   KL_RETURN_IF_ERROR(InitializeLogging(config.node().name(), config.settings().log_level()));
   KL_RETURN_IF_ERROR(CreateDirectories(config.data_directory(), S_IRWXU));
 
-  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, StartRole(*ParseRole(options.role), config));
+  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
+                      StartRole(*ParseRole(options.role), config));
   std::unique_ptr<HttpEndpoint> endpoint;
   if (!config.node().metrics_address().empty()) {
     KL_ASSIGN_OR_RETURN(endpoint, HttpEndpoint::Start(config, *node));

@@ -52,7 +52,8 @@ class ClusterClient {
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
   absl::Status SetWorkerDraining(const std::string& worker_name, bool draining) const;
-  absl::Status WaitUntilWorkerIdle(const std::string& worker_name, std::chrono::seconds timeout) const;
+  absl::Status WaitUntilWorkerIdle(const std::string& worker_name,
+                                   std::chrono::seconds timeout) const;
 
   // Restarts the metadata cluster from the reachable member with the most recent log, and returns
   // its name. Writes that only unreachable or emptied members held are lost.

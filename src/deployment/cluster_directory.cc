@@ -179,8 +179,9 @@ absl::StatusOr<v1::NodeDescription> ClusterDirectory::FindNode(const std::string
 
 std::vector<v1::NodeDescription> ClusterDirectory::GetNodes(Role role) const {
   std::vector<v1::NodeDescription> nodes;
-  absl::c_copy_if(nodes_, std::back_inserter(nodes),
-                  [&](const v1::NodeDescription& node) { return node.role() == GetRoleName(role); });
+  absl::c_copy_if(nodes_, std::back_inserter(nodes), [&](const v1::NodeDescription& node) {
+    return node.role() == GetRoleName(role);
+  });
   return nodes;
 }
 

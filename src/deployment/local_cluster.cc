@@ -75,7 +75,8 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
   }
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(path));
   KL_RETURN_IF_ERROR(CheckLocal(directory));
-  KL_ASSIGN_OR_RETURN(const v1::Topology topology, ApplyLocalOptions(directory.topology(), options));
+  KL_ASSIGN_OR_RETURN(const v1::Topology topology,
+                      ApplyLocalOptions(directory.topology(), options));
   KL_RETURN_IF_ERROR(CheckRunningNodesUnchanged(directory, topology));
   return ClusterDirectory::Configure(path, topology).status();
 }

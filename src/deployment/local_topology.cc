@@ -28,7 +28,8 @@ bool IsPortFree(const std::string& host, uint32_t port) {
   sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
   inet_pton(AF_INET, host.c_str(), &address.sin_addr);
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool is_free = bind(descriptor, reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0;
+  const bool is_free =
+      bind(descriptor, reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0;
   close(descriptor);
   return is_free;
 }
@@ -123,7 +124,8 @@ void AssignCpus(const LocalClusterOptions& options, v1::Topology& topology) {
     const bool is_worker = node.role() == GetRoleName(Role::kWorker);
     if ((is_worker ? options.worker_cpus : options.service_cpus).empty()) continue;
     node.clear_cpus();
-    if (!is_worker) node.mutable_cpus()->Add(options.service_cpus.begin(), options.service_cpus.end());
+    if (!is_worker)
+      node.mutable_cpus()->Add(options.service_cpus.begin(), options.service_cpus.end());
     for (size_t count = 0; is_worker && count < cpus_per_worker; ++count) {
       node.add_cpus(options.worker_cpus[cpu_index++ % options.worker_cpus.size()]);
     }

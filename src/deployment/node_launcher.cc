@@ -78,8 +78,9 @@ absl::Status LaunchNodes(const ClusterDirectory& directory,
     TEMP_FAILURE_RETRY(waitpid(pids[index], &wait_status, 0));
     if (wait_status == 0) continue;
     const std::string& name = nodes[index].name();
-    status.Update(MakeError(ErrorCode::kFailedPrecondition,
-                            fmt::format("{} did not start: {}", name, ReadLogTail(directory, name, 1))));
+    status.Update(
+        MakeError(ErrorCode::kFailedPrecondition,
+                  fmt::format("{} did not start: {}", name, ReadLogTail(directory, name, 1))));
   }
   return status;
 }

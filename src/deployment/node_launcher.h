@@ -9,13 +9,15 @@
 
 namespace keylease::deployment {
 
+inline constexpr std::chrono::seconds kDefaultStartTimeout{180};
+
 struct LaunchOptions {
   // The default is the `keyleased` beside the running program, or else the one in PATH.
   std::filesystem::path daemon_path;
   // Makes the nodes exit when this process ends, however it ends. For tests and benchmarks.
   bool exit_with_caller = false;
   // How long to wait for nodes to serve.
-  std::chrono::seconds timeout{180};
+  std::chrono::seconds timeout = kDefaultStartTimeout;
 };
 
 // Returns once every node listens or has failed. An error quotes the end of the node's log.

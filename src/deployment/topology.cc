@@ -85,9 +85,8 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
   KL_RETURN_IF_ERROR(ValidateName("node name", entry.name()));
   const Role role = ParseRole(entry.role()).value_or(Role::kTenant);
   if (role == Role::kTenant || role == Role::kOperator) {
-    return MakeTopologyError(
-        fmt::format("role {} is not gateway, coordinator, worker, store or metadata",
-                    QuoteText(entry.role())));
+    return MakeTopologyError(fmt::format(
+        "role {} is not gateway, coordinator, worker, store or metadata", QuoteText(entry.role())));
   }
   KL_RETURN_IF_ERROR(CheckPlacement(entry, role));
   v1::NodeDescription node;

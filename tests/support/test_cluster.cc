@@ -16,10 +16,6 @@ using deployment::LocalCluster;
 
 constexpr size_t kPrintedLogLineCount = 25;
 
-void ThrowIfError(const absl::Status& status) {
-  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
-}
-
 void PrintLogs(const deployment::ClusterDirectory& directory) {
   for (const v1::NodeDescription& node : directory.nodes()) {
     const std::string tail = deployment::ReadLogTail(directory, node.name(), kPrintedLogLineCount);
@@ -32,10 +28,14 @@ absl::Status StartRoles(const LocalCluster& cluster, StartedRoles roles) {
   for (const v1::NodeDescription& node : cluster.directory().GetNodes(Role::kMetadata)) {
     KL_RETURN_IF_ERROR(cluster.StartNodes({node.name()}));
   }
-  return cluster.client().CreateMetadataCluster(deployment::LaunchOptions().timeout);
+  return cluster.client().CreateMetadataCluster(deployment::kDefaultStartTimeout);
 }
 
 }  // namespace
+
+void ThrowIfError(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+}
 
 TestCluster::TestCluster(deployment::LocalClusterOptions options, StartedRoles roles) {
   options.worker_count = options.worker_count.value_or(2);
@@ -43,10 +43,11 @@ TestCluster::TestCluster(deployment::LocalClusterOptions options, StartedRoles r
   options.key_budget_bytes = options.key_budget_bytes.value_or(uint64_t{256} << 20);
   options.settings.set_allow_insecure_parameters(true);
   const std::filesystem::path path = root_.GetPath() / "cluster";
-  ThrowIfError(
-      deployment::ClusterDirectory::Configure(path, ApplyLocalOptions({}, options).value()).status());
+  ThrowIfError(deployment::ClusterDirectory::Configure(path, ApplyLocalOptions({}, options).value())
+                   .status());
   cluster_ =
-      LocalCluster::Open(path, {.daemon_path = KEYLEASE_DAEMON_PATH, .exit_with_caller = true}).value();
+      LocalCluster::Open(path, {.daemon_path = KEYLEASE_DAEMON_PATH, .exit_with_caller = true})
+          .value();
   const absl::Status status = StartRoles(*cluster_, roles);
   if (!status.ok()) {
     cluster_->KillAllNodes().IgnoreError();
@@ -72,7 +73,8 @@ std::filesystem::path TestCluster::CreateTenant(const std::string& name) const {
 std::string TestCluster::WaitForLeader(Role role) const {
   std::string name;
   const bool has_leader = WaitUntil([&] {
-    for (const deployment::NodeReport& report : client().GetNodeReports(directory().GetNodes(role))) {
+    for (const deployment::NodeReport& report :
+         client().GetNodeReports(directory().GetNodes(role))) {
       if (report.status.leader()) name = report.description.name();
     }
     return !name.empty();

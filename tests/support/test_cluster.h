@@ -10,6 +10,9 @@
 
 namespace keylease::test {
 
+// For steps without which a test cannot continue. Throws std::runtime_error.
+void ThrowIfError(const absl::Status& status);
+
 enum class StartedRoles { kAll, kMetadataOnly };
 
 // Runs every role as a real process under a temporary directory. The destructor kills the nodes,
@@ -19,7 +22,8 @@ class TestCluster {
  public:
   // Unless `options` says otherwise: two workers, each with one thread and a key budget of 256
   // MiB. Insecure parameters are allowed.
-  explicit TestCluster(deployment::LocalClusterOptions options = {}, StartedRoles roles = StartedRoles::kAll);
+  explicit TestCluster(deployment::LocalClusterOptions options = {},
+                       StartedRoles roles = StartedRoles::kAll);
   ~TestCluster();
 
   // For killing, pausing and restarting nodes.

@@ -1,0 +1,1 @@
+keylease_add_test(metadata keylease_test_support)

@@ -1,0 +1,155 @@
+#include "metadata/cell_session.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <numeric>
+
+#include "common/status.h"
+#include "keylease/v1/metadata.pb.h"
+#include "metadata/cell_storage.h"
+#include "tests/metadata/metadata_fixture.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::metadata {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+using CellSessionTest = MetadataFixture;
+
+TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
+  constexpr int kCommitCount = 20'000;
+  Snapshot expected;
+  std::vector<int> callback_order;
+  {
+    const auto session = BecomeLeader("coordinator-0");
+    EXPECT_EQ(session->epoch(), 1);
+    for (int index = 0; index < kCommitCount; ++index) {
+      const std::string key = fmt::format("job/{}", index);
+      const std::string shared_key = fmt::format("shared/{}", index % 7);
+      const bool is_delete = index % 5 == 0;
+      expected[key] = expected[shared_key] = key;
+      if (is_delete) expected.erase(shared_key);
+      session->Commit({Mutation::Put(key, key), Mutation::Put(shared_key, "overwritten"),
+                       is_delete ? Mutation::Delete(shared_key) : Mutation::Put(shared_key, key)},
+                      [&, index](const absl::Status& status) {
+                        if (status.ok()) callback_order.push_back(index);
+                      });
+    }
+    ASSERT_EQ(CommitAndWait(*session, {}), absl::OkStatus());
+  }
+  std::vector<int> expected_order(kCommitCount);
+  std::iota(expected_order.begin(), expected_order.end(), 0);
+  EXPECT_EQ(callback_order, expected_order);
+  const auto successor = BecomeLeader("coordinator-1");
+  EXPECT_GT(successor->epoch(), 1);
+  EXPECT_EQ(successor->TakeSnapshot(), expected);
+}
+
+TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
+  std::vector<Mutation> mutations;
+  for (size_t index = 0; index < kMaxCommitMutationCount; ++index) {
+    mutations.push_back(
+        Mutation::Put(fmt::format("{:08}", index),
+                      std::string(kMaxCommitBytes / kMaxCommitMutationCount - 8, 'x')));
+  }
+  const auto session = BecomeLeader("coordinator-0");
+  EXPECT_EQ(CommitAndWait(*session, mutations), absl::OkStatus());
+  mutations.push_back(Mutation::Delete("excess"));
+  EXPECT_THAT(CommitAndWait(*session, mutations).ToString(), testing::HasSubstr("exceeds"));
+}
+
+TEST_F(CellSessionTest, SupersededSessionWritesNothing) {
+  std::atomic<int> loss_count = 0;
+  const auto first = BecomeLeader("coordinator-0", [&](const absl::Status&) { ++loss_count; });
+  ASSERT_EQ(CommitAndWait(*first, {Mutation::Put("key", "first")}), absl::OkStatus());
+  const auto second = BecomeLeader("coordinator-0");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(HasErrorCode(CommitAndWait(*first, {Mutation::Put("key", "stale")}),
+                             ErrorCode::kUnavailable));
+    EXPECT_EQ(loss_count, 1);
+  }
+  EXPECT_GT(second->epoch(), first->epoch());
+  EXPECT_THAT(ReadCell(), ElementsAre(Pair("key", "first")));
+}
+
+TEST_F(CellSessionTest, StandbyTakesOverOnlyFromASilentLeader) {
+  CampaignConfig standby_config = MakeConfig("coordinator-1");
+  standby_config.takeover_timeout = std::chrono::minutes(5);
+  {
+    const auto leader = BecomeLeader("coordinator-0");
+    std::stop_source stop;
+    auto standby = std::async([&] { return Campaign(standby_config, {}, stop.get_token()); });
+    EXPECT_EQ(standby.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+    stop.request_stop();
+    EXPECT_TRUE(HasErrorCode(standby.get().status(), ErrorCode::kCancelled));
+  }
+  // The resignation makes the long timeout irrelevant.
+  standby_config.heartbeat_interval = std::chrono::hours(1);
+  const auto silent_leader = Campaign(standby_config, {}, {}).value();
+  EXPECT_GT(BecomeLeader("coordinator-0")->epoch(), silent_leader->epoch());
+  EXPECT_FALSE(CommitAndWait(*silent_leader, {}).ok());
+}
+
+TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
+  CellStorage storage(MakeConfig("coordinator-0"));
+  const CellStorage::RetryLimit limit{std::chrono::seconds(60)};
+  ASSERT_EQ(storage.Advance("", "1", {{"key", "old"}}, limit), absl::OkStatus());
+  EXPECT_EQ(storage.Advance("", "1", {{"key", "retry"}}, limit), absl::OkStatus());
+  EXPECT_THAT(storage.ReadRecords(limit).value(), ElementsAre(Pair("key", "old")));
+  ASSERT_EQ(storage.Advance("1", "2", {{"key", "new"}}, limit), absl::OkStatus());
+  EXPECT_TRUE(HasErrorCode(storage.Advance("", "1", {{"key", "old"}}, limit),
+                           ErrorCode::kFailedPrecondition));
+  EXPECT_THAT(storage.ReadRecords(limit).value(), ElementsAre(Pair("key", "new")));
+}
+
+TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
+  v1::LeaderRecord record;
+  record.set_format_version(99);
+  const CampaignConfig config = MakeConfig("coordinator-0");
+  ASSERT_TRUE(CellStorage(config)
+                  .Advance("", record.SerializeAsString(), {}, {config.commit_timeout})
+                  .ok());
+  EXPECT_TRUE(HasErrorCode(Campaign(config, {}, {}).status(), ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
+  const auto session = BecomeLeader("coordinator-0");
+  for (const std::string& name : members_) {
+    ASSERT_TRUE(cluster_.processes().SignalNode(name, SIGSTOP).ok());
+    EXPECT_EQ(CommitAndWait(*session, {Mutation::Put(name, "value")}), absl::OkStatus());
+    ASSERT_TRUE(cluster_.processes().SignalNode(name, SIGCONT).ok());
+  }
+  EXPECT_EQ(ReadCell().size(), members_.size());
+}
+
+TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
+  CampaignConfig config = MakeConfig("coordinator-0");
+  config.commit_timeout = std::chrono::seconds(2);
+  std::atomic<bool> is_lost = false;
+  const auto session = Campaign(config, [&](const absl::Status&) { is_lost = true; }, {}).value();
+  KillMembers({"metadata-0", "metadata-1"});
+  EXPECT_TRUE(test::WaitUntil([&] { return is_lost.load(); }));
+}
+
+TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
+  const std::string address =
+      cluster_.directory().GetNodes(Role::kMetadata)[0].etcd_client_address();
+  for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
+                          Role::kGateway, Role::kStore, Role::kOperator}) {
+    const EtcdClient client(IssueContext(role).CreateChannel(address, Role::kMetadata));
+    etcd::RangeRequest request;
+    request.set_key("key");
+    EXPECT_EQ(client.ReadRange(request, std::chrono::seconds(30)).ok(),
+              role == Role::kCoordinator || role == Role::kMetadata)
+        << GetRoleName(role);
+  }
+}
+
+}  // namespace
+}  // namespace keylease::metadata

@@ -1,0 +1,93 @@
+#include "metadata/restart_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace keylease::metadata {
+namespace {
+
+using Ids = std::vector<uint64_t>;
+
+v1::MemberState MakeEmptyMember(const std::string& name) {
+  v1::MemberState member;
+  member.set_name(name);
+  member.set_stop_token("token of " + name);
+  return member;
+}
+
+struct Log {
+  uint64_t member_id;
+  uint64_t term;
+  uint64_t index;
+  Ids voter_ids = {1, 2, 3};
+  Ids committed_voter_ids = voter_ids;
+};
+
+v1::MemberState MakeMember(const std::string& name, const Log& log) {
+  v1::MemberState member = MakeEmptyMember(name);
+  v1::LogSummary& summary = *member.mutable_log();
+  summary.set_member_id(log.member_id);
+  summary.set_last_term(log.term);
+  summary.set_last_index(log.index);
+  summary.mutable_voter_ids()->Add(log.voter_ids.begin(), log.voter_ids.end());
+  for (const uint64_t id : log.committed_voter_ids) summary.add_committed_voter_ids(id);
+  return member;
+}
+
+// Returns the mode and the names of the starting members, after checking that every order of
+// `members` gives the same plan.
+std::string DescribePlan(std::vector<v1::MemberState> members) {
+  std::set<std::string> descriptions;
+  do {
+    const absl::StatusOr<v1::RestartPlan> plan = PlanRestart(members);
+    if (!plan.ok()) return "refused";
+    std::string description = v1::RestartPlan::Mode_Name(plan->mode());
+    for (const char* name : {"a", "b", "c"}) {
+      if (plan->stop_tokens().contains(name)) description += std::string(" ") + name;
+    }
+    descriptions.insert(description);
+  } while (std::next_permutation(
+      members.begin(), members.end(),
+      [](const auto& left, const auto& right) { return left.name() < right.name(); }));
+  EXPECT_EQ(descriptions.size(), 1);
+  return *descriptions.begin();
+}
+
+TEST(RestartPlanTest, ResumesTheTwoMostRecentLogsByTermThenIndex) {
+  EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 90}), MakeMember("b", {2, 3, 10}),
+                          MakeMember("c", {3, 3, 11})}),
+            "RESUME b c");
+  EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 9}), MakeMember("b", {2, 2, 9}),
+                          MakeMember("c", {3, 2, 9})}),
+            "RESUME a b");
+}
+
+TEST(RestartPlanTest, SkipsALearnerAndAFormerMember) {
+  EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 8, {1, 2}}), MakeMember("b", {2, 2, 7, {1, 2}}),
+                          MakeMember("c", {4, 2, 9, {1, 2}})}),
+            "RESUME a b");
+}
+
+TEST(RestartPlanTest, UsesOneVoterIfThePartnersPromotionIsNotCommitted) {
+  EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 9, {1, 2, 4}, {1, 2}}), MakeEmptyMember("b"),
+                          MakeMember("c", {4, 2, 8, {1, 2}})}),
+            "SOLE_VOTER a");
+}
+
+TEST(RestartPlanTest, RefusesWhenTwoVotersHaveNoLog) {
+  EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 9}), MakeEmptyMember("b"), MakeEmptyMember("c")}),
+            "refused");
+}
+
+TEST(RestartPlanTest, BootstrapsOnlyWithPermissionAndWithoutAnyLog) {
+  v1::MemberState permitted = MakeEmptyMember("a");
+  EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), MakeEmptyMember("c")}), "refused");
+  permitted.set_bootstrap_permitted(true);
+  EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), MakeEmptyMember("c")}),
+            "BOOTSTRAP a b c");
+  EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), MakeMember("c", {3, 2, 9})}), "refused");
+}
+
+}  // namespace
+}  // namespace keylease::metadata

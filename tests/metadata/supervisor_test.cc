@@ -1,0 +1,194 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "common/status.h"
+#include "metadata/cell_storage.h"
+#include "tests/metadata/metadata_fixture.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::metadata {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+class SupervisorTest : public MetadataFixture {
+ protected:
+  void RestartMembers() const {
+    StartMembers(members_);
+    WaitUntilServing(members_);
+  }
+
+  // Leaves all members stopped, with the record "confirmed" on members 0 and 1 only, and with a
+  // saved copy of member 1's disk from before that record.
+  void WriteToTwoMembersAndCrash() const {
+    WriteRecord("base");
+    KillMembers({"metadata-2"});
+    ASSERT_TRUE(cluster_.processes().SignalNode("metadata-1", SIGSTOP).ok());
+    SaveDisk("metadata-1");
+    ASSERT_TRUE(cluster_.processes().SignalNode("metadata-1", SIGCONT).ok());
+    CampaignConfig config = MakeConfig("coordinator-0");
+    // With no later write, the log does not yet record this one as committed.
+    config.heartbeat_interval = std::chrono::hours(1);
+    const auto session = Campaign(config, {}, {}).value();
+    ASSERT_EQ(CommitAndWait(*session, {Mutation::Put("confirmed", "value")}), absl::OkStatus());
+    KillMembers(members_);
+  }
+
+  // Starts the two members that lack the record first; stock etcd would let them form a quorum.
+  void ExpectRecoveryWaitsForMember0() const {
+    StartMembers({"metadata-1", "metadata-2"});
+    WaitForDetail("metadata-1", "waiting for the other two");
+    WaitForDetail("metadata-2", "waiting for the other two");
+    RestartMembers();
+    ExpectRecordsOnEveryMember();
+  }
+
+  void ExpectRecordsOnEveryMember() const {
+    const CampaignConfig config = MakeConfig("reader");
+    for (const auto& channel : config.member_channels) {
+      CellStorage storage({.member_channels = {channel}, .cell_name = config.cell_name});
+      EXPECT_THAT(storage.ReadRecords({config.commit_timeout}).value(),
+                  ElementsAre(Key("base"), Key("confirmed")));
+    }
+  }
+};
+
+TEST_F(SupervisorTest, EachMemberRejoinsWithAnEmptyDisk) {
+  WriteRecord("base");
+  WriteRecord("confirmed");
+  for (const std::string& name : members_) {
+    KillMembers({name});
+    EraseDisk(name);
+    RestartMembers();
+  }
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, KillingTheSupervisorKillsEtcd) {
+  const v1::NodeDescription node = cluster_.directory().FindNode("metadata-0").value();
+  const EtcdClient client(MakeConfig("reader").member_channels[0]);
+  ASSERT_TRUE(client.GetStatus().ok());
+  ASSERT_EQ(kill(cluster_.client().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
+  EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(client.GetStatus().status()); }));
+}
+
+TEST_F(SupervisorTest, KeepsAConfirmedWriteWhenADiskIsRolledBack) {
+  WriteToTwoMembersAndCrash();
+  RestoreDisk("metadata-1");
+  ExpectRecoveryWaitsForMember0();
+}
+
+TEST_F(SupervisorTest, KeepsAConfirmedWriteWhenADiskIsEmptied) {
+  WriteToTwoMembersAndCrash();
+  EraseDisk("metadata-1");
+  ExpectRecoveryWaitsForMember0();
+}
+
+TEST_F(SupervisorTest, ReplacesADamagedDatabaseUnderAnIntactLog) {
+  WriteToTwoMembersAndCrash();
+  std::ofstream(cluster_.directory().GetDataDirectory("metadata-0") / "etcd/member/snap/db")
+      << std::string(1 << 16, 'x');
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, RecoversWhenOneOfTwoVotersIsEmptiedDuringARejoin) {
+  WriteRecord("base");
+  KillMembers({"metadata-2"});
+  // These are the first steps of member 2's rejoin.
+  const EtcdClient client(MakeConfig("reader").member_channels[0]);
+  const std::string peer_url =
+      "https://" + cluster_.directory().FindNode("metadata-2")->etcd_peer_address();
+  ASSERT_TRUE(test::WaitUntil([&] {
+    const auto list = client.ListMembers().value_or(etcd::MemberListResponse());
+    for (const etcd::Member& member : list.members()) {
+      if (member.peer_urls(0) == peer_url) client.RemoveMember(member.id()).IgnoreError();
+    }
+    return list.members_size() == 2;
+  }));
+  EraseDisk("metadata-2");
+  WriteRecord("confirmed");
+  KillMembers({"metadata-1"});
+  EraseDisk("metadata-1");
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, EmptyDisksNeverCreateACluster) {
+  KillMembers(members_);
+  for (const std::string& name : members_) EraseDisk(name);
+  StartMembers(members_);
+  for (const std::string& name : members_) WaitForDetail(name, "no metadata node has a usable log");
+}
+
+TEST_F(SupervisorTest, TwoEmptyDisksNeedTheOverrideWhichKeepsTheLastWrite) {
+  WriteToTwoMembersAndCrash();
+  EraseDisk("metadata-1");
+  EraseDisk("metadata-2");
+  StartMembers(members_);
+  WaitForDetail("metadata-0", "only 1 of 3 voters");
+  EXPECT_EQ(cluster_.client().ForceMetadataRecovery().value(), "metadata-0");
+  WaitUntilServing(members_);
+  ExpectRecordsOnEveryMember();
+  EXPECT_TRUE(HasErrorCode(cluster_.client().ForceMetadataRecovery().status(),
+                           ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(SupervisorTest, SoleVoterRefusesWritesUntilASecondMemberJoins) {
+  WriteToTwoMembersAndCrash();
+  StartMembers({"metadata-0"});
+  ASSERT_TRUE(cluster_.client().ForceMetadataRecovery().ok());
+  WaitForDetail("metadata-0", "second metadata node");
+  CellStorage storage(MakeConfig("writer"));
+  EXPECT_THAT(storage.Advance(storage.ReadLeaderRecord().value(), "next", {}, {}).ToString(),
+              testing::HasSubstr("too many operations"));
+  StartMembers({"metadata-2"});
+  WriteRecord("confirmed");
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+// Crashes overlap rejoins and restarts. KEYLEASE_FAULT_ROUNDS makes the test longer.
+TEST_F(SupervisorTest, RandomCrashesUnderLoadLoseNoConfirmedWrite) {
+  std::atomic<size_t> confirmed_count = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    const CampaignConfig config = MakeConfig("coordinator-0");
+    const auto session = Campaign(config, {}, stop).value();
+    // A lost write would also revert the leader record and so end the session.
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(CommitAndWait(*session, {Mutation::Put(std::to_string(confirmed_count), "value")}),
+                absl::OkStatus());
+      ++confirmed_count;
+    }
+  });
+  const char* const rounds_variable = std::getenv("KEYLEASE_FAULT_ROUNDS");
+  const int round_count = rounds_variable != nullptr ? std::stoi(rounds_variable) : 4;
+  std::mt19937 random(round_count);
+  for (int round = 0; round < round_count && !HasFailure(); ++round) {
+    const std::string& victim = members_[random() % 3];
+    const bool is_rollback = random() % 2 == 0;
+    KillMembers({victim});
+    if (is_rollback) SaveDisk(victim);
+    for (int crash = 0; crash < 3; ++crash) {
+      StartMembers(members_);
+      std::this_thread::sleep_for(std::chrono::milliseconds(random() % 900));
+      KillMembers({members_[random() % 3], members_[random() % 3]});
+    }
+    KillMembers({victim});
+    is_rollback ? RestoreDisk(victim) : EraseDisk(victim);
+    RestartMembers();
+    const size_t earlier_count = confirmed_count;
+    ASSERT_TRUE(
+        test::WaitUntil([&] { return confirmed_count > earlier_count + 20 || HasFailure(); }));
+  }
+  writer = {};
+  EXPECT_EQ(ReadCell().size(), confirmed_count);
+}
+
+}  // namespace
+}  // namespace keylease::metadata

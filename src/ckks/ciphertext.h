@@ -16,7 +16,8 @@ struct Ciphertext {
   std::vector<Polynomial> polynomials;
   double scale = 0;
 
-  Ciphertext Clone() const;
+  // Copies at most `max_limb_count` data limbs.
+  Ciphertext Clone(size_t max_limb_count = kMaxLimbCount) const;
   size_t GetLimbCount() const { return polynomials.front().GetLimbCount(); }
   Basis GetBasis() const { return polynomials.front().GetBasis(); }
   size_t GetByteCount() const { return polynomials.size() * polynomials.front().GetByteCount(); }

@@ -14,6 +14,8 @@ class SlotTransform;
 
 // In order of speed. Primes of more than 50 bits use the portable kernels on every processor.
 enum class InstructionSet { kPortable, kAvx2, kAvx512Ifma };
+inline constexpr InstructionSet kInstructionSets[] = {
+    InstructionSet::kPortable, InstructionSet::kAvx2, InstructionSet::kAvx512Ifma};
 
 // "portable", "avx2" or "avx512-ifma".
 std::string_view GetInstructionSetName(InstructionSet instruction_set);

@@ -27,6 +27,9 @@ struct EncodingOptions {
   Basis basis = Basis::kQ;
 };
 
+// Returns INVALID_ARGUMENT unless `scale` is positive and finite.
+absl::Status ValidateScale(double scale);
+
 // Fills the first slots with `values` and the rest with zeros, and rounds each coefficient to the
 // nearest integer. Fails if a value is not finite or a coefficient reaches half the modulus Q.
 absl::StatusOr<Plaintext> Encode(const Context& context,
@@ -35,9 +38,9 @@ absl::StatusOr<Plaintext> Encode(const Context& context,
 absl::StatusOr<Plaintext> Encode(const Context& context, std::span<const double> values,
                                  const EncodingOptions& options);
 
-// Repeats `period`, whose length is a power of two, over all slots. A period of at most an eighth
-// of the slots gives a compact plaintext: memory, encoding time and rounding variance are then
-// those of a ring of degree 2 * period.size().
+// Repeats `period`, whose length is a power of two, over all slots. Only 2 * period.size()
+// coefficients are nonzero and rounded. The plaintext is compact: its memory and encoding time are
+// those of a ring of that degree, or of kMinRingDegree if that is larger.
 absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const double> period,
                                          const EncodingOptions& options);
 

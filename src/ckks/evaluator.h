@@ -55,6 +55,9 @@ class Evaluator {
   // count, and is over QP if either operand is.
   absl::Status AddInPlace(Ciphertext& target, const Ciphertext& operand) const;
   absl::Status SubtractInPlace(Ciphertext& target, const Ciphertext& operand) const;
+  // Adds the operand as MultiplyScalarInPlace(operand, value, scale) would leave it, in one pass.
+  absl::Status AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand, double value,
+                                  double scale) const;
   void NegateInPlace(Ciphertext& target) const;
 
   // The scales must be equal. A plaintext over Q serves for a target over either basis.

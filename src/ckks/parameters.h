@@ -21,6 +21,10 @@ inline constexpr int kMaxPrimeBits = 60;
 // The primes of a polynomial: Q is its leading data primes, and QP adds the special prime P.
 enum class Basis { kQ, kQP };
 
+inline size_t CountTotalLimbs(size_t limb_count, Basis basis) {
+  return basis == Basis::kQP ? limb_count + 1 : limb_count;
+}
+
 // A validated ring degree N, chain of data primes and special prime. Immutable.
 class Parameters {
  public:
@@ -43,6 +47,14 @@ class Parameters {
   // A value on `limb_count` limbs uses the first `limb_count`. A rescale drops the last of those.
   const std::vector<uint64_t>& GetDataPrimes() const { return data_primes_; }
   uint64_t GetSpecialPrime() const { return special_prime_; }
+  // The prime of a limb in a polynomial of `limb_count` data limbs. The special limb is last.
+  uint64_t GetPrime(size_t limb_index, size_t limb_count) const {
+    return limb_index == limb_count ? special_prime_ : data_primes_[limb_index];
+  }
+  // The bytes of that limb when it is bit-packed.
+  size_t GetPackedLimbBytes(size_t limb_index, size_t limb_count) const;
+  // log2 of the product of the first `limb_count` data primes.
+  double GetModulusBits(size_t limb_count) const;
   // SHA-256 of the ring degree and the primes.
   const std::string& GetDigest() const { return digest_; }
 
@@ -63,7 +75,8 @@ class Parameters {
   bool operator==(const Parameters& other) const { return digest_ == other.digest_; }
 
  private:
-  Parameters(std::string name, size_t ring_degree, std::vector<uint64_t> primes);
+  // The last of `primes` is the special prime.
+  Parameters(size_t ring_degree, std::vector<uint64_t> primes);
 
   std::string name_;
   size_t ring_degree_;

@@ -22,7 +22,8 @@ class Polynomial {
   // The residues are uninitialized. `limb_size` is the ring degree, except in compact plaintexts.
   Polynomial(size_t limb_size, size_t limb_count, Basis basis);
 
-  Polynomial Clone() const;
+  // Copies at most `max_limb_count` data limbs, and the special limb.
+  Polynomial Clone(size_t max_limb_count = kMaxLimbCount) const;
 
   size_t GetLimbSize() const { return limb_size_; }
   // Data limbs only.

@@ -1,0 +1,10 @@
+keylease_add_library(ckks keylease_common)
+target_compile_options(keylease_ckks PRIVATE -O3 -ffp-contract=off)
+
+# Only these files may contain vector instructions beyond the baseline. context.cc selects one.
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  set_source_files_properties(kernels/avx2_kernels.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-mfma")
+  # GCC 12 reports the deliberately undefined operands inside its own AVX-512 intrinsics.
+  set_source_files_properties(kernels/avx512_kernels.cc PROPERTIES COMPILE_OPTIONS
+    "-mavx512f;-mavx512dq;-mavx512bw;-mavx512ifma;-mavx512vbmi;-Wno-uninitialized;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")
+endif()

@@ -1,0 +1,232 @@
+// Kernels with AVX-512 IFMA, for primes of up to 50 bits.
+//
+// IFMA multiplies the low 52 bits of each lane, so a lazy residue is a value modulo 2^52 whose
+// upper bits are arbitrary. For a narrow prime, the forward NTT offsets its input to 2^51 and lets
+// it drift by 2q per stage in either direction: a butterfly is then three multiplications and two
+// additions. A wider prime uses Harvey's butterfly, with residues below 4q.
+
+#ifdef __x86_64__
+
+#include <immintrin.h>
+
+#include "ckks/kernels/generic_kernels.h"
+
+namespace keylease::ckks {
+namespace {
+
+using Lanes = uint64_t __attribute__((vector_size(64), may_alias));
+
+constexpr uint64_t kBase = uint64_t{1} << 52;
+constexpr Lanes kLaneIndices = {0, 1, 2, 3, 4, 5, 6, 7};
+
+__m512i ToRegister(Lanes lanes) { return reinterpret_cast<__m512i>(lanes); }
+Lanes ToLanes(__m512i value) { return reinterpret_cast<Lanes>(value); }
+
+Lanes AddLowProduct(Lanes addend, Lanes left, Lanes right) {
+  return ToLanes(_mm512_madd52lo_epu64(ToRegister(addend), ToRegister(left), ToRegister(right)));
+}
+Lanes AddHighProduct(Lanes addend, Lanes left, Lanes right) {
+  return ToLanes(_mm512_madd52hi_epu64(ToRegister(addend), ToRegister(left), ToRegister(right)));
+}
+Lanes SubtractIfAtLeast(Lanes residues, Lanes limit) {
+  return ToLanes(_mm512_min_epu64(ToRegister(residues), ToRegister(residues - limit)));
+}
+Lanes SelectLanes(Lanes source, Lanes indices) {
+  return ToLanes(_mm512_permutexvar_epi64(ToRegister(indices), ToRegister(source)));
+}
+// Replaces x and y by two selections from their 16 lanes.
+void ShufflePair(Lanes& x, Lanes& y, Lanes x_indices, Lanes y_indices) {
+  const __m512i old_x = ToRegister(x);
+  x = ToLanes(_mm512_permutex2var_epi64(old_x, ToRegister(x_indices), ToRegister(y)));
+  y = ToLanes(_mm512_permutex2var_epi64(old_x, ToRegister(y_indices), ToRegister(y)));
+}
+
+template <bool IsNarrow>
+class IfmaArithmetic {
+ public:
+  using Vector = Lanes;
+  // The value is high * 2^52 + low.
+  struct Accumulator {
+    Lanes low;
+    Lanes high;
+  };
+  struct Twiddle {
+    Lanes value;
+    Lanes quotient;
+  };
+
+  static constexpr size_t kLaneCount = 8;
+  static constexpr size_t kStagesPerPass = 4;
+  static constexpr bool kHasLazyResidues = true;
+  static constexpr uint64_t kMaxSigned = uint64_t{1} << 50;
+
+  class Permutation {
+   public:
+    explicit Permutation(const uint16_t* source_indices)
+        : lanes_(ToLanes(_mm512_cvtepu16_epi64(
+              _mm_loadu_si128(reinterpret_cast<const __m128i*>(source_indices))))),
+          offset_(*source_indices & ~7U) {}
+    Lanes Load(const uint64_t* limb) const {
+      return SelectLanes(IfmaArithmetic::Load(limb + offset_), lanes_);
+    }
+
+   private:
+    Lanes lanes_;
+    size_t offset_;
+  };
+
+  // Eight residues of b bits take exactly b bytes.
+  class Unpacker {
+   public:
+    explicit Unpacker(int bit_count)
+        : byte_indices_(kLaneIndices * bit_count / 8 * 0x0101010101010101 + 0x0706050403020100),
+          shifts_(kLaneIndices * bit_count % 8),
+          mask_(Broadcast((uint64_t{1} << bit_count) - 1)),
+          bit_count_(bit_count) {}
+    Lanes Load(const uint8_t* packed, size_t index) const {
+      const __m512i bytes = _mm512_loadu_si512(packed + index / 8 * bit_count_);
+      return ToLanes(_mm512_permutexvar_epi8(ToRegister(byte_indices_), bytes)) >> shifts_ & mask_;
+    }
+
+   private:
+    Lanes byte_indices_;
+    Lanes shifts_;
+    Lanes mask_;
+    size_t bit_count_;
+  };
+
+  explicit IfmaArithmetic(uint64_t prime)
+      : prime_(Broadcast(prime)),
+        twice_prime_(Broadcast(2 * prime)),
+        negated_prime_(Broadcast(kBase - prime)),
+        input_offset_(Broadcast(IsNarrow ? kBase / 2 / prime * prime : 2 * prime)),
+        reciprocal_(Broadcast(kBase / prime)),
+        wide_reciprocal_(Broadcast((kBase << 8) / prime)),
+        base_{Broadcast(kBase % prime), Broadcast((Uint128{kBase % prime} << 52) / prime)} {}
+
+  static void EncodeFactor(uint64_t factor, uint64_t prime, uint64_t& value, uint64_t& quotient) {
+    value = factor;
+    quotient = (Uint128{factor} << 52) / prime;
+  }
+  // For a narrow prime, this and a drift of 16 stages stay within 2^51 of the offset.
+  static uint64_t GetMaxNttInput(uint64_t prime) {
+    return IsNarrow ? uint64_t{3} << 48 : 2 * prime - 1;
+  }
+
+  static Lanes Load(const uint64_t* source) { return ToLanes(_mm512_loadu_si512(source)); }
+  static void Store(Lanes residues, uint64_t* target) {
+    _mm512_storeu_si512(target, ToRegister(residues));
+  }
+  static Lanes Broadcast(uint64_t residue) { return ToLanes(_mm512_set1_epi64(residue)); }
+  static Lanes LoadRepeated(const uint64_t* source, int repeat_shift) {
+    return repeat_shift >= 3 ? Broadcast(*source)
+                             : SelectLanes(Load(source), kLaneIndices >> repeat_shift);
+  }
+  static Lanes LoadBiased(const int64_t* source, uint64_t bias) {
+    return ToLanes(_mm512_loadu_si512(source)) + bias;
+  }
+  template <size_t Count>
+  static Lanes LoadCyclic(const uint64_t* source) {
+    if constexpr (Count == 1) return Broadcast(*source);
+    if constexpr (Count == 2) {
+      return ToLanes(
+          _mm512_broadcast_i64x2(_mm_loadu_si128(reinterpret_cast<const __m128i*>(source))));
+    }
+    if constexpr (Count == 4) {
+      return ToLanes(
+          _mm512_broadcast_i64x4(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(source))));
+    }
+    return Load(source);
+  }
+  static Lanes LoadIntermediate(const uint64_t* source) { return Load(source); }
+  static void StoreIntermediate(Lanes residues, uint64_t* target) { Store(residues, target); }
+  Lanes LoadSigned(const uint64_t* source) const { return Load(source) + input_offset_; }
+  void StoreCentered(Lanes residues, uint64_t* target) const {
+    const Lanes half = prime_ >> 1;
+    Store(ReduceFromFourPrimes(residues + half) - half, target);
+  }
+
+  // The result is below 2q.
+  Lanes MultiplyTwiddle(Lanes operand, const Twiddle& twiddle) const {
+    return AddTwiddleProduct(Lanes{}, operand, twiddle) & (kBase - 1);
+  }
+  void RunForwardButterfly(Lanes& x, Lanes& y, const Twiddle& twiddle) const {
+    if constexpr (!IsNarrow) x = SubtractIfAtLeast(x & (kBase - 1), twice_prime_);
+    const Lanes twice_x = IsNarrow ? x + x : x + x + twice_prime_;
+    x = AddTwiddleProduct(x, y, twiddle);
+    y = twice_x - x;
+  }
+  void RunInverseButterfly(Lanes& x, Lanes& y, const Twiddle& twiddle) const {
+    const Lanes difference = x + twice_prime_ - y;
+    x = SubtractIfAtLeast(x + y, twice_prime_);
+    y = MultiplyTwiddle(difference, twiddle);
+  }
+  static void Interleave(Lanes& x, Lanes& y) {
+    constexpr Lanes kLower = {0, 8, 1, 9, 2, 10, 3, 11};
+    ShufflePair(x, y, kLower, kLower + 4);
+  }
+  static void Deinterleave(Lanes& x, Lanes& y) {
+    ShufflePair(x, y, 2 * kLaneIndices, 2 * kLaneIndices + 1);
+  }
+  Lanes Normalize(Lanes residues) const {
+    if constexpr (!IsNarrow) return ReduceFromFourPrimes(residues & (kBase - 1));
+    const Lanes quotient = AddHighProduct(Lanes{}, residues, reciprocal_);
+    return SubtractIfAtLeast(AddLowProduct(residues, quotient, negated_prime_) & (kBase - 1),
+                             prime_);
+  }
+
+  Lanes Add(Lanes left, Lanes right) const { return SubtractIfAtLeast(left + right, prime_); }
+  Lanes Subtract(Lanes left, Lanes right) const { return Add(left, prime_ - right); }
+  static Accumulator StartSum(Lanes addend) { return {addend, Lanes{}}; }
+  static void AddProduct(Lanes left, Lanes right, Accumulator& sum) {
+    sum = {AddLowProduct(sum.low, left, right), AddHighProduct(sum.high, left, right)};
+  }
+  Lanes Reduce(const Accumulator& sum) const {
+    Lanes high = sum.high + (sum.low >> 52);
+    if constexpr (!IsNarrow) {
+      // `high` may have 56 bits. This leaves it below 3q.
+      high =
+          AddLowProduct(high, AddHighProduct(Lanes{}, high >> 8, wide_reciprocal_), negated_prime_);
+    }
+    const Lanes quotient =
+        AddHighProduct(AddHighProduct(Lanes{}, sum.low, reciprocal_), high, base_.quotient);
+    const Lanes remainder =
+        AddLowProduct(AddLowProduct(sum.low, high, base_.value), quotient, negated_prime_);
+    return ReduceFromFourPrimes(remainder & (kBase - 1));
+  }
+  static Lanes GetMaximum(Lanes left, Lanes right) { return left > right ? left : right; }
+  bool IsCanonical(Lanes residues) const {
+    return _mm512_cmpge_epu64_mask(ToRegister(residues), ToRegister(prime_)) == 0;
+  }
+
+ private:
+  // Adds a product in [0, 2q), modulo 2^52.
+  Lanes AddTwiddleProduct(Lanes addend, Lanes operand, const Twiddle& twiddle) const {
+    const Lanes quotient = AddHighProduct(Lanes{}, operand, twiddle.quotient);
+    return AddLowProduct(AddLowProduct(addend, operand, twiddle.value), quotient, negated_prime_);
+  }
+  Lanes ReduceFromFourPrimes(Lanes residues) const {
+    return SubtractIfAtLeast(SubtractIfAtLeast(residues, twice_prime_), prime_);
+  }
+
+  Lanes prime_;
+  Lanes twice_prime_;
+  Lanes negated_prime_;
+  // A multiple of the prime.
+  Lanes input_offset_;
+  // 2^52 and 2^60 divided by the prime.
+  Lanes reciprocal_;
+  Lanes wide_reciprocal_;
+  // 2^52 modulo the prime.
+  Twiddle base_;
+};
+
+}  // namespace
+
+const LimbKernels* CreateAvx512Kernels(uint64_t prime, size_t ring_degree) {
+  return CreateVectorKernels<IfmaArithmetic>(prime, ring_degree);
+}
+
+}  // namespace keylease::ckks
+
+#endif  // __x86_64__

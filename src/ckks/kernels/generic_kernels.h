@@ -1,0 +1,239 @@
+// LimbKernels, written once over an `Arithmetic` type that each instruction set supplies:
+//
+//   Vector, Twiddle, Accumulator, Unpacker, Permutation       the types
+//   kLaneCount, kStagesPerPass, kHasLazyResidues, kMaxSigned  the constants
+//   Load, Store, Broadcast, LoadRepeated, LoadBiased          canonical or lazy residues in memory
+//   LoadSigned, GetMaxNttInput, StoreCentered                 coefficients, at the ends of an NTT
+//   LoadIntermediate, StoreIntermediate                       residues between the passes of an NTT
+//   EncodeFactor, LoadCyclic, MultiplyTwiddle, RunForwardButterfly, RunInverseButterfly,
+//   Interleave, Deinterleave, Normalize                       the NTT itself
+//   Add, Subtract, StartSum, AddProduct, Reduce, GetMaximum, IsCanonical
+//
+// The Arithmetic type must have internal linkage, so that no instantiation is shared between files
+// compiled for different instruction sets.
+#pragma once
+
+#include "ckks/kernels/generic_ntt.h"
+#include "ckks/kernels/limb_kernels.h"
+
+namespace keylease::ckks {
+
+template <typename Arithmetic>
+class GenericKernels final : public LimbKernels {
+ public:
+  GenericKernels(uint64_t prime, size_t ring_degree)
+      : LimbKernels(prime, ring_degree, &EncodeFactor),
+        arithmetic_(prime),
+        unpacker_(modulus_.GetBitCount()),
+        forward_ntt_(arithmetic_, forward_twiddles_.values, forward_twiddles_.quotients),
+        inverse_ntt_(arithmetic_, inverse_twiddles_.values, inverse_twiddles_.quotients) {}
+
+  void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size, uint64_t* output,
+                       PrefetchRanges& prefetch) const override {
+    if (magnitude > Arithmetic::GetMaxNttInput(modulus_.GetValue())) {
+      ReduceSigned(input, nullptr, 0, magnitude, size, output);
+      input = reinterpret_cast<const int64_t*>(output);
+    }
+    forward_ntt_.BeginForward(input, size, output, prefetch);
+  }
+
+  void FinishForwardNtt(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+                        PrefetchRanges& prefetch) const override {
+    forward_ntt_.FinishForward(limb, size, tile_index, reduction, prefetch);
+  }
+
+  void InverseNtt(const uint64_t* input, int64_t* output) const override {
+    inverse_ntt_.Inverse(input, ring_degree_, 1, reinterpret_cast<uint64_t*>(output));
+  }
+
+  void Add(const uint64_t* left, const uint64_t* right, size_t count,
+           uint64_t* output) const override {
+    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+      return arithmetic.Add(Arithmetic::Load(left + index), Arithmetic::Load(right + index));
+    });
+  }
+
+  void Subtract(const uint64_t* left, const uint64_t* right, size_t count,
+                uint64_t* output) const override {
+    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+      return arithmetic.Subtract(Arithmetic::Load(left + index), Arithmetic::Load(right + index));
+    });
+  }
+
+  void Scale(const uint64_t* input, uint64_t factor, uint64_t addend, size_t count,
+             uint64_t* output) const override {
+    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+      Accumulator sum = Arithmetic::StartSum(Arithmetic::Broadcast(addend));
+      arithmetic.AddProduct(Arithmetic::Load(input + index), Arithmetic::Broadcast(factor), sum);
+      return arithmetic.Reduce(sum);
+    });
+  }
+
+  void Combine(const uint64_t* left, uint64_t left_factor, const uint64_t* right,
+               uint64_t right_factor, size_t count, uint64_t* output) const override {
+    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+      Accumulator sum{};
+      arithmetic.AddProduct(Arithmetic::Load(left + index), Arithmetic::Broadcast(left_factor),
+                            sum);
+      arithmetic.AddProduct(Arithmetic::Load(right + index), Arithmetic::Broadcast(right_factor),
+                            sum);
+      return arithmetic.Reduce(sum);
+    });
+  }
+
+  void ReduceSigned(const int64_t* low, const int64_t* high, uint64_t high_factor,
+                    uint64_t magnitude, size_t count, uint64_t* output) const override {
+    if (magnitude > Arithmetic::kMaxSigned) {
+      return ReduceSignedByDivision(low, high, high_factor, count, output);
+    }
+    const uint64_t bias = (magnitude / modulus_.GetValue() + 1) * modulus_.GetValue();
+    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+      Accumulator sum = Arithmetic::StartSum(Arithmetic::LoadBiased(low + index, bias));
+      if (high != nullptr) {
+        arithmetic.AddProduct(Arithmetic::LoadBiased(high + index, bias),
+                              Arithmetic::Broadcast(high_factor), sum);
+      }
+      return arithmetic.Reduce(sum);
+    });
+  }
+
+  void SumProducts(const ProductSum& sum, size_t begin, size_t end) const override {
+    sum.output_count == 2 ? RunSumProducts<2>(sum, begin, end) : RunSumProducts<1>(sum, begin, end);
+  }
+
+  void MultiplyKey(const KeyProduct& product, size_t count) const override {
+    product.is_key_packed ? RunKeyProduct<true>(product, count)
+                          : RunKeyProduct<false>(product, count);
+  }
+
+  void Permute(const uint64_t* input, const uint16_t* source_indices, size_t count,
+               uint64_t* output) const override {
+    Generate(count, output, [=](const Arithmetic& /*arithmetic*/, size_t index) {
+      return Permutation(source_indices + index).Load(input);
+    });
+  }
+
+ private:
+  using Vector = typename Arithmetic::Vector;
+  using Accumulator = typename Arithmetic::Accumulator;
+  using Permutation = typename Arithmetic::Permutation;
+  using Unpacker = typename Arithmetic::Unpacker;
+
+  static constexpr size_t kLaneCount = Arithmetic::kLaneCount;
+  // Inner products work on two vectors at a time, to hide the latency of the accumulators.
+  static constexpr size_t kStep = 2 * kLaneCount;
+
+  static EncodedFactor EncodeFactor(uint64_t factor, uint64_t prime) {
+    EncodedFactor encoded{};
+    Arithmetic::EncodeFactor(factor, prime, encoded.value, encoded.quotient);
+    return encoded;
+  }
+
+  template <typename Function>
+  [[gnu::flatten]] void Generate(size_t count, uint64_t* output, Function compute_vector) const {
+    const Arithmetic arithmetic = arithmetic_;
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      Arithmetic::Store(compute_vector(arithmetic, index), output + index);
+    }
+  }
+
+  template <size_t OutputCount>
+  [[gnu::flatten]] void RunSumProducts(const ProductSum sum, size_t begin, size_t end) const {
+    const Arithmetic arithmetic = arithmetic_;
+    for (size_t index = begin; index < end; index += kStep) {
+      Accumulator sums[2][OutputCount] = {};
+      const auto for_each_sum = [&](const auto& body) {
+        Unroll<2 * OutputCount>([&](auto position) {
+          body(position % OutputCount, index + position / OutputCount * kLaneCount,
+               sums[position / OutputCount][position % OutputCount]);
+        });
+      };
+      for_each_sum([&](size_t half, size_t offset, Accumulator& accumulator) {
+        if (sum.addends[half] == nullptr) return;
+        accumulator = Arithmetic::StartSum(Arithmetic::Load(sum.addends[half] + offset));
+      });
+      for (const ProductTerm* term = sum.terms; term != sum.terms + sum.term_count; ++term) {
+        for_each_sum([&](size_t half, size_t offset, Accumulator& accumulator) {
+          const Vector factor =
+              term->repeat_shift == 0
+                  ? Arithmetic::Load(term->factor + offset)
+                  : Arithmetic::LoadRepeated(term->factor + (offset >> term->repeat_shift),
+                                             term->repeat_shift);
+          arithmetic.AddProduct(Arithmetic::Load(term->operands[half] + offset), factor,
+                                accumulator);
+        });
+      }
+      for_each_sum([&](size_t half, size_t offset, const Accumulator& accumulator) {
+        Arithmetic::Store(arithmetic.Reduce(accumulator), sum.outputs[half] + offset);
+      });
+    }
+  }
+
+  template <bool IsKeyPacked>
+  [[gnu::flatten]] void RunKeyProduct(const KeyProduct product, size_t count) const {
+    const Arithmetic arithmetic = arithmetic_;
+    const Unpacker unpacker = unpacker_;
+    const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
+    const DigitTerm* const terms_end = product.terms + product.term_count;
+    for (size_t index = 0; index < count; index += kStep) {
+      const Permutation permutations[2] = {
+          Permutation(product.source_indices + index),
+          Permutation(product.source_indices + index + kLaneCount)};
+      Accumulator sums[2][2] = {};
+      for (const DigitTerm* term = product.terms; term != terms_end; ++term) {
+        Unroll<2>([&](auto part) {
+          const Vector digit = permutations[part].Load(term->digit);
+          const size_t offset = index + part * kLaneCount;
+          Unroll<2>([&](auto half) {
+            const uint8_t* key = term->key_halves[half];
+            arithmetic.AddProduct(
+                digit,
+                IsKeyPacked ? unpacker.Load(key, offset)
+                            : Arithmetic::Load(reinterpret_cast<const uint64_t*>(key) + offset),
+                sums[part][half]);
+          });
+        });
+      }
+      Unroll<4>([&](auto position) {
+        constexpr size_t kPart = position / 2;
+        constexpr size_t kHalf = position % 2;
+        if (product.addends[kHalf] != nullptr) {
+          arithmetic.AddProduct(permutations[kPart].Load(product.addends[kHalf]), addend_factor,
+                                sums[kPart][kHalf]);
+        }
+        Arithmetic::Store(arithmetic.Reduce(sums[kPart][kHalf]),
+                          product.outputs[kHalf] + index + kPart * kLaneCount);
+      });
+    }
+  }
+
+  bool UnpackPadded(const uint8_t* packed, size_t count, uint64_t* output) const override {
+    const Unpacker unpacker = unpacker_;
+    Vector maximum = Arithmetic::Broadcast(0);
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const Vector residues = unpacker.Load(packed, index);
+      maximum = Arithmetic::GetMaximum(maximum, residues);
+      if (output != nullptr) Arithmetic::Store(residues, output + index);
+    }
+    return arithmetic_.IsCanonical(maximum);
+  }
+
+  const Arithmetic arithmetic_;
+  const Unpacker unpacker_;
+  const GenericNtt<Arithmetic> forward_ntt_;
+  const GenericNtt<Arithmetic> inverse_ntt_;
+};
+
+// Primes of at most this many bits leave enough room in 52 bits for a forward NTT without any
+// reduction. The vector instruction sets have a faster variant for them.
+inline constexpr int kMaxNarrowPrimeBits = 45;
+
+template <template <bool IsNarrow> typename Arithmetic>
+const LimbKernels* CreateVectorKernels(uint64_t prime, size_t ring_degree) {
+  if (prime >> kMaxNarrowPrimeBits == 0) {
+    return new GenericKernels<Arithmetic<true>>(prime, ring_degree);
+  }
+  return new GenericKernels<Arithmetic<false>>(prime, ring_degree);
+}
+
+}  // namespace keylease::ckks

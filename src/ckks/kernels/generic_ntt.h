@@ -1,0 +1,255 @@
+// The NTT, written once over an `Arithmetic` type (see generic_kernels.h).
+//
+// A pass loads 2^stage_count vectors, runs that many stages in registers, and stores them. The leaf
+// pass also runs the stages within a vector. With AVX-512, a tile of 2,048 residues takes two
+// passes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+
+#include "ckks/kernels/limb_kernels.h"
+
+namespace keylease::ckks {
+
+// Calls body(std::integral_constant<size_t, i>) for i from 0 to Count - 1.
+template <size_t Count, typename Body>
+[[gnu::always_inline]] inline void Unroll(const Body& body) {
+  if constexpr (Count > 0) {
+    Unroll<Count - 1>(body);
+    body(std::integral_constant<size_t, Count - 1>{});
+  }
+}
+
+template <typename Arithmetic>
+class GenericNtt {
+ public:
+  GenericNtt(const Arithmetic& arithmetic, const uint64_t* twiddle_values,
+             const uint64_t* twiddle_quotients)
+      : arithmetic_(arithmetic), values_(twiddle_values), quotients_(twiddle_quotients) {}
+
+  // Runs the stages that span tiles, or the first pass of a limb that is one tile.
+  void BeginForward(const int64_t* input, size_t size, uint64_t* output,
+                    PrefetchRanges& prefetch) const {
+    const size_t end_size = GetBlockSizeAfterBegin(size);
+    const size_t stage_count = GetPassStageCount(size, end_size);
+    RunPass<Pass::kFirstForward>(stage_count, reinterpret_cast<const uint64_t*>(input), size, 1,
+                                 output, prefetch);
+    RunForwardPasses(output, size, 1, size >> stage_count, end_size, prefetch);
+  }
+
+  void FinishForward(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+                     PrefetchRanges& prefetch) const {
+    const size_t tile_size = GetTileSize(size);
+    uint64_t* tile = limb + tile_index * tile_size;
+    const size_t node = size / tile_size + tile_index;
+    RunForwardPasses(tile, tile_size, node, GetBlockSizeAfterBegin(size), kLeafSize, prefetch);
+    const size_t leaf_count = tile_size / kLeafSize;
+    if (reduction == Reduction::kLazy && Arithmetic::kHasLazyResidues) {
+      RunForwardLeaves<Reduction::kLazy>(tile, leaf_count, node * leaf_count, prefetch);
+    } else {
+      RunForwardLeaves<Reduction::kCanonical>(tile, leaf_count, node * leaf_count, prefetch);
+    }
+  }
+
+  // Depth first, so that the early stages stay in the L1 cache.
+  void Inverse(const uint64_t* input, size_t size, size_t node, uint64_t* output) const {
+    if (size == kLeafSize) return RunInverseLeaf(input, node, output);
+    const size_t stage_count =
+        GetPassStageCount(size, size > kMaxTileSize ? kMaxTileSize : kLeafSize);
+    const size_t child_size = size >> stage_count;
+    for (size_t child = 0; child < size_t{1} << stage_count; ++child) {
+      Inverse(input + child * child_size, child_size, (node << stage_count) + child,
+              output + child * child_size);
+    }
+    PrefetchRanges no_prefetch;
+    if (node == 1) {
+      RunPass<Pass::kLastInverse>(stage_count, output, size, node, output, no_prefetch);
+    } else {
+      RunPass<Pass::kInverse>(stage_count, output, size, node, output, no_prefetch);
+    }
+  }
+
+ private:
+  using Vector = typename Arithmetic::Vector;
+  enum class Pass { kFirstForward, kForward, kInverse, kLastInverse };
+
+  static constexpr size_t kLaneCount = Arithmetic::kLaneCount;
+  static constexpr size_t kLaneStageCount = __builtin_ctzl(kLaneCount);
+  static constexpr size_t kMaxStageCount = Arithmetic::kStagesPerPass;
+  static constexpr size_t kLeafVectorCount = size_t{1} << kMaxStageCount;
+  static constexpr size_t kLeafSize = kLeafVectorCount * kLaneCount;
+
+  // Divides the stages from blocks of `size` to blocks of `end_size` evenly among passes.
+  static size_t GetPassStageCount(size_t size, size_t end_size) {
+    const size_t stage_count = __builtin_ctzl(size / end_size);
+    const size_t pass_count = (stage_count + kMaxStageCount - 1) / kMaxStageCount;
+    return (stage_count + pass_count - 1) / pass_count;
+  }
+
+  static size_t GetBlockSizeAfterBegin(size_t size) {
+    return size > kMaxTileSize ? kMaxTileSize : size >> GetPassStageCount(size, kLeafSize);
+  }
+
+  // Requests one cache line of each range per 16 residues transformed.
+  template <size_t ResidueCount>
+  [[gnu::always_inline]] static void Prefetch(PrefetchRanges& ranges) {
+    constexpr size_t kLineCount = (ResidueCount + 15) / 16;
+    if (ranges.byte_count < 64 * kLineCount) return;
+    Unroll<kLineCount>([&](auto line) {
+      __builtin_prefetch(ranges.starts[0] + 64 * line, 0, 2);
+      __builtin_prefetch(ranges.starts[1] + 64 * line, 0, 2);
+    });
+    ranges.starts[0] += 64 * kLineCount;
+    ranges.starts[1] += 64 * kLineCount;
+    ranges.byte_count -= 64 * kLineCount;
+  }
+
+  // The factors of `Count` consecutive nodes, repeated over the lanes.
+  template <size_t Count>
+  [[gnu::always_inline]] typename Arithmetic::Twiddle LoadTwiddle(size_t node) const {
+    return {Arithmetic::template LoadCyclic<Count>(values_ + node),
+            Arithmetic::template LoadCyclic<Count>(quotients_ + node)};
+  }
+
+  template <bool IsForward>
+  [[gnu::always_inline]] void RunButterfly(Vector& x, Vector& y,
+                                           const typename Arithmetic::Twiddle& twiddle) const {
+    if constexpr (IsForward) {
+      arithmetic_.RunForwardButterfly(x, y, twiddle);
+    } else {
+      arithmetic_.RunInverseButterfly(x, y, twiddle);
+    }
+  }
+
+  // The stages between the 2^StageCount vectors of one block at `node`.
+  template <bool IsForward, size_t StageCount>
+  [[gnu::always_inline]] void RunVectorStages(Vector* vectors, size_t node) const {
+    Unroll<StageCount>([&](auto step) {
+      constexpr size_t kDepth = IsForward ? step : StageCount - 1 - step;
+      constexpr size_t kHalf = size_t{1} << (StageCount - 1 - kDepth);
+      Unroll<size_t{1} << kDepth>([&](auto group) {
+        const auto twiddle = LoadTwiddle<1>((node << kDepth) + group);
+        Vector* lower = vectors + 2 * kHalf * group;
+        Unroll<kHalf>([&](auto index) {
+          RunButterfly<IsForward>(lower[index], lower[kHalf + index], twiddle);
+        });
+      });
+    });
+  }
+
+  // The stages within the vectors of a leaf. Interleaving a pair of vectors rotates the bits of
+  // each residue's index, so every stage has its operands in equal lanes and cyclic twiddles.
+  template <bool IsForward>
+  [[gnu::always_inline]] void RunLaneStages(Vector* vectors, size_t leaf_node) const {
+    if constexpr (kLaneCount > 1) {
+      Unroll<kLaneStageCount + 1>([&](auto step) {
+        constexpr size_t kDepth = IsForward ? step + 1 : kLaneStageCount - step;
+        Unroll<kLeafVectorCount / 2>([&](auto pair) {
+          Vector& x = vectors[2 * pair];
+          Vector& y = vectors[2 * pair + 1];
+          IsForward ? Arithmetic::Interleave(x, y) : Arithmetic::Deinterleave(x, y);
+          if constexpr (step < kLaneStageCount) {
+            const size_t node = (leaf_node * (kLeafVectorCount / 2) + pair) << kDepth;
+            RunButterfly<IsForward>(x, y, LoadTwiddle<size_t{1} << kDepth>(node));
+          }
+        });
+      });
+    }
+  }
+
+  template <Pass Kind, size_t StageCount = kMaxStageCount>
+  [[gnu::flatten]] void RunPass(size_t stage_count, const uint64_t* input, size_t size, size_t node,
+                                uint64_t* output, PrefetchRanges& prefetch) const {
+    if constexpr (StageCount > 1) {
+      if (stage_count < StageCount) {
+        return RunPass<Kind, StageCount - 1>(stage_count, input, size, node, output, prefetch);
+      }
+    }
+    constexpr size_t kVectorCount = size_t{1} << StageCount;
+    constexpr bool kIsForward = Kind == Pass::kFirstForward || Kind == Pass::kForward;
+    // The copies cannot alias `output`, so they stay in registers.
+    const GenericNtt ntt = *this;
+    PrefetchRanges ranges = prefetch;
+    const size_t stride = size / kVectorCount;
+    for (size_t offset = 0; offset < stride; offset += kLaneCount) {
+      Vector vectors[kVectorCount];
+      Unroll<kVectorCount>([&](auto index) {
+        const uint64_t* source = input + offset + index * stride;
+        vectors[index] = Kind == Pass::kFirstForward ? ntt.arithmetic_.LoadSigned(source)
+                                                     : ntt.arithmetic_.LoadIntermediate(source);
+      });
+      if constexpr (kIsForward) Prefetch<kVectorCount * kLaneCount>(ranges);
+      ntt.template RunVectorStages<kIsForward, StageCount>(vectors, node);
+      Unroll<kVectorCount>([&](auto index) {
+        uint64_t* target = output + offset + index * stride;
+        if constexpr (Kind != Pass::kLastInverse) {
+          Arithmetic::StoreIntermediate(vectors[index], target);
+        } else if constexpr (index < kVectorCount / 2) {
+          const auto inverse_degree = ntt.template LoadTwiddle<1>(0);
+          ntt.arithmetic_.StoreCentered(
+              ntt.arithmetic_.MultiplyTwiddle(vectors[index], inverse_degree), target);
+        } else {
+          ntt.arithmetic_.StoreCentered(vectors[index], target);
+        }
+      });
+    }
+    prefetch = ranges;
+  }
+
+  // Transforms the `size` residues at `node` from blocks of `block_size` to blocks of `end_size`.
+  void RunForwardPasses(uint64_t* data, size_t size, size_t node, size_t block_size,
+                        size_t end_size, PrefetchRanges& prefetch) const {
+    while (block_size > end_size) {
+      const size_t stage_count = GetPassStageCount(block_size, end_size);
+      const size_t block_count = size / block_size;
+      for (size_t index = 0; index < block_count; ++index) {
+        uint64_t* block = data + index * block_size;
+        RunPass<Pass::kForward>(stage_count, block, block_size, node * block_count + index, block,
+                                prefetch);
+      }
+      block_size >>= stage_count;
+    }
+  }
+
+  template <Reduction Kind>
+  [[gnu::flatten]] void RunForwardLeaves(uint64_t* data, size_t leaf_count, size_t node,
+                                         PrefetchRanges& prefetch) const {
+    const GenericNtt ntt = *this;
+    PrefetchRanges ranges = prefetch;
+    for (const size_t end_node = node + leaf_count; node < end_node; ++node, data += kLeafSize) {
+      Vector vectors[kLeafVectorCount];
+      Unroll<kLeafVectorCount>([&](auto index) {
+        vectors[index] = ntt.arithmetic_.LoadIntermediate(data + index * kLaneCount);
+      });
+      Prefetch<kLeafSize>(ranges);
+      ntt.template RunVectorStages<true, kMaxStageCount>(vectors, node);
+      ntt.template RunLaneStages<true>(vectors, node);
+      Unroll<kLeafVectorCount>([&](auto index) {
+        Arithmetic::Store(
+            Kind == Reduction::kLazy ? vectors[index] : ntt.arithmetic_.Normalize(vectors[index]),
+            data + index * kLaneCount);
+      });
+    }
+    prefetch = ranges;
+  }
+
+  [[gnu::flatten, gnu::noinline]] void RunInverseLeaf(const uint64_t* input, size_t node,
+                                                      uint64_t* output) const {
+    Vector vectors[kLeafVectorCount];
+    Unroll<kLeafVectorCount>(
+        [&](auto index) { vectors[index] = Arithmetic::Load(input + index * kLaneCount); });
+    RunLaneStages<false>(vectors, node);
+    RunVectorStages<false, kMaxStageCount>(vectors, node);
+    Unroll<kLeafVectorCount>([&](auto index) {
+      Arithmetic::StoreIntermediate(vectors[index], output + index * kLaneCount);
+    });
+  }
+
+  const Arithmetic arithmetic_;
+  const uint64_t* const values_;
+  const uint64_t* const quotients_;
+};
+
+}  // namespace keylease::ckks

@@ -1,0 +1,85 @@
+#include "ckks/kernels/limb_kernels.h"
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+namespace keylease::ckks {
+
+LimbKernels::LimbKernels(uint64_t prime, size_t ring_degree, FactorEncoder encode_factor)
+    : modulus_(prime), ring_degree_(ring_degree) {
+  for (Block& block : twiddle_storage_) block = Block(ring_degree * sizeof(uint64_t));
+  const auto set_factor = [&](size_t table_index, size_t node, uint64_t factor) {
+    const EncodedFactor encoded = encode_factor(factor, prime);
+    twiddle_storage_[2 * table_index].GetData()[node] = encoded.value;
+    twiddle_storage_[2 * table_index + 1].GetData()[node] = encoded.quotient;
+  };
+  const uint64_t root = modulus_.FindSmallestRoot(2 * ring_degree);
+  const uint64_t inverse_root = modulus_.Invert(root);
+  const uint64_t inverse_degree = modulus_.Invert(ring_degree);
+  uint64_t power = 1;
+  uint64_t inverse_power = 1;
+  for (size_t exponent = 0; exponent < ring_degree; ++exponent) {
+    const size_t node = ReverseBits(exponent, std::countr_zero(ring_degree));
+    set_factor(0, node, power);
+    set_factor(1, node,
+               node < 2 ? modulus_.Multiply(inverse_power, inverse_degree) : inverse_power);
+    power = modulus_.Multiply(power, root);
+    inverse_power = modulus_.Multiply(inverse_power, inverse_root);
+  }
+  forward_twiddles_ = {twiddle_storage_[0].GetData(), twiddle_storage_[1].GetData()};
+  inverse_twiddles_ = {twiddle_storage_[2].GetData(), twiddle_storage_[3].GetData()};
+}
+
+LimbKernels::~LimbKernels() = default;
+
+void LimbKernels::ForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
+                             Reduction reduction, uint64_t* output) const {
+  PrefetchRanges no_prefetch;
+  BeginForwardNtt(input, magnitude, size, output, no_prefetch);
+  for (size_t tile_index = 0; tile_index < size / GetTileSize(size); ++tile_index) {
+    FinishForwardNtt(output, size, tile_index, reduction, no_prefetch);
+  }
+}
+
+void LimbKernels::Pack(const uint64_t* input, size_t count, uint8_t* packed) const {
+  const int bit_count = modulus_.GetBitCount();
+  uint64_t word = 0;
+  int word_bit_count = 0;
+  for (size_t index = 0; index < count; ++index) {
+    word |= input[index] << word_bit_count;
+    word_bit_count += bit_count;
+    if (word_bit_count >= 64) {
+      std::memcpy(packed, &word, sizeof(word));
+      packed += sizeof(word);
+      word_bit_count -= 64;
+      word = input[index] >> (bit_count - word_bit_count);
+    }
+  }
+}
+
+bool LimbKernels::Unpack(const uint8_t* packed, size_t count, uint64_t* output) const {
+  constexpr size_t kTailCount = 64;
+  const size_t body_count = count - kTailCount;
+  std::array<uint8_t, kTailCount * sizeof(uint64_t) + 64> tail{};
+  std::memcpy(tail.data(), packed + GetPackedBytes(body_count), GetPackedBytes(kTailCount));
+  const bool is_body_canonical = UnpackPadded(packed, body_count, output);
+  return UnpackPadded(tail.data(), kTailCount, output == nullptr ? nullptr : output + body_count) &&
+         is_body_canonical;
+}
+
+void LimbKernels::ReduceSignedByDivision(const int64_t* low, const int64_t* high,
+                                         uint64_t high_factor, size_t count,
+                                         uint64_t* output) const {
+  const auto prime = static_cast<int64_t>(modulus_.GetValue());
+  for (size_t index = 0; index < count; ++index) {
+    int64_t residue = low[index] % prime;
+    if (high != nullptr) {
+      residue = (residue + modulus_.Multiply(high[index] % prime + prime, high_factor) + prime) %
+                modulus_.GetValue();
+    }
+    output[index] = residue < 0 ? residue + prime : residue;
+  }
+}
+
+}  // namespace keylease::ckks

@@ -1,0 +1,161 @@
+// The arithmetic on arrays of residues modulo one prime, implemented once per instruction set.
+//
+// A residue is canonical if it is in [0, prime). A lazy residue has a form that only the kernels
+// which produced it can read. Counts are multiples of 64, and an output may alias an input.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "ckks/memory_pool.h"
+#include "ckks/modulus.h"
+
+namespace keylease::ckks {
+
+// A tile is this many consecutive residues of a limb, or all of a shorter limb. One tile of each
+// digit and of one key fit in the L2 cache together. Seed expansion also depends on this value.
+inline constexpr size_t kMaxTileSize = 2048;
+constexpr size_t GetTileSize(size_t limb_size) {
+  return limb_size < kMaxTileSize ? limb_size : kMaxTileSize;
+}
+
+// The most products that one call may sum.
+inline constexpr size_t kMaxTermCount = 60;
+
+// The widest prime that the vector kernels support.
+inline constexpr int kMaxVectorPrimeBits = 50;
+
+enum class Reduction { kLazy, kCanonical };
+
+// Two ranges of equal length that a kernel loads into the cache while it computes.
+struct PrefetchRanges {
+  const uint8_t* starts[2] = {};
+  size_t byte_count = 0;
+};
+
+// Term of a sum of products: `factor` times each operand. Residue i of the factor is
+// factor[i >> repeat_shift]. All are canonical.
+struct ProductTerm {
+  const uint64_t* factor;
+  int repeat_shift;
+  const uint64_t* operands[2];
+};
+
+// outputs[h] = addends[h] + the sum of factor * operands[h], for h below `output_count`.
+struct ProductSum {
+  const ProductTerm* terms;
+  size_t term_count;
+  size_t output_count;
+  // Each may be null.
+  const uint64_t* addends[2];
+  uint64_t* outputs[2];
+};
+
+// One digit, lazy or canonical, and the tile of each key half that multiplies it.
+struct DigitTerm {
+  const uint64_t* digit;
+  const uint8_t* key_halves[2];
+};
+
+// For one tile, with s = source_indices[i]:
+// outputs[h][i] = addend_factor * addends[h][s] + the sum of digit[s] * key_halves[h][i].
+struct KeyProduct {
+  const DigitTerm* terms;
+  size_t term_count;
+  bool is_key_packed;
+  // Maps each aligned group of 2^j indices into one such group, as an automorphism does.
+  const uint16_t* source_indices;
+  // Each may be null.
+  const uint64_t* addends[2];
+  uint64_t addend_factor;
+  uint64_t* outputs[2];
+};
+
+// Immutable and thread-safe.
+class LimbKernels {
+ public:
+  virtual ~LimbKernels();
+
+  const Modulus& GetModulus() const { return modulus_; }
+  // The bytes of `count` bit-packed residues.
+  size_t GetPackedBytes(size_t count) const { return count / 8 * modulus_.GetBitCount(); }
+
+  // The negacyclic NTT of `size` coefficients of at most `magnitude`, which is below 2^62. `size`
+  // is a power of two from kMinRingDegree to the ring degree.
+  void ForwardNtt(const int64_t* input, uint64_t magnitude, size_t size, Reduction reduction,
+                  uint64_t* output) const;
+  // The same in two phases: the stages that span tiles, then those within each tile.
+  virtual void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
+                               uint64_t* output, PrefetchRanges& prefetch) const = 0;
+  virtual void FinishForwardNtt(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+                                PrefetchRanges& prefetch) const = 0;
+  // From canonical residues to centered coefficients, at the ring degree.
+  virtual void InverseNtt(const uint64_t* input, int64_t* output) const = 0;
+
+  // These read and write canonical residues, except that `right` of Combine may be lazy.
+  virtual void Add(const uint64_t* left, const uint64_t* right, size_t count,
+                   uint64_t* output) const = 0;
+  virtual void Subtract(const uint64_t* left, const uint64_t* right, size_t count,
+                        uint64_t* output) const = 0;
+  // output = input * factor + addend.
+  virtual void Scale(const uint64_t* input, uint64_t factor, uint64_t addend, size_t count,
+                     uint64_t* output) const = 0;
+  // output = left * left_factor + right * right_factor.
+  virtual void Combine(const uint64_t* left, uint64_t left_factor, const uint64_t* right,
+                       uint64_t right_factor, size_t count, uint64_t* output) const = 0;
+  // output = low + high * high_factor, for integers of at most `magnitude`. `high` may be null.
+  virtual void ReduceSigned(const int64_t* low, const int64_t* high, uint64_t high_factor,
+                            uint64_t magnitude, size_t count, uint64_t* output) const = 0;
+
+  // Covers the residues from `begin` to `end`.
+  virtual void SumProducts(const ProductSum& sum, size_t begin, size_t end) const = 0;
+  virtual void MultiplyKey(const KeyProduct& product, size_t count) const = 0;
+  // output[i] = input[source_indices[i]], with indices as in KeyProduct.
+  virtual void Permute(const uint64_t* input, const uint16_t* source_indices, size_t count,
+                       uint64_t* output) const = 0;
+
+  // Bit-packing: residue i is bits [i b, (i + 1) b) of a little-endian integer, for a prime of b
+  // bits. These access no byte outside the packed range.
+  void Pack(const uint64_t* input, size_t count, uint8_t* packed) const;
+  // Returns whether every residue is canonical. With a null `output` it only checks.
+  bool Unpack(const uint8_t* packed, size_t count, uint64_t* output) const;
+
+ protected:
+  // A twiddle factor and its quotient by the prime, in an instruction set's representation.
+  struct EncodedFactor {
+    uint64_t value;
+    uint64_t quotient;
+  };
+  using FactorEncoder = EncodedFactor (*)(uint64_t factor, uint64_t prime);
+
+  LimbKernels(uint64_t prime, size_t ring_degree, FactorEncoder encode_factor);
+
+  // As Unpack, but may read 64 bytes past the packed range.
+  virtual bool UnpackPadded(const uint8_t* packed, size_t count, uint64_t* output) const = 0;
+  // ReduceSigned for any magnitude, with one division per residue.
+  void ReduceSignedByDivision(const int64_t* low, const int64_t* high, uint64_t high_factor,
+                              size_t count, uint64_t* output) const;
+
+  // Node m of the NTT's binary tree, whose root is node 1, has factor values[m]. In the inverse
+  // table, values[0] is 1 / N and values[1] includes it.
+  struct TwiddleTable {
+    const uint64_t* values;
+    const uint64_t* quotients;
+  };
+
+  const Modulus modulus_;
+  const size_t ring_degree_;
+  TwiddleTable forward_twiddles_{};
+  TwiddleTable inverse_twiddles_{};
+
+ private:
+  Block twiddle_storage_[4];
+};
+
+// The caller owns the result. These return raw pointers so that no shared template is instantiated
+// with vector instructions. The vector kernels exist on x86-64, for kMaxVectorPrimeBits at most.
+const LimbKernels* CreatePortableKernels(uint64_t prime, size_t ring_degree);
+const LimbKernels* CreateAvx2Kernels(uint64_t prime, size_t ring_degree);
+const LimbKernels* CreateAvx512Kernels(uint64_t prime, size_t ring_degree);
+
+}  // namespace keylease::ckks

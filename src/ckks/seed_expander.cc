@@ -1,0 +1,72 @@
+#include "ckks/seed_expander.h"
+
+#include <openssl/evp.h>
+
+#include <array>
+
+#include "ckks/errors.h"
+#include "ckks/kernels/limb_kernels.h"
+#include "ckks/polynomial.h"
+
+namespace keylease::ckks {
+namespace {
+
+// Stands for the special prime in a stream's counter block, whatever the limb count.
+constexpr uint8_t kSpecialLimbIndex = 0xFF;
+
+void CheckCipherResult(int result) {
+  CheckPrecondition(result == 1, "OpenSSL provides AES-256-CTR");
+}
+
+}  // namespace
+
+SeedExpander::SeedExpander(const Context& context, std::string_view seed)
+    : context_(context), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
+  static EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-256-CTR", nullptr);
+  CheckCipherResult(EVP_EncryptInit_ex2(
+      cipher_.get(), algorithm, reinterpret_cast<const uint8_t*>(seed.data()), nullptr, nullptr));
+}
+
+void SeedExpander::ReadStream(size_t byte_count, uint8_t* output) {
+  static constexpr std::array<uint8_t, kMaxTileSize * sizeof(uint64_t)> kZeros{};
+  int output_size = 0;
+  CheckCipherResult(
+      EVP_EncryptUpdate(cipher_.get(), output, &output_size, kZeros.data(), byte_count));
+}
+
+void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count,
+                              size_t tile_index, uint8_t* packed) {
+  const std::array<uint8_t, 16> counter_block = {
+      static_cast<uint8_t>(digit_index),
+      limb_index == limb_count ? kSpecialLimbIndex : static_cast<uint8_t>(limb_index),
+      static_cast<uint8_t>(tile_index)};
+  CheckCipherResult(
+      EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, counter_block.data(), nullptr));
+  const LimbKernels& kernels = context_.GetKernels(limb_index, limb_count);
+  const size_t tile_size = GetTileSize(context_.GetRingDegree());
+  ReadStream(kernels.GetPackedBytes(tile_size), packed);
+  // With a prime just below a power of two, as SEAL selects, a rejection is rare.
+  if (kernels.Unpack(packed, tile_size, nullptr)) return;
+  std::array<uint64_t, kMaxTileSize> residues;
+  kernels.Unpack(packed, tile_size, residues.data());
+  const Modulus& modulus = kernels.GetModulus();
+  for (uint64_t& residue : std::span(residues).first(tile_size)) {
+    while (residue >= modulus.GetValue()) {
+      ReadStream(sizeof(residue), reinterpret_cast<uint8_t*>(&residue));
+      residue &= (uint64_t{1} << modulus.GetBitCount()) - 1;
+    }
+  }
+  kernels.Pack(residues.data(), tile_size, packed);
+}
+
+void SeedExpander::ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count,
+                              uint8_t* packed) {
+  const size_t tile_size = GetTileSize(context_.GetRingDegree());
+  const size_t tile_bytes = context_.GetKernels(limb_index, limb_count).GetPackedBytes(tile_size);
+  for (size_t tile_index = 0; tile_index < context_.GetRingDegree() / tile_size; ++tile_index) {
+    ExpandTile(digit_index, limb_index, limb_count, tile_index, packed + tile_index * tile_bytes);
+  }
+}
+
+}  // namespace keylease::ckks

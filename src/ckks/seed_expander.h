@@ -1,0 +1,34 @@
+// The expansion of a public seed into uniform residues.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "ckks/context.h"
+
+namespace keylease::ckks {
+
+// Each digit, limb and tile has an AES-256-CTR stream, keyed by the seed. The start of the stream
+// is the tile in bit-packed form. In order of index, each value that is not below the prime is then
+// replaced by the first that is, among the low bits of the following 64-bit words. Not thread-safe.
+class SeedExpander {
+ public:
+  SeedExpander(const Context& context, std::string_view seed);
+
+  // Writes one tile in bit-packed form. `limb_index` == `limb_count` selects the special prime.
+  void ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count, size_t tile_index,
+                  uint8_t* packed);
+  // Writes every tile of a limb.
+  void ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count, uint8_t* packed);
+
+ private:
+  void ReadStream(size_t byte_count, uint8_t* output);
+
+  const Context& context_;
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_;
+};
+
+}  // namespace keylease::ckks

@@ -1,0 +1,262 @@
+#include <thread>
+
+#include "common/digest.h"
+#include "tests/ckks/test_scheme.h"
+
+namespace keylease::ckks::test {
+namespace {
+
+#define ASSERT_OK(expression) ASSERT_EQ((expression), absl::OkStatus())
+
+struct TestParameters {
+  std::string name;
+  size_t ring_degree;
+  std::vector<int> bit_sizes;
+  double scale;
+};
+
+void PrintTo(const TestParameters& parameters, std::ostream* stream) { *stream << parameters.name; }
+
+void RunOnThreads(size_t count, const std::function<void(size_t)>& body) {
+  std::vector<std::jthread> threads;
+  threads.reserve(count);
+  for (size_t index = 0; index < count; ++index) threads.emplace_back(body, index);
+}
+
+class EvaluatorTest : public testing::TestWithParam<TestParameters> {
+ protected:
+  static constexpr size_t kLimbCount = 4;
+  static constexpr double kTolerance = 1e-4;
+
+  Ciphertext Encrypt(const Slots& slots) { return scheme_.Encrypt(slots, scale_, kLimbCount); }
+  Plaintext EncodeSlots(const Slots& slots, Basis basis) const {
+    return Encode(*context_, slots, {scale_, kLimbCount, basis}).value();
+  }
+  void ExpectSlots(const Ciphertext& ciphertext, const Slots& expected) const {
+    EXPECT_LT(GetMaxDistance(scheme_.Decrypt(ciphertext), expected), kTolerance);
+  }
+  std::string GetDigest(const Ciphertext& ciphertext) const {
+    return EncodeHex(ComputeDigest(SerializeCiphertext(*context_, ciphertext)));
+  }
+  Slots Fill(double value) const { return Slots(x_.size(), value); }
+
+  const Parameters parameters_ =
+      Parameters::FromBitSizes(GetParam().ring_degree, GetParam().bit_sizes).value();
+  const double scale_ = GetParam().scale;
+  const std::shared_ptr<const Context> context_ = Context::Get(parameters_);
+  const Evaluator evaluator_{context_};
+  TestScheme scheme_{context_};
+  const Slots x_ = scheme_.SampleSlots();
+  const Slots y_ = scheme_.SampleSlots();
+};
+
+TEST_P(EvaluatorTest, AddsAcrossBasesAndLimbCounts) {
+  const BoundKey key = scheme_.MakeRotationKey(1, kLimbCount);
+  const Ciphertext over_q = Encrypt(x_).Clone(3);
+  const Ciphertext over_qp = evaluator_.Rotate(Encrypt(y_), key).value();
+  const std::pair<const Ciphertext*, Slots> operands[] = {{&over_q, x_},
+                                                          {&over_qp, RotateSlots(y_, 1)}};
+  for (const auto& [left, left_slots] : operands) {
+    for (const auto& [right, right_slots] : operands) {
+      Ciphertext result = left->Clone();
+      ASSERT_OK(evaluator_.AddInPlace(result, *right));
+      ExpectSlots(result, CombineSlots(left_slots, right_slots, std::plus()));
+      result = left->Clone();
+      ASSERT_OK(evaluator_.SubtractInPlace(result, *right));
+      evaluator_.NegateInPlace(result);
+      ExpectSlots(result, CombineSlots(right_slots, left_slots, std::minus()));
+      ASSERT_OK(evaluator_.AddMultipleInPlace(result, *right, -2, 1));
+      ASSERT_OK(evaluator_.AddMultipleInPlace(result, *left, 1, 1));
+      ExpectSlots(result, CombineSlots(Fill(0), right_slots, std::minus()));
+    }
+  }
+}
+
+TEST_P(EvaluatorTest, AppliesScalarsAndPlaintextsInBothBases) {
+  const BoundKey key = scheme_.MakeRotationKey(-1, kLimbCount);
+  Ciphertext inputs[] = {Encrypt(x_), evaluator_.Rotate(Encrypt(RotateSlots(x_, 1)), key).value()};
+  for (Ciphertext& value : inputs) {
+    ASSERT_OK(evaluator_.AddPlaintextInPlace(value, EncodeSlots(y_, Basis::kQ)));
+    value = evaluator_.MultiplyPlaintext(value, EncodeSlots(y_, value.GetBasis())).value();
+    ASSERT_OK(evaluator_.MultiplyScalarInPlace(value, -0.375, scale_));
+    // The scale is now above 2^100.
+    ASSERT_OK(evaluator_.AddScalarInPlace(value, -1.25));
+    ASSERT_OK(evaluator_.RescaleInPlace(value));
+    ExpectSlots(value,
+                CombineSlots(x_, y_, [](auto x, auto y) { return (x + y) * y * -0.375 - 1.25; }));
+  }
+}
+
+TEST_P(EvaluatorTest, SumsMoreProductsThanOneKernelCallHolds) {
+  const Ciphertext square = evaluator_.Multiply(Encrypt(x_), Encrypt(x_)).value();
+  const Plaintext weights = EncodeSlots(CombineSlots(y_, Fill(130), std::divides()), Basis::kQ);
+  const std::vector<PlaintextProduct> products(130, {&square, &weights});
+  ExpectSlots(evaluator_.SumProducts(products).value(),
+              CombineSlots(x_, y_, [](auto x, auto y) { return x * x * y; }));
+}
+
+TEST_P(EvaluatorTest, MultipliesAndRelinearizesAtEveryLevel) {
+  const BoundKey key =
+      scheme_.BindKey(scheme_.GenerateKey(MakeSlice(v1::KEY_ROLE_RELINEARIZATION, kLimbCount)));
+  const Ciphertext factor = Encrypt(y_);
+  Ciphertext product = Encrypt(x_);
+  Slots expected = x_;
+  while (product.GetLimbCount() > 1) {
+    expected = CombineSlots(expected, y_, std::multiplies());
+    product = evaluator_.Multiply(product, factor).value();
+    ExpectSlots(product, expected);
+    product = evaluator_.Relinearize(product, key).value();
+    Ciphertext in_two_steps = product.Clone();
+    evaluator_.ModDownInPlace(in_two_steps);
+    ASSERT_OK(evaluator_.RescaleInPlace(in_two_steps));
+    ASSERT_OK(evaluator_.RescaleInPlace(product));
+    EXPECT_EQ(GetDigest(product), GetDigest(in_two_steps));
+    ExpectSlots(product, expected);
+  }
+  EXPECT_TRUE(FailsWith(evaluator_.RescaleInPlace(product), ErrorCode::kInvalidArgument));
+}
+
+TEST_P(EvaluatorTest, RotatesWithEachPrefixOfAKey) {
+  for (const int64_t steps : {1, -3, 77}) {
+    const SerializedKey key = scheme_.GenerateKey(scheme_.MakeRotationSlice(steps, kLimbCount));
+    for (size_t limb_count = 1; limb_count <= kLimbCount; ++limb_count) {
+      const std::string prefix =
+          key.bytes.substr(0, key.entry.header_size() + GetWireKeyBytes(parameters_, limb_count));
+      const BoundKey slice = ResidentKey::Load(context_, scheme_.GetIdentity(), key.entry, prefix)
+                                 .value()
+                                 ->Bind(scheme_.GetIdentity(), key.entry.key_digest(),
+                                        scheme_.MakeRotationSlice(steps, limb_count))
+                                 .value();
+      const Ciphertext once = evaluator_.Rotate(Encrypt(x_).Clone(limb_count), slice).value();
+      ExpectSlots(once, RotateSlots(x_, steps));
+      ExpectSlots(evaluator_.Rotate(once, slice).value(), RotateSlots(x_, 2 * steps));
+    }
+  }
+}
+
+TEST_P(EvaluatorTest, ConjugatesAndSwitchesKeys) {
+  const BoundKey conjugation_key = scheme_.BindKey(scheme_.GenerateKey(
+      MakeSlice(v1::KEY_ROLE_CONJUGATION, kLimbCount, parameters_.GetConjugationElement())));
+  ExpectSlots(evaluator_.Conjugate(Encrypt(x_), conjugation_key).value(),
+              CombineSlots(x_, x_, [](auto x, auto /*unused*/) { return std::conj(x); }));
+  TestScheme source(context_, 2);
+  const BoundKey switch_key = scheme_.BindKey(scheme_.GenerateKey(
+      MakeSlice(v1::KEY_ROLE_SWITCH, kLimbCount), KeyEncoding::kSeeded, &source));
+  ExpectSlots(evaluator_.SwitchKey(source.Encrypt(x_, scale_, kLimbCount), switch_key).value(), x_);
+}
+
+TEST_P(EvaluatorTest, SumsHoistedRotationsWithinTheStatedWorkspace) {
+  const BoundKey keys[] = {scheme_.MakeRotationKey(1, kLimbCount),
+                           scheme_.MakeRotationKey(6, kLimbCount),
+                           scheme_.MakeRotationKey(9, kLimbCount)};
+  const Plaintext dense = EncodeSlots(y_, Basis::kQP);
+  const double period[] = {0.5, -1, 0.25, 0.75};
+  const Plaintext compact =
+      EncodePeriodic(*context_, period, {scale_, kLimbCount, Basis::kQP}).value();
+  const RotationTerm terms[] = {{nullptr, &dense, 0},   {&keys[0], &compact, 0},
+                                {&keys[0], nullptr, 1}, {nullptr, nullptr, 1},
+                                {&keys[1], nullptr, 1}, {&keys[2], nullptr, 2},
+                                {&keys[1], nullptr, 3}};
+  const Ciphertext inputs[] = {Encrypt(x_),
+                               evaluator_.Rotate(Encrypt(RotateSlots(x_, -1)), keys[0]).value()};
+  for (const Ciphertext& input : inputs) {
+    ResetPeakMemoryUsage();
+    const std::vector<Ciphertext> sums = evaluator_.SumRotations(input, terms).value();
+    const MemoryPoolUsage usage = GetMemoryPoolUsage();
+    EXPECT_LE(usage.peak_allocated_bytes - usage.allocated_bytes,
+              GetWorkspaceBytes(parameters_, kLimbCount, std::size(keys)));
+    Slots weighted = RotateSlots(x_, 1);
+    for (size_t index = 0; index < x_.size(); ++index) {
+      weighted[index] = weighted[index] * period[index % 4] + x_[index] * y_[index];
+    }
+    ASSERT_EQ(sums.size(), 4);
+    ExpectSlots(sums[0], weighted);
+    ExpectSlots(sums[1], CombineSlots(CombineSlots(x_, RotateSlots(x_, 1), std::plus()),
+                                      RotateSlots(x_, 6), std::plus()));
+    ExpectSlots(sums[2], RotateSlots(x_, 9));
+    ExpectSlots(sums[3], RotateSlots(x_, 6));
+  }
+}
+
+TEST_P(EvaluatorTest, EveryConfigurationGivesIdenticalBytes) {
+  std::string expected;
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    for (const KeyStorage storage :
+         {KeyStorage::kWords, KeyStorage::kPacked, KeyStorage::kSeeded}) {
+      for (const KeyEncoding encoding : {KeyEncoding::kSeeded, KeyEncoding::kBothHalves}) {
+        const auto context = std::make_shared<Context>(parameters_, instruction_set);
+        const Evaluator evaluator(context,
+                                  encoding == KeyEncoding::kSeeded ? ParallelFor() : RunOnThreads);
+        TestScheme scheme(context);
+        const BoundKey key = scheme.BindKey(
+            scheme.GenerateKey(scheme.MakeRotationSlice(5, kLimbCount), encoding), storage);
+        const Plaintext weights = Encode(*context, y_, {scale_, kLimbCount, Basis::kQP}).value();
+        const RotationTerm terms[] = {{&key, &weights, 0}};
+        const Ciphertext inputs[] = {scheme.Encrypt(x_, scale_, kLimbCount),
+                                     scheme.Encrypt(y_, scale_, kLimbCount)};
+        const Ciphertext* const batch[] = {&inputs[0], &inputs[1]};
+        auto sums = evaluator.SumRotationsOfBatch(batch, terms).value();
+        EXPECT_EQ(GetDigest(sums[1][0]),
+                  GetDigest(evaluator.SumRotations(inputs[1], terms).value()[0]));
+        Ciphertext result = evaluator.Rotate(sums[0][0], key).value();
+        ASSERT_OK(evaluator.RescaleInPlace(result));
+        if (expected.empty()) expected = GetDigest(result);
+        EXPECT_EQ(GetDigest(result), expected)
+            << GetInstructionSetName(instruction_set) << ", " << GetKeyStorageName(storage);
+      }
+    }
+  }
+}
+
+// Uncentered digits or floored divisions would concentrate error in the slots with roots near 1.
+TEST_P(EvaluatorTest, RoundingIsUnbiasedInTheFirstSlot) {
+  constexpr int kTrialCount = 8;
+  const Ciphertext input = Encrypt(Fill(0));
+  double first_slot_energy = 0;
+  double mean_energy = 0;
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    const Slots errors =
+        scheme_.Decrypt(evaluator_.Rotate(input, scheme_.MakeRotationKey(1, kLimbCount)).value());
+    first_slot_energy += std::norm(errors[0]);
+    for (const auto& error : errors) mean_energy += std::norm(error) / errors.size();
+  }
+  EXPECT_LT(first_slot_energy, 10 * mean_energy);
+}
+
+TEST_P(EvaluatorTest, RefusesMismatchedOperands) {
+  Ciphertext input = Encrypt(x_);
+  const BoundKey shallow_key = scheme_.MakeRotationKey(1, kLimbCount - 1);
+  const BoundKey key = scheme_.MakeRotationKey(1, kLimbCount);
+  EXPECT_TRUE(FailsWith(evaluator_.Rotate(input, shallow_key).status(), ErrorCode::kMissingKey));
+  EXPECT_TRUE(FailsWith(evaluator_.Conjugate(input, key).status(), ErrorCode::kKeyMismatch));
+  const BoundKey foreign_key =
+      TestScheme(Context::FromName("model-512").value()).MakeRotationKey(1, kLimbCount);
+  EXPECT_TRUE(FailsWith(evaluator_.Rotate(input, foreign_key).status(), ErrorCode::kKeyMismatch));
+
+  const Plaintext over_q = EncodeSlots(y_, Basis::kQ);
+  const RotationTerm narrow_plaintext[] = {{&key, &over_q, 0}};
+  const RotationTerm missing_sum[] = {{&key, nullptr, 1}, {nullptr, nullptr, 1}};
+  const Ciphertext square = evaluator_.Multiply(input, input).value();
+  const std::string digest = GetDigest(input);
+  for (const absl::Status& status :
+       {evaluator_.AddInPlace(input, square), evaluator_.AddInPlace(input, Ciphertext()),
+        evaluator_.Rotate(square, key).status(), evaluator_.Multiply(square, input).status(),
+        evaluator_.DropLimbsInPlace(input, kLimbCount + 1),
+        evaluator_.AddScalarInPlace(input, std::nan("")),
+        evaluator_.SumRotations(input, narrow_plaintext).status(),
+        evaluator_.SumRotations(input, missing_sum).status()}) {
+    EXPECT_TRUE(FailsWith(status, ErrorCode::kInvalidArgument));
+  }
+  EXPECT_EQ(GetDigest(input), digest);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    ParameterSets, EvaluatorTest,
+    testing::Values(TestParameters{"SmallestRing", 256, {50, 45, 45, 45, 45, 50}, 0x1p45},
+                    TestParameters{"OneTile", 2048, {50, 45, 45, 45, 50}, 0x1p45},
+                    TestParameters{"FourTiles", 8192, {47, 39, 39, 39, 50}, 0x1p39},
+                    TestParameters{"SixtyBitPrimes", 4096, {60, 40, 40, 40, 60}, 0x1p40}),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace keylease::ckks::test

@@ -1,0 +1,199 @@
+// Compares each instruction set's kernels with the definitions, in plain modular arithmetic.
+
+#include <bit>
+
+#include "ckks/automorphism.h"
+#include "ckks/kernels/limb_kernels.h"
+#include "tests/ckks/test_scheme.h"
+
+namespace keylease::ckks::test {
+namespace {
+
+using Residues = std::vector<uint64_t>;
+
+// The bit counts lie on both sides of each boundary between kernel variants.
+class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int>> {
+ protected:
+  void SetUp() override { SelectDegree(512); }
+
+  void SelectDegree(size_t degree) {
+    const auto [instruction_set, bit_count] = GetParam();
+    degree_ = degree;
+    context_ = std::make_unique<Context>(Parameters::FromBitSizes(degree, {bit_count, 40}).value(),
+                                         instruction_set);
+    kernels_ = &context_->GetKernels(0, 1);
+    prime_ = kernels_->GetModulus().GetValue();
+  }
+
+  uint64_t Reduce(__int128 value) const {
+    const __int128 prime = prime_;
+    return (value % prime + prime) % prime;
+  }
+
+  // A quarter of the values are at each end of the range, where lazy reduction is most at risk.
+  template <typename Integer>
+  std::vector<Integer> Sample(Integer minimum, Integer maximum) {
+    std::vector<Integer> values(degree_ + 8);
+    for (Integer& value : values) {
+      const Integer choices[] = {minimum, maximum};
+      const size_t choice = random_() % 4;
+      value = choice < 2 ? choices[choice]
+                         : std::uniform_int_distribution<Integer>(minimum, maximum)(random_);
+    }
+    values.resize(degree_);
+    return values;
+  }
+  Residues SampleResidues() { return Sample<uint64_t>(0, prime_ - 1); }
+
+  template <typename Function>
+  Residues Tabulate(Function function) const {
+    Residues values(degree_);
+    for (size_t index = 0; index < degree_; ++index) values[index] = Reduce(function(index));
+    return values;
+  }
+
+  void CheckTransforms(const std::vector<int64_t>& coefficients, int64_t magnitude) {
+    Residues values(degree_);
+    kernels_->ForwardNtt(coefficients.data(), magnitude, degree_, Reduction::kCanonical,
+                         values.data());
+    const Modulus& modulus = kernels_->GetModulus();
+    const uint64_t root = modulus.FindSmallestRoot(2 * degree_);
+    for (const size_t index : {size_t{0}, degree_ - 1, random_() % degree_}) {
+      const uint64_t point =
+          modulus.Exponentiate(root, 2 * ReverseBits(index, std::countr_zero(degree_)) + 1);
+      uint64_t expected = 0;
+      for (size_t power = degree_; power-- > 0;) {
+        expected = Reduce(static_cast<__int128>(expected) * point + coefficients[power]);
+      }
+      ASSERT_EQ(values[index], expected);
+    }
+    Residues lazy(degree_);
+    kernels_->ForwardNtt(coefficients.data(), magnitude, degree_, Reduction::kLazy, lazy.data());
+    kernels_->Combine(values.data(), 0, lazy.data(), 1, degree_, lazy.data());
+    ASSERT_EQ(lazy, values);
+
+    std::vector<int64_t> restored(degree_);
+    kernels_->InverseNtt(values.data(), restored.data());
+    for (size_t index = 0; index < degree_; ++index) {
+      ASSERT_EQ(Reduce(restored[index]), Reduce(coefficients[index]));
+      ASSERT_LE(std::abs(restored[index]), prime_ / 2);
+    }
+  }
+
+  std::mt19937_64 random_{1};
+  size_t degree_ = 0;
+  std::unique_ptr<Context> context_;
+  const LimbKernels* kernels_ = nullptr;
+  uint64_t prime_ = 0;
+};
+
+TEST_P(KernelsTest, NttEvaluatesAtSealsRootsAndInverts) {
+  for (size_t degree = kMinRingDegree; degree <= kMaxRingDegree; degree *= 2) {
+    SelectDegree(degree);
+    const auto prime = static_cast<int64_t>(prime_);
+    for (const int64_t magnitude :
+         {prime / 2, 2 * prime - 1, int64_t{3} << 48, int64_t{1} << 50, (int64_t{1} << 62) - 1}) {
+      SCOPED_TRACE(testing::Message() << "degree " << degree << ", magnitude " << magnitude);
+      CheckTransforms(Sample(-magnitude, magnitude), magnitude);
+    }
+  }
+}
+
+TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
+  const Residues left = SampleResidues();
+  const Residues right = SampleResidues();
+  const __int128 factor = prime_ - 2;
+  Residues actual(degree_);
+  kernels_->Add(left.data(), right.data(), degree_, actual.data());
+  EXPECT_EQ(actual, Tabulate([&](size_t index) { return left[index] + right[index]; }));
+  kernels_->Subtract(left.data(), right.data(), degree_, actual.data());
+  EXPECT_EQ(actual, Tabulate([&](size_t index) { return prime_ + left[index] - right[index]; }));
+  kernels_->Scale(left.data(), factor, prime_ - 1, degree_, actual.data());
+  EXPECT_EQ(actual, Tabulate([&](size_t index) { return left[index] * factor - 1; }));
+  kernels_->Combine(left.data(), factor, right.data(), prime_ / 2, degree_, actual.data());
+  EXPECT_EQ(actual, Tabulate([&](size_t index) {
+              return left[index] * factor + __int128{right[index]} * (prime_ / 2);
+            }));
+  for (const int shift : {10, 49, 50, 51, 61}) {
+    const int64_t magnitude = int64_t{1} << shift;
+    const std::vector<int64_t> low = Sample(-magnitude, magnitude);
+    const std::vector<int64_t> high = Sample(-magnitude, magnitude);
+    kernels_->ReduceSigned(low.data(), high.data(), factor, magnitude, degree_, actual.data());
+    EXPECT_EQ(actual, Tabulate([&](size_t index) { return low[index] + high[index] * factor; }));
+  }
+}
+
+TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
+  const Residues factor = SampleResidues();
+  const Residues operand = SampleResidues();
+  for (int shift = 0; shift <= 5; ++shift) {
+    const std::vector<ProductTerm> terms(kMaxTermCount, {factor.data(), shift, {operand.data()}});
+    Residues actual = operand;
+    kernels_->SumProducts({terms.data(), terms.size(), 1, {actual.data()}, {actual.data()}}, 0,
+                          degree_);
+    EXPECT_EQ(actual, Tabulate([&](size_t index) {
+                return (__int128{factor[index >> shift]} * kMaxTermCount + 1) * operand[index];
+              }));
+  }
+}
+
+TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
+  const std::vector<int64_t> coefficients = Sample<int64_t>(-(int64_t{1} << 49), int64_t{1} << 49);
+  Residues digit(degree_);
+  Residues lazy_digit(degree_);
+  kernels_->ForwardNtt(coefficients.data(), 1ULL << 49, degree_, Reduction::kCanonical,
+                       digit.data());
+  kernels_->ForwardNtt(coefficients.data(), 1ULL << 49, degree_, Reduction::kLazy,
+                       lazy_digit.data());
+  const Residues key = SampleResidues();
+  const Residues addend = SampleResidues();
+  std::vector<uint8_t> packed_key(kernels_->GetPackedBytes(degree_) + 64);
+  kernels_->Pack(key.data(), degree_, packed_key.data());
+  const std::vector<uint16_t> sources = ComputeSourceIndices(degree_, 27);
+  for (const bool is_packed : {false, true}) {
+    const auto* half = is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
+    const std::vector<DigitTerm> terms(kMaxTermCount, {lazy_digit.data(), {half, half}});
+    Residues outputs[2] = {Residues(degree_), Residues(degree_)};
+    kernels_->MultiplyKey({terms.data(),
+                           terms.size(),
+                           is_packed,
+                           sources.data(),
+                           {addend.data()},
+                           prime_ - 1,
+                           {outputs[0].data(), outputs[1].data()}},
+                          degree_);
+    const auto get_sum = [&](size_t index) {
+      return __int128{digit[sources[index]]} * key[index] * kMaxTermCount;
+    };
+    EXPECT_EQ(outputs[0],
+              Tabulate([&](size_t index) { return get_sum(index) - addend[sources[index]]; }));
+    EXPECT_EQ(outputs[1], Tabulate(get_sum));
+  }
+}
+
+TEST_P(KernelsTest, UnpackInvertsPackAndDetectsUnreducedResidues) {
+  const Residues residues = SampleResidues();
+  std::vector<uint8_t> packed(kernels_->GetPackedBytes(degree_));
+  kernels_->Pack(residues.data(), degree_, packed.data());
+  Residues unpacked(degree_);
+  EXPECT_TRUE(kernels_->Unpack(packed.data(), degree_, unpacked.data()));
+  EXPECT_EQ(unpacked, residues);
+  for (size_t index = 0; index < degree_; ++index) {
+    Residues unreduced = residues;
+    unreduced[index] = prime_;
+    kernels_->Pack(unreduced.data(), degree_, packed.data());
+    ASSERT_FALSE(kernels_->Unpack(packed.data(), degree_, nullptr)) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(InstructionSetsAndPrimes, KernelsTest,
+                         testing::Combine(testing::ValuesIn(GetSupportedInstructionSets()),
+                                          testing::Values(20, 39, 45, 46, 49, 50, 51, 60)),
+                         [](const auto& info) {
+                           std::string name(GetInstructionSetName(std::get<0>(info.param)));
+                           std::replace(name.begin(), name.end(), '-', '_');
+                           return name + "_" + std::to_string(std::get<1>(info.param)) + "_bits";
+                         });
+
+}  // namespace
+}  // namespace keylease::ckks::test

@@ -184,7 +184,7 @@ class MemoryPool {
   std::mutex mutex_;
   std::map<size_t, SizeClass> size_classes_;
   MemoryPoolUsage usage_;
-  size_t max_idle_bytes_ = size_t{512} << 20;
+  size_t max_idle_bytes_ = kDefaultMaxIdleBytes;
 };
 
 }  // namespace

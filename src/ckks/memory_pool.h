@@ -21,7 +21,9 @@ struct MemoryPoolUsage {
 MemoryPoolUsage GetMemoryPoolUsage();
 void ResetPeakMemoryUsage();
 
-// Idle blocks beyond `max_idle_bytes` return to the operating system. The default is 512 MiB.
+inline constexpr size_t kDefaultMaxIdleBytes = size_t{512} << 20;
+
+// Idle blocks beyond `max_idle_bytes` return to the operating system.
 void SetMaxIdleBytes(size_t max_idle_bytes);
 
 // An uninitialized block, aligned to 64 bytes. Kernels may read 64 bytes past its end.

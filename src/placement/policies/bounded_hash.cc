@@ -1,0 +1,59 @@
+// Baseline: consistent hashing by tenant with bounded load (Mirrokni, Thorup and Zadimoghaddam,
+// 2018). Each tenant orders the workers by rendezvous hashing, which unlike a ring does not send
+// every overflow to the same neighbour, and takes the first that is below the bound.
+#include <algorithm>
+#include <functional>
+
+#include "placement/policies/policy.h"
+
+namespace keylease::placement {
+namespace {
+
+class BoundedHashPolicy final : public Policy {
+ public:
+  BoundedHashPolicy(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
+
+  Worker* ChooseWorker(WorkingSet& working_set, TimePoint /*now*/) override {
+    double task_count = 1;
+    for (const Worker* worker : pool_.workers()) task_count += worker->open_task_count;
+    const double bound = std::max(tuning_.hash_min_task_count,
+                                  tuning_.hash_load_factor * task_count / pool_.thread_count());
+    const std::vector<Worker*>& workers = GetWorkerOrder(working_set.plan->identity.tenant());
+    for (Worker* worker : workers) {
+      if (pool_.CanRun(*worker, working_set) && GetTasksPerThread(*worker) < bound &&
+          HasQueueSpace(*worker)) {
+        return worker;
+      }
+    }
+    return FindLeastLoadedWorker(pool_, workers, working_set);
+  }
+
+ private:
+  const std::vector<Worker*>& GetWorkerOrder(const std::string& tenant) {
+    if (membership_version_ != pool_.membership_version()) {
+      membership_version_ = pool_.membership_version();
+      worker_orders_.clear();
+    }
+    std::vector<Worker*>& order = worker_orders_[tenant];
+    if (!order.empty()) return order;
+    std::map<std::pair<size_t, uint64_t>, Worker*> workers_by_hash;
+    for (Worker* worker : pool_.workers()) {
+      workers_by_hash[{std::hash<std::string>()(tenant + "/" + worker->name), worker->id}] = worker;
+    }
+    for (const auto& entry : workers_by_hash) order.push_back(entry.second);
+    return order;
+  }
+
+  Pool& pool_;
+  const Tuning& tuning_;
+  uint64_t membership_version_ = 0;
+  absl::flat_hash_map<std::string, std::vector<Worker*>> worker_orders_;
+};
+
+}  // namespace
+
+std::unique_ptr<Policy> CreateBoundedHashPolicy(Pool& pool, const Tuning& tuning) {
+  return std::make_unique<BoundedHashPolicy>(pool, tuning);
+}
+
+}  // namespace keylease::placement

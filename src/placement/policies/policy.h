@@ -1,0 +1,51 @@
+// The interface of a placement policy.
+#pragma once
+
+#include <memory>
+
+#include "placement/pool.h"
+
+namespace keylease::placement {
+
+// Decides where tasks run. It may also start prefetches and demote keys through the pool.
+class Policy {
+ public:
+  virtual ~Policy() = default;
+
+  // Returns the worker for the first task in the queue of `working_set`, or nullptr to keep it
+  // waiting. The scheduler asks again when the queue or the holders change, when a holder has less
+  // work, and at every tick.
+  virtual Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) = 0;
+
+  // Announces that `working_set` will be needed on `copy_count` workers, before its tasks are
+  // ready.
+  virtual void PrepareWorkingSet(WorkingSet& /*working_set*/, size_t /*copy_count*/,
+                                 TimePoint /*now*/) {}
+
+  // Called at every tick while tasks wait, `elapsed_s` after the previous tick.
+  virtual void Rebalance(double /*elapsed_s*/, TimePoint /*now*/) {}
+};
+
+// `pool` and `tuning` must outlive the policy.
+std::unique_ptr<Policy> CreateSchedulePolicy(Pool& pool, const Tuning& tuning);
+std::unique_ptr<Policy> CreateBoundedHashPolicy(Pool& pool, const Tuning& tuning);
+std::unique_ptr<Policy> CreatePinnedPolicy(Pool& pool, const Tuning& tuning);
+std::unique_ptr<Policy> CreateLeastLoadedPolicy(Pool& pool, const Tuning& tuning);
+
+// The load measure of the policies that bind a task to a worker when it arrives.
+inline double GetTasksPerThread(const Worker& worker) {
+  return static_cast<double>(worker.open_task_count) / worker.thread_count;
+}
+
+// Bounds a worker's own queue under those policies.
+inline bool HasQueueSpace(const Worker& worker) {
+  constexpr double kMaxTasksPerThread = 256;
+  return GetTasksPerThread(worker) < kMaxTasksPerThread;
+}
+
+// Returns the one of `workers` with the fewest tasks per thread that can take a task of
+// `working_set`, or nullptr.
+Worker* FindLeastLoadedWorker(const Pool& pool, std::span<Worker* const> workers,
+                              const WorkingSet& working_set);
+
+}  // namespace keylease::placement

@@ -1,0 +1,367 @@
+#include "placement/scheduler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <queue>
+
+#include "common/byte_size.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+#include "compiler/plan.h"
+#include "placement/job_runner.h"
+#include "placement/plan_registry.h"
+#include "placement/policies/policy.h"
+#include "placement/snapshot.h"
+#include "placement/stall_detector.h"
+
+namespace keylease::placement {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kTickInterval(10);
+constexpr milliseconds kStallCheckInterval(50);
+constexpr std::chrono::minutes kPlanLifetime(10);
+// After a failover the workers attach one by one. Placing keys on the first would duplicate what
+// the others hold, so tasks wait until the attachments pause, but no longer than the limit.
+constexpr milliseconds kAttachPause(100);
+constexpr milliseconds kMaxAttachPeriod(1000);
+// A next generation is prefetched for the working sets with at least this many tasks per second.
+constexpr double kMinPrefetchTaskRate = 0.05;
+// It gets enough copies to serve the present demand at this utilization.
+constexpr double kPrefetchUtilization = 0.5;
+
+struct PolicyDescription {
+  std::string_view name;
+  std::unique_ptr<Policy> (*create)(Pool&, const Tuning&);
+  v1::LeaseMode lease_mode;
+};
+
+constexpr std::array<PolicyDescription, 5> kPolicies = {{
+    {"schedule", CreateSchedulePolicy, v1::LEASE_MODE_SLICES},
+    {"bounded-hash", CreateBoundedHashPolicy, v1::LEASE_MODE_WHOLE_KEYS},
+    {"bounded-hash-slices", CreateBoundedHashPolicy, v1::LEASE_MODE_SLICES},
+    {"pinned", CreatePinnedPolicy, v1::LEASE_MODE_WHOLE_KEYS},
+    {"least-loaded", CreateLeastLoadedPolicy, v1::LEASE_MODE_WHOLE_KEYSET},
+}};
+
+const PolicyDescription* FindPolicy(std::string_view name) {
+  for (const PolicyDescription& policy : kPolicies) {
+    if (policy.name == name) return &policy;
+  }
+  return nullptr;
+}
+
+class CellScheduler final : public Scheduler {
+ public:
+  CellScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
+      : policy_name_(description.name),
+        tuning_(tuning),
+        pool_(tuning_, epoch),
+        plans_(pool_, tuning_, description.lease_mode),
+        ledger_(tuning_),
+        runner_(pool_, ledger_, tuning_, epoch),
+        stall_detector_(pool_, tuning_),
+        policy_(description.create(pool_, tuning_)) {}
+
+  void AttachWorker(const v1::WorkerHello& hello) override {
+    DetachWorker(hello.name());
+    runner_.HandleWorkerReturn(pool_.AddWorker(hello));
+    has_new_worker_ = true;
+  }
+
+  void DetachWorker(const std::string& name) override {
+    Worker* worker = pool_.FindWorker(name);
+    if (worker == nullptr) return;
+    runner_.HandleWorkerLoss(*worker);
+    stall_detector_.ForgetWorker(*worker);
+    pool_.RemoveWorker(*worker);
+  }
+
+  void SetWorkerDraining(const std::string& name, bool is_draining) override {
+    if (Worker* worker = pool_.FindWorker(name)) worker->is_draining = is_draining;
+  }
+
+  void HandleReport(const std::string& name, const v1::WorkerReport& report) override {
+    Worker* worker = pool_.FindWorker(name);
+    if (worker == nullptr) return;
+    pool_.ApplyReport(*worker, report);
+    stall_detector_.RecordReport(*worker, report);
+    for (const uint64_t task_id : report.computed_task_ids())
+      runner_.HandleComputed(*worker, task_id);
+    for (const v1::TaskResult& result : report.results()) runner_.HandleResult(*worker, result);
+  }
+
+  void SetTenant(const std::string& name, const TenantOptions& options) override {
+    ledger_.SetTenant(name, options);
+  }
+
+  absl::Status CheckAdmission(const std::string& tenant, const v1::Plan& plan,
+                              uint64_t record_count) const override {
+    KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, record_count));
+    KL_RETURN_IF_ERROR(CheckLargestSliceFits(plan));
+    return ledger_.CheckAdmission(tenant, pool_.thread_count());
+  }
+
+  void AddJob(JobSubmission submission) override {
+    if (const Job* job = runner_.OpenJob(submission.record)) {
+      new_jobs_.emplace(job->number, std::move(submission));
+    }
+  }
+
+  std::optional<JobCompletion> RemoveJob(const std::string& tenant,
+                                         const std::string& job_id) override {
+    Job* job = runner_.FindJob(tenant, job_id);
+    if (job == nullptr) return std::nullopt;
+    new_jobs_.erase(job->number);
+    return runner_.CloseJob(*job);
+  }
+
+  bool IsJobRunning(const std::string& tenant, const std::string& job_id) const override {
+    const Job* job = runner_.FindJob(tenant, job_id);
+    return job != nullptr && job->is_running;
+  }
+
+  std::vector<v1::TaskTrace> GetJobTraces(const std::string& tenant,
+                                          const std::string& job_id) const override {
+    const Job* job = runner_.FindJob(tenant, job_id);
+    return job == nullptr ? std::vector<v1::TaskTrace>() : job->completion.traces;
+  }
+
+  void PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                          const v1::ObjectReference& reference) override {
+    if (tuning_.prefetch) new_manifests_.emplace_back(std::move(manifest), reference);
+  }
+
+  void DropGeneration(const std::string& tenant, uint64_t generation) override {
+    plans_.RemoveGenerations(tenant, generation);
+  }
+
+  SchedulerOutput Advance(TimePoint now) override {
+    TimePoint wake_time = runner_.ResumeDelayedParts(now);
+    if (!pool_.workers().empty() && HasPoolSettled(now)) {
+      const bool is_tick = now >= tick_time_ + kTickInterval;
+      if (is_tick) RunPeriodicChecks(now);
+      StartNewWork(now);
+      DispatchIsolatedTasks(now);
+      DispatchTasks(is_tick, now);
+      if (is_tick) {
+        policy_->Rebalance(ToSeconds(std::min<Duration>(now - tick_time_, 2 * kTickInterval)), now);
+        tick_time_ = now;
+      }
+    }
+    if (!pool_.workers().empty() && HasPendingWork()) {
+      wake_time = std::min(wake_time, (is_pool_settled_ ? tick_time_ : now) + kTickInterval);
+    }
+    return {pool_.TakeCommands(), runner_.TakeCompletions(), wake_time};
+  }
+
+  v1::PoolSnapshot GetSnapshot() const override {
+    v1::PoolSnapshot snapshot = DescribePool(pool_, ledger_);
+    snapshot.set_policy(policy_name_);
+    runner_.AddCounters(snapshot);
+    return snapshot;
+  }
+
+ private:
+  absl::Status CheckLargestSliceFits(const v1::Plan& plan) const {
+    if (pool_.workers().empty()) return absl::OkStatus();
+    uint32_t limb_count = 0;
+    for (const v1::Stage& stage : plan.stages()) {
+      for (const v1::KeySlice& key : stage.keys())
+        limb_count = std::max(limb_count, key.limb_count());
+    }
+    KL_ASSIGN_OR_RETURN(const KeySizes* sizes, plans_.GetKeySizes(plan.parameters()));
+    const uint64_t slice_bytes = sizes->GetSliceBytes(limb_count);
+    if (slice_bytes <= pool_.max_key_budget_bytes()) return absl::OkStatus();
+    return MakeError(
+        ErrorCode::kExceedsBudget,
+        fmt::format("circuit {} reads a key slice of {} ({} limbs), and the largest key budget of "
+                    "a worker is {}; use a smaller parameter set or ask for larger workers",
+                    QuoteText(plan.circuit_name()), FormatByteSize(slice_bytes), limb_count,
+                    FormatByteSize(pool_.max_key_budget_bytes())));
+  }
+
+  bool HasPendingWork() const {
+    return !pool_.backlog().empty() || !runner_.attempts().empty() ||
+           !runner_.isolated_tasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
+  }
+
+  bool HasPoolSettled(TimePoint now) {
+    if (is_pool_settled_) return true;
+    if (std::exchange(has_new_worker_, false)) {
+      first_attach_time_ = std::min(first_attach_time_, now);
+      last_attach_time_ = now;
+    }
+    is_pool_settled_ =
+        now >= std::min(last_attach_time_ + kAttachPause, first_attach_time_ + kMaxAttachPeriod);
+    return is_pool_settled_;
+  }
+
+  void RunPeriodicChecks(TimePoint now) {
+    if (now >= stall_check_time_ + kStallCheckInterval) {
+      stall_check_time_ = now;
+      for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.attempts(), now)) {
+        runner_.Hedge(task_id);
+      }
+    }
+    if (now >= plan_expiry_time_) {
+      plan_expiry_time_ = now + kPlanLifetime;
+      plans_.RemovePlansUnusedSince(now - kPlanLifetime);
+    }
+  }
+
+  void StartNewWork(TimePoint now) {
+    for (const auto& [manifest, reference] : std::exchange(new_manifests_, {})) {
+      StartGenerationPrefetch(*manifest, reference, now);
+    }
+    for (const auto& [job_number, submission] : std::exchange(new_jobs_, {})) {
+      Job& job = *runner_.FindJob(job_number);
+      const absl::StatusOr<BoundPlan*> plan = plans_.BindPlan(
+          {submission.plan, job.record->plan(), *submission.manifest, job.record->manifest()}, now);
+      if (!plan.ok()) {
+        runner_.CompleteJob(job, plan.status());
+        continue;
+      }
+      runner_.StartJob(job, **plan, now);
+      if (tuning_.prefetch && (*plan)->groups.size() > 1) started_plans_.push_back(*plan);
+    }
+  }
+
+  void StartGenerationPrefetch(const v1::Manifest& manifest, const v1::ObjectReference& reference,
+                               TimePoint now) {
+    const double threads_per_worker = 1.0 * pool_.thread_count() / pool_.workers().size();
+    for (const BoundPlan* current : plans_.ListTenantPlans(manifest.identity().tenant())) {
+      if (current->identity.generation() >= manifest.identity().generation() ||
+          current->working_sets.front()->task_demand.GetRate(now) < kMinPrefetchTaskRate) {
+        continue;
+      }
+      // A plan that the new keys do not cover will be compiled again, so there is nothing to load.
+      const absl::StatusOr<BoundPlan*> next =
+          plans_.BindPlan({current->source, current->plan_reference, manifest, reference}, now);
+      if (!next.ok() || (*next)->groups.size() != current->groups.size()) continue;
+      for (size_t index = 0; index < current->groups.size(); ++index) {
+        const WorkingSet& current_set = *current->working_sets[index];
+        WorkingSet& next_set = *(*next)->working_sets[index];
+        next_set.chunk_s = current_set.chunk_s;
+        next_set.task_demand = current_set.task_demand;
+        next_set.work_demand = current_set.work_demand;
+        const double demand = next_set.work_demand.GetRate(now) / threads_per_worker;
+        policy_->PrepareWorkingSet(next_set, std::ceil(demand / kPrefetchUtilization), now);
+      }
+    }
+  }
+
+  void DispatchIsolatedTasks(TimePoint now) {
+    if (runner_.isolated_tasks().empty()) return;
+    std::set<uint64_t> excluded_ids = runner_.ListWorkersWithSuspects();
+    for (const ReadyTask& ready : std::set(runner_.isolated_tasks())) {
+      const WorkingSet& working_set =
+          *runner_.FindJob(ready.job_number)->plan->working_sets[ready.group_index];
+      const auto get_cost = [&](const Worker& worker) {
+        return std::pair(runner_.FailedOnWorker(ready, worker),
+                         worker.GetBacklogSeconds() +
+                             pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, working_set)));
+      };
+      Worker* best_worker = nullptr;
+      for (Worker* worker : pool_.workers()) {
+        if (pool_.CanRun(*worker, working_set) && !excluded_ids.contains(worker->id) &&
+            (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker))) {
+          best_worker = worker;
+        }
+      }
+      if (best_worker == nullptr) return;
+      excluded_ids.insert(best_worker->id);
+      runner_.Dispatch(ready, *best_worker, now);
+    }
+  }
+
+  // Between ticks, only the queues that an event may have unblocked are examined.
+  absl::btree_map<uint64_t, WorkingSet*> ListUnblockedSets(bool is_tick) {
+    PoolChanges changes = pool_.TakeChanges();
+    if (is_tick) return pool_.backlog();
+    if (changes.workers.empty()) return std::move(changes.working_sets);
+    for (const auto& worker : changes.workers) {
+      for (const auto& [id, copy] : worker.second->copies) {
+        if (!copy.working_set->queue.empty()) changes.working_sets[id] = copy.working_set;
+      }
+    }
+    changes.working_sets.insert(pool_.keyless_backlog().begin(), pool_.keyless_backlog().end());
+    return std::move(changes.working_sets);
+  }
+
+  void DispatchTasks(bool is_tick, TimePoint now) {
+    using Head = std::pair<ReadyTask, WorkingSet*>;
+    std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
+    for (const auto& [id, working_set] : ListUnblockedSets(is_tick)) {
+      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
+    }
+    while (!heads.empty()) {
+      const auto [ready, working_set] = heads.top();
+      heads.pop();
+      Worker* worker = policy_->ChooseWorker(*working_set, now);
+      if (worker == nullptr) continue;
+      runner_.Dispatch(ready, *worker, now);
+      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
+    }
+    for (BoundPlan* plan : std::exchange(started_plans_, {})) {
+      for (const auto& working_set : plan->working_sets) {
+        policy_->PrepareWorkingSet(*working_set, 1, now);
+      }
+    }
+  }
+
+  const std::string policy_name_;
+  const Tuning tuning_;
+  Pool pool_;
+  PlanRegistry plans_;
+  TenantLedger ledger_;
+  JobRunner runner_;
+  StallDetector stall_detector_;
+  const std::unique_ptr<Policy> policy_;
+
+  // Events that wait for the next Advance. The jobs are by number.
+  std::map<uint64_t, JobSubmission> new_jobs_;
+  std::vector<std::pair<std::shared_ptr<const v1::Manifest>, v1::ObjectReference>> new_manifests_;
+  // The plans of the jobs that this Advance started, whose later groups are to be prefetched.
+  std::vector<BoundPlan*> started_plans_;
+
+  bool has_new_worker_ = false;
+  bool is_pool_settled_ = false;
+  TimePoint first_attach_time_ = TimePoint::max();
+  TimePoint last_attach_time_;
+  TimePoint tick_time_;
+  TimePoint stall_check_time_;
+  TimePoint plan_expiry_time_;
+};
+
+}  // namespace
+
+std::vector<std::string> ListPolicyNames() {
+  std::vector<std::string> names;
+  names.reserve(kPolicies.size());
+  for (const PolicyDescription& policy : kPolicies) names.emplace_back(policy.name);
+  return names;
+}
+
+bool UsesWholeKeys(std::string_view policy) {
+  const PolicyDescription* description = FindPolicy(policy);
+  return description != nullptr && description->lease_mode != v1::LEASE_MODE_SLICES;
+}
+
+absl::StatusOr<std::unique_ptr<Scheduler>> Scheduler::Create(const SchedulerOptions& options) {
+  const PolicyDescription* description = FindPolicy(options.policy);
+  if (description == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("policy {} is not one of {}", QuoteText(options.policy),
+                                 fmt::join(ListPolicyNames(), ", ")));
+  }
+  Tuning tuning = description->create == CreateSchedulePolicy ? Tuning() : GetBaselineTuning();
+  KL_RETURN_IF_ERROR(ApplyTuningOverrides(options.tuning, tuning));
+  return std::make_unique<CellScheduler>(*description, tuning, options.epoch);
+}
+
+}  // namespace keylease::placement

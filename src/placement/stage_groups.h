@@ -1,0 +1,35 @@
+// Cuts a plan's stages into the units that are placed.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "placement/key_depths.h"
+#include "placement/tuning.h"
+
+namespace keylease::placement {
+
+// A value that one group takes from an earlier one.
+struct GroupInput {
+  uint32_t value = 0;
+  uint32_t producer_group = 0;
+};
+
+// Stages that always run on one worker. All are per-chunk or all are per-batch.
+struct StageGroup {
+  std::vector<uint32_t> stages;
+  bool is_per_batch = false;
+  bool reads_input = false;
+  KeyDepths keys;
+  std::vector<GroupInput> inputs;
+  // The plan's estimate of the compute time for one chunk.
+  double chunk_s = 0;
+};
+
+// Returns the groups in an order of execution, per-batch groups last. The last group has the
+// plan's last stage. A cut costs a round trip and often a ciphertext transfer, so there is one
+// only where it separates many key bytes or lets long stages run in parallel.
+std::vector<StageGroup> GroupStages(const v1::Plan& plan, const KeySizes& sizes,
+                                    uint64_t key_budget_bytes, const Tuning& tuning);
+
+}  // namespace keylease::placement

@@ -1,0 +1,91 @@
+// The scheduler's switches and constants.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "absl/status/status.h"
+#include "keylease/v1/worker.pb.h"
+
+namespace keylease::placement {
+
+// Where a worker is told to fetch a key that a peer holds too.
+enum class KeySourceChoice {
+  kPeer,         // From the least loaded peer.
+  kLeastLoaded,  // From a peer that is idle, or from any peer while the stores are busy.
+  kStore,
+};
+
+// How a job runs whose keys together exceed a worker's budget.
+enum class OversizedJobMode {
+  kSplit,   // Its stages go to several workers, where their keys stay.
+  kStream,  // One worker leases and releases its keys in schedule order.
+};
+
+// The defaults are those of the `schedule` policy. A member's name is its name in
+// SchedulerOptions::tuning, and a Boolean is "on" or "off". journal/placement-switches.md has the
+// measured effect of each switch.
+struct Tuning {
+  // Tasks wait in the scheduler until a worker with their keys is about to need work.
+  bool late_binding = true;
+  // Placement counts the later cost of what a transfer would evict, and names the victims.
+  bool eviction_cost = true;
+  // Placement counts the time to encode constants that a worker lacks.
+  bool constant_cost = true;
+  // A working set gets more copies while its tasks wait and other workers are idle.
+  bool replication = true;
+  // Keys of a job's later stages, and of a tenant's next generation, are loaded in advance.
+  bool prefetch = true;
+  // The stages of a job with many keys are placed separately.
+  bool stage_splitting = true;
+  // Long stages that do not depend on each other are placed separately.
+  bool parallel_stages = true;
+  // A stage computes while the keys of later stages are still arriving.
+  bool fetch_overlap = true;
+  // A tenant's backlog delays only its own tasks.
+  bool fair_queueing = true;
+  // A short task overtakes a long one that arrived shortly before it.
+  bool short_tasks_first = true;
+  // The tasks of a worker that stops making progress also run elsewhere.
+  bool hedging = true;
+  // "reuse-trim", "reuse" or "lru".
+  v1::EvictionPolicy eviction = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
+  // "least-loaded", "peer" or "store".
+  KeySourceChoice key_source = KeySourceChoice::kLeastLoaded;
+  // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
+  OversizedJobMode oversized = OversizedJobMode::kSplit;
+
+  // Core-seconds that a worker needs to receive, verify and expand 10^9 resident key bytes.
+  double fetch_s_per_gb = 1.5;
+  // Estimated compute time that late binding keeps outstanding per thread, to hide the latency of
+  // commands, reports and input reads.
+  double lookahead_s = 0.02;
+  // With stage splitting, the key bytes that end a stage group, as a fraction of the key budget.
+  double group_budget_fraction = 0.06;
+  // The period over which the misses that an eviction causes are counted.
+  double eviction_horizon_s = 2;
+  // A copy is added once waiting has wasted this multiple of its cost in idle core time.
+  double replication_threshold = 0.5;
+  // The least time without progress after which a worker's tasks are hedged.
+  double hedge_delay_s = 0.25;
+  // Admission limit on open work, in seconds of the whole pool.
+  double max_backlog_s = 60;
+
+  // `bounded-hash`: a worker is full at this multiple of the mean task count per thread...
+  double hash_load_factor = 1.25;
+  // ...but never below this many tasks per thread.
+  double hash_min_task_count = 16;
+  // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
+  // has at least this many.
+  double pinned_worker_factor = 2;
+};
+
+// Returns the defaults of the baseline policies, which know nothing of schedules but share fair
+// queueing, hedging and peer transfers.
+Tuning GetBaselineTuning();
+
+// Returns INVALID_ARGUMENT for an unknown name or an invalid value.
+absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
+                                  Tuning& tuning);
+
+}  // namespace keylease::placement

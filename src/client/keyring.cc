@@ -15,6 +15,7 @@
 #include "common/digest.h"
 #include "common/file_io.h"
 #include "common/format_version.h"
+#include "common/generation_identity.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 

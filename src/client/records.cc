@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/identifiers.h"
 #include "common/status.h"
 
 namespace keylease::client {
@@ -11,8 +12,9 @@ namespace {
 
 class MatrixSource final : public RecordSource {
  public:
-  MatrixSource(std::span<const double> values, size_t column_count)
-      : values_(values), column_count_(column_count) {}
+  MatrixSource(std::span<const double> values, size_t column_count,
+               std::vector<std::string> column_names)
+      : values_(values), column_count_(column_count), column_names_(std::move(column_names)) {}
 
   absl::Status Rewind(size_t column_count) override {
     if (column_count != column_count_ || values_.size() % column_count != 0) {
@@ -34,20 +36,24 @@ class MatrixSource final : public RecordSource {
   }
 
   std::string DescribeValue(size_t column_index) const override {
-    return fmt::format("row index {}, column index {}", next_row_index_ - 1, column_index);
+    return fmt::format("row index {}, column {}", next_row_index_ - 1,
+                       column_names_.size() == column_count_
+                           ? QuoteText(column_names_[column_index])
+                           : fmt::format("index {}", column_index));
   }
 
  private:
   const std::span<const double> values_;
   const size_t column_count_;
+  const std::vector<std::string> column_names_;
   size_t next_row_index_ = 0;
 };
 
 }  // namespace
 
-std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values,
-                                               size_t column_count) {
-  return std::make_shared<MatrixSource>(values, column_count);
+std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count,
+                                               std::vector<std::string> column_names) {
+  return std::make_shared<MatrixSource>(values, column_count, std::move(column_names));
 }
 
 ResultSink MakeCollectingSink(ResultRows& rows) {

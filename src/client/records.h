@@ -30,8 +30,10 @@ class RecordSource {
 // By input name.
 using InputSources = std::map<std::string, std::shared_ptr<RecordSource>>;
 
-// Returns a source over row-major `values`, which must outlive it.
-std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count);
+// Returns a source over row-major `values`, which must outlive it. `column_names`, if there is one
+// per column, appear in error messages.
+std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count,
+                                               std::vector<std::string> column_names = {});
 
 // Consecutive rows of a result. Each row has the plan's outputs side by side, and a complex
 // element takes two columns.

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "common/generation_identity.h"
 #include "common/identifiers.h"
 
 namespace keylease::client {

@@ -9,8 +9,6 @@
 
 namespace keylease::client {
 
-inline constexpr size_t kSecretKeyIdSize = 16;
-
 // 256 random bits from which SecretKey derives an independent secret for each parameter set.
 struct SecretSeed {
   static SecretSeed Generate();

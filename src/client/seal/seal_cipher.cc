@@ -1,0 +1,164 @@
+#include "client/seal/seal_cipher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "ckks/evaluator.h"
+#include "client/sampling.h"
+#include "client/seal/seal_format.h"
+#include "common/status.h"
+
+namespace keylease::client {
+namespace {
+
+// A wrong key gives a root-mean-square error of about 1 or far more.
+constexpr double kMaxKeyCheckError = 0.01;
+// Of the noise of symmetric encryption. Public-key encryption has several times as much.
+constexpr double kMaxFreshNoiseRatio = 1.4;
+constexpr double kMaxTestScaleBits = 50;
+
+// Points on the unit circle that no rotation or conjugation maps near themselves.
+Slots MakeTestSlots(size_t slot_count) {
+  Slots slots(slot_count);
+  for (size_t index = 0; index < slot_count; ++index) {
+    slots[index] = std::polar(1.0, static_cast<double>(index * index));
+  }
+  return slots;
+}
+
+// The largest scale at which the product of `factor_count` unit values fits `limb_count` limbs.
+double ChooseTestScale(const ckks::Parameters& parameters, size_t limb_count, int factor_count) {
+  double modulus_bits = 0;
+  for (size_t index = 0; index < limb_count; ++index) {
+    modulus_bits += std::log2(parameters.GetDataPrimes()[index]);
+  }
+  return std::exp2(std::floor(std::min(kMaxTestScaleBits, (modulus_bits - 3) / factor_count)));
+}
+
+double ComputeRootMeanSquareError(const Slots& actual, const Slots& expected) {
+  double sum = 0;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    sum += std::norm(actual[index] - expected[index]);
+  }
+  return std::sqrt(sum / expected.size());
+}
+
+// Applies the key to `ciphertext`, and the same operation to `slots`.
+absl::StatusOr<ckks::Ciphertext> ApplyKey(const ckks::Evaluator& evaluator,
+                                          const ckks::BoundKey& key,
+                                          const ckks::Ciphertext& ciphertext, Slots& slots) {
+  if (key.GetSlice().role() == v1::KEY_ROLE_RELINEARIZATION) {
+    for (std::complex<double>& slot : slots) slot *= slot;
+    KL_ASSIGN_OR_RETURN(const ckks::Ciphertext square, evaluator.Multiply(ciphertext, ciphertext));
+    return evaluator.Relinearize(square, key);
+  }
+  if (key.GetSlice().role() == v1::KEY_ROLE_CONJUGATION) {
+    for (std::complex<double>& slot : slots) slot = std::conj(slot);
+    return evaluator.Conjugate(ciphertext, key);
+  }
+  KL_ASSIGN_OR_RETURN(const int64_t steps, evaluator.GetContext().GetParameters().GetRotationSteps(
+                                               key.GetSlice().galois_element()));
+  std::rotate(slots.begin(), slots.begin() + steps, slots.end());
+  return evaluator.Rotate(ciphertext, key);
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> SealCipher::Encrypt(std::span<const std::complex<double>> slots,
+                                                size_t limb_count, double scale) const {
+  Slots all_slots(slots.begin(), slots.end());
+  all_slots.resize(context_->GetParameters().GetSlotCount());
+  KL_ASSIGN_OR_RETURN(const ckks::Ciphertext ciphertext,
+                      EncryptInSeal(all_slots, limb_count, scale));
+  return ckks::SerializeCiphertext(*context_, ciphertext);
+}
+
+absl::StatusOr<Slots> SealCipher::Decrypt(const ckks::Ciphertext& ciphertext) const {
+  const ckks::Parameters& parameters = context_->GetParameters();
+  const std::string exported = ExportSealCiphertext(parameters, ciphertext);
+  const std::lock_guard lock(callback_mutex_);
+  KL_ASSIGN_OR_RETURN(Slots slots, callbacks_.decrypt(exported));
+  if (slots.size() != parameters.GetSlotCount()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("the SEAL decryptor returned {} slots instead of {}", slots.size(),
+                                 parameters.GetSlotCount()));
+  }
+  return slots;
+}
+
+absl::StatusOr<std::string> SealCipher::CreateFingerprint() const {
+  const ckks::Parameters& parameters = context_->GetParameters();
+  // Half the bits, so that the noise stays far above floating-point error.
+  return Encrypt(MakeTestSlots(parameters.GetSlotCount()), 1, ChooseTestScale(parameters, 1, 2));
+}
+
+absl::Status SealCipher::CheckFingerprint(std::string_view fingerprint) const {
+  KL_ASSIGN_OR_RETURN(const std::string fresh_fingerprint, CreateFingerprint());
+  KL_RETURN_IF_ERROR(CheckTestCiphertext(
+      fresh_fingerprint,
+      "the SEAL encryptor and decryptor do not return the encrypted values within the noise of "
+      "symmetric encryption; use encrypt_symmetric, one secret key and complex slots"));
+  return CheckTestCiphertext(
+      fingerprint, "the SEAL decryptor holds another secret key than the one of this generation");
+}
+
+absl::Status SealCipher::CheckKey(const v1::GenerationIdentity& identity,
+                                  const ckks::SerializedKey& key) const {
+  const ckks::Parameters& parameters = context_->GetParameters();
+  const v1::KeySlice& slice = key.entry.slice();
+  KL_ASSIGN_OR_RETURN(const auto resident_key,
+                      ckks::ResidentKey::Load(context_, identity, key.entry, key.bytes));
+  KL_ASSIGN_OR_RETURN(const ckks::BoundKey bound_key,
+                      resident_key->Bind(identity, key.entry.key_digest(), slice));
+  Slots slots = MakeTestSlots(parameters.GetSlotCount());
+  const int factor_count = slice.role() == v1::KEY_ROLE_RELINEARIZATION ? 2 : 1;
+  KL_ASSIGN_OR_RETURN(const ckks::Ciphertext input,
+                      EncryptInSeal(slots, slice.limb_count(),
+                                    ChooseTestScale(parameters, slice.limb_count(), factor_count)));
+  const ckks::Evaluator evaluator(context_);
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext output, ApplyKey(evaluator, bound_key, input, slots));
+  evaluator.ModDownInPlace(output);
+  KL_ASSIGN_OR_RETURN(const Slots actual, Decrypt(output));
+  if (ComputeRootMeanSquareError(actual, slots) <= kMaxKeyCheckError) return absl::OkStatus();
+  return MakeError(ErrorCode::kKeyMismatch,
+                   fmt::format("the {} does not work with the secret key of the SEAL decryptor; "
+                               "create all keys with the KeyGenerator of that secret key",
+                               ckks::DescribeKeySlice(slice)));
+}
+
+absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots, size_t limb_count,
+                                                           double scale) const {
+  std::unique_lock lock(callback_mutex_);
+  KL_ASSIGN_OR_RETURN(const std::string bytes, callbacks_.encrypt(slots, limb_count, scale));
+  lock.unlock();
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
+                      ImportSealCiphertext(context_->GetParameters(), bytes));
+  if (ciphertext.GetLimbCount() < limb_count || ciphertext.scale != scale) {
+    return MakeError(
+        ErrorCode::kPlanMismatch,
+        fmt::format("the SEAL encryptor returned {} limbs at scale {}, but limb_count is {} and "
+                    "scale is {}",
+                    ciphertext.GetLimbCount(), ciphertext.scale, limb_count, scale));
+  }
+  for (ckks::Polynomial& polynomial : ciphertext.polynomials) {
+    polynomial.Truncate(limb_count, ckks::Basis::kQ);
+  }
+  return ciphertext;
+}
+
+absl::Status SealCipher::CheckTestCiphertext(std::string_view serialized,
+                                             std::string_view problem) const {
+  KL_ASSIGN_OR_RETURN(const ckks::Ciphertext ciphertext,
+                      ckks::ParseCiphertext(*context_, serialized));
+  KL_ASSIGN_OR_RETURN(const Slots actual, Decrypt(ciphertext));
+  const double expected_noise =
+      std::sqrt(context_->GetRingDegree() * kMaxErrorMagnitude / 2.0) / ciphertext.scale;
+  const double noise = ComputeRootMeanSquareError(actual, MakeTestSlots(actual.size()));
+  return noise <= kMaxFreshNoiseRatio * expected_noise
+             ? absl::OkStatus()
+             : MakeError(ErrorCode::kKeyMismatch, problem);
+}
+
+}  // namespace keylease::client

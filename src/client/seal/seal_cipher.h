@@ -1,0 +1,55 @@
+// A secret key that stays in Microsoft SEAL, reached through the user's encryptor and decryptor.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "ckks/key_format.h"
+#include "client/slot_cipher.h"
+
+namespace keylease::client {
+
+// Called by one thread at a time.
+struct SealCallbacks {
+  // Encodes the slots at `scale` on at least `limb_count` primes, encrypts them with
+  // encrypt_symmetric, and returns the saved Ciphertext.
+  std::function<absl::StatusOr<std::string>(const Slots& slots, size_t limb_count, double scale)>
+      encrypt;
+  // Loads, decrypts and decodes a Ciphertext, and returns all slots as complex numbers.
+  std::function<absl::StatusOr<Slots>(std::string_view ciphertext)> decrypt;
+};
+
+class SealCipher final : public SlotCipher {
+ public:
+  SealCipher(std::shared_ptr<const ckks::Context> context, SealCallbacks callbacks)
+      : context_(std::move(context)), callbacks_(std::move(callbacks)) {}
+
+  absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,
+                                      size_t limb_count, double scale) const override;
+  absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
+
+  // Returns a serialized ciphertext of public values, by which this secret can be recognized.
+  absl::StatusOr<std::string> CreateFingerprint() const;
+  // Returns KEY_MISMATCH unless the decryptor holds the secret that made `fingerprint`, and the
+  // encryptor adds no more noise than the error bounds assume.
+  absl::Status CheckFingerprint(std::string_view fingerprint) const;
+
+  // Applies the key to a fresh ciphertext. Returns KEY_MISMATCH unless the decrypted result is the
+  // rotation, conjugate or square that the key's label promises.
+  absl::Status CheckKey(const v1::GenerationIdentity& identity,
+                        const ckks::SerializedKey& key) const;
+
+ private:
+  absl::StatusOr<ckks::Ciphertext> EncryptInSeal(const Slots& slots, size_t limb_count,
+                                                 double scale) const;
+  absl::Status CheckTestCiphertext(std::string_view serialized, std::string_view problem) const;
+
+  const std::shared_ptr<const ckks::Context> context_;
+  const SealCallbacks callbacks_;
+  mutable std::mutex callback_mutex_;
+};
+
+}  // namespace keylease::client

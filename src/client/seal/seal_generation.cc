@@ -1,0 +1,138 @@
+#include "client/seal/seal_generation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/seal/seal_format.h"
+#include "common/file_io.h"
+#include "common/generation_identity.h"
+#include "common/identifiers.h"
+#include "compiler/plan.h"
+
+namespace keylease::client {
+namespace {
+
+std::filesystem::path GetFingerprintPath(const Client& client,
+                                         const v1::GenerationIdentity& identity) {
+  return client.home_directory() / "seal" /
+         fmt::format("generation-{}-{}.fingerprint", identity.generation(),
+                     EncodeHex(identity.secret_key_id()));
+}
+
+absl::Status CheckGenerationSecret(const Client& client, const v1::GenerationIdentity& identity,
+                                   const SealCipher& cipher) {
+  const std::filesystem::path path = GetFingerprintPath(client, identity);
+  const absl::StatusOr<std::string> fingerprint = ReadFile(path);
+  if (HasErrorCode(fingerprint.status(), ErrorCode::kNotFound)) {
+    return MakeError(ErrorCode::kMissingKey,
+                     fmt::format("{} was not imported from SEAL on this machine; import the keys, "
+                                 "or copy {} from the machine that did",
+                                 DescribeGeneration(identity), QuoteText(path.string())));
+  }
+  KL_RETURN_IF_ERROR(fingerprint.status());
+  return AddContext(cipher.CheckFingerprint(*fingerprint), DescribeGeneration(identity));
+}
+
+absl::StatusOr<v1::Manifest> GetExtendedManifest(Client& client,
+                                                 const ckks::Parameters& parameters) {
+  KL_ASSIGN_OR_RETURN(v1::Manifest manifest, client.keys().GetManifest());
+  if (manifest.identity().parameters_digest() == parameters.GetDigest()) return manifest;
+  return MakeError(ErrorCode::kKeyMismatch,
+                   fmt::format("{} has other parameters than those given, so it cannot be extended",
+                               DescribeGeneration(manifest.identity())));
+}
+
+absl::StatusOr<v1::GenerationIdentity> ChooseIdentity(Client& client,
+                                                      const ckks::Parameters& parameters,
+                                                      const SealCipher& cipher, bool extend) {
+  if (extend) {
+    KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetExtendedManifest(client, parameters));
+    KL_RETURN_IF_ERROR(CheckGenerationSecret(client, manifest.identity(), cipher));
+    return manifest.identity();
+  }
+  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, client.keys().GetNextIdentity(parameters));
+  identity.set_secret_key_id(GenerateRandomBytes(kSecretKeyIdSize));
+  return identity;
+}
+
+absl::Status SaveFingerprint(const Client& client, const v1::GenerationIdentity& identity,
+                             const SealCipher& cipher) {
+  KL_ASSIGN_OR_RETURN(const std::string fingerprint, cipher.CreateFingerprint());
+  KL_RETURN_IF_ERROR(cipher.CheckFingerprint(fingerprint));
+  const std::filesystem::path path = GetFingerprintPath(client, identity);
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  return WriteFileAtomically(path, fingerprint);
+}
+
+absl::StatusOr<const ckks::SerializedKey*> FindImportedKey(
+    const std::vector<ckks::SerializedKey>& keys, const v1::KeySlice& slice) {
+  const auto key = std::find_if(keys.begin(), keys.end(), [&](const ckks::SerializedKey& other) {
+    return ckks::IsSameKey(other.entry.slice(), slice);
+  });
+  if (key != keys.end()) return &*key;
+  return MakeError(ErrorCode::kMissingKey,
+                   fmt::format("the SEAL keys lack the {}; create every required key in SEAL",
+                               ckks::DescribeKeySlice(slice)));
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<v1::KeySlice>> ListRequiredSealKeys(Client& client,
+                                                               const ckks::Parameters& parameters,
+                                                               bool extend) {
+  v1::Manifest manifest;
+  if (extend) {
+    KL_ASSIGN_OR_RETURN(manifest, GetExtendedManifest(client, parameters));
+  }
+  KL_ASSIGN_OR_RETURN(std::vector<v1::KeySlice> slices,
+                      client.keys().SelectKeys(parameters, compiler::GetManifestKeys(manifest)));
+  for (const v1::KeySlice& slice : slices) {
+    if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
+    return MakeError(ErrorCode::kMissingKey,
+                     fmt::format("a registered circuit switches to target {}, but SEAL cannot "
+                                 "generate switch keys; register it again without switch_key",
+                                 QuoteText(slice.target())));
+  }
+  return slices;
+}
+
+absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Parameters& parameters,
+                                               std::span<const std::string_view> serialized_keys,
+                                               SealCallbacks callbacks,
+                                               const SealImportOptions& options) {
+  const std::shared_ptr<const ckks::Context> context = ckks::Context::Get(parameters);
+  const SealCipher cipher(context, std::move(callbacks));
+  KL_ASSIGN_OR_RETURN(const v1::GenerationIdentity identity,
+                      ChooseIdentity(client, parameters, cipher, options.extend));
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::KeySlice> slices,
+                      options.key_options.slices
+                          ? *options.key_options.slices
+                          : ListRequiredSealKeys(client, parameters, options.extend));
+  std::vector<ckks::SerializedKey> keys;
+  for (const std::string_view bytes : serialized_keys) {
+    KL_ASSIGN_OR_RETURN(auto imported_keys, ImportSealKeys(context, identity, slices, bytes));
+    std::move(imported_keys.begin(), imported_keys.end(), std::back_inserter(keys));
+  }
+  if (!options.extend) KL_RETURN_IF_ERROR(SaveFingerprint(client, identity, cipher));
+  for (const v1::KeySlice& slice : slices) {
+    KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key, FindImportedKey(keys, slice));
+    KL_RETURN_IF_ERROR(cipher.CheckKey(identity, *key));
+  }
+  const KeyFactory get_key =
+      [&keys](const v1::KeySlice& slice) -> absl::StatusOr<ckks::SerializedKey> {
+    KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key, FindImportedKey(keys, slice));
+    return *key;
+  };
+  return client.keys().Install(identity, parameters, slices, get_key, options.key_options);
+}
+
+absl::StatusOr<std::shared_ptr<const SealCipher>> OpenSealCipher(
+    const Client& client, std::shared_ptr<const ckks::Context> context,
+    const v1::GenerationIdentity& identity, SealCallbacks callbacks) {
+  auto cipher = std::make_shared<const SealCipher>(std::move(context), std::move(callbacks));
+  KL_RETURN_IF_ERROR(CheckGenerationSecret(client, identity, *cipher));
+  return cipher;
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,1 @@
+keylease_add_library(worker keylease_compiler keylease_placement keylease_store)

@@ -1,0 +1,185 @@
+#include "worker/task_execution.h"
+
+#include <fmt/format.h>
+
+#include "common/format_version.h"
+#include "compiler/plan.h"
+
+namespace keylease::worker {
+
+TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
+                             const TaskSchedule& schedule, const std::atomic<bool>& is_cancelled,
+                             ckks::ParallelFor parallel_for)
+    : task_(task),
+      program_(program),
+      plan_(program.plan->message),
+      schedule_(schedule),
+      is_cancelled_(is_cancelled),
+      evaluator_(program.keyset->GetContext(), std::move(parallel_for)),
+      chunk_values_(schedule.chunk_count) {}
+
+absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
+  inputs_ = std::move(inputs);
+  for (const auto& [index, kept] : inputs_.intermediates.chunk_values) {
+    serialized_values_[index] = &kept->value();
+  }
+  if (task_.has_input()) {
+    KL_ASSIGN_OR_RETURN(input_part_,
+                        ParseVersioned<v1::JobPart>("input part", std::exchange(inputs_.part, {})));
+    KL_RETURN_IF_ERROR(compiler::ValidateJobPart(evaluator_.GetContext().GetParameters(), plan_,
+                                                 task_.header(), input_part_));
+    if (input_part_.part_index() != task_.part_index()) {
+      return MakeError(ErrorCode::kInvalidInput,
+                       fmt::format("the input of part {} has part_index {}", task_.part_index(),
+                                   input_part_.part_index()));
+    }
+    for (const v1::PlanInput& input : plan_.inputs()) {
+      for (const v1::EncryptedValue& value : input_part_.values()) {
+        if (value.name() == input.name()) serialized_values_[input.value_index()] = &value;
+      }
+    }
+  }
+  return CreateOutputs();
+}
+
+absl::Status TaskExecution::CreateOutputs() {
+  kept_values_.reserve(task_.kept_values_size());
+  for (const uint32_t index : task_.kept_values()) {
+    v1::KeptValue& kept = kept_values_.emplace_back();
+    kept.mutable_source()->set_task_id(task_.task_id());
+    kept.mutable_source()->set_value_index(index);
+    kept.set_job_id(task_.header().job_id());
+    kept.set_part_index(task_.part_index());
+    InitializeValue(*kept.mutable_value());
+    exports_.emplace(index, kept.mutable_value());
+  }
+  if (task_.result_name().empty()) return absl::OkStatus();
+  result_.set_format_version(kFormatVersion);
+  result_.set_part_index(plan_.is_per_batch() ? 0 : task_.part_index());
+  result_.set_job_id(task_.header().job_id());
+  for (const v1::PlanOutput& output : plan_.outputs()) {
+    v1::EncryptedValue& value = *result_.add_values();
+    value.set_name(output.name());
+    InitializeValue(value);
+    exports_.emplace(output.value_index(), &value);
+    if (output.switch_target().empty()) continue;
+    v1::KeySlice slice;
+    slice.set_role(v1::KEY_ROLE_SWITCH);
+    slice.set_target(output.switch_target());
+    slice.set_limb_count(1);
+    KL_ASSIGN_OR_RETURN(const KeyRequirement key, program_.keyset->FindKey(slice));
+    value.set_target_secret_key_id(key.key->entry.target_secret_key_id());
+  }
+  return absl::OkStatus();
+}
+
+void TaskExecution::InitializeValue(v1::EncryptedValue& value) const {
+  *value.mutable_identity() = task_.header().identity();
+  value.set_plan_digest(task_.header().plan_digest());
+}
+
+absl::Status TaskExecution::RunStep(const StepKeys& keys) {
+  const Step& step = schedule_.steps[step_index_];
+  compiler::ValueMap& values =
+      step.is_per_batch ? inputs_.intermediates.batch_values : chunk_values_[chunk_index_];
+  uint32_t record_count = 1;
+  if (!step.is_per_batch) {
+    KL_RETURN_IF_ERROR(ParseStepInputs(step, values));
+    record_count = compiler::GetChunkRecordCount(
+        plan_, task_.header().record_count(),
+        uint64_t{task_.part_index()} * plan_.chunks_per_part() + chunk_index_);
+  }
+  step_keys_ = &keys;
+  KL_ASSIGN_OR_RETURN(
+      compiler::ValueMap yielded,
+      compiler::ExecuteStages(evaluator_, plan_, step.stages, values, record_count, *this));
+  if (!step.is_per_batch) {
+    KL_RETURN_IF_ERROR(compiler::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
+  }
+  ExportValues(yielded);
+  values.merge(yielded);
+  for (const uint32_t index : step.dead_values) values.erase(index);
+  return Advance();
+}
+
+absl::Status TaskExecution::ParseStepInputs(const Step& step, compiler::ValueMap& values) const {
+  for (const uint32_t stage : step.stages) {
+    for (const uint32_t index : plan_.stages(stage).input_values()) {
+      const auto serialized = serialized_values_.find(index);
+      if (serialized == serialized_values_.end() || values.contains(index)) continue;
+      KL_ASSIGN_OR_RETURN(values[index],
+                          ckks::ParseCiphertext(evaluator_.GetContext(),
+                                                serialized->second->ciphertexts(chunk_index_)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void TaskExecution::ExportValues(const compiler::ValueMap& values) {
+  for (const auto& [index, ciphertext] : values) {
+    for (auto [target, end] = exports_.equal_range(index); target != end; ++target) {
+      target->second->add_ciphertexts(
+          ckks::SerializeCiphertext(evaluator_.GetContext(), ciphertext));
+    }
+  }
+}
+
+absl::Status TaskExecution::Advance() {
+  if (schedule_.steps[step_index_].is_per_batch) {
+    ++step_index_;
+    return absl::OkStatus();
+  }
+  const bool is_last_chunk = chunk_index_ + 1 == schedule_.chunk_count;
+  const bool is_last_step = step_index_ + 1 == schedule_.chunk_step_count;
+  if (is_last_chunk && is_last_step) {
+    ++step_index_;
+    ExportValues(part_sums_);
+    return compiler::AccumulateBatchValues(evaluator_, plan_, part_sums_,
+                                           inputs_.intermediates.batch_values);
+  }
+  if (schedule_.is_streamed) {
+    chunk_index_ = is_last_chunk ? 0 : chunk_index_ + 1;
+    if (is_last_chunk) ++step_index_;
+  } else {
+    step_index_ = is_last_step ? 0 : step_index_ + 1;
+    if (is_last_step) ++chunk_index_;
+  }
+  return absl::OkStatus();
+}
+
+TaskOutputs TaskExecution::TakeOutputs() {
+  for (v1::KeptValue& kept : kept_values_) kept.set_digest(ComputeValueDigest(kept.value()));
+  return {result_.SerializeAsString(), std::move(kept_values_)};
+}
+
+absl::StatusOr<ckks::BoundKey> TaskExecution::GetKey(const v1::KeySlice& slice) {
+  const std::vector<KeyRequirement>& leased = schedule_.steps[step_index_].keys;
+  for (size_t index = 0; index < leased.size(); ++index) {
+    if (ckks::IsSameKey(leased[index].key->entry.slice(), slice) &&
+        slice.limb_count() <= leased[index].limb_count) {
+      return (*step_keys_)[index]->Bind(task_.header().identity(), leased[index].GetDigest(),
+                                        slice);
+    }
+  }
+  return MakeError(ErrorCode::kMissingKey,
+                   fmt::format("the plan reads the {}, which is not among its stage's keys",
+                               ckks::DescribeKeySlice(slice)));
+}
+
+absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstant& constant) {
+  for (const uint32_t stage : schedule_.steps[step_index_].stages) {
+    const auto cached = inputs_.constants.find(stage);
+    if (cached == inputs_.constants.end()) continue;
+    KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
+                        cached->second->GetOrEncode(evaluator_.GetContext(), constant));
+    if (plaintext) return plaintext;
+  }
+  return EncodeSharedConstant(evaluator_.GetContext(), constant);
+}
+
+absl::Status TaskExecution::CheckCancellation() {
+  return is_cancelled_ ? MakeError(ErrorCode::kCancelled, "the task was cancelled")
+                       : absl::OkStatus();
+}
+
+}  // namespace keylease::worker

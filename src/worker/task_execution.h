@@ -1,0 +1,85 @@
+// The computation of one task, step by step.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "worker/intermediate_reader.h"
+#include "worker/task_schedule.h"
+
+namespace keylease::worker {
+
+// The resident keys of one step, in the order of Step::keys.
+using StepKeys = std::vector<std::shared_ptr<const ckks::ResidentKey>>;
+
+struct TaskInputs {
+  // The serialized v1::JobPart. Empty if the task reads no circuit input.
+  std::string part;
+  Intermediates intermediates;
+  ConstantSets constants;
+};
+
+struct TaskOutputs {
+  // The serialized v1::JobPart. Empty unless the task has the plan's last stage.
+  std::string result;
+  std::vector<v1::KeptValue> kept_values;
+};
+
+// Performs no I/O and never blocks. Not thread-safe. The references must outlive it.
+class TaskExecution : private compiler::ExecutionResources {
+ public:
+  TaskExecution(const v1::Task& task, const Program& program, const TaskSchedule& schedule,
+                const std::atomic<bool>& is_cancelled, ckks::ParallelFor parallel_for);
+
+  // Validates the input part against the plan and the job's header.
+  absl::Status SetInputs(TaskInputs inputs);
+
+  bool IsFinished() const { return step_index_ == schedule_.steps.size(); }
+  // The step that RunStep runs next. A step recurs for each chunk.
+  size_t GetStepIndex() const { return step_index_; }
+  // Runs the next step on one chunk.
+  absl::Status RunStep(const StepKeys& keys);
+
+  // Requires IsFinished.
+  TaskOutputs TakeOutputs();
+
+ private:
+  absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
+  absl::StatusOr<SharedPlaintext> GetConstant(const v1::PlanConstant& constant) override;
+  absl::Status CheckCancellation() override;
+
+  absl::Status CreateOutputs();
+  void InitializeValue(v1::EncryptedValue& value) const;
+  absl::Status ParseStepInputs(const Step& step, compiler::ValueMap& values) const;
+  void ExportValues(const compiler::ValueMap& values);
+  absl::Status Advance();
+
+  const v1::Task& task_;
+  const Program& program_;
+  const v1::Plan& plan_;
+  const TaskSchedule& schedule_;
+  const std::atomic<bool>& is_cancelled_;
+  const ckks::Evaluator evaluator_;
+
+  TaskInputs inputs_;
+  v1::JobPart input_part_;
+  // By value index, the values that are parsed chunk by chunk.
+  std::map<uint32_t, const v1::EncryptedValue*> serialized_values_;
+
+  size_t step_index_ = 0;
+  uint32_t chunk_index_ = 0;
+  const StepKeys* step_keys_ = nullptr;
+  std::vector<compiler::ValueMap> chunk_values_;
+  // The sums over this part's chunks.
+  compiler::ValueMap part_sums_;
+
+  v1::JobPart result_;
+  std::vector<v1::KeptValue> kept_values_;
+  // By value index, the messages in the two members above that get its ciphertexts.
+  std::multimap<uint32_t, v1::EncryptedValue*> exports_;
+};
+
+}  // namespace keylease::worker

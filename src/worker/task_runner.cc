@@ -1,0 +1,318 @@
+#include "worker/task_runner.h"
+
+#include <deque>
+#include <optional>
+
+#include "worker/task_tracer.h"
+
+namespace keylease::worker {
+
+using Phase = TaskTracer::Phase;
+
+// Members belong to the loop unless a comment says otherwise.
+struct TaskRunner::Task {
+  std::pair<uint64_t, uint64_t> GetQueueKey() const { return {request.rank(), request.task_id()}; }
+
+  // The keys of the first step that has no lease, or of all steps.
+  const std::vector<KeyRequirement>& GetNextKeys() const {
+    return schedule.is_streamed ? schedule.steps[leased_step_count].keys : schedule.keys;
+  }
+
+  // Constant once the task is queued.
+  v1::Task request;
+  Program program;
+  TaskSchedule schedule;
+
+  // Set when the task leaves `tasks_`. Any thread reads it.
+  std::atomic<bool> is_ended = false;
+  TaskTracer tracer;
+  v1::TaskResult result;
+
+  // For a streamed task, one for each of the last steps below `leased_step_count`.
+  std::deque<LeaseId> key_leases;
+  size_t leased_step_count = 0;
+  size_t loading_key_count = 0;
+  std::optional<LeaseId> scratch_lease;
+  std::optional<LeaseId> output_lease;
+
+  // Each read fills its own member of `inputs`, on another thread.
+  TaskInputs inputs;
+  size_t pending_read_count = 0;
+  bool is_storing = false;
+
+  // The loop fills an element of `step_keys` before it counts that step as ready. A compute thread
+  // reads both.
+  std::vector<StepKeys> step_keys;
+  std::atomic<size_t> ready_step_count = 0;
+
+  // While this is set, a compute thread owns `inputs` and the members below.
+  bool is_computing = false;
+  std::unique_ptr<TaskExecution> execution;
+  size_t next_step_index = 0;
+  std::vector<v1::KeptValue> kept_values;
+  TaskTracer::Clock::duration compute_time{};
+};
+
+TaskRunner::TaskRunner(const Environment& environment, Caches& caches,
+                       const std::string& own_address)
+    : environment_(environment),
+      caches_(caches),
+      intermediate_reader_(environment, caches.values, own_address) {}
+
+void TaskRunner::StartTask(v1::Task request) {
+  const auto task = std::make_shared<Task>();
+  task->request = std::move(request);
+  if (!tasks_.emplace(task->request.task_id(), task).second) return;
+  caches_.catalog.Load(
+      task->request.header().identity(), task->request.manifest(), task->request.plan(),
+      [this, task](absl::StatusOr<Program> program) { QueueTask(task, std::move(program)); });
+}
+
+void TaskRunner::QueueTask(const TaskPointer& task, absl::StatusOr<Program> program) {
+  if (task->is_ended) return;
+  const absl::Status status = [&] {
+    KL_RETURN_IF_ERROR(caches_.keys.CheckGeneration(task->request.header().identity()));
+    KL_ASSIGN_OR_RETURN(task->program, std::move(program));
+    if (!task->program.plan) return MakeError(ErrorCode::kInvalidArgument, "the task has no plan");
+    KL_ASSIGN_OR_RETURN(task->schedule,
+                        ScheduleTask(task->request, task->program, environment_.options));
+    return absl::OkStatus();
+  }();
+  if (!status.ok()) return FinishTask(task, status);
+  task->step_keys.resize(task->schedule.steps.size());
+  task->tracer.RecordSchedule(task->schedule);
+  task->tracer.EnterPhase(Phase::kQueue);
+  waiting_.emplace(task->GetQueueKey(), task);
+}
+
+void TaskRunner::AdmitTasks() {
+  while (true) {
+    const bool is_streaming = !streaming_.empty();
+    TaskQueue& queue = is_streaming ? streaming_ : waiting_;
+    if (queue.empty()) return;
+    const TaskPointer task = queue.begin()->second;
+    if (!(is_streaming ? TryLeaseNextKeys(task) : TryAdmit(task))) return;
+    MaybeCompute(task);
+  }
+}
+
+bool TaskRunner::TryAdmit(const TaskPointer& task) {
+  const LoadedPlan& plan = *task->program.plan;
+  const TaskSchedule& schedule = task->schedule;
+  while (!caches_.workspace.CanReserve(plan, schedule.cached_constant_stages,
+                                       schedule.scratch_bytes + schedule.output_bytes)) {
+    if (!caches_.values.SpillOne()) return false;
+  }
+  if (!TryLeaseNextKeys(task)) return false;
+  waiting_.erase(task->GetQueueKey());
+  Workspace::Lease lease =
+      caches_.workspace.Reserve(plan, schedule.cached_constant_stages, schedule.scratch_bytes);
+  task->scratch_lease = lease.id;
+  task->inputs.constants = std::move(lease.constants);
+  task->output_lease = caches_.workspace.Reserve(plan, {}, schedule.output_bytes).id;
+  task->tracer.EnterPhase(Phase::kFetch);
+  FetchInputs(task);
+  return true;
+}
+
+bool TaskRunner::TryLeaseNextKeys(const TaskPointer& task) {
+  const std::optional<LeaseId> lease = caches_.keys.Reserve(task->GetNextKeys());
+  if (!lease) return false;
+  const size_t step_count = task->schedule.steps.size();
+  task->key_leases.push_back(*lease);
+  task->leased_step_count = task->schedule.is_streamed ? task->leased_step_count + 1 : step_count;
+  if (task->leased_step_count < step_count) {
+    streaming_.emplace(task->GetQueueKey(), task);
+  } else {
+    streaming_.erase(task->GetQueueKey());
+  }
+  task->loading_key_count +=
+      caches_.keys.Load(*lease, task->request.rank(), task->request.key_sources(),
+                        [this, task](const absl::Status& status, const KeyRequirement& key,
+                                     const KeyTraffic& traffic) {
+                          --task->loading_key_count;
+                          task->tracer.RecordFetchedKey(key, traffic);
+                          status.ok() ? MaybeCompute(task) : FinishTask(task, status);
+                        });
+  return true;
+}
+
+void TaskRunner::FetchInputs(const TaskPointer& task) {
+  const auto post_status = [this, task](const absl::Status& status) {
+    environment_.loop.Post([this, task, status] { FinishInput(task, status); });
+  };
+  if (task->request.has_input()) {
+    ++task->pending_read_count;
+    environment_.stores.GetAsync(task->request.input(),
+                                 [task, post_status](absl::StatusOr<std::string> part) {
+                                   if (part.ok()) task->inputs.part = std::move(*part);
+                                   post_status(part.status());
+                                 });
+  }
+  if (!task->request.intermediates().empty() || task->schedule.steps.back().is_per_batch) {
+    ++task->pending_read_count;
+    environment_.value_threads.Post(task->request.rank(), [this, task, post_status] {
+      Intermediates& intermediates = task->inputs.intermediates;
+      const absl::Status status =
+          intermediate_reader_.Read(task->request, task->program, task->is_ended, intermediates);
+      environment_.loop.Post([task, missing = intermediates.missing_task_ids] {
+        task->result.mutable_missing_task_ids()->Assign(missing.begin(), missing.end());
+      });
+      post_status(status);
+    });
+  }
+}
+
+void TaskRunner::FinishInput(const TaskPointer& task, const absl::Status& status) {
+  --task->pending_read_count;
+  status.ok() && !task->is_ended ? MaybeCompute(task) : FinishTask(task, status);
+}
+
+void TaskRunner::MaybeCompute(const TaskPointer& task) {
+  const bool waits_for_all_keys =
+      !task->schedule.is_streamed && (task->request.waits_for_all_keys() ||
+                                      task->request.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET);
+  if (task->is_ended || task->pending_read_count > 0) return;
+  if (waits_for_all_keys && task->loading_key_count > 0) return;
+  while (task->ready_step_count < task->leased_step_count) {
+    const std::vector<KeyRequirement>& required = task->schedule.steps[task->ready_step_count].keys;
+    StepKeys& keys = task->step_keys[task->ready_step_count];
+    while (keys.size() < required.size()) {
+      auto key = caches_.keys.FindResident(required[keys.size()]);
+      if (!key) break;
+      keys.push_back(std::move(key));
+    }
+    if (keys.size() < required.size()) break;
+    ++task->ready_step_count;
+  }
+  if (task->is_computing || task->next_step_index >= task->ready_step_count) return;
+  task->is_computing = true;
+  task->tracer.EnterPhase(Phase::kQueue);
+  environment_.compute_threads.Post(task->request.rank(), [this, task] { Compute(task); });
+}
+
+void TaskRunner::Compute(const TaskPointer& task) {
+  const TaskTracer::Clock::time_point start_time = TaskTracer::Clock::now();
+  ThreadPool& threads = environment_.compute_threads;
+  absl::Status status;
+  if (!task->execution && !task->is_ended) {
+    task->execution = std::make_unique<TaskExecution>(task->request, task->program, task->schedule,
+                                                      task->is_ended, nullptr);
+    status = task->execution->SetInputs(std::move(task->inputs));
+  }
+  bool is_preempted = false;
+  while (status.ok() && !task->is_ended && task->next_step_index < task->ready_step_count) {
+    is_preempted = threads.HasWorkBefore(task->request.rank());
+    if (is_preempted || threads.GetStopToken().stop_requested()) break;
+    const size_t step_index = task->next_step_index;
+    status = task->execution->RunStep(task->step_keys[step_index]);
+    task->next_step_index = task->execution->GetStepIndex();
+    // The loop releases the keys of a streamed step at once.
+    if (task->schedule.is_streamed && task->next_step_index != step_index) break;
+  }
+  TaskOutputs outputs;
+  if (status.ok() && task->next_step_index == task->schedule.steps.size()) {
+    outputs = task->execution->TakeOutputs();
+    task->kept_values = std::move(outputs.kept_values);
+    task->execution = nullptr;
+  }
+  task->compute_time += TaskTracer::Clock::now() - start_time;
+  if (is_preempted) return threads.Post(task->request.rank(), [this, task] { Compute(task); });
+  environment_.loop.Post([this, task, status] { FinishCompute(task, status); });
+  if (!outputs.result.empty()) StoreResult(task, std::move(outputs.result));
+}
+
+void TaskRunner::StoreResult(const TaskPointer& task, std::string result) {
+  auto post_outcome = [this, task](absl::StatusOr<v1::ObjectReference> stored) {
+    environment_.loop.Post([this, task, stored = std::move(stored)] {
+      task->is_storing = false;
+      if (stored.ok()) *task->result.mutable_result() = *stored;
+      FinishTask(task, stored.status());
+    });
+  };
+  if (task->is_ended) return post_outcome(MakeError(ErrorCode::kCancelled, "the task has ended"));
+  environment_.stores.PutAsync(task->request.result_group(), task->request.result_name(),
+                               std::move(result), std::move(post_outcome));
+}
+
+void TaskRunner::FinishCompute(const TaskPointer& task, const absl::Status& status) {
+  task->is_computing = false;
+  const bool is_computed = status.ok() && task->next_step_index == task->schedule.steps.size();
+  task->is_storing = is_computed && !task->request.result_name().empty();
+  if (task->is_ended || !status.ok()) return FinishTask(task, status);
+  if (task->is_storing) {
+    environment_.report.add_computed_task_ids(task->request.task_id());
+    task->tracer.EnterPhase(Phase::kStore);
+    return ReleaseMemory(*task);
+  }
+  if (is_computed) {
+    caches_.values.Keep(task->request.task_id(), task->request.header().identity(),
+                        std::move(task->kept_values), *std::exchange(task->output_lease, {}));
+    return FinishTask(task, status);
+  }
+  while (task->schedule.is_streamed &&
+         task->leased_step_count - task->key_leases.size() < task->next_step_index) {
+    caches_.keys.Release(task->key_leases.front());
+    task->key_leases.pop_front();
+  }
+  task->tracer.EnterPhase(Phase::kFetch);
+  MaybeCompute(task);
+}
+
+void TaskRunner::FinishTask(const TaskPointer& task, const absl::Status& status) {
+  if (!task->is_ended) {
+    task->result.set_task_id(task->request.task_id());
+    *task->result.mutable_trace() = task->tracer.Finish(
+        task->request, status,
+        task->is_computing ? TaskTracer::Clock::duration() : task->compute_time);
+    environment_.report.add_results()->Swap(&task->result);
+  }
+  EndTask(task);
+}
+
+void TaskRunner::EndTask(const TaskPointer& task) {
+  if (!task->is_ended.exchange(true)) {
+    waiting_.erase(task->GetQueueKey());
+    streaming_.erase(task->GetQueueKey());
+    tasks_.erase(task->request.task_id());
+  }
+  ReleaseMemory(*task);
+}
+
+// Each lease lasts until no other thread can use its memory. Those threads then report to the loop,
+// which calls this again.
+void TaskRunner::ReleaseMemory(Task& task) {
+  if (task.is_computing) return;
+  task.execution = nullptr;
+  for (const LeaseId lease : std::exchange(task.key_leases, {})) caches_.keys.Release(lease);
+  if (task.pending_read_count > 0) return;
+  task.inputs = {};
+  if (task.scratch_lease) caches_.workspace.Release(*std::exchange(task.scratch_lease, {}));
+  if (task.is_storing) return;
+  task.kept_values.clear();
+  if (task.output_lease) caches_.workspace.Release(*std::exchange(task.output_lease, {}));
+}
+
+void TaskRunner::CancelTask(uint64_t task_id) {
+  caches_.values.Drop(task_id);
+  const auto found = tasks_.find(task_id);
+  if (found != tasks_.end()) EndTask(TaskPointer(found->second));
+}
+
+void TaskRunner::CancelAllTasks() {
+  caches_.values.DropIf([](const v1::GenerationIdentity& /*identity*/) { return true; });
+  for (const auto& [id, task] : std::exchange(tasks_, {})) EndTask(task);
+}
+
+void TaskRunner::FailRetiredTasks() {
+  caches_.values.DropIf([this](const v1::GenerationIdentity& identity) {
+    return !caches_.keys.CheckGeneration(identity).ok();
+  });
+  const auto tasks = tasks_;
+  for (const auto& [id, task] : tasks) {
+    const absl::Status status = caches_.keys.CheckGeneration(task->request.header().identity());
+    if (!status.ok()) FinishTask(task, status);
+  }
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,270 @@
+#include "worker/task_schedule.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/byte_size.h"
+#include "compiler/plan.h"
+#include "worker/transfer_budget.h"
+
+namespace keylease::worker {
+namespace {
+
+// Ways to run a task, from the fastest to the one with the least workspace.
+enum class Strategy { kCacheConstants, kEncodePerOperation, kSplitHoistedOperations };
+
+// Each step copies the values that enter it, so short stages are joined up to this estimated time.
+constexpr double kMinStepCostUs = 1000;
+
+template <typename Indexes>
+bool AreBelow(const Indexes& indexes, int limit) {
+  return std::all_of(indexes.begin(), indexes.end(),
+                     [limit](uint32_t index) { return index < static_cast<uint32_t>(limit); });
+}
+
+absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
+  const v1::Plan& plan = loaded.message;
+  if (task.header().plan_digest() != loaded.digest) {
+    return MakeError(ErrorCode::kPlanMismatch, "the job was encrypted for another plan");
+  }
+  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, task.header().record_count()));
+  const auto& stages = task.stages();
+  const auto has_known_values = [&plan](const v1::IntermediateSource& source) {
+    return AreBelow(source.values(), plan.values_size());
+  };
+  const bool is_valid =
+      !stages.empty() && AreBelow(stages, plan.stages_size()) &&
+      std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end() &&
+      (*stages.rbegin() + 1 == static_cast<uint32_t>(plan.stages_size())) !=
+          task.result_name().empty() &&
+      task.part_index() < compiler::GetPartCount(plan, task.header().record_count()) &&
+      AreBelow(task.kept_values(), plan.values_size()) &&
+      std::all_of(task.intermediates().begin(), task.intermediates().end(), has_known_values);
+  if (is_valid) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the stages, values, part_index or result_name of task {} do not match its plan",
+                  task.task_id()));
+}
+
+class ScheduleBuilder {
+ public:
+  ScheduleBuilder(const v1::Task& task, const Program& program, const WorkerOptions& options)
+      : task_(task), program_(program), plan_(program.plan->message), options_(options) {}
+
+  absl::StatusOr<TaskSchedule> Build() {
+    KL_RETURN_IF_ERROR(SelectKeys());
+    if (!plan_.stages(task_.stages(0)).is_per_batch()) {
+      schedule_.chunk_count =
+          compiler::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
+    }
+    schedule_.output_bytes = CountOutputBytes();
+    const uint64_t budget = options_.task_workspace_bytes;
+    for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
+                                    Strategy::kSplitHoistedOperations}) {
+      if (ApplyStrategy(strategy) <= budget) return std::move(schedule_);
+    }
+    const uint64_t needed_bytes = schedule_.scratch_bytes + schedule_.output_bytes;
+    if (needed_bytes > options_.max_task_workspace_bytes) {
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("the job needs {} of workspace, but a worker has at most {} for one task; "
+                      "submit fewer records or raise --workspace-budget",
+                      FormatByteSize(needed_bytes),
+                      FormatByteSize(options_.max_task_workspace_bytes)));
+    }
+    // Taking the whole workspace makes the task run alone.
+    schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
+    schedule_.scratch_bytes = budget - schedule_.output_bytes;
+    return std::move(schedule_);
+  }
+
+ private:
+  absl::Status SelectKeys() {
+    const bool has_slices = task_.lease_mode() == v1::LEASE_MODE_SLICES;
+    if (task_.lease_mode() != v1::LEASE_MODE_STREAMED) {
+      KL_RETURN_IF_ERROR(FindStageKeys(/*takes_whole_keys=*/!has_slices));
+      if (task_.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+        for (const KeyRequirement& key : program_.keyset->ListKeys()) {
+          MergeRequirement(key, schedule_.keys);
+        }
+      }
+      if (SumResidentBytes(schedule_.keys) <= options_.key_budget_bytes) return absl::OkStatus();
+    }
+    schedule_.is_streamed = true;
+    KL_RETURN_IF_ERROR(FindStageKeys(/*takes_whole_keys=*/false));
+    for (int position = 0; position < task_.stages_size(); ++position) {
+      const uint64_t key_bytes = SumResidentBytes(stage_keys_[position]);
+      if (key_bytes <= options_.key_budget_bytes) continue;
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("node '{}' reads {} of keys in one operation, but a worker's key budget is "
+                      "{}; use smaller parameters or raise --key-budget",
+                      plan_.stages(task_.stages(position)).name(), FormatByteSize(key_bytes),
+                      FormatByteSize(options_.key_budget_bytes)));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status FindStageKeys(bool takes_whole_keys) {
+    stage_keys_.clear();
+    schedule_.keys.clear();
+    for (const uint32_t stage : task_.stages()) {
+      std::vector<KeyRequirement>& keys = stage_keys_.emplace_back();
+      for (const v1::KeySlice& slice : plan_.stages(stage).keys()) {
+        KL_ASSIGN_OR_RETURN(KeyRequirement key, program_.keyset->FindKey(slice));
+        if (takes_whole_keys) key.limb_count = key.key->prefix_bytes.size();
+        MergeRequirement(key, schedule_.keys);
+        keys.push_back(std::move(key));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns the workspace that the task then needs.
+  uint64_t ApplyStrategy(Strategy strategy) {
+    GroupStages(strategy);
+    const uint64_t live_bytes = MarkDeadValues();
+    uint64_t step_bytes = 0;
+    uint64_t cached_bytes = 0;
+    schedule_.cached_constant_stages.clear();
+    for (const Step& step : schedule_.steps) {
+      uint64_t peak_bytes = 0;
+      uint64_t added_bytes = 0;
+      for (const uint32_t index : step.stages) {
+        const v1::Stage& stage = plan_.stages(index);
+        peak_bytes = std::max(peak_bytes, stage.workspace_bytes());
+        if (strategy == Strategy::kCacheConstants) {
+          schedule_.cached_constant_stages.push_back(index);
+          cached_bytes += stage.constant_bytes();
+        } else {
+          added_bytes += stage.constant_bytes();
+        }
+      }
+      added_bytes += SumMemoryBytes(plan_.stages(step.stages.front()).input_values()) +
+                     SumMemoryBytes(plan_.stages(step.stages.back()).output_values());
+      step_bytes = std::max(step_bytes, peak_bytes + added_bytes);
+    }
+    const uint64_t idle_chunk_count =
+        schedule_.is_streamed && schedule_.chunk_count > 0 ? schedule_.chunk_count - 1 : 0;
+    schedule_.scratch_bytes = step_bytes + idle_chunk_count * live_bytes + CountInputBytes();
+    return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
+  }
+
+  void GroupStages(Strategy strategy) {
+    std::vector<Step>& steps = schedule_.steps;
+    steps.clear();
+    schedule_.chunk_step_count = 0;
+    for (int position = 0; position < task_.stages_size(); ++position) {
+      const v1::Stage& stage = plan_.stages(task_.stages(position));
+      if (steps.empty() || !CanJoinStep(steps.back(), position, strategy)) {
+        steps.push_back({.is_per_batch = stage.is_per_batch()});
+        if (!stage.is_per_batch()) ++schedule_.chunk_step_count;
+      }
+      Step& step = steps.back();
+      step.stages.push_back(task_.stages(position));
+      step.cost_us += stage.cost_us();
+      for (const KeyRequirement& key : stage_keys_[position]) MergeRequirement(key, step.keys);
+    }
+  }
+
+  bool CanJoinStep(const Step& step, int position, Strategy strategy) const {
+    const v1::Stage& stage = plan_.stages(task_.stages(position));
+    if (strategy == Strategy::kSplitHoistedOperations ||
+        step.is_per_batch != stage.is_per_batch() ||
+        step.stages.back() + 1 != task_.stages(position)) {
+      return false;
+    }
+    // Half the budget is left for the next step, whose keys arrive while this one computes.
+    if (schedule_.is_streamed &&
+        SumResidentBytes(step.keys) + SumResidentBytes(stage_keys_[position]) >
+            options_.key_budget_bytes / 2) {
+      return false;
+    }
+    return stage.split_cost_us() > 0 ||
+           (strategy == Strategy::kCacheConstants && step.cost_us < kMinStepCostUs);
+  }
+
+  // Returns the most bytes of one chunk that are live between two steps.
+  uint64_t MarkDeadValues() {
+    std::vector<bool> is_read_later(plan_.values_size());
+    uint64_t live_bytes = 0;
+    uint64_t peak_bytes = 0;
+    for (auto step = schedule_.steps.rbegin(); step != schedule_.steps.rend(); ++step) {
+      for (auto stage = step->stages.rbegin(); stage != step->stages.rend(); ++stage) {
+        for (const uint32_t value : plan_.stages(*stage).output_values()) {
+          if (is_read_later[value]) {
+            live_bytes -= plan_.values(value).memory_bytes();
+          } else {
+            step->dead_values.push_back(value);
+          }
+        }
+        for (const uint32_t value : plan_.stages(*stage).input_values()) {
+          if (is_read_later[value]) continue;
+          is_read_later[value] = true;
+          live_bytes += plan_.values(value).memory_bytes();
+          step->dead_values.push_back(value);
+        }
+      }
+      peak_bytes = std::max(peak_bytes, live_bytes);
+    }
+    return peak_bytes;
+  }
+
+  template <typename Indexes>
+  uint64_t SumMemoryBytes(const Indexes& values) const {
+    uint64_t byte_count = 0;
+    for (const uint32_t value : values) byte_count += plan_.values(value).memory_bytes();
+    return byte_count;
+  }
+
+  uint64_t GetSerializedBytes(uint32_t value) const {
+    const uint64_t count = program_.plan->is_batch_value[value] ? 1 : schedule_.chunk_count;
+    return count * plan_.values(value).wire_bytes();
+  }
+
+  // The serialized inputs, and the sums over chunks and parts.
+  uint64_t CountInputBytes() const {
+    uint64_t byte_count = kTransferCopyCount * task_.input().size();
+    std::vector<bool> is_counted(plan_.values_size());
+    for (const v1::IntermediateSource& source : task_.intermediates()) {
+      for (const uint32_t value : source.values()) {
+        if (!is_counted[value]) byte_count += kTransferCopyCount * GetSerializedBytes(value);
+        is_counted[value] = true;
+      }
+    }
+    for (const v1::PlanValue& value : plan_.values()) {
+      if (value.is_summed_over_batch()) byte_count += 2 * value.memory_bytes();
+    }
+    return byte_count;
+  }
+
+  uint64_t CountOutputBytes() const {
+    uint64_t byte_count = 0;
+    for (const uint32_t value : task_.kept_values()) byte_count += GetSerializedBytes(value);
+    if (task_.result_name().empty()) return byte_count;
+    for (const v1::PlanOutput& output : plan_.outputs()) {
+      byte_count += kTransferCopyCount * GetSerializedBytes(output.value_index());
+    }
+    return byte_count;
+  }
+
+  const v1::Task& task_;
+  const Program& program_;
+  const v1::Plan& plan_;
+  const WorkerOptions& options_;
+  // By position in the task's stages.
+  std::vector<std::vector<KeyRequirement>> stage_keys_;
+  TaskSchedule schedule_;
+};
+
+}  // namespace
+
+absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& program,
+                                          const WorkerOptions& options) {
+  KL_RETURN_IF_ERROR(ValidateTask(task, *program.plan));
+  return ScheduleBuilder(task, program, options).Build();
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,51 @@
+// What a task runs, in which groups, and how much memory that takes.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "worker/catalog.h"
+
+namespace keylease::worker {
+
+// Stages that run in one call of the executor. A task can be preempted between steps only.
+struct Step {
+  std::vector<uint32_t> stages;
+  bool is_per_batch = false;
+  // Estimated, for one chunk.
+  double cost_us = 0;
+  // Must be resident before the step starts.
+  std::vector<KeyRequirement> keys;
+  // The values that no later step of the task reads.
+  std::vector<uint32_t> dead_values;
+};
+
+struct TaskSchedule {
+  // The per-chunk steps come first.
+  std::vector<Step> steps;
+  size_t chunk_step_count = 0;
+  // Zero if all steps are per batch.
+  uint32_t chunk_count = 0;
+
+  // A streamed task leases each step's keys separately, and runs that step on all chunks before it
+  // releases them. Any other task leases `keys` once, and finishes each chunk before the next, so
+  // that only one chunk's values are in memory.
+  bool is_streamed = false;
+  // In order of first use.
+  std::vector<KeyRequirement> keys;
+
+  // The stages whose constants the task leases from the cache. Other constants are encoded for each
+  // operation, and `scratch_bytes` includes them.
+  std::vector<uint32_t> cached_constant_stages;
+  // Held until the task has computed.
+  uint64_t scratch_bytes = 0;
+  // Held until the result is stored, or the kept values are released or spilled.
+  uint64_t output_bytes = 0;
+};
+
+// Validates `task` against its plan. Returns the fastest schedule that fits the budgets, or
+// EXCEEDS_BUDGET if a stage by itself does not fit.
+absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& program,
+                                          const WorkerOptions& options);
+
+}  // namespace keylease::worker

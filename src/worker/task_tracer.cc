@@ -1,0 +1,89 @@
+#include "worker/task_tracer.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "common/metrics.h"
+
+namespace keylease::worker {
+namespace {
+
+// The trace is stored with the job's record, so its size is bounded.
+constexpr int kMaxTracedKeyCount = 16;
+
+prometheus::Counter& GetTaskCounter(const std::string& outcome) {
+  return GetCounter("worker_tasks_total", "Finished tasks", {{"outcome", outcome}});
+}
+
+prometheus::Histogram& GetPhaseHistogram(const std::string& phase) {
+  return GetDurationHistogram("worker_task_seconds", "Time of one task in each phase",
+                              {{"phase", phase}});
+}
+
+struct TaskMetrics {
+  prometheus::Counter& succeeded = GetTaskCounter("succeeded");
+  prometheus::Counter& failed = GetTaskCounter("failed");
+  prometheus::Histogram& queue = GetPhaseHistogram("queue");
+  prometheus::Histogram& fetch = GetPhaseHistogram("fetch");
+  prometheus::Histogram& compute = GetPhaseHistogram("compute");
+  prometheus::Histogram& store = GetPhaseHistogram("store");
+};
+
+// Returns the duration in microseconds.
+uint64_t ObserveDuration(TaskTracer::Clock::duration duration, prometheus::Histogram& histogram) {
+  duration = std::max(duration, TaskTracer::Clock::duration::zero());
+  histogram.Observe(std::chrono::duration<double>(duration).count());
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
+}  // namespace
+
+void TaskTracer::EnterPhase(Phase phase) {
+  const Clock::time_point now = Clock::now();
+  durations_[static_cast<size_t>(phase_)] += now - phase_start_;
+  phase_ = phase;
+  phase_start_ = now;
+}
+
+void TaskTracer::RecordSchedule(const TaskSchedule& schedule) {
+  trace_.set_leased_key_bytes(SumResidentBytes(schedule.keys));
+  for (const KeyRequirement& requirement : schedule.keys) {
+    trace_.set_whole_key_bytes(trace_.whole_key_bytes() + requirement.key->top_level_bytes);
+  }
+}
+
+void TaskTracer::RecordFetchedKey(const KeyRequirement& requirement, const KeyTraffic& traffic) {
+  trace_.set_store_key_bytes(trace_.store_key_bytes() + traffic.store_bytes);
+  trace_.set_peer_key_bytes(trace_.peer_key_bytes() + traffic.peer_bytes);
+  if (traffic.store_bytes + traffic.peer_bytes == 0) return;
+  if (trace_.fetched_keys_size() == kMaxTracedKeyCount) return;
+  v1::KeySlice& slice = *trace_.add_fetched_keys() = requirement.key->entry.slice();
+  slice.set_limb_count(requirement.limb_count);
+}
+
+v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& status,
+                                 Clock::duration compute_time) {
+  static const TaskMetrics metrics;
+  EnterPhase(phase_);
+  const auto [fetch_time, queue_time, store_time] = durations_;
+  trace_.set_queue_us(ObserveDuration(queue_time - compute_time, metrics.queue));
+  trace_.set_fetch_us(ObserveDuration(fetch_time, metrics.fetch));
+  trace_.set_compute_us(ObserveDuration(compute_time, metrics.compute));
+  trace_.set_store_us(ObserveDuration(store_time, metrics.store));
+  (status.ok() ? metrics.succeeded : metrics.failed).Increment();
+  if (!status.ok()) *trace_.mutable_error() = ToErrorProto(status);
+  LogEvent(status.ok() ? LogLevel::kDebug : LogLevel::kWarning,
+           status.ok() ? "task_succeeded" : "task_failed",
+           {{"tenant", task.header().identity().tenant()},
+            {"job_id", task.header().job_id()},
+            {"part_index", task.part_index()},
+            {"queue_us", trace_.queue_us()},
+            {"fetch_us", trace_.fetch_us()},
+            {"compute_us", trace_.compute_us()},
+            {"store_us", trace_.store_us()},
+            {"fetched_key_bytes", trace_.store_key_bytes() + trace_.peer_key_bytes()},
+            {"error", status}});
+  return std::move(trace_);
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,45 @@
+// A fixed number of threads that run functions in order of rank.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace keylease::worker {
+
+// Thread-safe.
+class ThreadPool {
+ public:
+  // `name` appears in profiles and has at most 15 characters.
+  ThreadPool(const std::string& name, size_t thread_count);
+  ~ThreadPool() { Stop(); }
+
+  // The lowest rank runs first, and equal ranks run in the order of posting.
+  void Post(uint64_t rank, std::function<void()> function);
+
+  // Whether a function of a lower rank is waiting for a thread.
+  bool HasWorkBefore(uint64_t rank) const;
+
+  // Functions that block must return when this is triggered.
+  std::stop_token GetStopToken() const { return stop_source_.get_token(); }
+
+  // Waits for the running functions. Queued and later functions never run.
+  void Stop();
+
+ private:
+  void Run();
+
+  std::stop_source stop_source_;
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::multimap<uint64_t, std::function<void()>> queue_;  // Guarded by mutex_.
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace keylease::worker

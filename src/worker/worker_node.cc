@@ -1,0 +1,244 @@
+#include "worker/worker_node.h"
+
+#include <malloc.h>
+
+#include <atomic>
+#include <mutex>
+#include <random>
+
+#include "ckks/memory_pool.h"
+#include "common/coordinator_link.h"
+#include "common/logging.h"
+#include "common/metrics.h"
+#include "store/quorum_client.h"
+#include "worker/peer_service.h"
+#include "worker/prefetcher.h"
+
+namespace keylease::worker {
+namespace {
+
+constexpr std::chrono::seconds kMetricsInterval{1};
+
+// Only transfer buffers and messages use malloc. One arena reuses them across all threads, where
+// an arena per thread would each retain its own peak. Fixed thresholds keep a freed buffer mapped
+// for the next task, which then takes no page faults.
+void ConfigureAllocators(const WorkerOptions& options) {
+  ckks::SetMaxIdleBytes(options.idle_block_bytes);
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 32 << 20);
+}
+
+uint64_t GenerateIncarnation() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+class WorkerNode final : public Node {
+ public:
+  WorkerNode(const v1::NodeConfig& config, const WorkerOptions& options, const TlsContext& tls,
+             std::shared_ptr<store::StoreClient> stores)
+      : description_(config.node()),
+        options_(options),
+        stores_(std::move(stores)),
+        peers_(tls),
+        compute_threads_("compute", options.thread_count),
+        caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
+        link_(tls, GetCoordinatorAddresses(config, config.node().cell()),
+              &v1::Coordinator::StubInterface::async_interface::AttachWorker, MakeLinkHandlers()) {}
+
+  ~WorkerNode() override {
+    link_.Stop();
+    server_ = nullptr;
+    loop_.Stop();
+    compute_threads_.Stop();
+    key_threads_.Stop();
+    value_threads_.Stop();
+    // Pending operations call back into the other members.
+    stores_ = nullptr;
+  }
+
+  absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
+    stores_->SetGroups(GetStoreGroups(config));
+    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {&peer_service_}));
+    loop_.PostPeriodically(kMetricsInterval, [this] { UpdateMetrics(); });
+    link_.Start();
+    return absl::OkStatus();
+  }
+
+  void FillStatus(v1::NodeStatus& status) const override {
+    status.set_serving(link_.IsAttached());
+    if (!status.serving()) status.set_detail("not attached to a coordinator");
+    status.set_key_budget_bytes(options_.key_budget_bytes);
+    const std::lock_guard lock(usage_mutex_);
+    status.set_resident_key_bytes(usage_.resident_key_bytes());
+    status.set_peak_key_bytes(usage_.peak_key_bytes());
+    status.set_fetched_key_bytes(usage_.total_store_key_bytes() + usage_.total_peer_key_bytes());
+  }
+
+ private:
+  using Link = CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator>;
+
+  Link::Handlers MakeLinkHandlers() {
+    return {
+        .on_attach = [this] { loop_.Post([this, stream = ++stream_count_] { Attach(stream); }); },
+        .on_message =
+            [this](v1::CoordinatorToWorker& message) {
+              if (message.ByteSizeLong() == 0) return;
+              loop_.Post([this, owned = std::move(message)]() mutable { HandleMessage(owned); });
+            },
+        .on_detach =
+            [this] {
+              ++stream_count_;
+              loop_.Post([this] { Detach(); });
+            }};
+  }
+
+  // Sends nothing if the stream that the loop knows has ended, even if another has replaced it.
+  template <typename Append>
+  void Send(Append append) {
+    link_.Send([&](v1::WorkerToCoordinator& message) {
+      if (attached_stream_ == stream_count_) append(message);
+    });
+  }
+
+  void Attach(uint64_t stream) {
+    attached_stream_ = stream;
+    report_.Clear();
+    v1::WorkerHello hello;
+    hello.set_name(description_.name());
+    hello.set_address(description_.address());
+    hello.set_incarnation(incarnation_);
+    hello.set_key_budget_bytes(options_.key_budget_bytes);
+    hello.set_workspace_budget_bytes(options_.workspace_budget_bytes);
+    hello.set_max_task_workspace_bytes(options_.max_task_workspace_bytes);
+    hello.set_thread_count(options_.thread_count);
+    caches_.keys.ListResidentKeys(hello);
+    caches_.workspace.ListResidentConstants(hello);
+    *hello.mutable_usage() = usage_;
+    LogEvent(LogLevel::kInfo, "worker_attached", {{"resident_key_count", hello.keys_size()}});
+    Send([&hello](v1::WorkerToCoordinator& message) { message.mutable_hello()->Swap(&hello); });
+  }
+
+  void Detach() {
+    LogEvent(LogLevel::kInfo, "worker_detached");
+    tasks_.CancelAllTasks();
+    prefetcher_.EndAllPrefetches();
+  }
+
+  void HandleMessage(v1::CoordinatorToWorker& message) {
+    if (!message.store_groups().empty()) {
+      stores_->SetGroups({message.store_groups().begin(), message.store_groups().end()});
+    }
+    if (!message.floors().empty()) ApplyFloors(message);
+    v1::WorkerCommand& command = *message.mutable_command();
+    caches_.keys.SetEvictionPolicy(command.eviction_policy());
+    caches_.workspace.SetEvictionPolicy(command.eviction_policy());
+    for (const std::string& digest : command.demoted_key_digests()) caches_.keys.Demote(digest);
+    for (v1::Task& task : *command.mutable_tasks()) tasks_.StartTask(std::move(task));
+    for (v1::Prefetch& prefetch : *command.mutable_prefetches()) {
+      prefetcher_.StartPrefetch(std::move(prefetch));
+    }
+    for (const uint64_t id : command.cancelled_task_ids()) tasks_.CancelTask(id);
+    for (const uint64_t id : command.released_task_ids()) caches_.values.Drop(id);
+  }
+
+  void ApplyFloors(const v1::CoordinatorToWorker& message) {
+    for (const v1::GenerationFloor& floor : message.floors()) {
+      caches_.keys.RaiseGenerationFloor(floor.tenant(), floor.generation());
+    }
+    tasks_.FailRetiredTasks();
+    prefetcher_.EndRetiredPrefetches();
+    caches_.keys.DropRetiredKeys();
+    SendReport();
+    Send([&message](v1::WorkerToCoordinator& reply) {
+      reply.mutable_applied_floors()->MergeFrom(message.floors());
+    });
+  }
+
+  void FinishBatch() {
+    tasks_.AdmitTasks();
+    if (prefetcher_.YieldToTasks()) tasks_.AdmitTasks();
+    SendReport();
+  }
+
+  void SendReport() {
+    {
+      const std::lock_guard lock(usage_mutex_);
+      caches_.keys.FillUsage(usage_);
+      caches_.workspace.FillUsage(usage_);
+    }
+    if (report_.ByteSizeLong() == 0) return;
+    *report_.add_usage() = usage_;
+    Send(
+        [this](v1::WorkerToCoordinator& message) { message.mutable_report()->MergeFrom(report_); });
+    report_.Clear();
+  }
+
+  void UpdateMetrics() const {
+    const auto set_memory = [](const char* kind, uint64_t byte_count) {
+      GetGauge("worker_memory_bytes", "Budgets and their use", {{"kind", kind}})
+          .Set(static_cast<double>(byte_count));
+    };
+    set_memory("key_budget", options_.key_budget_bytes);
+    set_memory("resident_keys", usage_.resident_key_bytes());
+    set_memory("leased_keys", usage_.leased_key_bytes());
+    set_memory("peak_keys", usage_.peak_key_bytes());
+    set_memory("workspace_budget", options_.workspace_budget_bytes);
+    set_memory("workspace", usage_.workspace_bytes());
+    const auto set_traffic = [](const char* source, uint64_t total_bytes) {
+      prometheus::Counter& counter =
+          GetCounter("worker_fetched_key_bytes_total", "Key bytes received", {{"source", source}});
+      counter.Increment(static_cast<double>(total_bytes) - counter.Value());
+    };
+    set_traffic("store", usage_.total_store_key_bytes());
+    set_traffic("peer", usage_.total_peer_key_bytes());
+  }
+
+  const v1::NodeDescription description_;
+  const WorkerOptions options_;
+  const uint64_t incarnation_ = GenerateIncarnation();
+
+  // The loop is the only writer, so it reads without the lock.
+  mutable std::mutex usage_mutex_;
+  v1::WorkerUsage usage_;
+  // Incremented when a stream to a coordinator starts or ends.
+  std::atomic<uint64_t> stream_count_ = 0;
+  uint64_t attached_stream_ = 0;
+
+  std::shared_ptr<store::StoreClient> stores_;
+  PeerClient peers_;
+  ThreadPool compute_threads_;
+  ThreadPool key_threads_{"key-transfer", kKeyThreadCount};
+  ThreadPool value_threads_{"value-transfer", kValueThreadCount};
+  v1::WorkerReport report_;
+  EventLoop loop_{[this] { FinishBatch(); }};
+  const Environment environment_{options_,         loop_,        *stores_,       peers_,
+                                 compute_threads_, key_threads_, value_threads_, report_};
+  Caches caches_;
+  TaskRunner tasks_{environment_, caches_, description_.address()};
+  Prefetcher prefetcher_{environment_, caches_, tasks_};
+  PeerService peer_service_{environment_, caches_.keys, caches_.values};
+  Link link_;
+  std::unique_ptr<NodeServer> server_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> StartWorker(const v1::NodeConfig& config) {
+  KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
+  ConfigureAllocators(options);
+  KL_ASSIGN_OR_RETURN(auto stores, store::CreateStoreClient(config.tls()));
+  return StartWorkerWithStores(config, std::move(stores));
+}
+
+absl::StatusOr<std::unique_ptr<Node>> StartWorkerWithStores(
+    const v1::NodeConfig& config, std::shared_ptr<store::StoreClient> stores) {
+  KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+  auto node = std::make_unique<WorkerNode>(config, options, tls, std::move(stores));
+  KL_RETURN_IF_ERROR(node->Start(config, tls));
+  return node;
+}
+
+}  // namespace keylease::worker

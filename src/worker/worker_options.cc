@@ -1,0 +1,63 @@
+#include "worker/worker_options.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+
+#include "common/status.h"
+
+namespace keylease::worker {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr uint64_t kMinDefaultWorkspaceBytes = 64 * kMebibyte;
+constexpr uint64_t kMaxOversizedTaskBytes = 4096 * kMebibyte;
+constexpr uint64_t kMaxTransferBytes = 64 * kMebibyte;
+constexpr uint64_t kMaxIdleBlockBytes = 512 * kMebibyte;
+
+uint32_t CountAllowedCpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+absl::Status ApplyTuning(const std::string& name, const std::string& value,
+                         WorkerOptions& options) {
+  if (name == "worker.key_storage") {
+    KL_ASSIGN_OR_RETURN(options.key_storage, ckks::ParseKeyStorage(value));
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("unknown tuning entry '{}'; workers have worker.key_storage", name));
+}
+
+}  // namespace
+
+absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& config) {
+  const v1::NodeDescription& node = config.node();
+  if (node.key_budget_bytes() == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("key_budget_bytes of worker {} must be positive", node.name()));
+  }
+  WorkerOptions options;
+  options.key_budget_bytes = node.key_budget_bytes();
+  options.thread_count = node.thread_count() > 0 ? node.thread_count() : CountAllowedCpus();
+
+  const bool is_default = node.workspace_budget_bytes() == 0;
+  const uint64_t budget = is_default
+                              ? std::max(node.key_budget_bytes() / 3, kMinDefaultWorkspaceBytes)
+                              : node.workspace_budget_bytes();
+  options.workspace_budget_bytes = budget;
+  options.transfer_bytes = std::min(budget / 16, kMaxTransferBytes);
+  options.idle_block_bytes = std::min(budget / 8, kMaxIdleBlockBytes);
+  options.task_workspace_bytes = budget - 2 * options.transfer_bytes - options.idle_block_bytes;
+  options.max_task_workspace_bytes =
+      std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
+
+  for (const auto& [name, value] : config.settings().tuning()) {
+    if (name.starts_with("worker.")) KL_RETURN_IF_ERROR(ApplyTuning(name, value, options));
+  }
+  return options;
+}
+
+}  // namespace keylease::worker

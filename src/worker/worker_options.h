@@ -1,0 +1,32 @@
+// A worker's settings, with the defaults applied.
+#pragma once
+
+#include <cstdint>
+
+#include "ckks/resident_key.h"
+#include "keylease/v1/node.pb.h"
+
+namespace keylease::worker {
+
+struct WorkerOptions {
+  // Tuning entries that start with "worker." belong to the worker; an unknown one is an error.
+  static absl::StatusOr<WorkerOptions> FromConfig(const v1::NodeConfig& config);
+
+  uint64_t key_budget_bytes = 0;
+  uint64_t workspace_budget_bytes = 0;
+  uint32_t thread_count = 0;
+
+  // The workspace budget is the sum of `task_workspace_bytes`, `idle_block_bytes` and twice
+  // `transfer_bytes`, which limits the buffers of key transfers and, separately, of served peers.
+  uint64_t task_workspace_bytes = 0;
+  uint64_t idle_block_bytes = 0;
+  uint64_t transfer_bytes = 0;
+  // A task that needs more than `task_workspace_bytes` and at most this much runs alone. The two
+  // are equal if the operator has set the workspace budget.
+  uint64_t max_task_workspace_bytes = 0;
+
+  // "worker.key_storage".
+  ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
+};
+
+}  // namespace keylease::worker

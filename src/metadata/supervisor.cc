@@ -249,21 +249,27 @@ absl::Status Supervisor::HandleMissingQuorum() {
   }
   const std::vector<v1::MemberState> peer_states = FetchPeerStates();
   const Peer* const quorum_peer = FindPeerWithQuorum(peer_states);
-  const bool is_learner = run_->learner_id != 0 && !run_->had_quorum;
-  const auto stopped_count =
-      absl::c_count_if(peer_states, [](const v1::MemberState& state) { return !state.running(); });
   if (peer_states.size() < peers_.size() && quorum_peer == nullptr) {
     run_->stall_start_time = Clock::now();
-  } else if (quorum_peer == nullptr &&
-             (is_learner ? stopped_count > 0 : run_->had_quorum && stopped_count == 2)) {
+  } else if (quorum_peer == nullptr && IsQuorumImpossible(peer_states)) {
     StopEtcd("the running members cannot form a quorum");
   } else if (Clock::now() - run_->stall_start_time > kStallTimeout * (1 << stall_count_)) {
     stall_count_ = std::min(stall_count_ + 1, kMaxStallDoublings);
     StopEtcd("it has not reached a quorum");
-  } else if (is_learner && quorum_peer != nullptr) {
+  } else if (run_->IsLearner() && quorum_peer != nullptr) {
     return AddContext(MaybePromote(*quorum_peer), "catching up as a learner");
   }
   return MakeWaitingStatus("etcd has no quorum");
+}
+
+bool Supervisor::IsQuorumImpossible(const std::vector<v1::MemberState>& peer_states) const {
+  if (run_->mode == EtcdStartMode::kSoleVoter) return false;
+  // A peer whose token is in this member's plan is about to start.
+  const v1::RestartPlan plan = GetState(false).plan();
+  const size_t absent_count = absl::c_count_if(peer_states, [&](const v1::MemberState& state) {
+    return !state.running() && !IsPlanFor(plan, state);
+  });
+  return run_->IsLearner() ? absent_count > 0 : absent_count == peers_.size();
 }
 
 absl::Status Supervisor::MaybePromote(const Peer& peer) {

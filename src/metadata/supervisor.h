@@ -63,6 +63,8 @@ class Supervisor {
     // For kJoin: the member to promote once it has applied `catch_up_index`.
     uint64_t learner_id = 0;
     uint64_t catch_up_index = 0;
+
+    bool IsLearner() const { return mode == EtcdStartMode::kJoin && !had_quorum; }
   };
 
   void Run(const std::stop_token& stop_token);
@@ -72,6 +74,7 @@ class Supervisor {
   absl::Status HandleMissingQuorum();
   absl::Status HandleQuorum();
 
+  bool IsQuorumImpossible(const std::vector<v1::MemberState>& peer_states) const;
   absl::Status Rejoin(const Peer& peer);
   absl::Status MaybePromote(const Peer& peer);
   absl::Status MaybeRestartCluster(const std::vector<v1::MemberState>& peer_states);

@@ -1,0 +1,108 @@
+// Prints the figures of journal/metadata-session.md and journal/metadata-restarts.md.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <semaphore>
+#include <thread>
+
+#include "metadata/etcd_client.h"
+#include "tests/metadata/metadata_fixture.h"
+
+namespace keylease::metadata {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kValueBytes = 256;
+constexpr size_t kLiveRecordCount = 50'000;
+
+template <typename Action>
+double MeasureSeconds(Action action) {
+  const Clock::time_point start_time = Clock::now();
+  action();
+  return std::chrono::duration<double>(Clock::now() - start_time).count();
+}
+
+class SessionBenchmark : public MetadataFixture {
+ protected:
+  // Each commit puts a new record and deletes an old one, as the coordinator does for jobs.
+  void RunLoad(CellSession& session, int window, double max_rate, double duration_s) {
+    std::counting_semaphore<> permits(window);
+    std::vector<double> latencies_ms;
+    const Clock::time_point start_time = Clock::now();
+    for (size_t count = 0; Clock::now() - start_time < std::chrono::duration<double>(duration_s);
+         ++count) {
+      std::this_thread::sleep_until(start_time + std::chrono::duration<double>(count / max_rate));
+      permits.acquire();
+      ++sequence_;
+      session.Commit(
+          {Mutation::Put(fmt::format("job/{:012}", sequence_ + kLiveRecordCount),
+                         std::string(kValueBytes, 'x')),
+           Mutation::Delete(fmt::format("job/{:012}", sequence_))},
+          [&, commit_time = Clock::now()](const absl::Status& status) {
+            EXPECT_EQ(status, absl::OkStatus());
+            latencies_ms.push_back(
+                std::chrono::duration<double, std::milli>(Clock::now() - commit_time).count());
+            permits.release();
+          });
+    }
+    ASSERT_EQ(CommitAndWait(session, {}), absl::OkStatus());
+    std::sort(latencies_ms.begin(), latencies_ms.end());
+    fmt::print("window {}: {:.0f} mutations/s, p50 {:.1f} ms, p99 {:.1f} ms, database {} MB\n",
+               window, 2 * latencies_ms.size() / duration_s, latencies_ms[latencies_ms.size() / 2],
+               latencies_ms[latencies_ms.size() * 99 / 100],
+               first_member_.GetStatus().value().database_size() / 1'000'000);
+  }
+
+  const EtcdClient first_member_{MakeConfig("reader").member_channels[0]};
+  size_t sequence_ = 0;
+};
+
+TEST_F(SessionBenchmark, Throughput) {
+  const auto session = BecomeLeader("coordinator-0");
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    for (const int window : {1, 64, 4096}) RunLoad(*session, window, 1e9, 3);
+  }
+}
+
+TEST_F(SessionBenchmark, SustainedLoadAndRestarts) {
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    {
+      const auto session = BecomeLeader("coordinator-0");
+      for (int period = 0; period < 3; ++period) RunLoad(*session, 4096, 10'000, 10);
+    }
+    fmt::print("takeover with snapshot: {:.2f} s\n", MeasureSeconds([&] { ReadCell(); }));
+    for (const auto& names : {std::vector<std::string>{members_[repetition]}, members_}) {
+      KillMembers(names);
+      fmt::print("restart of {} members: {:.2f} s\n", names.size(), MeasureSeconds([&] {
+                   StartMembers(names);
+                   WaitUntilServing(members_);
+                 }));
+    }
+  }
+}
+
+TEST_F(SessionBenchmark, Failover) {
+  CampaignConfig silent_config = MakeConfig("coordinator-1");
+  silent_config.heartbeat_interval = std::chrono::hours(1);
+  for (int repetition = 0; repetition < 5; ++repetition) {
+    const auto silent_leader = Campaign(silent_config, {}, {}).value();
+    std::unique_ptr<CellSession> session;
+    fmt::print("takeover from a silent leader: {:.2f} s\n",
+               MeasureSeconds([&] { session = BecomeLeader("coordinator-0"); }));
+    for (const int signal_number : {SIGSTOP, SIGKILL}) {
+      const std::string leader = cluster_.WaitForLeader(Role::kMetadata);
+      test::ThrowIfError(cluster_.processes().SignalNode(leader, signal_number));
+      fmt::print("commit after signal {} to the etcd leader: {:.2f} s\n", signal_number,
+                 MeasureSeconds([&] { test::ThrowIfError(CommitAndWait(*session, {})); }));
+      KillMembers({leader});
+      StartMembers({leader});
+      WaitUntilServing(members_);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace keylease::metadata

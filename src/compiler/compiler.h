@@ -38,6 +38,8 @@ enum class TransformVariant {
 struct CompileOptions {
   // The tenant's keys, as from GetManifestKeys. Without a value, the compiler chooses freely.
   std::optional<std::vector<v1::KeySlice>> available_keys;
+  // Slices that the tenant's other circuits read. The objective does not charge for them again.
+  std::vector<v1::KeySlice> shared_keys;
   Objective objective = Objective::kKeyAware;
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.

@@ -22,6 +22,8 @@ absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes);
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan);
 std::vector<v1::KeySlice> GetManifestKeys(const v1::Manifest& manifest);
 
+v1::KeySlice MakeKeySlice(v1::KeyRole role, uint32_t galois_element, size_t limb_count);
+
 // Appends `slice` to `keys`, or deepens the entry for the same key.
 void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys);
 // Whether `keys` has the key of `slice` on at least its limbs.

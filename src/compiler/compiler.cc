@@ -1,0 +1,198 @@
+#include "compiler/compiler.h"
+
+#include <array>
+#include <bit>
+
+#include "ckks/key_format.h"
+#include "common/format_version.h"
+#include "common/identifiers.h"
+#include "compiler/json_fields.h"
+#include "compiler/lowering.h"
+#include "compiler/plan.h"
+#include "compiler/plan_interface.h"
+#include "compiler/staging.h"
+
+namespace keylease::compiler {
+namespace {
+
+// How `max_error` is met. The compiler takes the first that works, which has the fewest limbs.
+struct Precision {
+  // The share of `max_error` for approximations. The rest is for noise and rounding.
+  double approximation_share;
+  int extra_scale_bits;
+};
+constexpr std::array<Precision, 9> kPrecisions = {
+    {{0.9, 0}, {0.9, 3}, {0.4, 0}, {0.4, 3}, {0.4, 8}, {0.4, 16}, {0.4, 24}, {0.4, 36}, {0.4, 48}}};
+
+class Compilation {
+ public:
+  Compilation(const Circuit& circuit, const FoldedCircuit& folded,
+              const ckks::Parameters& parameters, const CompileOptions& options)
+      : circuit_(circuit), folded_(folded), parameters_(parameters), options_(options) {}
+
+  // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
+  absl::StatusOr<v1::Plan> Run() {
+    KL_ASSIGN_OR_RETURN(size_t records_per_chunk, GetMaxRecordsPerChunk());
+    absl::StatusOr<v1::Plan> plan = CompileLayout(records_per_chunk);
+    while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && records_per_chunk > 1) {
+      records_per_chunk /= 2;
+      if (auto smaller = CompileLayout(records_per_chunk); smaller.ok()) plan = std::move(smaller);
+    }
+    if (plan.ok()) KL_RETURN_IF_ERROR(CheckKeysAvailable(*plan));
+    return plan;
+  }
+
+  // Whether the failure is one that other parameters may avoid.
+  bool DependsOnParameters() const { return depends_on_parameters_; }
+
+ private:
+  std::string GetNodeName(const Graph& graph, NodeId id) const {
+    return QuoteText(circuit_.nodes[graph.nodes[id].source].name);
+  }
+
+  absl::StatusOr<size_t> GetMaxRecordsPerChunk() {
+    size_t count = parameters_.GetSlotCount();
+    for (size_t index = 0; index < circuit_.nodes.size(); ++index) {
+      const CircuitNode& node = folded_.circuit.nodes[index];
+      if (index >= circuit_.input_count && folded_.use_counts[index] == 0) continue;
+      count = std::min(count, parameters_.GetSlotCount() / std::bit_ceil(node.length));
+      if (count > 0) continue;
+      depends_on_parameters_ = true;
+      return MakeCircuitError("node {} has length {}, but parameter set {} has {} slots",
+                              QuoteText(node.name), node.length, parameters_.GetName(),
+                              parameters_.GetSlotCount());
+    }
+    // Each doubling costs a sum over the batch one more rotation.
+    return circuit_.IsPerBatch() ? std::min<size_t>(count, std::bit_ceil(circuit_.max_records))
+                                 : count;
+  }
+
+  absl::StatusOr<v1::Plan> CompileLayout(size_t records_per_chunk) {
+    absl::StatusOr<Graph> graph;
+    double lowered_share = 0;
+    absl::Status failure;
+    for (const Precision& precision : kPrecisions) {
+      if (precision.approximation_share != lowered_share) {
+        lowered_share = precision.approximation_share;
+        graph = LowerCircuit(folded_, records_per_chunk, lowered_share * circuit_.max_error);
+      }
+      if (!graph.ok()) return failure.ok() ? graph.status() : failure;
+      depends_on_parameters_ = true;
+      Schedule schedule{AssignScales(*graph, parameters_, precision.extra_scale_bits)};
+      if (const absl::Status depth = CheckDepth(*graph, schedule.scales); !depth.ok()) {
+        if (failure.ok()) return depth;
+        continue;
+      }
+      KL_ASSIGN_OR_RETURN(schedule.rotations, ScheduleRotations(circuit_, *graph, schedule.scales,
+                                                                parameters_, options_));
+      const ErrorAnalysis analysis = AnalyzeErrors(*graph, schedule, parameters_);
+      failure = CheckErrors(*graph, analysis);
+      if (failure.ok()) return BuildPlan(*graph, schedule, analysis);
+    }
+    return failure;
+  }
+
+  absl::Status CheckDepth(const Graph& graph, const std::vector<NodeScale>& scales) const {
+    std::vector<size_t> depths(scales.size());
+    std::optional<NodeId> first_excess;
+    size_t limb_count = 0;
+    for (NodeId id = 0; id < scales.size(); ++id) {
+      for (const NodeId operand : graph.nodes[id].GetOperands()) {
+        depths[id] = std::max(depths[id], depths[operand] + scales[id].rescale_count);
+      }
+      limb_count = std::max(limb_count, depths[id] + scales[id].min_limb_count);
+      if (!first_excess && limb_count > parameters_.GetMaxLimbCount()) first_excess = id;
+    }
+    if (!first_excess) return absl::OkStatus();
+    return MakeCircuitError(
+        "the circuit is too deep from node {} on: it needs {} limbs, but parameter set {} has {}",
+        GetNodeName(graph, *first_excess), limb_count, parameters_.GetName(),
+        parameters_.GetMaxLimbCount());
+  }
+
+  absl::Status CheckErrors(const Graph& graph, const ErrorAnalysis& analysis) const {
+    if (analysis.unbounded_node) {
+      return MakeCircuitError(
+          "node {} cannot meet max_error {}: with the {} limbs of parameter set {}, its noise may "
+          "overflow the modulus or leave the polynomial's domain",
+          GetNodeName(graph, *analysis.unbounded_node), circuit_.max_error,
+          parameters_.GetMaxLimbCount(), parameters_.GetName());
+    }
+    for (size_t index = 0; index < graph.outputs.size(); ++index) {
+      const ErrorBound& error = analysis.output_errors[index];
+      if (SelectRoundingGrid(error, circuit_.max_error)) continue;
+      const auto* largest = std::max_element(error.parts.begin(), error.parts.end());
+      return MakeCircuitError(
+          "node {} cannot meet max_error {}: with the {} limbs of parameter set {}, its error is "
+          "up to {:.3g} before rounding, mostly from {}",
+          QuoteText(circuit_.nodes[circuit_.outputs[index]].name), circuit_.max_error,
+          parameters_.GetMaxLimbCount(), parameters_.GetName(), error.GetTotal(),
+          kErrorSourceNames[largest - error.parts.begin()]);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, const Schedule& schedule,
+                                     const ErrorAnalysis& analysis) const {
+    v1::Plan plan;
+    plan.set_format_version(kFormatVersion);
+    plan.set_circuit_name(circuit_.name);
+    plan.set_circuit_digest(circuit_.digest);
+    *plan.mutable_parameters() = parameters_.ToProto();
+    Program program = EmitProgram(graph, schedule, parameters_, plan);
+    KL_RETURN_IF_ERROR(DescribeInterface(circuit_, folded_, graph, analysis, program, plan));
+    CutStages(circuit_, std::move(program), parameters_, plan);
+    return plan;
+  }
+
+  absl::Status CheckKeysAvailable(const v1::Plan& plan) const {
+    if (!options_.available_keys) return absl::OkStatus();
+    for (const v1::Stage& stage : plan.stages()) {
+      for (const v1::KeySlice& key : stage.keys()) {
+        if (ContainsKey(*options_.available_keys, key)) continue;
+        return MakeError(ErrorCode::kMissingKey,
+                         fmt::format("node {} needs the {}, which the tenant lacks; run `keylease "
+                                     "keys extend`",
+                                     QuoteText(stage.name()), ckks::DescribeKeySlice(key)));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  const Circuit& circuit_;
+  const FoldedCircuit& folded_;
+  const ckks::Parameters& parameters_;
+  const CompileOptions& options_;
+  bool depends_on_parameters_ = false;
+};
+
+std::string SuggestParameters(const Circuit& circuit, const FoldedCircuit& folded,
+                              const ckks::Parameters& failed) {
+  for (const std::string_view name : {"small", "medium", "full"}) {
+    const absl::StatusOr<ckks::Parameters> parameters = ckks::Parameters::FromName(name);
+    if (!parameters.ok() || *parameters == failed) continue;
+    if (Compilation(circuit, folded, *parameters, {}).Run().ok()) {
+      return fmt::format("parameter set {} would do", name);
+    }
+  }
+  return "no other built-in secure parameter set would do, so shorten the circuit, narrow its "
+         "ranges or raise max_error";
+}
+
+}  // namespace
+
+absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
+                                 const CompileOptions& options) {
+  const FoldedCircuit folded = FoldCircuit(circuit);
+  Compilation compilation(circuit, folded, parameters, options);
+  absl::StatusOr<v1::Plan> plan = compilation.Run();
+  if (plan.ok()) return plan;
+  absl::Status status = plan.status();
+  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && compilation.DependsOnParameters()) {
+    status = MakeCircuitError("{}; {}", std::string(status.message()),
+                              SuggestParameters(circuit, folded, parameters));
+  }
+  return AddContext(status, "circuit " + QuoteText(circuit.name));
+}
+
+}  // namespace keylease::compiler

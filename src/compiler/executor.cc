@@ -1,0 +1,342 @@
+#include "compiler/executor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/status.h"
+#include "compiler/plan.h"
+
+namespace keylease::compiler {
+namespace {
+
+using ckks::Basis;
+using ckks::Ciphertext;
+using ckks::Plaintext;
+using v1::Instruction;
+
+Basis GetBasis(bool has_special_prime) { return has_special_prime ? Basis::kQP : Basis::kQ; }
+
+Ciphertext CopyLimbs(const Ciphertext& source, size_t limb_count) {
+  Ciphertext copy{.scale = source.scale};
+  for (const ckks::Polynomial& polynomial : source.polynomials) {
+    ckks::Polynomial& target =
+        copy.polynomials.emplace_back(polynomial.GetLimbSize(), limb_count, polynomial.GetBasis());
+    for (size_t limb = 0; limb < target.GetTotalLimbCount(); ++limb) {
+      std::copy_n(polynomial.GetMatchingLimb(limb, limb_count), polynomial.GetLimbSize(),
+                  target.GetLimb(limb).begin());
+    }
+  }
+  return copy;
+}
+
+// Whether `next` only adds terms of the same input to the sums of `previous`.
+bool IsContinuation(const Instruction& previous, const Instruction& next) {
+  return previous.has_sum_rotations() && next.has_sum_rotations() &&
+         previous.operands(0) == next.operands(0) &&
+         std::equal(previous.results().begin(), previous.results().end(),
+                    next.operands().begin() + 1, next.operands().end());
+}
+
+// The keys and constants of one SumRotations call, which its terms point to.
+struct RotationOperands {
+  std::map<uint32_t, ckks::BoundKey> keys;
+  std::vector<std::shared_ptr<const Plaintext>> plaintexts;
+  std::vector<ckks::RotationTerm> terms;
+  // From an index into the instruction's results to an index into the call's sums.
+  std::map<uint32_t, size_t> sum_indices;
+};
+
+class Execution {
+ public:
+  Execution(const ckks::Evaluator& evaluator, const v1::Plan& plan, const ValueMap& inputs,
+            uint32_t record_count, ExecutionResources& resources)
+      : evaluator_(evaluator),
+        plan_(plan),
+        inputs_(inputs),
+        record_count_(record_count),
+        resources_(resources),
+        remaining_uses_(plan.values_size()) {}
+
+  absl::StatusOr<ValueMap> Run(std::span<const uint32_t> stages) {
+    KL_ASSIGN_OR_RETURN(const std::vector<const Instruction*> instructions, Prepare(stages));
+    for (size_t begin = 0, end = 0; begin < instructions.size(); begin = end) {
+      for (end = begin + 1; end < instructions.size(); ++end) {
+        if (!IsContinuation(*instructions[end - 1], *instructions[end])) break;
+      }
+      KL_RETURN_IF_ERROR(resources_.CheckCancellation());
+      const auto group = std::span(instructions).subspan(begin, end - begin);
+      KL_RETURN_IF_ERROR(group[0]->has_sum_rotations() ? SumRotations(group) : Execute(*group[0]));
+      for (const Instruction* instruction : group) {
+        for (const uint32_t operand : instruction->operands()) {
+          if (--remaining_uses_[operand] == 0) values_.erase(operand);
+        }
+      }
+    }
+    return std::move(values_);
+  }
+
+ private:
+  // Checks the arguments, and counts the uses of each value. A use outside `stages` never ends.
+  absl::StatusOr<std::vector<const Instruction*>> Prepare(std::span<const uint32_t> stages) {
+    if (stages.empty() || stages.back() >= static_cast<uint32_t>(plan_.stages_size()) ||
+        std::adjacent_find(stages.begin(), stages.end(), std::greater_equal()) != stages.end() ||
+        plan_.stages(stages.front()).is_per_batch() != plan_.stages(stages.back()).is_per_batch() ||
+        record_count_ == 0 || record_count_ > plan_.records_per_chunk()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("cannot run stages [{}] of {} together on {} records",
+                                   fmt::join(stages, ", "), plan_.stages_size(), record_count_));
+    }
+    if (plan_.stages(stages.front()).is_per_batch()) record_count_ = 1;
+    std::vector<const Instruction*> instructions;
+    std::set<uint32_t> produced;
+    for (int index = 0; index < plan_.stages_size(); ++index) {
+      const v1::Stage& stage = plan_.stages(index);
+      if (!std::binary_search(stages.begin(), stages.end(), static_cast<uint32_t>(index))) {
+        for (const uint32_t value : stage.input_values()) ++remaining_uses_[value];
+        continue;
+      }
+      for (const uint32_t value : stage.input_values()) {
+        if (!produced.contains(value)) KL_RETURN_IF_ERROR(CheckInput(value));
+      }
+      produced.insert(stage.output_values().begin(), stage.output_values().end());
+      for (const Instruction& instruction : stage.instructions()) {
+        instructions.push_back(&instruction);
+        for (const uint32_t operand : instruction.operands()) ++remaining_uses_[operand];
+      }
+    }
+    for (const v1::PlanOutput& output : plan_.outputs()) ++remaining_uses_[output.value_index()];
+    return instructions;
+  }
+
+  absl::Status CheckInput(uint32_t index) const {
+    const v1::PlanValue& expected = plan_.values(index);
+    const auto found = inputs_.find(index);
+    if (found != inputs_.end() && found->second.polynomials.size() == expected.polynomial_count() &&
+        found->second.GetLimbCount() == expected.limb_count() &&
+        found->second.GetBasis() == GetBasis(expected.has_special_prime()) &&
+        found->second.scale == expected.scale()) {
+      return absl::OkStatus();
+    }
+    return MakeError(
+        ErrorCode::kPlanMismatch,
+        fmt::format("value {} is missing, or lacks the plan's shape of {} polynomials "
+                    "on {} limbs at scale {}",
+                    index, expected.polynomial_count(), expected.limb_count(), expected.scale()));
+  }
+
+  const Ciphertext& GetValue(uint32_t index) const {
+    const auto found = values_.find(index);
+    return found != values_.end() ? found->second : inputs_.at(index);
+  }
+
+  // Returns a value on `limb_count` limbs to be modified: itself at its last use, or else a copy.
+  absl::StatusOr<Ciphertext> TakeValue(uint32_t index, size_t limb_count) {
+    const auto found = values_.find(index);
+    if (found == values_.end() || remaining_uses_[index] > 1) {
+      return CopyLimbs(GetValue(index), limb_count);
+    }
+    KL_RETURN_IF_ERROR(evaluator_.DropLimbsInPlace(found->second, limb_count));
+    return std::move(found->second);
+  }
+
+  // Returns a value on `limb_count` limbs to be read. Uses `storage` only if it must drop limbs.
+  const Ciphertext& ViewValue(uint32_t index, size_t limb_count, Ciphertext& storage) const {
+    const Ciphertext& value = GetValue(index);
+    if (value.GetLimbCount() == limb_count) return value;
+    storage = CopyLimbs(value, limb_count);
+    return storage;
+  }
+
+  void StoreValue(uint32_t index, Ciphertext value) {
+    value.scale = plan_.values(index).scale();
+    values_.insert_or_assign(index, std::move(value));
+  }
+
+  absl::Status Execute(const Instruction& instruction) {
+    KL_ASSIGN_OR_RETURN(Ciphertext result,
+                        Compute(instruction, plan_.values(instruction.results(0))));
+    StoreValue(instruction.results(0), std::move(result));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<Ciphertext> Compute(const Instruction& instruction, const v1::PlanValue& shape) {
+    if (instruction.has_combine()) return Combine(instruction, shape);
+    if (instruction.has_key_switch()) return SwitchKey(instruction);
+    if (instruction.has_mask_records()) return MaskRecords(instruction, shape.limb_count());
+    if (!instruction.has_rescale() && !instruction.has_mod_down()) {
+      return MakeError(ErrorCode::kFailedPrecondition, "the plan has an unknown instruction");
+    }
+    KL_ASSIGN_OR_RETURN(
+        Ciphertext result,
+        TakeValue(instruction.operands(0), shape.limb_count() + instruction.has_rescale()));
+    if (instruction.has_rescale()) {
+      KL_RETURN_IF_ERROR(evaluator_.RescaleInPlace(result));
+    } else {
+      evaluator_.ModDownInPlace(result);
+    }
+    return result;
+  }
+
+  absl::StatusOr<Ciphertext> ComputeTerm(const Instruction& instruction,
+                                         const Instruction::Combine::Term& term,
+                                         size_t limb_count) {
+    const uint32_t left = instruction.operands(term.left());
+    if (!term.has_right()) return TakeValue(left, limb_count);
+    Ciphertext storage;
+    return evaluator_.Multiply(ViewValue(left, limb_count, storage),
+                               GetValue(instruction.operands(term.right())));
+  }
+
+  absl::StatusOr<Ciphertext> Combine(const Instruction& instruction, const v1::PlanValue& shape) {
+    const Instruction::Combine& combine = instruction.combine();
+    Ciphertext sum;
+    for (const Instruction::Combine::Term& term : combine.terms()) {
+      KL_ASSIGN_OR_RETURN(Ciphertext addend, ComputeTerm(instruction, term, shape.limb_count()));
+      if (term.multiplier() != 1) {
+        KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(addend, term.multiplier(), 1));
+      }
+      addend.scale = shape.scale();
+      if (sum.polynomials.empty()) {
+        sum = std::move(addend);
+      } else {
+        KL_RETURN_IF_ERROR(evaluator_.AddInPlace(sum, addend));
+      }
+    }
+    if (combine.scalar() != 0)
+      KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, combine.scalar()));
+    if (combine.has_constant()) {
+      KL_ASSIGN_OR_RETURN(const auto plaintext,
+                          resources_.GetConstant(plan_.constants(combine.constant())));
+      KL_RETURN_IF_ERROR(evaluator_.AddPlaintextInPlace(sum, *plaintext));
+    }
+    return sum;
+  }
+
+  // Checks the bound slice too, so that no provider can substitute another step.
+  absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) {
+    KL_ASSIGN_OR_RETURN(ckks::BoundKey key, resources_.GetKey(slice));
+    if (ckks::IsSameKey(key.GetSlice(), slice)) return key;
+    return MakeError(ErrorCode::kKeyMismatch, fmt::format("the plan needs the {}, but got the {}",
+                                                          ckks::DescribeKeySlice(slice),
+                                                          ckks::DescribeKeySlice(key.GetSlice())));
+  }
+
+  absl::StatusOr<Ciphertext> SwitchKey(const Instruction& instruction) {
+    const v1::KeySlice& slice = instruction.key_switch();
+    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(slice));
+    Ciphertext storage;
+    const Ciphertext& input = ViewValue(instruction.operands(0), slice.limb_count(), storage);
+    switch (slice.role()) {
+      case v1::KEY_ROLE_RELINEARIZATION:
+        return evaluator_.Relinearize(input, key);
+      case v1::KEY_ROLE_ROTATION:
+        return evaluator_.Rotate(input, key);
+      case v1::KEY_ROLE_CONJUGATION:
+        return evaluator_.Conjugate(input, key);
+      default:
+        return evaluator_.SwitchKey(input, key);
+    }
+  }
+
+  absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, size_t limb_count) const {
+    std::vector<double> mask(plan_.records_per_chunk());
+    std::fill_n(mask.begin(), record_count_, 1.0);
+    KL_ASSIGN_OR_RETURN(const Plaintext plaintext,
+                        ckks::EncodePeriodic(evaluator_.GetContext(), mask,
+                                             {instruction.mask_records().scale(), limb_count}));
+    Ciphertext storage;
+    return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), limb_count, storage),
+                                        plaintext);
+  }
+
+  absl::Status AddRotationTerm(const Instruction::SumRotations::Term& term, size_t limb_count,
+                               RotationOperands& operands) {
+    const uint32_t element = term.galois_element();
+    if (element != 0 && !operands.keys.contains(element)) {
+      KL_ASSIGN_OR_RETURN(ckks::BoundKey key,
+                          GetKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count)));
+      operands.keys.emplace(element, std::move(key));
+    }
+    KL_ASSIGN_OR_RETURN(operands.plaintexts.emplace_back(),
+                        resources_.GetConstant(plan_.constants(term.constant())));
+    const auto sum = operands.sum_indices.emplace(term.sum_index(), operands.sum_indices.size());
+    operands.terms.push_back({element == 0 ? nullptr : &operands.keys.at(element),
+                              operands.plaintexts.back().get(), sum.first->second});
+    return absl::OkStatus();
+  }
+
+  // Runs an instruction and its continuations on one decomposition.
+  absl::Status SumRotations(std::span<const Instruction* const> group) {
+    const auto& addends = group.front()->operands();
+    const auto& results = group.back()->results();
+    const size_t limb_count = plan_.values(results[0]).limb_count();
+    RotationOperands operands;
+    for (const Instruction* instruction : group) {
+      for (const auto& term : instruction->sum_rotations().terms()) {
+        KL_RETURN_IF_ERROR(AddRotationTerm(term, limb_count, operands));
+      }
+    }
+    Ciphertext storage;
+    KL_ASSIGN_OR_RETURN(
+        std::vector<Ciphertext> sums,
+        evaluator_.SumRotations(ViewValue(addends[0], limb_count, storage), operands.terms));
+    for (int index = 0; index < results.size(); ++index) {
+      Ciphertext result;
+      if (const auto sum = operands.sum_indices.find(index); sum == operands.sum_indices.end()) {
+        KL_ASSIGN_OR_RETURN(result, TakeValue(addends[index + 1], limb_count));
+      } else {
+        result = std::move(sums[sum->second]);
+        result.scale = plan_.values(results[index]).scale();
+        if (index + 1 < addends.size()) {
+          KL_RETURN_IF_ERROR(evaluator_.AddInPlace(result, GetValue(addends[index + 1])));
+        }
+      }
+      StoreValue(results[index], std::move(result));
+    }
+    return absl::OkStatus();
+  }
+
+  const ckks::Evaluator& evaluator_;
+  const v1::Plan& plan_;
+  const ValueMap& inputs_;
+  uint32_t record_count_;
+  ExecutionResources& resources_;
+  std::vector<uint32_t> remaining_uses_;
+  ValueMap values_;
+};
+
+}  // namespace
+
+absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
+                                         const v1::PlanConstant& constant) {
+  std::vector<double> period;
+  for (const double value : constant.values()) {
+    period.insert(period.end(), constant.repeat_count(), value);
+  }
+  return ckks::EncodePeriodic(
+      context, period,
+      {constant.scale(), constant.limb_count(), GetBasis(constant.has_special_prime())});
+}
+
+absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,
+                                       std::span<const uint32_t> stages, const ValueMap& inputs,
+                                       uint32_t chunk_record_count, ExecutionResources& resources) {
+  return Execution(evaluator, plan, inputs, chunk_record_count, resources).Run(stages);
+}
+
+absl::Status AccumulateBatchValues(const ckks::Evaluator& evaluator, const v1::Plan& plan,
+                                   ValueMap& values, ValueMap& sums) {
+  for (auto next = values.begin(); next != values.end();) {
+    const auto value = next++;
+    if (!plan.values(value->first).is_summed_over_batch()) continue;
+    const auto insertion = sums.insert(values.extract(value));
+    if (!insertion.inserted) {
+      KL_RETURN_IF_ERROR(evaluator.AddInPlace(insertion.position->second, insertion.node.mapped()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,299 @@
+#include "compiler/scale_assignment.h"
+
+namespace keylease::compiler {
+namespace {
+
+// The first prime exceeds a result's scaled magnitude by this many bits, at no extra bits.
+constexpr int kHeadroomBits = 5;
+constexpr int kFreeExtraBits = 3;
+// The modulus must exceed twice the scaled magnitude, with a margin for the error.
+constexpr double kModulusMargin = 2.5;
+// The rounding of multipliers may add this much error, times the scale. A rescale adds more.
+constexpr double kMultiplierTolerance = 0x1p12;
+// A value with several users stays within this factor of its natural scale.
+constexpr double kSharedScaleFactor = 4;
+constexpr double kMinMagnitude = 0x1p-60;
+
+double GetPrime(const ckks::Parameters& parameters, size_t index) {
+  const std::vector<uint64_t>& primes = parameters.GetDataPrimes();
+  return static_cast<double>(primes[std::min(index, primes.size() - 1)]);
+}
+
+double RoundToMultiple(double value, double step) {
+  return std::max(1.0, std::round(value / step)) * step;
+}
+
+class ScaleAssigner {
+ public:
+  ScaleAssigner(const Graph& graph, const ckks::Parameters& parameters, int extra_bits)
+      : nodes_(graph.nodes),
+        outputs_(graph.outputs),
+        parameters_(parameters),
+        extra_bits_(extra_bits),
+        scales_(nodes_.size()),
+        is_shared_(nodes_.size()),
+        is_flexible_(nodes_.size()) {
+    std::vector<std::optional<size_t>> user_sources(nodes_.size());
+    for (const NodeId output : outputs_) user_sources[output] = SIZE_MAX;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      scales_[id].rescale_count = nodes_[id].GetMinRescaleCount();
+      for (const NodeId operand : nodes_[id].GetOperands()) {
+        if (user_sources[operand].value_or(nodes_[id].source) != nodes_[id].source) {
+          is_shared_[operand] = true;
+        }
+        user_sources[operand] = nodes_[id].source;
+      }
+    }
+    for (NodeId id = 0; id < nodes_.size(); ++id) is_flexible_[id] = ComputeFlexibility(id);
+  }
+
+  // Scales depend on the primes, and so on the limb counts, which grow when a scale needs another
+  // rescale or limb. The counts never shrink, so the iteration ends.
+  std::vector<NodeScale> Run() && {
+    do {
+      has_changed_ = false;
+      AssignLimbCounts();
+      for (const NodeId output : outputs_) AssignScale(output);
+      for (NodeId id = 0; id < nodes_.size(); ++id) AssignScale(id);
+    } while (has_changed_ && !ExceedsChain());
+    AssignLimbCounts(/*keeps_scales=*/true);
+    return std::move(scales_);
+  }
+
+ private:
+  bool ExceedsChain() const {
+    return std::any_of(scales_.begin(), scales_.end(), [&](const NodeScale& entry) {
+      return entry.limb_count > parameters_.GetMaxLimbCount();
+    });
+  }
+
+  void AssignLimbCounts(bool keeps_scales = false) {
+    for (NodeId id = nodes_.size(); id-- > 0;) {
+      NodeScale& entry = scales_[id];
+      entry.limb_count = std::max(entry.limb_count, entry.min_limb_count);
+      if (!keeps_scales) entry.scale = 0;
+      for (const NodeId operand : nodes_[id].GetOperands()) {
+        scales_[operand].limb_count =
+            std::max(scales_[operand].limb_count, entry.GetWorkingLimbCount());
+      }
+    }
+  }
+
+  bool IsFlexible(NodeId id) const { return is_flexible_[id] && scales_[id].scale == 0; }
+
+  bool IsFlexible(const Term& term) const {
+    return IsFlexible(term.left) || (term.right && IsFlexible(*term.right));
+  }
+
+  // Whether the node can probably take any scale that a user requests.
+  bool ComputeFlexibility(NodeId id) const {
+    const GraphNode& node = nodes_[id];
+    if (is_shared_[id]) return false;
+    if (node.GetMinRescaleCount() > 0 && !node.HasProduct()) return true;
+    return std::all_of(node.terms.begin(), node.terms.end(), [&](const Term& term) {
+      return IsFlexible(term) || (node.HasProduct() && !term.right);
+    });
+  }
+
+  double GetTermMagnitude(const Term& term) const {
+    return std::abs(term.coefficient) * nodes_[term.left].magnitude *
+           (term.right ? nodes_[*term.right].magnitude : 1);
+  }
+
+  // The scale of a value of magnitude 1.
+  double GetUnitScale(NodeId id) const {
+    const size_t limb_count = scales_[id].limb_count;
+    const double prime = GetPrime(parameters_, std::max<size_t>(limb_count - 1, 1));
+    const double limit = std::ldexp(GetPrime(parameters_, 0), -kHeadroomBits);
+    return std::ldexp(limb_count == 1 ? std::min(prime, limit) : prime, extra_bits_);
+  }
+
+  double GetNaturalScale(NodeId id) const {
+    double magnitude = std::max(nodes_[id].magnitude, kMinMagnitude);
+    if (nodes_[id].kind == NodeKind::kCombine) {
+      // After cancellation, the operands' errors are still relative to their own magnitudes.
+      for (const Term& term : nodes_[id].terms) {
+        magnitude = std::max(magnitude, 0x1p-12 * GetTermMagnitude(term));
+      }
+    }
+    return GetUnitScale(id) / magnitude;
+  }
+
+  double GetDivisor(const NodeScale& entry) const {
+    double divisor = 1;
+    for (size_t index = entry.limb_count; index < entry.GetWorkingLimbCount(); ++index) {
+      divisor *= GetPrime(parameters_, index);
+    }
+    return divisor;
+  }
+
+  // Whether `unrescaled_scale` leaves so much above `desired` that another rescale is due.
+  bool IsExcessive(const NodeScale& entry, double unrescaled_scale, double desired) const {
+    return unrescaled_scale / GetDivisor(entry) / desired >=
+           GetPrime(parameters_, entry.GetWorkingLimbCount()) / 16;
+  }
+
+  void AddRescale(NodeScale& entry) {
+    ++entry.rescale_count;
+    has_changed_ = true;
+  }
+
+  // Returns the node's scale, which is `requested` if that is possible.
+  double AssignScale(NodeId id, std::optional<double> requested = std::nullopt) {
+    NodeScale& entry = scales_[id];
+    if (entry.scale != 0) return entry.scale;
+    const double natural = GetNaturalScale(id);
+    const double factor = is_shared_[id] ? kSharedScaleFactor : 0x1p200;
+    const double desired =
+        std::clamp(requested.value_or(natural), natural / factor, natural * factor);
+    entry.unrescaled_scale = SelectUnrescaledScale(id, desired, std::min(desired, natural));
+    entry.scale = entry.unrescaled_scale / GetDivisor(entry);
+    const double bits = std::log2(entry.scale * nodes_[id].magnitude * kModulusMargin);
+    while (GetModulusBits(parameters_, entry.min_limb_count) < bits &&
+           entry.min_limb_count <= ckks::kMaxLimbCount) {
+      has_changed_ |= ++entry.min_limb_count > entry.limb_count;
+    }
+    return entry.scale;
+  }
+
+  // `precision` is the scale whose noise the node may add.
+  double SelectUnrescaledScale(NodeId id, double desired, double precision) {
+    switch (nodes_[id].kind) {
+      case NodeKind::kInput:
+        return desired;
+      case NodeKind::kCombine:
+        return SelectCombineScale(id, desired, precision);
+      case NodeKind::kTransform:
+      case NodeKind::kMaskRecords:
+        return SelectPlaintextProductScale(id, desired, precision);
+      default:
+        return AssignScale(nodes_[id].GetOperand(), desired);
+    }
+  }
+
+  double SelectPlaintextProductScale(NodeId id, double desired, double precision) {
+    const NodeId operand = nodes_[id].GetOperand();
+    const int slack_bits = extra_bits_ <= kFreeExtraBits ? 8 : kFreeExtraBits;
+    // Below this, the rounding of the plaintext would dominate the error.
+    const double minimum =
+        std::ldexp(AssignScale(operand) * nodes_[operand].magnitude * precision, -slack_bits);
+    while (IsExcessive(scales_[id], minimum, desired)) AddRescale(scales_[id]);
+    return std::max(minimum, desired * GetDivisor(scales_[id]));
+  }
+
+  // Returns the scale that the term has without a multiplier, which is `requested` if possible.
+  double AssignTermScale(const Term& term, std::optional<double> requested) {
+    const double factor = std::abs(term.coefficient);
+    if (!requested || factor == 0) {
+      AssignScale(term.left);
+      if (term.right) AssignScale(*term.right);
+    } else if (!term.right) {
+      AssignScale(term.left, *requested * factor);
+    } else if (term.left == term.right) {
+      AssignScale(term.left, std::sqrt(*requested * factor));
+    } else {
+      const bool is_swapped = IsFlexible(term.left) && !IsFlexible(*term.right);
+      const double first = AssignScale(is_swapped ? *term.right : term.left);
+      AssignScale(is_swapped ? term.left : *term.right, *requested * factor / first);
+    }
+    return GetTermScale(term, scales_) / factor;
+  }
+
+  // Assigns the operands. Products, and the terms of a sum without a rescale, have no room for a
+  // large multiplier, so they are all requested at one scale. Returns each term's scale.
+  std::vector<double> AssignTermScales(NodeId id, double requested) {
+    const std::vector<Term>& terms = nodes_[id].terms;
+    std::vector<double> term_scales(terms.size());
+    bool is_first = true;
+    for (const bool takes_flexible : {false, true}) {
+      for (size_t index = 0; index < terms.size(); ++index) {
+        const Term& term = terms[index];
+        const bool must_match = term.right || scales_[id].rescale_count == 0;
+        if (!must_match || term.coefficient == 0 || term_scales[index] != 0) continue;
+        if (!takes_flexible && IsFlexible(term)) continue;
+        term_scales[index] = AssignTermScale(term, requested);
+        if (is_first) requested = RoundToMultiple(requested, term_scales[index]);
+        is_first = false;
+      }
+    }
+    for (size_t index = 0; index < terms.size(); ++index) {
+      term_scales[index] = AssignTermScale(terms[index], std::nullopt);
+    }
+    return term_scales;
+  }
+
+  // Sets the multipliers for `scale`, and returns whether their rounding is within `tolerance`.
+  bool TryMultipliers(NodeId id, const std::vector<double>& term_scales, double scale,
+                      double tolerance) {
+    const std::vector<Term>& terms = nodes_[id].terms;
+    scales_[id].multipliers.clear();
+    for (size_t index = 0; index < terms.size(); ++index) {
+      const double ratio = scale / term_scales[index];
+      scales_[id].multipliers.push_back(std::copysign(std::round(ratio), terms[index].coefficient));
+      const double relative_error = ratio == 0 ? 1 : std::abs(std::round(ratio) / ratio - 1);
+      tolerance -= std::max(0.0, relative_error - 0x1p-48) * GetTermMagnitude(terms[index]);
+    }
+    return tolerance >= 0;
+  }
+
+  double SelectCombineScale(NodeId id, double desired, double precision) {
+    NodeScale& entry = scales_[id];
+    const GraphNode& node = nodes_[id];
+    double minimum = desired;
+    if (node.HasProduct()) {
+      minimum = std::max(desired * GetPrime(parameters_, entry.limb_count),
+                         std::ldexp(precision * GetUnitScale(id), -kFreeExtraBits));
+    }
+    const std::vector<double> term_scales = AssignTermScales(id, minimum);
+    // A term's own scale matches that term exactly, and its operands' an integer coefficient.
+    std::vector<double> steps;
+    for (size_t index = 0; index < term_scales.size(); ++index) {
+      if (GetTermMagnitude(node.terms[index]) == 0) continue;
+      steps.push_back(term_scales[index]);
+      steps.push_back(GetTermScale(node.terms[index], scales_));
+    }
+    for (;; AddRescale(entry)) {
+      const double ideal = std::max(minimum, desired * GetDivisor(entry));
+      std::vector<double> candidates = {ideal};
+      for (const double step : steps) candidates.push_back(RoundToMultiple(ideal, step));
+      std::sort(candidates.begin() + 1, candidates.end());
+      for (const double scale : candidates) {
+        if (IsExcessive(entry, scale, desired)) break;
+        if (TryMultipliers(id, term_scales, scale, kMultiplierTolerance / precision)) return scale;
+      }
+      // The caller refuses the limb count.
+      if (entry.rescale_count > ckks::kMaxLimbCount) return ideal;
+    }
+  }
+
+  const std::vector<GraphNode>& nodes_;
+  const std::vector<NodeId>& outputs_;
+  const ckks::Parameters& parameters_;
+  const int extra_bits_;
+  std::vector<NodeScale> scales_;
+  // Whether several circuit nodes, or one and the outputs, use the value.
+  std::vector<bool> is_shared_;
+  std::vector<bool> is_flexible_;
+  bool has_changed_ = false;
+};
+
+}  // namespace
+
+std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
+                                    int extra_bits) {
+  return ScaleAssigner(graph, parameters, extra_bits).Run();
+}
+
+double GetTermScale(const Term& term, const std::vector<NodeScale>& scales) {
+  return scales[term.left].scale * (term.right ? scales[*term.right].scale : 1);
+}
+
+double GetModulusBits(const ckks::Parameters& parameters, size_t limb_count) {
+  double bits = 0;
+  for (size_t index = 0; index < limb_count; ++index) {
+    bits += std::log2(GetPrime(parameters, index));
+  }
+  return bits;
+}
+
+}  // namespace keylease::compiler

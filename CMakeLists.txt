@@ -17,6 +17,8 @@ foreach(directory
   endif()
 endforeach()
 
+include(cmake/Packaging.cmake)
+
 if(KEYLEASE_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,0 +1,21 @@
+# What `cmake --install` adds to the two programs, and the Debian package that CPack builds.
+
+include(GNUInstallDirs)
+set(documentation_directory ${CMAKE_INSTALL_DATADIR}/doc/keylease)
+install(DIRECTORY docs examples DESTINATION ${documentation_directory}
+  PATTERN __pycache__ EXCLUDE)
+install(FILES deploy/topology.json DESTINATION ${documentation_directory}/deploy)
+install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Keylease authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Multi-tenant cluster for CKKS circuits on encrypted records")
+set(CPACK_PACKAGE_DESCRIPTION "Contains the server, keyleased, and the client and operator tool, keylease.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4.23)")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

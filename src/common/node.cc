@@ -41,13 +41,13 @@ class StatusService final : public v1::NodeService::CallbackService {
 
 absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(
     const v1::NodeConfig& config, const TlsContext& tls, const Node& node,
-    std::vector<grpc::Service*> services) {
+    std::vector<grpc::Service*> services, std::unique_ptr<ConnectionAcceptor>* acceptor) {
   auto server = std::make_unique<NodeServer>();
   server->status_service_ = std::make_unique<StatusService>(config.node(), node);
   services.push_back(server->status_service_.get());
-  const std::string& address =
-      config.listen_address().empty() ? config.node().address() : config.listen_address();
-  KL_ASSIGN_OR_RETURN(server->server_, tls.StartServer(address, services));
+  KL_ASSIGN_OR_RETURN(
+      server->server_,
+      tls.StartServer(GetBindAddress(config, config.node().address()), services, acceptor));
   return server;
 }
 

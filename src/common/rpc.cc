@@ -69,10 +69,17 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& addr
 }
 
 absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
-    const std::string& address, const std::vector<grpc::Service*>& services) const {
+    const std::string& address, const std::vector<grpc::Service*>& services,
+    std::unique_ptr<ConnectionAcceptor>* acceptor) const {
   grpc::ServerBuilder builder;
   int port = 0;
-  builder.AddListeningPort(address, server_credentials_, &port);
+  if (acceptor == nullptr) {
+    builder.AddListeningPort(address, server_credentials_, &port);
+  } else {
+    *acceptor = builder.experimental().AddExternalConnectionAcceptor(
+        grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+        server_credentials_);
+  }
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   // A second process on the same port must fail instead of sharing its connections.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -82,7 +89,7 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
-  if (!server || port == 0) {
+  if (!server || (acceptor == nullptr && port == 0)) {
     return MakeError(
         ErrorCode::kUnavailable,
         fmt::format("cannot listen on {}: the address is in use or not local", address));

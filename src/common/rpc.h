@@ -18,6 +18,8 @@ namespace keylease {
 // The largest gRPC message on any link.
 inline constexpr int kMaxMessageBytes = 128 << 20;
 
+using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
+
 // One process's certificate and the authority that it trusts. The files are read again every few
 // seconds, so new connections use a renewed certificate. Thread-safe and cheap to copy.
 class TlsContext {
@@ -29,9 +31,11 @@ class TlsContext {
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const;
 
   // Starts a server that requires a client certificate. Each handler must call Authorize.
-  // `services` must outlive the server.
+  // `services` must outlive the server. With `acceptor` the server does not listen, and serves the
+  // sockets that the caller passes to `*acceptor`.
   absl::StatusOr<std::unique_ptr<grpc::Server>> StartServer(
-      const std::string& address, const std::vector<grpc::Service*>& services) const;
+      const std::string& address, const std::vector<grpc::Service*>& services,
+      std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr) const;
 
  private:
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;

@@ -1,1 +1,2 @@
-keylease_add_library(store keylease_common)
+find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
+keylease_add_library(store keylease_common OpenSSL::SSL ${ROCKSDB_LIBRARY})

@@ -1,24 +1,11 @@
 #include "store/store_client.h"
 
-#include <future>
-#include <memory>
 #include <utility>
 
 #include "common/digest.h"
+#include "store/wait_for_callback.h"
 
 namespace keylease::store {
-namespace {
-
-// Calls `start` with a callback and returns the value that the callback receives.
-template <typename Result, typename Start>
-Result WaitForCallback(const Start& start) {
-  auto promise = std::make_shared<std::promise<Result>>();
-  std::future<Result> future = promise->get_future();
-  start([promise](Result result) { promise->set_value(std::move(result)); });
-  return future.get();
-}
-
-}  // namespace
 
 void StoreClient::DeleteAsync(uint32_t group, std::string name, StatusCallback done) {
   std::string end = GetNameSuccessor(name);

@@ -13,8 +13,7 @@
 
 namespace keylease::store {
 
-// A name is any non-empty byte string of at most kMaxNameSize bytes whose first byte is not 0xFF.
-// Names are ordered bytewise.
+// A name is non-empty UTF-8 text of at most kMaxNameSize bytes. Names are ordered bytewise.
 inline constexpr size_t kMaxNameSize = 1024;
 inline constexpr size_t kMaxObjectSize = size_t{512} << 20;
 inline constexpr size_t kMaxListLimit = 1000;

@@ -1,0 +1,109 @@
+#include "store/client/quorum_operation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace keylease::store {
+namespace {
+
+// Another replica is asked after this delay plus the time of the transfer at the expected rate.
+constexpr std::chrono::milliseconds kHedgeDelay{25};
+constexpr size_t kExpectedBytesPerMillisecond = 64 << 10;
+constexpr size_t kMinBytesPerMillisecond = 4 << 10;
+constexpr std::chrono::milliseconds kMaxRetryDelay{250};
+// Bounds the memory that a paused replica holds. Anti-entropy delivers what it is not sent.
+constexpr size_t kMaxBroadcastBacklogBytes = size_t{16} << 20;
+
+}  // namespace
+
+void QuorumOperation::Start(ReplicaGroup& group, Clock::duration timeout,
+                            std::function<void()> on_finish) {
+  const std::lock_guard lock(mutex_);
+  if (is_finished_) return;
+  group_ = &group;
+  on_finish_ = std::move(on_finish);
+  request_.header.set_group(group.GetDescription().index());
+  const size_t byte_count = request_.header.put().size() + request_.header.read().length();
+  const Clock::time_point now = Clock::now();
+  retry_delay_ = kHedgeDelay + std::chrono::milliseconds(byte_count / kExpectedBytesPerMillisecond);
+  retry_time_ = now + retry_delay_;
+  deadline_ = now + timeout + std::chrono::milliseconds(byte_count / kMinBytesPerMillisecond);
+  ranked_slots_ = group.RankReplicas(request_.affinity);
+  const bool asks_all = request_.is_broadcast &&
+                        group.GetBacklogBytes(ranked_slots_.back()) < kMaxBroadcastBacklogBytes;
+  AskFurtherReplicas(asks_all ? kReplicaCount : request_.required_reply_count);
+}
+
+void QuorumOperation::HandleTick(Clock::time_point now) {
+  // The lock is held while a reply is verified, and the next tick comes soon.
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || is_finished_ || group_ == nullptr || now < retry_time_) return;
+  if (now >= deadline_) return Finish(lock, MakeFailure(MakeTimeoutError()));
+  if (retry_delay_ < kMaxRetryDelay) retry_delay_ *= 2;
+  retry_time_ = std::min(now + retry_delay_, deadline_);
+  if (asked_count_ < kReplicaCount) return AskFurtherReplicas(1);
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    if (!replicas_[slot].is_in_flight && PrepareRetry(slot)) SendTo(slot);
+  }
+}
+
+void QuorumOperation::Fail(const absl::Status& status) {
+  std::unique_lock lock(mutex_);
+  if (!is_finished_) Finish(lock, MakeFailure(status));
+}
+
+void QuorumOperation::SendTo(size_t slot) {
+  const absl::Status status = group_->Send(slot, request_.header, request_.payload,
+                                           [self = shared_from_this(), slot](Reply reply) {
+                                             self->ReceiveReply(slot, std::move(reply));
+                                           });
+  replicas_[slot] = {.is_in_flight = status.ok(), .last_error = status};
+}
+
+void QuorumOperation::AskFurtherReplicas(size_t count) {
+  while (count > 0 && asked_count_ < kReplicaCount) {
+    const size_t slot = ranked_slots_[asked_count_++];
+    SendTo(slot);
+    if (replicas_[slot].is_in_flight) --count;
+  }
+}
+
+absl::Status QuorumOperation::MakeTimeoutError() const {
+  std::string message = fmt::format("store group {} has no quorum", request_.header.group());
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const ReplicaState& replica = replicas_[slot];
+    const char* outcome = replica.is_in_flight ? "no answer" : "answered";
+    message +=
+        fmt::format("; slot {}: {}", slot,
+                    replica.last_error.ok() ? outcome : std::string(replica.last_error.message()));
+  }
+  return MakeError(ErrorCode::kUnavailable, message);
+}
+
+void QuorumOperation::Finish(std::unique_lock<std::mutex>& lock, const Completion& completion) {
+  is_finished_ = true;
+  request_.payload = nullptr;
+  if (on_finish_) on_finish_();
+  lock.unlock();
+  completion();
+}
+
+void QuorumOperation::ReceiveReply(size_t slot, Reply reply) {
+  std::unique_lock lock(mutex_);
+  if (is_finished_) return;
+  absl::Status error = reply.status;
+  if (error.ok() && !reply.response.is_serving()) {
+    error = MakeError(ErrorCode::kUnavailable, "the replica is catching up");
+  }
+  replicas_[slot] = {.last_error = error};
+  if (HasErrorCode(error, ErrorCode::kInvalidArgument)) return Finish(lock, MakeFailure(error));
+  if (const Completion completion = HandleReply(slot, std::move(reply))) {
+    return Finish(lock, completion);
+  }
+  const bool is_idle = std::none_of(replicas_.begin(), replicas_.end(),
+                                    [](const ReplicaState& state) { return state.is_in_flight; });
+  if (!error.ok() || is_idle) AskFurtherReplicas(1);
+}
+
+}  // namespace keylease::store

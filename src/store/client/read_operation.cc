@@ -1,0 +1,43 @@
+#include "store/client/read_operation.h"
+
+#include <algorithm>
+
+namespace keylease::store {
+
+QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply) {
+  const v1::ReadObjectRequest& request = GetHeader().read();
+  if (HasErrorCode(reply.status, ErrorCode::kDeleted)) return MakeFailure(reply.status);
+  if (reply.status.ok()) {
+    // Verified bytes are right even if the replica is still catching up.
+    if (reply.payload.size() == request.length() && verify_(reply.payload)) {
+      verify_ = nullptr;
+      auto bytes = std::make_shared<std::string>(std::move(reply.payload));
+      return [done = std::move(done_), bytes] { done(std::move(*bytes)); };
+    }
+    GetGroup().RequestRepair(slot, request.name());
+  }
+  findings_[slot] = Finding::kUnknown;
+  if (!reply.response.is_serving()) return nullptr;
+  if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
+    findings_[slot] = Finding::kCorrupt;
+  } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
+    findings_[slot] = Finding::kAbsent;
+  }
+
+  const auto count_findings = [this](Finding finding) -> size_t {
+    return std::count(findings_.begin(), findings_.end(), finding);
+  };
+  if (count_findings(Finding::kAbsent) >= kQuorumSize) {
+    return MakeFailure(MakeNotFoundError(request.name()));
+  }
+  if (count_findings(Finding::kUnknown) > 0) return nullptr;
+  return MakeFailure(MakeObjectError(ErrorCode::kDataLoss, request.name(),
+                                     "fails verification on every replica that has it"));
+}
+
+QuorumOperation::Completion ReadOperation::MakeFailure(const absl::Status& status) {
+  verify_ = nullptr;
+  return [done = std::move(done_), status] { done(status); };
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,26 @@
+// A read of known content, which any one replica can answer.
+#pragma once
+
+#include "store/client/quorum_operation.h"
+
+namespace keylease::store {
+
+class ReadOperation final : public QuorumOperation {
+ public:
+  ReadOperation(Request request, RangeVerifier verify, StoreClient::Callback<std::string> done)
+      : QuorumOperation(std::move(request)), verify_(std::move(verify)), done_(std::move(done)) {}
+
+ private:
+  enum class Finding { kUnknown, kAbsent, kCorrupt };
+
+  Completion HandleReply(size_t slot, Reply reply) override;
+  Completion MakeFailure(const absl::Status& status) override;
+  // A corrupt or absent copy may have been repaired meanwhile.
+  bool PrepareRetry(size_t /*slot*/) override { return true; }
+
+  RangeVerifier verify_;
+  StoreClient::Callback<std::string> done_;
+  std::array<Finding, kReplicaCount> findings_{};
+};
+
+}  // namespace keylease::store

@@ -1,0 +1,42 @@
+// A client's connections to the three replicas of a group.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "store/protocol.h"
+
+namespace keylease::store {
+
+// Thread-safe. The destructor waits for the callbacks.
+class ReplicaGroup {
+ public:
+  ReplicaGroup(const std::shared_ptr<transport::TlsCredentials>& credentials,
+               const v1::StoreGroup& description);
+
+  const v1::StoreGroup& GetDescription() const { return description_; }
+
+  // Like SendRequest.
+  absl::Status Send(size_t slot, const v1::StoreRequest& request, SharedBytes payload,
+                    std::function<void(Reply)> done);
+  // Asks the replica to verify or fetch `name`, without waiting for the outcome.
+  void RequestRepair(size_t slot, const std::string& name);
+
+  // Returns the slots in the order in which to try them: starting at `affinity` modulo 3, except
+  // that replicas that are down, recovering or much slower than the others come last.
+  std::array<size_t, kReplicaCount> RankReplicas(size_t affinity);
+
+  size_t GetBacklogBytes(size_t slot) const { return channels_[slot].GetBacklog().byte_count; }
+
+ private:
+  void MaybeProbe(size_t slot);
+
+  const v1::StoreGroup description_;
+  // Whether the last call failed or found the replica recovering.
+  std::array<std::atomic<bool>, kReplicaCount> is_unavailable_{};
+  std::array<std::atomic<Clock::time_point>, kReplicaCount> next_probe_times_{};
+  std::array<transport::FrameChannel, kReplicaCount> channels_;
+};
+
+}  // namespace keylease::store

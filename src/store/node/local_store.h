@@ -1,0 +1,75 @@
+// The objects of one replica: an index, content files and group commit.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "store/node/data_directory.h"
+#include "store/node/index_batch.h"
+#include "store/node/segment_files.h"
+
+namespace keylease::store {
+
+// Thread-safe. The `done` of a change runs once the change is durable or has failed, on the commit
+// thread or the caller's. Changes commit in the order of their calls.
+class LocalStore {
+ public:
+  using StatusCallback = StoreClient::StatusCallback;
+
+  // Fails with DATA_LOSS if `directory` is corrupt.
+  static absl::StatusOr<std::unique_ptr<LocalStore>> Open(const DataDirectory& directory,
+                                                          uint32_t group, uint64_t incarnation);
+  LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> index,
+             std::unique_ptr<SegmentFiles> segments);
+
+  // Writes `content` on the calling thread and trusts `object.digest`. Without `content`, it
+  // records only that the object exists.
+  void PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
+                ConflictPolicy policy, StatusCallback done);
+  void DeleteRangeAsync(v1::NameRange range, StatusCallback done);
+  void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
+
+  // Returns unverified bytes of the object with `entry`, or DATA_LOSS.
+  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                          uint64_t length) const;
+  // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
+  absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
+
+  const ObjectIndex& GetIndex() const { return *index_; }
+  absl::Status CheckFreeSpace(uint64_t size) const { return directory_.CheckFreeSpace(size); }
+  bool HasMissingFiles() const { return segments_->HasMissingFiles(); }
+
+  // After an error the store must be reopened; after DATA_LOSS, rebuilt.
+  absl::Status CheckHealth() const;
+
+ private:
+  struct Change {
+    std::function<absl::Status(IndexBatch&)> apply;
+    StatusCallback done;
+    // Its segment is null unless the change refers to new content.
+    AppendedContent content;
+    absl::Status status;
+  };
+
+  void EnqueueChange(Change change);
+  void RunCommits(const std::stop_token& stop);
+  void CommitChanges(std::vector<Change>& changes);
+
+  const DataDirectory directory_;
+  const std::unique_ptr<ObjectIndex> index_;
+  const std::unique_ptr<SegmentFiles> segments_;
+
+  std::mutex mutex_;
+  std::condition_variable_any changes_added_;
+  // Guarded by `mutex_`.
+  std::vector<Change> changes_;
+
+  std::jthread commit_thread_;
+  std::jthread reclaim_thread_;
+};
+
+}  // namespace keylease::store

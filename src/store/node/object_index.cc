@@ -1,0 +1,257 @@
+#include "store/node/object_index.h"
+
+#include <endian.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/snapshot.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+
+#include <cstring>
+
+#include "store/node/index_batch.h"
+#include "store/protocol.h"
+
+namespace keylease::store {
+namespace {
+
+constexpr size_t kMaxPageTombstoneCount = 4096;
+constexpr size_t kMaxPageLogEntryCount = 4096;
+// A peer that is further behind than this compares every name instead.
+constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
+
+rocksdb::DBOptions MakeDatabaseOptions() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  options.allow_fallocate = false;
+  options.max_open_files = 256;
+  options.max_background_jobs = 4;
+  options.max_total_wal_size = uint64_t{128} << 20;
+  options.max_manifest_file_size = uint64_t{16} << 20;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// In the order of ObjectIndex::Table.
+std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.block_cache = rocksdb::NewLRUCache(size_t{64} << 20);
+  rocksdb::ColumnFamilyOptions options;
+  options.write_buffer_size = size_t{16} << 20;
+  options.max_write_buffer_number = 4;
+  options.compression = rocksdb::kNoCompression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+
+  rocksdb::ColumnFamilyOptions log_options = options;
+  log_options.compaction_style = rocksdb::kCompactionStyleFIFO;
+  log_options.compaction_options_fifo.max_table_files_size = kMaxLogBytes;
+  log_options.level_compaction_dynamic_level_bytes = false;
+  log_options.ttl = 0;
+
+  // Seeks must skip deletion markers, so files with long runs of them are compacted early.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/16384,
+                                                    /*deletion_trigger=*/16000));
+  rocksdb::ColumnFamilyOptions object_options = options;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  object_options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  object_options.memtable_whole_key_filtering = true;
+  object_options.memtable_prefix_bloom_size_ratio = 0.02;
+  return {{rocksdb::kDefaultColumnFamilyName, object_options},
+          {"tombstones", options},
+          {"extents", options},
+          {"log", log_options},
+          {"cursors", options}};
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(
+    const std::filesystem::path& directory, uint64_t incarnation) {
+  auto index = std::make_unique<ObjectIndex>();
+  index->incarnation_ = incarnation;
+  rocksdb::DB* database = nullptr;
+  KL_RETURN_IF_ERROR(index->CheckStatus(rocksdb::DB::Open(
+      MakeDatabaseOptions(), directory, DescribeTables(), &index->tables_, &database)));
+  index->database_.reset(database);
+
+  const std::unique_ptr<rocksdb::Iterator> log = index->CreateIterator(kLog);
+  log->SeekToLast();
+  KL_RETURN_IF_ERROR(index->CheckStatus(log->status()));
+  if (log->Valid()) index->last_sequence_ = DecodeNumber(log->key());
+  IndexBatch batch(*index);
+  batch.AppendLogEntry({});
+  KL_RETURN_IF_ERROR(batch.Commit());
+  return index;
+}
+
+ObjectIndex::~ObjectIndex() {
+  for (rocksdb::ColumnFamilyHandle* table : tables_) delete table;
+}
+
+absl::StatusOr<NameState> ObjectIndex::FindName(std::string_view name) const {
+  // The tombstone is read second, so that a concurrent deletion cannot hide both.
+  rocksdb::PinnableSlice value;
+  const rocksdb::Status status = database_->Get({}, tables_[kObjects], name, &value);
+  NameState state;
+  if (status.IsNotFound()) {
+    KL_ASSIGN_OR_RETURN(state.is_deleted, IsRangeDeleted(MakeRange(name)));
+  } else {
+    KL_RETURN_IF_ERROR(CheckStatus(status));
+    KL_ASSIGN_OR_RETURN(state.entry, ParseValue<v1::ObjectEntry>(value));
+  }
+  return state;
+}
+
+absl::StatusOr<bool> ObjectIndex::IsRangeDeleted(const v1::NameRange& range) const {
+  return IsCovered(*CreateIterator(kTombstones), range);
+}
+
+absl::StatusOr<IndexPage> ObjectIndex::Scan(const v1::NameRange& range, size_t object_limit) const {
+  rocksdb::ManagedSnapshot snapshot(database_.get());
+  IndexPage page{.end = range.end()};
+  const auto tombstones = CreateIterator(kTombstones, nullptr, snapshot.snapshot());
+  for (tombstones->Seek(GetNameSuccessor(range.begin()));
+       tombstones->Valid() && tombstones->value().compare(page.end) < 0; tombstones->Next()) {
+    if (page.tombstones.size() == kMaxPageTombstoneCount) {
+      page.end = tombstones->value().ToString();
+      break;
+    }
+    page.tombstones.push_back(
+        MakeRange(tombstones->value().ToString(), tombstones->key().ToString()));
+  }
+  KL_RETURN_IF_ERROR(CheckStatus(tombstones->status()));
+
+  const std::string object_end = page.end;
+  const rocksdb::Slice upper_bound(object_end);
+  const auto objects = CreateIterator(kObjects, &upper_bound, snapshot.snapshot());
+  for (objects->Seek(range.begin()); objects->Valid(); objects->Next()) {
+    if (page.objects.size() == object_limit) {
+      page.end = objects->key().ToString();
+      break;
+    }
+    KL_ASSIGN_OR_RETURN(v1::ObjectEntry entry, ParseValue<v1::ObjectEntry>(objects->value()));
+    page.objects.emplace_back(objects->key().ToString(), std::move(entry));
+  }
+  KL_RETURN_IF_ERROR(CheckStatus(objects->status()));
+  std::erase_if(page.tombstones,
+                [&](const v1::NameRange& tombstone) { return tombstone.begin() >= page.end; });
+  return page;
+}
+
+v1::LogPosition ObjectIndex::GetLogHead() const {
+  v1::LogPosition head;
+  head.set_incarnation(incarnation_);
+  const std::lock_guard lock(mutex_);
+  head.set_sequence(last_sequence_);
+  return head;
+}
+
+absl::StatusOr<v1::StorePage> ObjectIndex::ReadLog(const v1::ReadLogRequest& request) const {
+  const uint64_t first_sequence = request.after().sequence();
+  const uint64_t last_sequence =
+      std::clamp(request.last_sequence(), first_sequence, first_sequence + kMaxPageLogEntryCount);
+  v1::StorePage page;
+  const auto log = CreateIterator(kLog);
+  log->Seek(EncodeNumber(first_sequence));
+  for (uint64_t sequence = first_sequence;
+       sequence <= last_sequence && log->Valid() && DecodeNumber(log->key()) == sequence;
+       ++sequence, log->Next()) {
+    KL_ASSIGN_OR_RETURN(v1::LogEntry entry, ParseValue<v1::LogEntry>(log->value()));
+    if (sequence == first_sequence) {
+      if (entry.incarnation() != request.after().incarnation()) break;
+    } else if (entry.has_object()) {
+      *page.add_objects() = std::move(*entry.mutable_object());
+    } else if (entry.has_tombstone()) {
+      *page.add_tombstones() = std::move(*entry.mutable_tombstone());
+    }
+    page.mutable_last_position()->set_sequence(sequence);
+    page.mutable_last_position()->set_incarnation(entry.incarnation());
+  }
+  KL_RETURN_IF_ERROR(CheckStatus(log->status()));
+  if (page.last_position().sequence() == last_sequence && page.has_last_position()) return page;
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "the log does not continue from sequence " + std::to_string(first_sequence));
+}
+
+absl::StatusOr<v1::LogPosition> ObjectIndex::GetPeerCursor(size_t slot) const {
+  std::string value;
+  const rocksdb::Status status = database_->Get({}, tables_[kCursors], EncodeNumber(slot), &value);
+  if (!status.IsNotFound()) KL_RETURN_IF_ERROR(CheckStatus(status));
+  return ParseValue<v1::LogPosition>(value);
+}
+
+absl::StatusOr<std::vector<Extent>> ObjectIndex::ListExtents(uint64_t segment, size_t limit) const {
+  const std::string end = EncodeNumber(segment) + EncodeNumber(UINT64_MAX);
+  const rocksdb::Slice upper_bound(end);
+  const auto iterator = CreateIterator(kExtents, &upper_bound);
+  std::vector<Extent> extents;
+  for (iterator->Seek(EncodeNumber(segment)); iterator->Valid(); iterator->Next()) {
+    extents.push_back({segment, DecodeNumber(iterator->key(), 1), DecodeNumber(iterator->value())});
+    if (extents.size() == limit) break;
+  }
+  KL_RETURN_IF_ERROR(CheckStatus(iterator->status()));
+  return extents;
+}
+
+absl::StatusOr<std::vector<uint64_t>> ObjectIndex::ListSegments() const {
+  const auto iterator = CreateIterator(kExtents);
+  std::vector<uint64_t> segments;
+  for (iterator->SeekToFirst(); iterator->Valid();
+       iterator->Seek(EncodeNumber(segments.back()) + EncodeNumber(UINT64_MAX))) {
+    segments.push_back(DecodeNumber(iterator->key()));
+  }
+  KL_RETURN_IF_ERROR(CheckStatus(iterator->status()));
+  return segments;
+}
+
+absl::Status ObjectIndex::GetFailure() const {
+  const std::lock_guard lock(mutex_);
+  return failure_;
+}
+
+std::string ObjectIndex::EncodeNumber(uint64_t number) {
+  const uint64_t big_endian = htobe64(number);
+  return {reinterpret_cast<const char*>(&big_endian), sizeof(big_endian)};
+}
+
+uint64_t ObjectIndex::DecodeNumber(const rocksdb::Slice& bytes, size_t index) {
+  uint64_t big_endian = 0;
+  std::memcpy(&big_endian, bytes.data() + index * sizeof(big_endian), sizeof(big_endian));
+  return be64toh(big_endian);
+}
+
+absl::StatusOr<bool> ObjectIndex::IsCovered(rocksdb::Iterator& tombstones,
+                                            const v1::NameRange& range) const {
+  tombstones.Seek(range.end());
+  KL_RETURN_IF_ERROR(CheckStatus(tombstones.status()));
+  return tombstones.Valid() && tombstones.value().compare(range.begin()) <= 0;
+}
+
+absl::Status ObjectIndex::CheckStatus(const rocksdb::Status& status) const {
+  if (status.ok()) return absl::OkStatus();
+  // RocksDB reports a database with missing files in several ways.
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() ||
+                          status.IsInvalidArgument();
+  const ErrorCode other_code = status.IsNoSpace() ? ErrorCode::kDiskFull : ErrorCode::kIoError;
+  absl::Status failure = MakeError(is_corrupt ? ErrorCode::kDataLoss : other_code,
+                                   "the object index failed: " + status.ToString());
+  const std::lock_guard lock(mutex_);
+  failure_.Update(failure);
+  return failure;
+}
+
+std::unique_ptr<rocksdb::Iterator> ObjectIndex::CreateIterator(
+    Table table, const rocksdb::Slice* upper_bound, const rocksdb::Snapshot* snapshot) const {
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = upper_bound;
+  options.snapshot = snapshot;
+  return std::unique_ptr<rocksdb::Iterator>(database_->NewIterator(options, tables_[table]));
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,168 @@
+#include "store/node/replica.h"
+
+#include <fmt/format.h>
+
+#include "common/digest.h"
+#include "common/metrics.h"
+#include "store/node/random_number.h"
+#include "store/wait_for_callback.h"
+
+namespace keylease::store {
+namespace {
+
+// Returns the peer whose slot is `distance` after this replica's.
+Peer MakePeer(const ReplicaConfig& config, size_t distance) {
+  const size_t slot = (config.slot + distance) % kReplicaCount;
+  return {config.credentials, config.group.addresses(static_cast<int>(slot)), config.group.index(),
+          slot};
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<Replica>> Replica::Open(const ReplicaConfig& config) {
+  const uint64_t incarnation = GenerateNonzeroNumber();
+  KL_ASSIGN_OR_RETURN(auto store, LocalStore::Open(DataDirectory(config.data_directory),
+                                                   config.group.index(), incarnation));
+  return std::make_shared<Replica>(config, incarnation, std::move(store));
+}
+
+Replica::Replica(const ReplicaConfig& config, uint64_t incarnation,
+                 std::unique_ptr<LocalStore> store)
+    : group_(config.group.index()),
+      store_(std::move(store)),
+      peers_{MakePeer(config, 1), MakePeer(config, 2)},
+      repairer_(*store_, {&peers_[0], &peers_[1]}, config.options),
+      follower_context_{*store_, repairer_, config.slot, incarnation,
+                        config.options.anti_entropy_delay},
+      followers_{PeerFollower(follower_context_, peers_[0]),
+                 PeerFollower(follower_context_, peers_[1])} {}
+
+Replica::~Replica() {
+  for (Peer& peer : peers_) peer.Close();
+  // The callbacks of the clients' changes use the followers, and changes commit in order.
+  WaitForCallback<absl::Status>([this](auto done) {
+    store_->DeleteRangeAsync({}, done);
+  }).IgnoreError();
+}
+
+void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view payload,
+                            Responder respond) {
+  static prometheus::Counter& written_bytes =
+      GetCounter("store_written_bytes_total", "Content bytes received in writes");
+  const bool is_serving = IsServing();
+  absl::Status status = ValidateRequest(request, payload.size());
+  if (!status.ok()) return respond(MakeResponse(status, false), nullptr);
+
+  if (request.has_put() || request.has_delete_range()) {
+    auto done = [this, is_serving, respond = std::move(respond)](const absl::Status& result) {
+      respond(MakeResponse(result, is_serving), nullptr);
+    };
+    written_bytes.Increment(static_cast<double>(payload.size()));
+    return request.has_put() ? store_->PutAsync(request.put(), payload,
+                                                ConflictPolicy::kKeepExisting, std::move(done))
+                             : store_->DeleteRangeAsync(request.delete_range(), std::move(done));
+  }
+  if (request.has_read()) {
+    absl::StatusOr<std::string> bytes = ReadObject(request.read());
+    const v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
+    return respond(response, std::make_shared<std::string>(std::move(bytes).value_or("")));
+  }
+  if (request.has_scan() || request.has_read_log()) {
+    absl::StatusOr<v1::StorePage> page = request.has_scan()
+                                             ? ScanObjects(request.scan())
+                                             : store_->GetIndex().ReadLog(request.read_log());
+    v1::StoreResponse response = MakeResponse(page.status(), is_serving);
+    if (page.ok()) *response.mutable_page() = *std::move(page);
+    return respond(response, nullptr);
+  }
+  if (request.has_repair()) repairer_.RequestRepair(request.repair());
+  v1::StoreResponse response = MakeResponse(status, is_serving);
+  *response.mutable_log_head() = store_->GetIndex().GetLogHead();
+  respond(response, nullptr);
+}
+
+absl::Status Replica::CheckServing() const {
+  for (size_t index = 0; index < followers_.size(); ++index) {
+    if (followers_[index].IsCaughtUp()) continue;
+    const std::string task = fmt::format("catching up with slot {}", peers_[index].GetSlot());
+    const absl::Status error = followers_[index].GetLastError();
+    return error.ok() ? MakeError(ErrorCode::kUnavailable, task) : AddContext(error, task);
+  }
+  return absl::OkStatus();
+}
+
+v1::StoreResponse Replica::MakeResponse(const absl::Status& status, bool is_serving) const {
+  v1::StoreResponse response;
+  if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
+  response.set_is_serving(is_serving);
+  response.mutable_incarnations()->Resize(kReplicaCount, follower_context_.incarnation);
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    response.set_incarnations(static_cast<int>(peers_[index].GetSlot()),
+                              followers_[index].GetPeerIncarnation());
+  }
+  return response;
+}
+
+absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const {
+  if (request.group() != group_) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("a request for store group {} reached a store of group {}",
+                                 request.group(), group_));
+  }
+  if (request.has_delete_range()) return ValidateRange(request.delete_range());
+  if (request.has_repair()) return ValidateObjectName(request.repair());
+  if (request.has_scan() &&
+      (request.scan().limit() == 0 || request.scan().limit() > kMaxListLimit)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("limit is {}, but must be 1 to {}", request.scan().limit(), kMaxListLimit));
+  }
+  if (!request.has_put()) return absl::OkStatus();
+  const v1::StoredObject& object = request.put();
+  if (object.size() != payload_size || object.digest().size() != kDigestSize) {
+    return MakeObjectError(ErrorCode::kInvalidArgument, object.name(),
+                           fmt::format("has size {}, {} payload bytes and {} digest bytes",
+                                       object.size(), payload_size, object.digest().size()));
+  }
+  return ValidateObjectName(object.name());
+}
+
+absl::StatusOr<std::string> Replica::ReadObject(const v1::ReadObjectRequest& request) {
+  static prometheus::Counter& read_bytes =
+      GetCounter("store_read_bytes_total", "Content bytes sent in reads");
+  KL_ASSIGN_OR_RETURN(const NameState state, store_->GetIndex().FindName(request.name()));
+  if (state.is_deleted) return MakeDeletedError(request.name());
+  if (!state.entry || state.entry->digest() != request.digest()) {
+    return MakeNotFoundError(request.name());
+  }
+  KL_RETURN_IF_ERROR(
+      ValidateByteRange(request.name(), state.entry->size(), request.offset(), request.length()));
+  absl::StatusOr<std::string> bytes =
+      store_->ReadContent(*state.entry, request.offset(), request.length());
+  if (!bytes.ok()) repairer_.RequestRepair(request.name());
+  read_bytes.Increment(static_cast<double>(request.length()));
+  return bytes;
+}
+
+absl::StatusOr<v1::StorePage> Replica::ScanObjects(const v1::ScanRequest& request) {
+  KL_ASSIGN_OR_RETURN(IndexPage index_page,
+                      store_->GetIndex().Scan(request.range(), request.limit()));
+  v1::StorePage page;
+  page.set_end(std::move(index_page.end));
+  for (v1::NameRange& tombstone : index_page.tombstones) {
+    *page.add_tombstones() = std::move(tombstone);
+  }
+  for (const auto& [name, entry] : index_page.objects) {
+    v1::StoredObject& object = *page.add_objects();
+    object.set_name(name);
+    object.set_size(entry.size());
+    object.set_digest(entry.digest());
+    if (request.include_content() && entry.size() <= kMaxListedContentSize) {
+      // The client verifies the content, and asks for the repair of what is missing or corrupt.
+      object.set_content(store_->ReadContent(entry, 0, entry.size()).value_or(""));
+    }
+  }
+  return page;
+}
+
+}  // namespace keylease::store

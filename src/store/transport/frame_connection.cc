@@ -1,0 +1,180 @@
+#include "store/transport/frame_connection.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "common/status.h"
+
+namespace keylease::transport {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+// A payload of at most this size is copied next to its header.
+constexpr size_t kMaxCopiedPayloadSize = size_t{8} << 10;
+// A string is zero-filled in steps of this size, so that decryption finds it in the cache.
+constexpr size_t kFillStep = size_t{64} << 10;
+
+// Returns the part of `text`, whose final size is `size`, that starts at `offset`.
+std::span<char> GrowForInput(std::string& text, size_t offset, size_t size) {
+  if (offset == 0) text.reserve(size);
+  if (offset == text.size()) text.resize(std::min(size, offset + kFillStep));
+  return std::span(text).subspan(offset);
+}
+
+}  // namespace
+
+FrameConnection::FrameConnection() : wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {}
+
+void FrameConnection::Send(uint64_t call_id, std::string_view header, SharedBytes payload) {
+  const size_t payload_size = payload ? payload->size() : 0;
+  const FrameSizes sizes{call_id, static_cast<uint32_t>(header.size()),
+                         static_cast<uint32_t>(payload_size)};
+  std::unique_lock lock(mutex_);
+  if (is_closed_) return;
+  if (queued_blocks_.empty() || queued_blocks_.back().payload) queued_blocks_.emplace_back();
+  OutputBlock& block = queued_blocks_.back();
+  block.prefix.append(reinterpret_cast<const char*>(&sizes), sizeof(sizes)).append(header);
+  if (payload_size > kMaxCopiedPayloadSize) {
+    block.payload = std::move(payload);
+  } else if (payload) {
+    block.prefix.append(*payload);
+  }
+  unsent_bytes_ += sizeof(sizes) + header.size() + payload_size;
+  const bool must_wake = std::exchange(is_waiting_, false);
+  lock.unlock();
+  if (must_wake) eventfd_write(wake_event_.Get(), 1);
+}
+
+void FrameConnection::Close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  queued_blocks_.clear();
+  eventfd_write(wake_event_.Get(), 1);
+}
+
+absl::Status FrameConnection::Handshake(TlsSession& session) {
+  if (!wake_event_.IsOpen()) {
+    return MakeError(ErrorCode::kUnavailable, "the limit on open file descriptors is reached");
+  }
+  while (true) {
+    const absl::StatusOr<bool> is_complete = session.ContinueHandshake();
+    // After a failure this sends the alert that tells the peer why.
+    const absl::Status send_status = session.SendCiphertext();
+    if (!is_complete.ok() || *is_complete) return is_complete.status();
+    KL_RETURN_IF_ERROR(send_status);
+    KL_RETURN_IF_ERROR(WaitForEvent(session, /*may_read=*/true, /*may_block=*/true));
+  }
+}
+
+absl::Status FrameConnection::Run(TlsSession& session, size_t max_unsent_bytes,
+                                  const FrameHandler& handle_frame) {
+  while (true) {
+    bool is_input_drained = false;
+    while (!is_input_drained && unsent_bytes_ <= max_unsent_bytes) {
+      KL_ASSIGN_OR_RETURN(const bool has_frame, ReadFrame(session));
+      if (has_frame) handle_frame(std::exchange(input_, {}));
+      is_input_drained = !has_frame;
+    }
+    KL_RETURN_IF_ERROR(WriteOutput(session));
+    const bool may_read = unsent_bytes_ <= max_unsent_bytes;
+    const bool can_continue = (may_read && !is_input_drained) ||
+                              (!output_blocks_.empty() && !session.HasUnsentCiphertext());
+    KL_RETURN_IF_ERROR(WaitForEvent(session, may_read, !can_continue));
+  }
+}
+
+bool FrameConnection::TakeQueuedBlocks() {
+  if (queued_blocks_.empty()) return false;
+  std::move(queued_blocks_.begin(), queued_blocks_.end(), std::back_inserter(output_blocks_));
+  queued_blocks_.clear();
+  return true;
+}
+
+absl::Status FrameConnection::WaitForEvent(TlsSession& session, bool may_read, bool may_block) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_) return MakeError(ErrorCode::kUnavailable, "the connection was closed");
+    if (TakeQueuedBlocks()) may_block = false;
+    is_waiting_ = may_block;
+  }
+  const std::chrono::milliseconds remaining =
+      std::chrono::ceil<std::chrono::milliseconds>(deadline_.load() - Clock::now());
+  const auto timeout_ms = std::clamp<int64_t>(remaining.count(), 0, may_block ? INT32_MAX : 0);
+  const auto events =
+      static_cast<short>((may_read ? POLLIN : 0) | (session.HasUnsentCiphertext() ? POLLOUT : 0));
+  std::array<pollfd, 2> descriptors{{{session.GetSocket(), events}, {wake_event_.Get(), POLLIN}}};
+  poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout_ms));
+  if (may_block) {
+    const std::lock_guard lock(mutex_);
+    is_waiting_ = false;
+  }
+  eventfd_t wake_count = 0;
+  if (descriptors[1].revents != 0) eventfd_read(wake_event_.Get(), &wake_count);
+  if ((descriptors[0].revents & ~POLLOUT) != 0) return session.ReceiveCiphertext();
+  if (remaining.count() > 0) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable, "the peer did not answer before the timeout");
+}
+
+absl::Status FrameConnection::WriteOutput(TlsSession& session) {
+  {
+    const std::lock_guard lock(mutex_);
+    TakeQueuedBlocks();
+  }
+  while (!output_blocks_.empty()) {
+    const OutputBlock& block = output_blocks_.front();
+    const std::string_view prefix = block.prefix;
+    const std::string_view payload = block.payload ? *block.payload : std::string_view();
+    KL_ASSIGN_OR_RETURN(const size_t size,
+                        session.Encrypt(output_offset_ < prefix.size()
+                                            ? prefix.substr(output_offset_)
+                                            : payload.substr(output_offset_ - prefix.size())));
+    if (size == 0) break;
+    unsent_bytes_ -= size;
+    output_offset_ += size;
+    if (output_offset_ == prefix.size() + payload.size()) {
+      output_blocks_.pop_front();
+      output_offset_ = 0;
+    }
+  }
+  return session.SendCiphertext();
+}
+
+absl::StatusOr<bool> FrameConnection::ReadFrame(TlsSession& session) {
+  while (true) {
+    const size_t header_begin = sizeof(FrameSizes);
+    const size_t payload_begin = header_begin + input_sizes_.header_size;
+    std::span<char> destination;
+    if (input_offset_ < header_begin) {
+      destination =
+          std::span(reinterpret_cast<char*>(&input_sizes_), header_begin).subspan(input_offset_);
+    } else if (input_sizes_.header_size > kMaxHeaderSize ||
+               input_sizes_.payload_size > kMaxPayloadSize) {
+      return MakeError(
+          ErrorCode::kUnavailable,
+          fmt::format("a frame has {} header and {} payload bytes; the limits are {} and {}",
+                      input_sizes_.header_size, input_sizes_.payload_size, kMaxHeaderSize,
+                      kMaxPayloadSize));
+    } else if (input_offset_ < payload_begin) {
+      destination =
+          GrowForInput(input_.header, input_offset_ - header_begin, input_sizes_.header_size);
+    } else if (input_offset_ < payload_begin + input_sizes_.payload_size) {
+      destination =
+          GrowForInput(input_.payload, input_offset_ - payload_begin, input_sizes_.payload_size);
+    } else {
+      input_.call_id = input_sizes_.call_id;
+      input_offset_ = 0;
+      return true;
+    }
+    KL_ASSIGN_OR_RETURN(const size_t size, session.Decrypt(destination));
+    if (size == 0) return false;
+    input_offset_ += size;
+  }
+}
+
+}  // namespace keylease::transport

@@ -1,0 +1,98 @@
+// A TLS connection that carries frames in both directions.
+//
+// It exists because gRPC spends several times more CPU per payload byte (journal/data-path.md).
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "store/transport/tls_session.h"
+
+namespace keylease::transport {
+
+using Clock = std::chrono::steady_clock;
+// Immutable bytes that several connections can send without a copy. May be null.
+using SharedBytes = std::shared_ptr<const std::string>;
+
+inline constexpr size_t kMaxHeaderSize = size_t{64} << 20;
+inline constexpr size_t kMaxPayloadSize = size_t{512} << 20;
+
+// On the wire: the call identifier (8 bytes), the sizes of the header and the payload (4 bytes
+// each), all little-endian, then the header and the payload.
+struct Frame {
+  uint64_t call_id = 0;
+  // A serialized protobuf message.
+  std::string header;
+  std::string payload;
+};
+
+// One thread drives the connection with Handshake and then Run. The other methods are thread-safe.
+class FrameConnection {
+ public:
+  using FrameHandler = std::function<void(Frame)>;
+
+  FrameConnection();
+
+  // Sends the frame unless the connection has ended. The caller bounds what is outstanding.
+  void Send(uint64_t call_id, std::string_view header, SharedBytes payload);
+
+  // Makes Handshake or Run fail at `deadline`. An earlier deadline than the current one takes
+  // effect at the next Send or received frame.
+  void SetDeadline(Clock::time_point deadline) { deadline_ = deadline; }
+
+  // Makes Handshake or Run fail.
+  void Close();
+
+  absl::Status Handshake(TlsSession& session);
+
+  // Calls `handle_frame` for each received frame, and returns the error that ended the connection.
+  // Reading pauses while more than `max_unsent_bytes` wait to be sent.
+  absl::Status Run(TlsSession& session, size_t max_unsent_bytes, const FrameHandler& handle_frame);
+
+ private:
+  // Small frames are appended to one `prefix`, so that they share TLS records.
+  struct OutputBlock {
+    std::string prefix;
+    SharedBytes payload;
+  };
+  struct FrameSizes {
+    uint64_t call_id;
+    uint32_t header_size;
+    uint32_t payload_size;
+  };
+
+  // Returns whether there were any. Requires `mutex_`.
+  bool TakeQueuedBlocks();
+  // Waits for the socket, a Send or the deadline, and receives ciphertext if `may_read`.
+  absl::Status WaitForEvent(TlsSession& session, bool may_read, bool may_block);
+  absl::Status WriteOutput(TlsSession& session);
+  // Returns whether a frame is complete in `input_`.
+  absl::StatusOr<bool> ReadFrame(TlsSession& session);
+
+  const FileDescriptor wake_event_;
+  std::atomic<Clock::time_point> deadline_ = Clock::time_point::max();
+  std::atomic<size_t> unsent_bytes_ = 0;
+
+  // Guards the next three members.
+  std::mutex mutex_;
+  std::deque<OutputBlock> queued_blocks_;
+  bool is_closed_ = false;
+  // Whether the connection's thread needs `wake_event_` to notice a Send.
+  bool is_waiting_ = false;
+
+  // Only for the connection's thread.
+  std::deque<OutputBlock> output_blocks_;
+  size_t output_offset_ = 0;
+  FrameSizes input_sizes_{};
+  size_t input_offset_ = 0;
+  Frame input_;
+};
+
+}  // namespace keylease::transport

@@ -1,0 +1,57 @@
+// The server end of request and response frames, on a port that it shares with gRPC.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "store/transport/frame_connection.h"
+#include "store/transport/thread_set.h"
+
+namespace keylease::transport {
+
+// Each connection has a thread. The destructor closes the connections and waits for the handlers.
+class FrameServer {
+ public:
+  struct Options {
+    std::shared_ptr<TlsCredentials> credentials;
+    // A client with another certificate is disconnected before any frame is read.
+    std::vector<Role> allowed_roles;
+    // Runs on the connection's thread and may block it. The response is sent, now or later, with
+    // the request's call identifier.
+    std::function<void(const std::shared_ptr<FrameConnection>& connection, Frame request)>
+        handle_request;
+    // Takes over a connection that does not start with kPreface. No byte has been read from it.
+    std::function<void(FileDescriptor socket)> handle_other_protocol;
+  };
+
+  // `listener` comes from ListenOnAddress.
+  FrameServer(FileDescriptor listener, Options options);
+  ~FrameServer();
+
+ private:
+  void AcceptConnections();
+  absl::Status ServeConnection(FileDescriptor socket);
+  absl::Status ServeFrames(FileDescriptor socket,
+                           const std::shared_ptr<FrameConnection>& connection) const;
+  // Returns false if `timeout_ms` passed or the server is stopping.
+  bool WaitUntilReadable(int descriptor, int timeout_ms) const;
+
+  const FileDescriptor listener_;
+  const Options options_;
+  const FileDescriptor stop_event_;
+
+  // Guards the next two members.
+  std::mutex mutex_;
+  std::set<std::shared_ptr<FrameConnection>> connections_;
+  bool is_stopped_ = false;
+
+  ThreadSet connection_threads_;
+  std::jthread accept_thread_;
+};
+
+}  // namespace keylease::transport

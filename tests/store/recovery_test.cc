@@ -1,0 +1,314 @@
+// Stopped, paused, rolled back and corrupt replicas.
+#include <fmt/format.h>
+#include <sys/mount.h>
+
+#include <atomic>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "absl/cleanup/cleanup.h"
+#include "store/client/write_operation.h"
+#include "store/transport/socket.h"
+#include "store/wait_for_callback.h"
+#include "tests/store/test_group.h"
+
+namespace keylease::store {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::milliseconds;
+using test::WaitUntil;
+
+class RecoveryTest : public testing::Test {
+ protected:
+  explicit RecoveryTest(const StoreOptions& options = kNoBackgroundRepair) : group_(options) {}
+  void SetUp() override { group_.StartAllNodes(); }
+
+  void SaveDisk(size_t slot) {
+    group_.StopNode(slot);
+    fs::remove_all(saved_disk_.GetPath());
+    fs::copy(group_.GetDataDirectory(slot), saved_disk_.GetPath(), fs::copy_options::recursive);
+    group_.StartAllNodes();
+  }
+
+  // Leaves the node stopped.
+  void RestoreDisk(size_t slot) {
+    group_.StopNode(slot);
+    fs::remove_all(group_.GetDataDirectory(slot));
+    fs::copy(saved_disk_.GetPath(), group_.GetDataDirectory(slot), fs::copy_options::recursive);
+  }
+
+  // Stores `content_` as an acknowledged write that slot 2 missed.
+  void PutAtFirstTwoReplicas(const std::string& name) {
+    ASSERT_EQ(group_.PutAtReplica(0, name, content_), absl::OkStatus());
+    ASSERT_EQ(group_.PutAtReplica(1, name, content_), absl::OkStatus());
+  }
+
+  bool WaitForCopy(size_t slot, const std::string& name) {
+    return WaitUntil([&] { return group_.ReplicaHas(slot, name, content_); });
+  }
+
+  TestGroup group_;
+  StoreClient& client_ = group_.GetClient();
+  const std::string content_ = GenerateRandomBytes(50'000);
+  // Empty until SaveDisk.
+  const test::TemporaryDirectory saved_disk_;
+};
+
+class BackgroundRepairTest : public RecoveryTest {
+ protected:
+  BackgroundRepairTest() : RecoveryTest(kFastBackgroundRepair) {}
+};
+
+TEST_F(RecoveryTest, RestartedReplicaServesOnlyWithTheMissedChanges) {
+  group_.PutEverywhere("deleted", content_);
+  group_.StopNode(2);
+  ASSERT_EQ(GetOutcome(client_.Put(0, "added", content_)), "OK");
+  ASSERT_EQ(client_.Delete(0, "deleted"), absl::OkStatus());
+  group_.StartAllNodes();
+  EXPECT_TRUE(group_.ReplicaHas(2, "added", content_));
+  EXPECT_EQ(GetOutcome(group_.PutAtReplica(2, "deleted", content_)), "DELETED");
+}
+
+TEST_F(RecoveryTest, EmptyDiskIsRebuiltFromBothPeers) {
+  ASSERT_EQ(group_.PutAtReplica(0, "first", content_), absl::OkStatus());
+  ASSERT_EQ(group_.PutAtReplica(2, "second", content_), absl::OkStatus());
+  ASSERT_EQ(group_.DeleteAtReplica(2, "third"), absl::OkStatus());
+  RestoreDisk(1);
+  group_.StartAllNodes();
+  EXPECT_TRUE(group_.ReplicaHas(1, "first", content_));
+  EXPECT_TRUE(group_.ReplicaHas(1, "second", content_));
+  EXPECT_EQ(GetOutcome(group_.PutAtReplica(1, "third", content_)), "DELETED");
+}
+
+TEST_F(RecoveryTest, OldDiskDeniesNothingWhileTheOtherCopyIsDown) {
+  SaveDisk(1);
+  PutAtFirstTwoReplicas("result");
+  const v1::ObjectReference reference = client_.Stat(0, "result").value();
+  group_.StopNode(0);
+  RestoreDisk(1);
+  ASSERT_EQ(group_.StartNode(1), absl::OkStatus());
+
+  const auto client = group_.CreateClient(milliseconds(500));
+  EXPECT_EQ(GetOutcome(client->Stat(0, "result")), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(client->Get(reference)), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(client->List(0, {})), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(client->Put(0, "other", "content")), "UNAVAILABLE");
+  EXPECT_FALSE(group_.GetStatus(1).serving());
+
+  group_.StartAllNodes();
+  EXPECT_TRUE(group_.ReplicaHas(1, "result", content_));
+}
+
+TEST_F(RecoveryTest, WholeGroupRestartsWithOneEmptyDisk) {
+  PutAtFirstTwoReplicas("result");
+  group_.StopNode(1);
+  group_.StopNode(2);
+  RestoreDisk(0);
+  group_.StartAllNodes();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    EXPECT_TRUE(group_.ReplicaHas(slot, "result", content_));
+  }
+}
+
+TEST_F(BackgroundRepairTest, PeersFollowALogThatWasRolledBack) {
+  SaveDisk(1);
+  for (int index = 0; index < 5; ++index) PutAtFirstTwoReplicas(std::to_string(index));
+  ASSERT_EQ(group_.PutAtReplica(1, "before", content_), absl::OkStatus());
+  ASSERT_TRUE(WaitForCopy(2, "before"));
+  RestoreDisk(1);
+  group_.StartAllNodes();
+  ASSERT_EQ(group_.PutAtReplica(1, "after", content_), absl::OkStatus());
+  EXPECT_TRUE(WaitForCopy(2, "after"));
+}
+
+TEST_F(RecoveryTest, OneReplicaThatMissedADeletionIsOutvoted) {
+  group_.PutEverywhere("jobs/1", content_);
+  ASSERT_EQ(group_.DeleteAtReplica(0, "jobs/1"), absl::OkStatus());
+  ASSERT_EQ(group_.DeleteAtReplica(1, "jobs/1"), absl::OkStatus());
+  group_.StopNode(0);
+  EXPECT_EQ(GetOutcome(client_.GetByName(0, "jobs/1")), "DELETED");
+  EXPECT_EQ(GetOutcome(client_.Put(0, "jobs/1", content_)), "DELETED");
+  EXPECT_THAT(client_.List(0, {.prefix = "jobs/"}).value(), testing::IsEmpty());
+}
+
+TEST_F(RecoveryTest, StatCopiesAnObjectThatOneReachableReplicaLacks) {
+  PutAtFirstTwoReplicas("record");
+  group_.StopNode(0);
+  EXPECT_EQ(client_.List(0, {}).value().size(), 1);
+  EXPECT_EQ(GetOutcome(client_.Stat(0, "record")), "OK");
+  EXPECT_TRUE(group_.ReplicaHas(2, "record", content_));
+}
+
+TEST_F(RecoveryTest, PausedReplicaBlocksNoOperation) {
+  const v1::ObjectReference reference = group_.PutEverywhere("key", content_);
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    group_.StopNode(slot);
+    {
+      // Like a paused process, this socket completes connections and reads nothing.
+      const auto listener = transport::ListenOnAddress(group_.GetConfig(slot).node().address());
+      ASSERT_EQ(listener.status(), absl::OkStatus());
+      // The timeout is shorter than that of a connection, so only hedging can succeed.
+      const auto client = group_.CreateClient(milliseconds(4500));
+      EXPECT_EQ(GetOutcome(client->Get(reference)), "OK");
+      EXPECT_EQ(GetOutcome(client->Stat(0, "key")), "OK");
+      EXPECT_EQ(GetOutcome(client->Put(0, std::to_string(slot), content_)), "OK");
+    }
+    group_.StartAllNodes();
+  }
+}
+
+TEST_F(RecoveryTest, DestroyingTheClientCancelsItsOperations) {
+  group_.StopNode(0);
+  group_.StopNode(1);
+  auto client = group_.CreateClient(milliseconds(60'000));
+  const auto status = WaitForCallback<absl::Status>([&](auto done) {
+    client->DeleteAsync(0, "name", done);
+    client.reset();
+  });
+  EXPECT_EQ(GetOutcome(status), "CANCELLED");
+}
+
+TEST_F(RecoveryTest, ReadRepairsCorruptCopies) {
+  const v1::ObjectReference reference = group_.PutEverywhere("result", content_);
+  CorruptFiles(group_.GetDataDirectory(0) / "segments");
+  CorruptFiles(group_.GetDataDirectory(1) / "segments");
+  EXPECT_TRUE(client_.Get(reference).value() == content_);
+  // A verifier that refuses everything makes the client report each replica.
+  EXPECT_EQ(GetOutcome(client_.GetRange(reference, 0, 10, [](auto) { return false; })),
+            "DATA_LOSS");
+  EXPECT_TRUE(WaitForCopy(0, "result"));
+  EXPECT_TRUE(WaitForCopy(1, "result"));
+}
+
+TEST_F(RecoveryTest, ObjectThatIsCorruptEverywhereFailsAndBlocksNoCatchUp) {
+  const v1::ObjectReference reference = group_.PutEverywhere("result", content_);
+  CorruptFiles(group_.GetDataDirectory(0) / "segments");
+  CorruptFiles(group_.GetDataDirectory(1) / "segments");
+  RestoreDisk(2);
+  group_.StartAllNodes();
+  EXPECT_EQ(GetOutcome(client_.Get(reference)), "DATA_LOSS");
+  ASSERT_EQ(GetOutcome(client_.Put(0, "result", content_)), "OK");
+  EXPECT_TRUE(client_.Get(reference).value() == content_);
+}
+
+TEST_F(BackgroundRepairTest, ScrubbingRepairsCorruptAndMissingFiles) {
+  group_.PutEverywhere("result", content_);
+  CorruptFiles(group_.GetDataDirectory(0) / "segments");
+  group_.StopNode(1);
+  fs::remove_all(group_.GetDataDirectory(1) / "segments");
+  group_.StartAllNodes();
+  EXPECT_TRUE(WaitForCopy(0, "result"));
+  EXPECT_TRUE(WaitForCopy(1, "result"));
+}
+
+TEST_F(BackgroundRepairTest, AntiEntropySpreadsObjectsAndTombstones) {
+  group_.PutEverywhere("deleted", content_);
+  ASSERT_EQ(group_.DeleteAtReplica(0, "deleted"), absl::OkStatus());
+  PutAtFirstTwoReplicas("added");
+  EXPECT_TRUE(WaitForCopy(2, "added"));
+  EXPECT_TRUE(WaitUntil([&] { return !group_.ReplicaHas(2, "deleted", content_); }));
+}
+
+TEST_F(RecoveryTest, AcknowledgedContentReplacesThatOfAFailedWrite) {
+  ASSERT_EQ(group_.PutAtReplica(2, "name", "never acknowledged"), absl::OkStatus());
+  ASSERT_EQ(GetOutcome(client_.Put(0, "name", content_)), "OK");
+  EXPECT_TRUE(client_.GetByName(0, "name").value().content == content_);
+  group_.StopNode(2);
+  group_.StartAllNodes();
+  EXPECT_TRUE(WaitForCopy(2, "name"));
+}
+
+TEST_F(RecoveryTest, CorruptIndexIsRebuilt) {
+  group_.PutEverywhere("result", content_);
+  group_.StopNode(0);
+  CorruptFiles(group_.GetDataDirectory(0) / "index");
+  group_.StartAllNodes();
+  EXPECT_TRUE(group_.ReplicaHas(0, "result", content_));
+}
+
+TEST_F(RecoveryTest, DirectoryThatIsEmptiedWhileRunningIsRebuilt) {
+  group_.PutEverywhere("result", content_);
+  fs::rename(group_.GetDataDirectory(0), saved_disk_.GetPath());
+  EXPECT_TRUE(WaitForCopy(0, "result"));
+}
+
+TEST_F(RecoveryTest, RefusesADirectoryOfAnotherVersionOrGroup) {
+  group_.StopNode(0);
+  for (const char* identity :
+       {R"({"format_version": 2})", R"({"format_version": 1, "group": 4})"}) {
+    std::ofstream(group_.GetDataDirectory(0) / "replica.json") << identity;
+    EXPECT_EQ(GetOutcome(group_.StartNode(0)), "FAILED_PRECONDITION");
+  }
+}
+
+TEST_F(BackgroundRepairTest, KeepsAcknowledgedChangesWhileDisksAreReplacedUnderLoad) {
+  // Odd indexes are deleted again.
+  std::atomic<size_t> acknowledged_count = 0;
+  const std::string content = content_.substr(0, 3000);
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (size_t index = 0; !stop.stop_requested(); acknowledged_count = ++index) {
+      ASSERT_EQ(client_.Put(0, std::to_string(index), content).status(), absl::OkStatus());
+      if (index % 2 == 0) continue;
+      ASSERT_EQ(client_.Delete(0, std::to_string(index)), absl::OkStatus());
+    }
+  });
+  std::mt19937 random(1);
+  for (int round = 0; round < 9; ++round) {
+    const size_t slot = random() % kReplicaCount;
+    if (round % 3 != 0) SaveDisk(slot);
+    const size_t target_count = acknowledged_count + 10;
+    ASSERT_TRUE(WaitUntil([&] { return acknowledged_count >= target_count; }));
+    RestoreDisk(slot);
+    if (round % 3 == 0) fs::remove_all(group_.GetDataDirectory(slot));
+    group_.StartAllNodes();
+  }
+  writer = {};
+  for (size_t index = 0; index < acknowledged_count; ++index) {
+    ASSERT_EQ(GetOutcome(client_.GetByName(0, std::to_string(index))),
+              index % 2 == 0 ? "OK" : "DELETED");
+  }
+}
+
+TEST(AcknowledgmentTest, DoesNotCountOnceTheOtherReplicaKnowsOfARestart) {
+  const auto make_acknowledgment = [](std::initializer_list<uint64_t> incarnations) {
+    v1::StoreResponse response;
+    response.mutable_incarnations()->Add(incarnations.begin(), incarnations.end());
+    return response;
+  };
+  const v1::StoreResponse first = make_acknowledgment({1, 2, 3});
+  EXPECT_TRUE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 2, 9})));
+  EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({9, 2, 3})));
+  EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 9, 3})));
+}
+
+TEST(FullDiskTest, RefusesWritesAndRecoversAfterDeletions) {
+  const test::TemporaryDirectory disk;
+  if (mount("tmpfs", disk.GetPath().c_str(), "tmpfs", 0, "size=128m") != 0) {
+    GTEST_SKIP() << "mounting a small file system needs CAP_SYS_ADMIN";
+  }
+  const absl::Cleanup unmount = [&] { umount2(disk.GetPath().c_str(), MNT_DETACH); };
+  TestGroup group(kFastBackgroundRepair, disk.GetPath());
+  group.StartAllNodes();
+  StoreClient& client = group.GetClient();
+  const std::string content = GenerateRandomBytes(1'000'000);
+  const v1::ObjectReference reference = group.PutEverywhere("kept", content);
+  absl::Status status;
+  for (int index = 0; status.ok(); ++index) {
+    status = client.Put(0, fmt::format("bulk/{}", index), content).status();
+  }
+  EXPECT_EQ(GetOutcome(status), "DISK_FULL");
+
+  // Another program takes the reserved space too.
+  std::ofstream filler(disk.GetPath() / "filler");
+  while (filler << content << std::flush) {
+  }
+  EXPECT_TRUE(client.Get(reference).value() == content);
+  EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "bulk/", "bulk0").ok(); }));
+  EXPECT_TRUE(WaitUntil([&] { return client.Put(0, "new", content).ok(); }));
+  EXPECT_TRUE(client.Get(reference).value() == content);
+}
+
+}  // namespace
+}  // namespace keylease::store

@@ -1,0 +1,123 @@
+#include "tests/store/test_group.h"
+
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "store/wait_for_callback.h"
+
+namespace keylease::store {
+
+std::string GetOutcome(const absl::Status& status) {
+  return status.ok() ? "OK" : std::string(GetErrorCodeName(GetErrorCode(status)));
+}
+
+void CorruptFiles(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    std::string bytes = ReadFile(entry.path()).value();
+    for (size_t index = 0; index < bytes.size(); index += 1000) bytes[index] = ~bytes[index];
+    std::ofstream(entry.path(), std::ios::in | std::ios::binary) << bytes;
+  }
+}
+
+uint64_t GetAllocatedBytes(const std::filesystem::path& directory) {
+  uint64_t byte_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    struct stat attributes {};
+    if (stat(entry.path().c_str(), &attributes) == 0) byte_count += attributes.st_blocks * 512;
+  }
+  return byte_count;
+}
+
+TestGroup::TestGroup(const StoreOptions& options, std::filesystem::path root) : options_(options) {
+  if (root.empty()) root = directory_.GetPath();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    v1::NodeDescription& node = *configs_[slot].mutable_node();
+    node.set_name("store-" + std::to_string(slot));
+    node.set_role("store");
+    node.set_address(test::PickLoopbackAddress());
+    configs_[slot].set_data_directory(root / node.name());
+    *configs_[slot].mutable_tls() = authority_.IssueFiles(Role::kStore, node.name());
+    for (v1::NodeConfig& config : configs_) *config.add_peers() = node;
+  }
+  credentials_ = transport::TlsCredentials::Load(configs_[0].tls()).value();
+  client_ = CreateClient(std::chrono::seconds(60));
+}
+
+void TestGroup::StartAllNodes() {
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    if (nodes_[slot]) continue;
+    ASSERT_EQ(StartNode(slot), absl::OkStatus());
+  }
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    ASSERT_TRUE(test::WaitUntil([&] { return GetStatus(slot).serving(); }))
+        << GetStatus(slot).detail();
+  }
+}
+
+absl::Status TestGroup::StartNode(size_t slot) {
+  KL_ASSIGN_OR_RETURN(nodes_[slot], StartStoreWithOptions(configs_[slot], options_));
+  return absl::OkStatus();
+}
+
+void TestGroup::StopNode(size_t slot) { nodes_[slot].reset(); }
+
+v1::NodeStatus TestGroup::GetStatus(size_t slot) const {
+  v1::NodeStatus status;
+  nodes_[slot]->FillStatus(status);
+  return status;
+}
+
+std::filesystem::path TestGroup::GetDataDirectory(size_t slot) const {
+  return configs_[slot].data_directory();
+}
+
+std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds timeout,
+                                                     Role role) const {
+  auto client = CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout}).value();
+  client->SetGroups(GetStoreGroups(configs_[0]));
+  return client;
+}
+
+absl::Status TestGroup::PutAtReplica(size_t slot, const std::string& name,
+                                     const std::string& content) {
+  v1::StoreRequest request;
+  request.mutable_put()->set_name(name);
+  request.mutable_put()->set_size(content.size());
+  request.mutable_put()->set_digest(ComputeDigest(content));
+  return CallReplica(slot, request, content).status;
+}
+
+absl::Status TestGroup::DeleteAtReplica(size_t slot, const std::string& name) {
+  v1::StoreRequest request;
+  *request.mutable_delete_range() = MakeRange(name);
+  return CallReplica(slot, request, "").status;
+}
+
+bool TestGroup::ReplicaHas(size_t slot, const std::string& name, const std::string& content) {
+  v1::StoreRequest request;
+  request.mutable_read()->set_name(name);
+  request.mutable_read()->set_digest(ComputeDigest(content));
+  request.mutable_read()->set_length(content.size());
+  const Reply reply = CallReplica(slot, request, "");
+  return reply.status.ok() && reply.payload == content;
+}
+
+v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std::string& content) {
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    EXPECT_EQ(PutAtReplica(slot, name, content), absl::OkStatus());
+  }
+  return client_->Stat(0, name).value();
+}
+
+Reply TestGroup::CallReplica(size_t slot, const v1::StoreRequest& request,
+                             const std::string& payload) {
+  transport::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
+  return WaitForCallback<Reply>([&](auto done) {
+    const absl::Status status =
+        SendRequest(channel, request, std::make_shared<std::string>(payload), done);
+    if (!status.ok()) done({status});
+  });
+}
+
+}  // namespace keylease::store

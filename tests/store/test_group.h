@@ -1,0 +1,80 @@
+// Three store nodes and a client in the test's process.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/protocol.h"
+#include "store/quorum_client.h"
+#include "store/store_node.h"
+#include "tests/common/test_authority.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::store {
+
+// Returns "OK" or the error code, such as "NOT_FOUND".
+std::string GetOutcome(const absl::Status& status);
+template <typename Value>
+std::string GetOutcome(const absl::StatusOr<Value>& result) {
+  return GetOutcome(result.status());
+}
+
+// Inverts every 1000th byte of the files below `directory`.
+void CorruptFiles(const std::filesystem::path& directory);
+
+// Returns the bytes of the disk blocks that the files below `directory` occupy.
+uint64_t GetAllocatedBytes(const std::filesystem::path& directory);
+
+// Without anti-entropy and scrubbing, so that a test controls what each replica has.
+inline constexpr StoreOptions kNoBackgroundRepair{.anti_entropy_delay = std::chrono::hours(1),
+                                                  .scrub_interval = std::chrono::hours(1)};
+inline constexpr StoreOptions kFastBackgroundRepair{
+    .anti_entropy_delay = std::chrono::milliseconds(0),
+    .scrub_interval = std::chrono::milliseconds(100)};
+
+class TestGroup {
+ public:
+  // Creates no node. `root` is the parent of the data directories; empty means a temporary one.
+  explicit TestGroup(const StoreOptions& options, std::filesystem::path root = {});
+
+  // Starts the nodes that are stopped and waits until all serve.
+  void StartAllNodes();
+  absl::Status StartNode(size_t slot);
+  void StopNode(size_t slot);
+  v1::NodeStatus GetStatus(size_t slot) const;
+
+  v1::NodeConfig& GetConfig(size_t slot) { return configs_[slot]; }
+  std::filesystem::path GetDataDirectory(size_t slot) const;
+  const test::TestAuthority& GetAuthority() const { return authority_; }
+
+  StoreClient& GetClient() { return *client_; }
+  std::unique_ptr<StoreClient> CreateClient(std::chrono::milliseconds timeout,
+                                            Role role = Role::kGateway) const;
+
+  // These four bypass the quorum.
+  absl::Status PutAtReplica(size_t slot, const std::string& name, const std::string& content);
+  absl::Status DeleteAtReplica(size_t slot, const std::string& name);
+  // Returns whether the replica returns exactly `content`, without asking it for a repair.
+  bool ReplicaHas(size_t slot, const std::string& name, const std::string& content);
+  // Stores the object on every replica.
+  v1::ObjectReference PutEverywhere(const std::string& name, const std::string& content);
+
+ private:
+  Reply CallReplica(size_t slot, const v1::StoreRequest& request, const std::string& payload);
+
+  const StoreOptions options_;
+  const test::TestAuthority authority_;
+  const test::TemporaryDirectory directory_;
+  std::array<v1::NodeConfig, kReplicaCount> configs_;
+  std::array<std::unique_ptr<Node>, kReplicaCount> nodes_;
+  std::shared_ptr<transport::TlsCredentials> credentials_;
+  std::unique_ptr<StoreClient> client_;
+};
+
+}  // namespace keylease::store

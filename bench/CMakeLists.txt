@@ -1,4 +1,5 @@
 add_subdirectory(workload)
+add_subdirectory(driver)
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/engine/CMakeLists.txt)
   add_subdirectory(engine)
 endif()

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <string_view>
 
 #include "common/byte_size.h"
@@ -52,6 +53,12 @@ CommandRegistry::CommandRegistry()
     : root_("Runs CKKS circuits on encrypted patient records.", "keylease") {
   root_.set_version_flag("--version", "keylease " KEYLEASE_VERSION);
   root_.require_subcommand(0, 1);
+  // These two may also precede the command.
+  root_.add_flag("--json")->group("");
+  root_
+      .add_option_function<std::string>(
+          "--home", [](const std::string& home) { setenv("KEYLEASE_HOME", home.c_str(), 1); })
+      ->group("");
 }
 
 void CommandRegistry::AddGroup(const std::string& name, const std::string& description) {
@@ -100,6 +107,11 @@ CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name, uint64_t&
     byte_count = *size;
   };
   return app.add_option_function<std::string>(name, parse, description)->type_name("SIZE");
+}
+
+CLI::Option* AddParametersOption(CLI::App& app, std::string& name) {
+  return app.add_option("--parameters", name, "small, medium, full, or the insecure model-N")
+      ->type_name("NAME");
 }
 
 }  // namespace keylease::cli

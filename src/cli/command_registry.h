@@ -71,4 +71,7 @@ class CommandRegistry {
 CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name, uint64_t& byte_count,
                                const std::string& description);
 
+// Adds --parameters, which takes the name of a parameter set.
+CLI::Option* AddParametersOption(CLI::App& app, std::string& name);
+
 }  // namespace keylease::cli

@@ -5,6 +5,11 @@
 
 namespace keylease::cli {
 
+void RegisterCircuitCommands(CommandRegistry& registry);
+void RegisterKeyCommands(CommandRegistry& registry);
+void RegisterBatchCommands(CommandRegistry& registry);
+void RegisterJobCommands(CommandRegistry& registry);
+void RegisterBenchCommands(CommandRegistry& registry);
 void RegisterClusterCommands(CommandRegistry& registry);
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);

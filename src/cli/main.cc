@@ -3,7 +3,12 @@
 
 int main(int argument_count, char** arguments) {
   keylease::cli::CommandRegistry registry;
+  keylease::cli::RegisterCircuitCommands(registry);
+  keylease::cli::RegisterKeyCommands(registry);
+  keylease::cli::RegisterBatchCommands(registry);
+  keylease::cli::RegisterJobCommands(registry);
   keylease::cli::RegisterClusterCommands(registry);
   keylease::cli::RegisterTenantCommands(registry);
+  keylease::cli::RegisterBenchCommands(registry);
   return registry.Run(argument_count, arguments);
 }

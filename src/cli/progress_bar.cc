@@ -30,6 +30,12 @@ ProgressBar::~ProgressBar() {
   if (!label_.empty()) std::fputs(kEraseLine, stderr);
 }
 
+void ProgressBar::PrintLine(const std::string& line) {
+  const std::lock_guard lock(mutex_);
+  std::fputs(((is_terminal_ ? kEraseLine : "") + line).c_str(), stderr);
+  label_.clear();
+}
+
 void ProgressBar::Update(std::string_view label, uint64_t completed, uint64_t total) {
   if (!is_terminal_) return;
   const std::lock_guard lock(mutex_);

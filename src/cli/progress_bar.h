@@ -19,6 +19,9 @@ class ProgressBar {
   // A `total` of zero means that it is unknown; the bar then shows `completed` only.
   void Update(std::string_view label, uint64_t completed, uint64_t total);
 
+  // Prints `line`, which ends with a newline, in place of the bar, on a terminal or not.
+  void PrintLine(const std::string& line);
+
  private:
   using Clock = std::chrono::steady_clock;
 

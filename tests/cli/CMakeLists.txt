@@ -1,1 +1,2 @@
-keylease_add_test(cli keylease_cli)
+keylease_add_test(cli keylease_cli keylease_test_support)
+add_dependencies(cli_test keylease keyleased)

@@ -1,0 +1,91 @@
+#include "bench/driver/batch_pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "client/reference_rows.h"
+#include "common/status.h"
+#include "compiler/plan.h"
+
+namespace keylease::bench {
+namespace {
+
+constexpr double kMinVariationToBoundRatio = 100;
+
+using Batches = std::vector<std::shared_ptr<const PooledBatch>>;
+
+absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Circuit& circuit,
+                                      const client::BoundPlan& bound, uint32_t record_count,
+                                      std::mt19937_64& random) {
+  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*bound.plan, record_count));
+  std::vector<compiler::Records> inputs(bound.plan->inputs_size());
+  client::InputSources sources;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const v1::PlanInput& input = bound.plan->inputs(index);
+    const size_t column_count = input.minimum_size();
+    for (size_t i = 0; i < record_count * column_count; ++i) {
+      inputs[index].push_back(std::uniform_real_distribution(
+          input.minimum(i % column_count), input.maximum(i % column_count))(random));
+    }
+    sources[input.name()] = client::MakeMatrixSource(inputs[index], column_count);
+  }
+  KL_ASSIGN_OR_RETURN(const auto stream, client.Encrypt(bound, sources));
+  KL_ASSIGN_OR_RETURN(client::MemoryBatch batch, client::MemoryBatch::Load(*stream));
+  PooledBatch pooled{std::move(batch), bound.plan};
+  KL_ASSIGN_OR_RETURN(pooled.expected_rows, client::EvaluateReferenceRows(circuit, inputs));
+  for (const std::string& part : pooled.batch.GetParts()) pooled.byte_count += part.size();
+  return pooled;
+}
+
+// Makes sure that a constant answer cannot pass.
+absl::Status CheckVariation(const v1::Plan& plan, const Batches& batches) {
+  const size_t column_count = client::GetResultColumnCount(plan);
+  const std::vector<double>& first_rows = batches[0]->expected_rows;
+  double variation = 0;
+  for (const auto& batch : batches) {
+    for (size_t i = 0; i < batch->expected_rows.size(); ++i) {
+      variation =
+          std::max(variation, std::abs(batch->expected_rows[i] - first_rows[i % column_count]));
+    }
+  }
+  if (variation >= kMinVariationToBoundRatio * plan.error_bound()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format("the expected outputs of {} vary by {:.3g}, which is less than {} "
+                  "times the bound {:.3g}; use another seed",
+                  plan.circuit_name(), variation, kMinVariationToBoundRatio, plan.error_bound()));
+}
+
+}  // namespace
+
+absl::StatusOr<BatchPool> BatchPool::Create(client::Client& client,
+                                            const compiler::Circuit& circuit,
+                                            const client::BoundPlan& plan,
+                                            const std::set<uint32_t>& record_counts,
+                                            uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const uint32_t full_count = plan.plan->records_per_chunk();
+  std::uniform_int_distribution<uint32_t> draw_count(1, full_count);
+  BatchPool pool;
+  for (const uint32_t record_count : record_counts) {
+    std::vector<uint32_t> counts = {record_count};
+    if (record_count == 0) counts = {1, draw_count(random), draw_count(random), full_count};
+    Batches& batches = pool.batches_by_record_count_[record_count];
+    for (const uint32_t count : counts) {
+      KL_ASSIGN_OR_RETURN(PooledBatch batch, MakeBatch(client, circuit, plan, count, random));
+      batches.push_back(std::make_shared<const PooledBatch>(std::move(batch)));
+    }
+    if (record_count == 0) KL_RETURN_IF_ERROR(CheckVariation(*plan.plan, batches));
+  }
+  return pool;
+}
+
+const std::shared_ptr<const PooledBatch>& BatchPool::GetBatch(uint32_t record_count,
+                                                              size_t selector) const {
+  const Batches& batches = batches_by_record_count_.at(record_count);
+  return batches[selector % batches.size()];
+}
+
+}  // namespace keylease::bench

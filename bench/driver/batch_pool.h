@@ -1,0 +1,38 @@
+// Random records for one circuit, encrypted before the clock starts.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "client/client.h"
+#include "compiler/reference.h"
+
+namespace keylease::bench {
+
+struct PooledBatch {
+  client::MemoryBatch batch;
+  std::shared_ptr<const v1::Plan> plan;
+  // The cleartext reference, as client::ResultRows lays it out.
+  std::vector<double> expected_rows;
+  size_t byte_count = 0;
+};
+
+// Immutable.
+class BatchPool {
+ public:
+  // Makes one batch for each of `record_counts`. A count of zero makes several, of one record to a
+  // full ciphertext, and fails unless their expected outputs vary by 100 times the error bound.
+  static absl::StatusOr<BatchPool> Create(client::Client& client, const compiler::Circuit& circuit,
+                                          const client::BoundPlan& plan,
+                                          const std::set<uint32_t>& record_counts, uint64_t seed);
+
+  // `record_count` must have been given to Create. `selector` is any number.
+  const std::shared_ptr<const PooledBatch>& GetBatch(uint32_t record_count, size_t selector) const;
+
+ private:
+  std::map<uint32_t, std::vector<std::shared_ptr<const PooledBatch>>> batches_by_record_count_;
+};
+
+}  // namespace keylease::bench

@@ -1,0 +1,105 @@
+#include "bench/driver/bench_tenant.h"
+
+#include <fmt/format.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "common/digest.h"
+#include "common/status.h"
+#include "deployment/tenants.h"
+
+namespace keylease::bench {
+namespace {
+
+constexpr size_t kClientThreadCount = 4;
+
+std::string DeriveTenantName(const TenantSpec& spec) {
+  Hasher hasher;
+  hasher.Update(fmt::format("{} {} {}", spec.workload->name, spec.parameters.GetName(),
+                            static_cast<int>(spec.keyset_kind)));
+  for (const compiler::Circuit& circuit : *spec.circuits) hasher.Update(circuit.digest);
+  return "bench-" + EncodeHex(hasher.Finish().substr(0, 8));
+}
+
+absl::StatusOr<Keyset> SelectKeyset(const TenantSpec& spec) {
+  if (spec.keyset_kind == KeysetKind::kWholeConventional) {
+    return SelectConventionalKeyset(spec.parameters, *spec.circuits);
+  }
+  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(*spec.circuits, spec.parameters));
+  return spec.keyset_kind == KeysetKind::kSlices ? slices
+                                                 : MakeWholeKeyset(spec.parameters, slices);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchCluster& cluster,
+                                                                 TenantSpec spec) {
+  const std::string name = DeriveTenantName(spec);
+  const std::filesystem::path home = cluster.GetTenantHome(name);
+  auto tenant = std::make_unique<BenchTenant>(std::move(spec));
+  tenant->name_ = name;
+  KL_RETURN_IF_ERROR(deployment::CreateTenant(cluster.client(), name, home).status());
+  KL_ASSIGN_OR_RETURN(tenant->client_,
+                      client::Client::Open(home, {.thread_count = kClientThreadCount}));
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse state, tenant->client_->GetTenant());
+  if (!state.has_manifest()) {
+    for (const WorkloadCircuit& circuit : tenant->spec_.workload->circuits) {
+      KL_RETURN_IF_ERROR(tenant->client_->RegisterCircuit(circuit.json).status());
+    }
+    KL_RETURN_IF_ERROR(tenant->GenerateKeys({}));
+  }
+  KL_RETURN_IF_ERROR(tenant->EncryptBatches());
+  return tenant;
+}
+
+std::shared_ptr<const PooledBatch> BenchTenant::GetBatch(const Event& job, size_t selector) const {
+  const std::lock_guard lock(mutex_);
+  return pools_[job.circuit_index].GetBatch(job.record_count, selector);
+}
+
+absl::Status BenchTenant::RotateKeys(const std::function<void()>& before_activation) {
+  ++rotation_count_;
+  const absl::Cleanup end_rotation = [this] { --rotation_count_; };
+  const std::lock_guard lock(rotation_mutex_);
+  std::once_flag activation;
+  KL_RETURN_IF_ERROR(GenerateKeys([&](const client::Progress& progress) {
+    if (progress.phase == client::Phase::kActivatingKeys) {
+      std::call_once(activation, before_activation);
+    }
+    return absl::OkStatus();
+  }));
+  return EncryptBatches();
+}
+
+absl::StatusOr<client::MeasuredError> BenchTenant::MeasureError(
+    const PooledBatch& batch, const client::JobResult& result) const {
+  client::ResultRows rows;
+  KL_RETURN_IF_ERROR(client_->Decrypt(result, client::MakeCollectingSink(rows)));
+  client::MeasuredError error;
+  error.AddRows(*batch.plan, rows.values, batch.expected_rows);
+  return error;
+}
+
+absl::Status BenchTenant::GenerateKeys(client::ProgressCallback progress) const {
+  client::KeyOptions options{.progress = std::move(progress)};
+  KL_ASSIGN_OR_RETURN(options.slices, SelectKeyset(spec_));
+  return client_->keys().Generate(spec_.parameters, options).status();
+}
+
+absl::Status BenchTenant::EncryptBatches() {
+  const compiler::Objective objective = spec_.keyset_kind == KeysetKind::kWholeConventional
+                                            ? compiler::Objective::kConventional
+                                            : compiler::Objective::kKeyAware;
+  std::vector<BatchPool> pools;
+  for (size_t index = 0; index < spec_.circuits->size(); ++index) {
+    const compiler::Circuit& circuit = (*spec_.circuits)[index];
+    KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, client_->GetPlan(circuit.name, objective));
+    KL_ASSIGN_OR_RETURN(
+        pools.emplace_back(),
+        BatchPool::Create(*client_, circuit, plan, spec_.record_counts[index], spec_.seed + index));
+  }
+  const std::lock_guard lock(mutex_);
+  pools_ = std::move(pools);
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::bench

@@ -1,0 +1,80 @@
+// One tenant of a benchmark: its client, keys and pre-encrypted batches.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "bench/driver/batch_pool.h"
+#include "bench/driver/bench_cluster.h"
+#include "bench/driver/keyset.h"
+#include "bench/workload/workload.h"
+#include "client/reference_rows.h"
+
+namespace keylease::bench {
+
+enum class KeysetKind {
+  // Only the slices that the key-aware plans read.
+  kSlices,
+  // Whole keysets, for the key-aware or the conventional plans.
+  kWholeKeyAware,
+  kWholeConventional,
+};
+
+struct TenantSpec {
+  // These two must outlive the tenant.
+  const WorkloadTenant* workload;
+  const std::vector<compiler::Circuit>* circuits;
+  // Per circuit, the `record_count` of its events.
+  std::vector<std::set<uint32_t>> record_counts;
+  ckks::Parameters parameters;
+  KeysetKind keyset_kind;
+  uint64_t seed;
+};
+
+// Thread-safe.
+class BenchTenant {
+ public:
+  // Registers the tenant and its circuits, uploads its keys and encrypts its batches. The name in
+  // the cluster is derived from `spec`, and a tenant that an earlier run left keeps its keys.
+  static absl::StatusOr<std::unique_ptr<BenchTenant>> Create(const BenchCluster& cluster,
+                                                             TenantSpec spec);
+  explicit BenchTenant(TenantSpec spec) : spec_(std::move(spec)) {}
+
+  const std::string& name() const { return name_; }
+  client::Client& client() const { return *client_; }
+  size_t GetCircuitCount() const { return spec_.circuits->size(); }
+
+  // Returns a batch of the newest generation whose batches are encrypted.
+  std::shared_ptr<const PooledBatch> GetBatch(const Event& job, size_t selector) const;
+
+  // Creates the next generation and encrypts new batches. `before_activation` runs once the keys
+  // are uploaded.
+  absl::Status RotateKeys(const std::function<void()>& before_activation);
+  bool IsRotatingKeys() const { return rotation_count_ > 0; }
+
+  // Decrypts with the client's checks, and compares with the cleartext reference.
+  absl::StatusOr<client::MeasuredError> MeasureError(const PooledBatch& batch,
+                                                     const client::JobResult& result) const;
+
+ private:
+  absl::Status GenerateKeys(client::ProgressCallback progress) const;
+  absl::Status EncryptBatches();
+
+  const TenantSpec spec_;
+  std::string name_;
+  std::unique_ptr<client::Client> client_;
+  // The calls of RotateKeys in progress, of which `rotation_mutex_` lets one work.
+  std::atomic<int> rotation_count_ = 0;
+  std::mutex rotation_mutex_;
+
+  // Guards the member below.
+  mutable std::mutex mutex_;
+  std::vector<BatchPool> pools_;
+};
+
+}  // namespace keylease::bench

@@ -1,0 +1,96 @@
+#include "bench/driver/cluster_monitor.h"
+
+#include <algorithm>
+#include <ctime>
+
+namespace keylease::bench {
+namespace {
+
+constexpr double kStatusCallsPerSecond = 100;
+
+double GetDriverCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+}  // namespace
+
+ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster)
+    : cluster_(cluster), initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {
+  TakeSample(0);
+}
+
+void ClusterMonitor::Start(const RunClock& clock) {
+  thread_ = std::jthread([this, clock](const std::stop_token& stop) {
+    const double interval_s =
+        std::max(1.0, cluster_.directory().nodes().size() / kStatusCallsPerSecond);
+    for (double time_s = interval_s; clock.SleepUntil(time_s, stop);
+         time_s = std::max(time_s + interval_s, clock.GetSeconds())) {
+      TakeSample(time_s);
+    }
+  });
+}
+
+std::vector<ClusterSample> ClusterMonitor::Stop(const RunClock& clock) {
+  thread_ = {};
+  TakeSample(clock.GetSeconds());
+  const std::lock_guard lock(mutex_);
+  return samples_;
+}
+
+void ClusterMonitor::TakeSample(double time_s) {
+  const std::vector<deployment::NodeReport> reports = cluster_.GetNodeReports();
+  const double driver_cpu_seconds = GetDriverCpuSeconds() - initial_driver_cpu_seconds_;
+  const absl::StatusOr<v1::GetCellResponse> cell = cluster_.GetCell();
+  const std::lock_guard lock(mutex_);
+  ClusterSample sample{.time_s = time_s};
+  if (!samples_.empty()) {
+    sample.fetched_key_bytes = samples_.back().fetched_key_bytes;
+    sample.cpu_seconds_by_role = samples_.back().cpu_seconds_by_role;
+  }
+  sample.cpu_seconds_by_role["driver"] = driver_cpu_seconds;
+  for (const deployment::NodeReport& report : reports) AddNodeReport(report, sample);
+  if (cell.ok()) {
+    for (const v1::WorkerSnapshot& worker : cell->pool().workers()) {
+      for (const v1::TenantResidency& residency : worker.tenants()) {
+        sample.resident_key_bytes_by_tenant[residency.tenant()] += residency.key_bytes();
+      }
+    }
+  }
+  samples_.push_back(std::move(sample));
+}
+
+void ClusterMonitor::AddNodeReport(const deployment::NodeReport& report, ClusterSample& sample) {
+  double& role_cpu_seconds = sample.cpu_seconds_by_role[report.description.role()];
+  NodeHistory& node = nodes_[report.description.name()];
+  node.is_serving = report.state == deployment::NodeState::kServing;
+  const v1::NodeStatus& status = report.status;
+  if (status.name().empty()) return;
+  if (samples_.empty()) node.status = status;
+  // A restarted process counts from zero.
+  if (status.pid() != node.status.pid()) node.status.Clear();
+  node.recent_cpu_seconds = std::max(0.0, status.cpu_seconds() - node.status.cpu_seconds());
+  role_cpu_seconds += node.recent_cpu_seconds;
+  sample.fetched_key_bytes += status.fetched_key_bytes() - node.status.fetched_key_bytes();
+  sample.resident_key_bytes += status.resident_key_bytes();
+  if (status.key_budget_bytes() > 0) {
+    sample.peak_key_budget_fraction =
+        std::max(sample.peak_key_budget_fraction,
+                 static_cast<double>(status.peak_key_bytes()) / status.key_budget_bytes());
+  }
+  node.status = status;
+}
+
+std::optional<std::string> ClusterMonitor::FindBusiestNode(Role role) const {
+  const std::lock_guard lock(mutex_);
+  std::optional<std::string> busiest;
+  std::pair<bool, double> highest_rank;
+  for (const auto& [name, node] : nodes_) {
+    if (!node.is_serving || node.status.role() != GetRoleName(role)) continue;
+    const std::pair rank(node.status.leader(), node.recent_cpu_seconds);
+    if (!busiest || rank > highest_rank) {
+      busiest = name;
+      highest_rank = rank;
+    }
+  }
+  return busiest;
+}
+
+}  // namespace keylease::bench

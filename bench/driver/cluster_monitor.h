@@ -1,0 +1,53 @@
+// Periodic samples of a cluster's counters.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "bench/driver/run_clock.h"
+#include "bench/driver/run_record.h"
+#include "deployment/cluster_client.h"
+
+namespace keylease::bench {
+
+// Thread-safe.
+class ClusterMonitor {
+ public:
+  // Takes the sample of time zero. `cluster` must outlive the monitor.
+  explicit ClusterMonitor(const deployment::ClusterClient& cluster);
+
+  // Samples about once a second, or less often in a large cluster.
+  void Start(const RunClock& clock);
+  // Takes a last sample and returns all.
+  std::vector<ClusterSample> Stop(const RunClock& clock);
+
+  // Among the serving nodes of `role`, returns the leader, or else the one that used the most CPU
+  // time between the last two samples.
+  std::optional<std::string> FindBusiestNode(Role role) const;
+
+ private:
+  struct NodeHistory {
+    v1::NodeStatus status;
+    double recent_cpu_seconds = 0;
+    bool is_serving = false;
+  };
+
+  void TakeSample(double time_s);
+  void AddNodeReport(const deployment::NodeReport& report, ClusterSample& sample);
+
+  const deployment::ClusterClient& cluster_;
+  const double initial_driver_cpu_seconds_;
+
+  // Guards the members below.
+  mutable std::mutex mutex_;
+  std::map<std::string, NodeHistory> nodes_;
+  std::vector<ClusterSample> samples_;
+
+  std::jthread thread_;
+};
+
+}  // namespace keylease::bench

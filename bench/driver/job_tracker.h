@@ -1,0 +1,91 @@
+// Submits a run's jobs, verifies their results and deletes them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "bench/driver/bench_tenant.h"
+#include "bench/driver/run_clock.h"
+#include "bench/driver/run_record.h"
+#include "common/event_loop.h"
+
+namespace keylease::bench {
+
+using BenchTenants = std::vector<std::unique_ptr<BenchTenant>>;
+
+// Thread-safe.
+class JobTracker {
+ public:
+  // `tenants` and `clock` must outlive the tracker.
+  JobTracker(const BenchTenants& tenants, const RunClock& clock, const LatencyTarget& target);
+
+  // Opens one connection per tenant. Call it once, before Submit.
+  absl::Status Connect();
+
+  // Starts the job, whose latency counts from `event.time_s`. Blocks only while the open jobs hold
+  // more than 4 GiB. A job that a new generation invalidates is resubmitted. `on_accepted` is
+  // optional, and runs at the latest when the job ends.
+  void Submit(const Event& event, std::function<void()> on_accepted = {});
+
+  size_t CountClosedJobs() const;
+  size_t CountOpenJobs() const;
+  size_t CountOpenJobs(uint32_t tenant_index) const;
+  // The jobs under the target that have failed or exceeded its limit, open ones included.
+  size_t CountLateJobs() const;
+
+  // Ends all open and later jobs as failed.
+  void Abort();
+  // Waits for the open jobs and their deletion. Sets the jobs, errors and overloaded count.
+  void Finish(RunRecord& record);
+
+ private:
+  struct OpenJob {
+    Event event;
+    JobSample sample;
+    std::shared_ptr<const PooledBatch> batch;
+    std::string job_id;
+    size_t charged_bytes = 0;
+    std::function<void()> on_accepted;
+  };
+  // Only one thread at a time works on a job, and `event` is constant.
+  using JobHandle = std::list<OpenJob>::iterator;
+
+  void SendJob(JobHandle job);
+  void HandleOutcome(JobHandle job, const absl::StatusOr<client::JobResult>& result);
+  void ResubmitJob(JobHandle job, const absl::Status& refusal);
+  void CloseJob(JobHandle job, JobOutcome outcome, const absl::Status& status);
+  void ScheduleDeletion(const OpenJob& job);
+  void DeleteJobs();
+  void RecordError(const std::string& code, const absl::Status& status);
+  EventLoop& PickVerifier();
+
+  const BenchTenants& tenants_;
+  const RunClock& clock_;
+  const LatencyTarget target_;
+  // Apart from the tenants' own clients, so that Abort can shut them down.
+  std::vector<std::unique_ptr<client::Client>> submitters_;
+  std::atomic<size_t> batch_selector_ = 0;
+  std::atomic<size_t> verifier_selector_ = 0;
+
+  // Guards the members below.
+  mutable std::mutex mutex_;
+  std::condition_variable job_closed_;
+  std::list<OpenJob> open_jobs_;
+  size_t open_bytes_ = 0;
+  std::vector<JobSample> closed_jobs_;
+  size_t late_closed_count_ = 0;
+  std::map<std::string, ErrorSummary> errors_by_code_;
+  std::map<uint32_t, std::vector<std::string>> deletions_by_tenant_;
+
+  std::array<EventLoop, 4> verifiers_;
+  std::jthread deleter_;
+};
+
+}  // namespace keylease::bench

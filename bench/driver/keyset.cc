@@ -1,0 +1,102 @@
+#include "bench/driver/keyset.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "ckks/resident_key.h"
+#include "client/key_generator.h"
+#include "client/parallel.h"
+#include "common/status.h"
+#include "compiler/plan.h"
+
+namespace keylease::bench {
+namespace {
+
+size_t CountRotations(const Keyset& keys) {
+  return std::count_if(keys.begin(), keys.end(),
+                       [](const v1::KeySlice& key) { return key.role() == v1::KEY_ROLE_ROTATION; });
+}
+
+// Merges `candidates` into `keys` on all limbs, in order, until `keys` has `max_rotation_count`.
+void AddWholeKeys(const ckks::Parameters& parameters, const Keyset& candidates, Keyset& keys,
+                  size_t max_rotation_count = SIZE_MAX) {
+  for (v1::KeySlice key : candidates) {
+    if (key.role() == v1::KEY_ROLE_ROTATION && CountRotations(keys) >= max_rotation_count) continue;
+    key.set_limb_count(parameters.GetMaxLimbCount());
+    compiler::MergeKey(key, keys);
+  }
+}
+
+// Returns the bytes of all slices that the tenant's key-aware plans read, or with
+// `largest_plan_only` those of the plan that reads the most.
+absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::Parameters& parameters,
+                                           const std::vector<compiler::Circuit>& circuits,
+                                           bool largest_plan_only) {
+  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
+  if (!largest_plan_only) return compiler::GetKeyBytes(parameters, slices);
+  uint64_t largest_bytes = 0;
+  for (const compiler::Circuit& circuit : circuits) {
+    KL_ASSIGN_OR_RETURN(const v1::Plan plan,
+                        compiler::Compile(circuit, parameters, {.available_keys = slices}));
+    largest_bytes =
+        std::max(largest_bytes, compiler::GetKeyBytes(parameters, compiler::GetRequiredKeys(plan)));
+  }
+  return largest_bytes;
+}
+
+}  // namespace
+
+Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices) {
+  Keyset keys;
+  AddWholeKeys(parameters, slices, keys);
+  std::vector<int64_t> steps(kKeysetRotationCount);
+  std::iota(steps.begin(), steps.end(), 1);
+  AddWholeKeys(parameters, client::ListWholeKeys(parameters, steps), keys, kKeysetRotationCount);
+  return keys;
+}
+
+absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::Parameters& parameters,
+                                                std::span<const compiler::Circuit> circuits) {
+  constexpr auto kConventional = compiler::Objective::kConventional;
+  Keyset keys;
+  for (size_t conventional_count = circuits.size();; --conventional_count) {
+    keys.clear();
+    KL_ASSIGN_OR_RETURN(
+        const Keyset preferred,
+        compiler::SelectKeys(circuits.first(conventional_count), parameters, {}, kConventional));
+    AddWholeKeys(parameters, preferred, keys);
+    KL_ASSIGN_OR_RETURN(
+        const Keyset required,
+        compiler::SelectKeys(circuits.subspan(conventional_count), parameters, keys));
+    AddWholeKeys(parameters, required, keys);
+    if (CountRotations(keys) <= kKeysetRotationCount || conventional_count == 0) break;
+  }
+  KL_ASSIGN_OR_RETURN(const Keyset useful,
+                      compiler::SelectKeys(circuits, parameters, keys, kConventional));
+  AddWholeKeys(parameters, useful, keys, kKeysetRotationCount);
+  return MakeWholeKeyset(parameters, keys);
+}
+
+absl::StatusOr<uint64_t> ComputeKeyBudget(
+    const v1::Scenario& scenario, const ckks::Parameters& parameters,
+    const std::vector<std::vector<compiler::Circuit>>& circuits) {
+  if (scenario.has_key_budget_bytes()) return scenario.key_budget_bytes();
+  if (scenario.has_key_budget_whole_keys()) {
+    return scenario.key_budget_whole_keys() *
+           ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount(),
+                                     ckks::KeyStorage::kWords);
+  }
+  std::vector<uint64_t> bytes(circuits.size());
+  KL_RETURN_IF_ERROR(client::RunInParallel(circuits.size(), 0, [&](size_t tenant) -> absl::Status {
+    KL_ASSIGN_OR_RETURN(bytes[tenant], ComputeSliceBytes(parameters, circuits[tenant],
+                                                         scenario.has_key_budget_job_fraction()));
+    return absl::OkStatus();
+  }));
+  if (scenario.has_key_budget_job_fraction()) {
+    return scenario.key_budget_job_fraction() * *std::min_element(bytes.begin(), bytes.end());
+  }
+  return scenario.key_budget_pool_fraction() * std::reduce(bytes.begin(), bytes.end()) /
+         scenario.worker_count();
+}
+
+}  // namespace keylease::bench

@@ -1,0 +1,30 @@
+// The keys that a benchmark tenant uploads, and the budgets that follow from them.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "compiler/compiler.h"
+#include "keylease/v1/scenario.pb.h"
+
+namespace keylease::bench {
+
+using Keyset = std::vector<v1::KeySlice>;
+
+inline constexpr size_t kKeysetRotationCount = 60;
+
+// Returns the keys of `slices` on all limbs, with relinearization and further rotations added up
+// to kKeysetRotationCount.
+Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices);
+
+// Returns a whole keyset for the plans with the least compute. If those need more than
+// kKeysetRotationCount rotations together, the earlier circuits get theirs first.
+absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::Parameters& parameters,
+                                                std::span<const compiler::Circuit> circuits);
+
+// Resolves the scenario's `budget` to bytes per worker. `circuits` has one entry per tenant.
+absl::StatusOr<uint64_t> ComputeKeyBudget(
+    const v1::Scenario& scenario, const ckks::Parameters& parameters,
+    const std::vector<std::vector<compiler::Circuit>>& circuits);
+
+}  // namespace keylease::bench

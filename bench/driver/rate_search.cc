@@ -1,0 +1,41 @@
+#include "bench/driver/rate_search.h"
+
+#include <cmath>
+
+#include "common/status.h"
+
+namespace keylease::bench {
+namespace {
+
+// Below one job a second, a run has too few jobs for a 99th percentile.
+constexpr double kMinRate = 60;
+
+}  // namespace
+
+absl::StatusOr<double> FindMaxRate(double initial_rate, double resolution, const RateProbe& probe) {
+  // Zero until a probe has passed or failed.
+  double passing_rate = 0;
+  double failing_rate = 0;
+  for (double rate = initial_rate;;) {
+    KL_ASSIGN_OR_RETURN(const bool has_passed, probe(rate, ProbeLength::kShort));
+    (has_passed ? passing_rate : failing_rate) = rate;
+    if (failing_rate == 0) {
+      rate *= 3;
+    } else if (passing_rate == 0) {
+      rate /= 3;
+      if (rate < kMinRate) return 0;
+    } else if (failing_rate > passing_rate * (1 + resolution)) {
+      rate = std::sqrt(passing_rate * failing_rate);
+    } else {
+      break;
+    }
+  }
+  for (double step = resolution; passing_rate >= kMinRate; step *= 1.5) {
+    KL_ASSIGN_OR_RETURN(const bool has_passed, probe(passing_rate, ProbeLength::kFull));
+    if (has_passed) return passing_rate;
+    passing_rate /= 1 + step;
+  }
+  return 0;
+}
+
+}  // namespace keylease::bench

@@ -1,0 +1,19 @@
+// The search for the highest rate that meets the latency limit.
+#pragma once
+
+#include <functional>
+
+#include "absl/status/statusor.h"
+
+namespace keylease::bench {
+
+enum class ProbeLength { kShort, kFull };
+
+// Runs the workload at a rate, in jobs per minute, and returns whether it met the limit.
+using RateProbe = std::function<absl::StatusOr<bool>(double rate, ProbeLength length)>;
+
+// Brackets the rate with short probes to within `resolution`, a fraction, and then lowers it until
+// a probe of full length passes. Returns that rate, or zero if no rate passes.
+absl::StatusOr<double> FindMaxRate(double initial_rate, double resolution, const RateProbe& probe);
+
+}  // namespace keylease::bench

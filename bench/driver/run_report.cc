@@ -1,0 +1,198 @@
+#include "bench/driver/run_report.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace keylease::bench {
+namespace {
+
+// How long after an event its effect on latency is measured.
+constexpr double kEventWindowSeconds = 10;
+
+using Jobs = std::vector<const JobSample*>;
+
+template <typename Predicate>
+Jobs SelectJobs(const Jobs& jobs, Predicate predicate) {
+  Jobs selected;
+  std::copy_if(jobs.begin(), jobs.end(), std::back_inserter(selected),
+               [&](const JobSample* job) { return predicate(*job); });
+  return selected;
+}
+
+Jobs SelectArrivals(const Jobs& jobs, double start_s, double end_s) {
+  return SelectJobs(jobs, [&](const JobSample& job) {
+    return job.arrival_s >= start_s && job.arrival_s < end_s;
+  });
+}
+
+Jobs SelectOutcome(const Jobs& jobs, JobOutcome outcome) {
+  return SelectJobs(jobs, [&](const JobSample& job) { return job.outcome == outcome; });
+}
+
+template <typename Getter>
+std::vector<double> CollectValues(const Jobs& jobs, Getter get_value) {
+  std::vector<double> values;
+  values.reserve(jobs.size());
+  for (const JobSample* job : jobs) values.push_back(std::invoke(get_value, *job));
+  return values;
+}
+
+double Sum(const std::vector<double>& values) { return std::reduce(values.begin(), values.end()); }
+
+double ComputeLatency(const Jobs& jobs, double fraction) {
+  return ComputePercentile(CollectValues(jobs, &JobSample::GetLatency), fraction);
+}
+
+// A backlog grows if the median latency of the last fifth of the period exceeds that of the first
+// by a quarter of the limit.
+bool HasGrowingBacklog(const Jobs& jobs, const LatencyTarget& target) {
+  const double fifth_s = (target.end_s - target.start_s) / 5;
+  return ComputeLatency(SelectArrivals(jobs, target.end_s - fifth_s, kInfinity), 0.5) >
+         ComputeLatency(SelectArrivals(jobs, 0, target.start_s + fifth_s), 0.5) +
+             target.p99_limit_s / 4;
+}
+
+Json DescribeTaskMeans(const Jobs& verified) {
+  const auto compute_mean = [&](auto field) {
+    return Sum(CollectValues(verified, [&](const JobSample& job) { return job.tasks.*field; })) /
+           std::max<size_t>(1, verified.size());
+  };
+  return {{"task_count", compute_mean(&TaskTotals::task_count)},
+          {"dispatch_s", compute_mean(&TaskTotals::dispatch_s)},
+          {"queue_s", compute_mean(&TaskTotals::queue_s)},
+          {"fetch_s", compute_mean(&TaskTotals::fetch_s)},
+          {"compute_s", compute_mean(&TaskTotals::compute_s)},
+          {"store_s", compute_mean(&TaskTotals::store_s)}};
+}
+
+Json DescribeCircuits(const Jobs& jobs, const std::vector<WorkloadTenant>& tenants) {
+  std::map<std::string, Jobs> jobs_by_circuit;
+  for (const JobSample* job : jobs) {
+    jobs_by_circuit[tenants[job->tenant_index].circuits[job->circuit_index].name].push_back(job);
+  }
+  Json circuits = Json::object();
+  for (const auto& [name, selected] : jobs_by_circuit) {
+    circuits[name] = {{"job_count", selected.size()},
+                      {"p50_s", ComputeLatency(selected, 0.5)},
+                      {"p99_s", ComputeLatency(selected, 0.99)},
+                      {"mean", DescribeTaskMeans(SelectOutcome(selected, JobOutcome::kVerified))}};
+  }
+  return circuits;
+}
+
+// Divides what the cluster did after the warm-up by the jobs that finished in the same period.
+void AddResourceUse(const RunRecord& record, const Jobs& verified, const LatencyTarget& target,
+                    Json& report) {
+  const ClusterSample* first = &record.samples.front();
+  double peak_fraction = 0;
+  for (const ClusterSample& sample : record.samples) {
+    if (sample.time_s <= target.start_s) first = &sample;
+    peak_fraction = std::max(peak_fraction, sample.peak_key_budget_fraction);
+  }
+  const ClusterSample& last = record.samples.back();
+  const double job_count = std::max<size_t>(1, SelectJobs(verified, [&](const JobSample& job) {
+                                                 return job.finish_s >= first->time_s;
+                                               }).size());
+  report["key_bytes_per_job"] = (last.fetched_key_bytes - first->fetched_key_bytes) / job_count;
+  report["peak_key_budget_fraction"] = peak_fraction;
+  double server_seconds = 0;
+  for (const auto& [role, total_seconds] : last.cpu_seconds_by_role) {
+    const double seconds = (total_seconds - first->cpu_seconds_by_role.at(role)) / job_count;
+    report["core_seconds_per_job_by_role"][role] = seconds;
+    if (role != "driver") server_seconds += seconds;
+  }
+  report["core_seconds_per_job"] = server_seconds;
+}
+
+Json DescribeEvents(const std::vector<EventRecord>& events, const Jobs& jobs) {
+  Json described = Json::array();
+  for (const EventRecord& event : events) {
+    const Jobs after = SelectArrivals(jobs, event.time_s, event.time_s + kEventWindowSeconds);
+    described.push_back({{"time_s", event.time_s},
+                         {"event", event.name},
+                         {"target", event.target},
+                         {"in_flight_job_count", event.in_flight_job_count},
+                         {"p99_after_s", ComputeLatency(after, 0.99)}});
+  }
+  return described;
+}
+
+// One entry per interval between cluster samples, with the jobs that arrived in it.
+Json DescribeTimeSeries(const std::vector<ClusterSample>& samples, const Jobs& jobs) {
+  std::vector<Jobs> intervals(samples.size());
+  for (const JobSample* job : jobs) {
+    const auto end = std::partition_point(
+        samples.begin(), samples.end() - 1,
+        [&](const ClusterSample& sample) { return sample.time_s <= job->arrival_s; });
+    intervals[end - samples.begin()].push_back(job);
+  }
+  Json series = Json::array();
+  for (size_t i = 1; i < samples.size(); ++i) {
+    series.push_back(
+        {{"time_s", samples[i].time_s},
+         {"job_count", intervals[i].size()},
+         {"p50_s", ComputeLatency(intervals[i], 0.5)},
+         {"p99_s", ComputeLatency(intervals[i], 0.99)},
+         {"fetched_key_bytes", samples[i].fetched_key_bytes - samples[i - 1].fetched_key_bytes},
+         {"resident_key_bytes", samples[i].resident_key_bytes},
+         {"resident_key_bytes_by_tenant", samples[i].resident_key_bytes_by_tenant}});
+  }
+  return series;
+}
+
+}  // namespace
+
+double ComputePercentile(std::vector<double> values, double fraction) {
+  if (values.empty()) return 0;
+  const size_t rank = std::max(1.0, std::ceil(fraction * values.size() - 1e-9));
+  std::nth_element(values.begin(), values.begin() + rank - 1, values.end());
+  return values[rank - 1];
+}
+
+Json BuildRunReport(const RunRecord& record, const std::vector<WorkloadTenant>& tenants,
+                    const LatencyTarget& target) {
+  Jobs all;
+  for (const JobSample& job : record.jobs) all.push_back(&job);
+  const Jobs verified = SelectOutcome(all, JobOutcome::kVerified);
+  const Jobs measured = SelectJobs(
+      all, [&](const JobSample& job) { return target.Covers(job.arrival_s, job.tenant_index); });
+  const Jobs measured_verified = SelectArrivals(verified, target.start_s, kInfinity);
+  const double end_s =
+      std::max(target.end_s, ComputePercentile(CollectValues(verified, &JobSample::finish_s), 1));
+  const size_t wrong_count = SelectOutcome(all, JobOutcome::kWrong).size();
+  const double p99_s = ComputeLatency(measured, 0.99);
+
+  Json report = {
+      {"jobs_per_minute", 60 * measured_verified.size() / std::max(1e-3, end_s - target.start_s)},
+      {"p50_s", ComputeLatency(measured, 0.5)},
+      {"p99_s", p99_s},
+      {"max_latency_s", ComputeLatency(measured, 1)},
+      {"meets_limit", wrong_count == 0 && !record.stopped_early && p99_s <= target.p99_limit_s &&
+                          !HasGrowingBacklog(measured, target)},
+      {"stopped_early", record.stopped_early},
+      {"submitted_count", all.size()},
+      {"verified_count", verified.size()},
+      {"wrong_count", wrong_count},
+      {"failed_count", SelectOutcome(all, JobOutcome::kFailed).size()},
+      {"refused_count", SelectOutcome(all, JobOutcome::kRefused).size()},
+      {"resubmitted_count",
+       static_cast<uint64_t>(Sum(CollectValues(all, &JobSample::resubmission_count)))},
+      {"overloaded_count", record.overloaded_count},
+      {"max_bound_fraction", ComputePercentile(CollectValues(all, &JobSample::bound_fraction), 1)},
+      {"driver_lag_p99_s",
+       ComputePercentile(
+           CollectValues(all, [](const JobSample& job) { return job.submit_s - job.arrival_s; }),
+           0.99)}};
+  AddResourceUse(record, verified, target, report);
+  report["errors"] = Json::object();
+  for (const auto& [code, summary] : record.errors_by_code) {
+    report["errors"][code] = {{"count", summary.count}, {"first_message", summary.first_message}};
+  }
+  report["circuits"] = DescribeCircuits(measured, tenants);
+  report["events"] = DescribeEvents(record.events, measured);
+  report["time_series"] = DescribeTimeSeries(record.samples, all);
+  return report;
+}
+
+}  // namespace keylease::bench

@@ -1,0 +1,163 @@
+#include "bench/driver/testbed.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/str_split.h"
+#include "client/parallel.h"
+#include "common/identifiers.h"
+#include "common/status.h"
+#include "compiler/plan.h"
+#include "placement/scheduler.h"
+
+namespace keylease::bench {
+namespace {
+
+// The tenants that upload a whole keyset although their plans read only slices.
+constexpr size_t kWholeKeysetTenantCount = 2;
+
+KeysetKind GetKeysetKind(compiler::Objective objective, size_t tenant_index) {
+  if (objective == compiler::Objective::kConventional) return KeysetKind::kWholeConventional;
+  return tenant_index < kWholeKeysetTenantCount ? KeysetKind::kWholeKeyAware : KeysetKind::kSlices;
+}
+
+// Replaces the tenants' names in the cluster with their names in the workload.
+void RenameTenants(const BenchTenants& tenants, const std::vector<WorkloadTenant>& workload,
+                   RunRecord& record) {
+  std::map<std::string, std::string> names;
+  for (size_t i = 0; i < tenants.size(); ++i) names[tenants[i]->name()] = workload[i].name;
+  for (EventRecord& event : record.events) {
+    if (names.contains(event.target)) event.target = names[event.target];
+  }
+  for (ClusterSample& sample : record.samples) {
+    std::map<std::string, uint64_t> renamed;
+    for (const auto& [name, bytes] : sample.resident_key_bytes_by_tenant) {
+      renamed[names.contains(name) ? names[name] : name] = bytes;
+    }
+    sample.resident_key_bytes_by_tenant = std::move(renamed);
+  }
+}
+
+}  // namespace
+
+Testbed::Testbed(v1::Scenario scenario, ckks::Parameters parameters, TestbedOptions options)
+    : scenario_(std::move(scenario)),
+      parameters_(std::move(parameters)),
+      options_(std::move(options)) {}
+
+absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& scenario,
+                                                         std::vector<WorkloadTenant> tenants,
+                                                         const std::vector<Event>& trace,
+                                                         const TestbedOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(scenario.parameters()));
+  auto testbed = std::make_unique<Testbed>(scenario, parameters, options);
+  testbed->workload_ = std::move(tenants);
+  for (const WorkloadTenant& tenant : testbed->workload_) {
+    std::vector<compiler::Circuit>& circuits = testbed->circuits_.emplace_back();
+    for (const WorkloadCircuit& circuit : tenant.circuits) {
+      absl::StatusOr<compiler::Circuit> parsed = compiler::ParseCircuit(circuit.json);
+      if (!parsed.ok()) return AddContext(parsed.status(), "circuit " + QuoteText(circuit.name));
+      circuits.push_back(*std::move(parsed));
+    }
+    testbed->record_counts_.emplace_back(
+        circuits.size(), trace.empty() ? std::set<uint32_t>{0} : std::set<uint32_t>{});
+  }
+  for (const Event& event : trace) {
+    if (event.kind != EventKind::kJob) continue;
+    testbed->record_counts_[event.tenant_index][event.circuit_index].insert(event.record_count);
+  }
+  KL_ASSIGN_OR_RETURN(testbed->key_budget_bytes_,
+                      ComputeKeyBudget(scenario, parameters, testbed->circuits_));
+  KL_ASSIGN_OR_RETURN(testbed->cluster_, BenchCluster::Create(scenario, options.cluster));
+  return testbed;
+}
+
+absl::StatusOr<ClusterVariant> Testbed::ParseVariant(const std::string& label) const {
+  const std::vector<std::string> fields = absl::StrSplit(label, ':');
+  ClusterVariant variant{.policy = fields[0],
+                         .tuning = {scenario_.tuning().begin(), scenario_.tuning().end()},
+                         .key_budget_bytes = key_budget_bytes_};
+  if (variant.policy.empty()) {
+    variant.policy = cluster_->IsOwned() ? "schedule" : cluster_->GetPolicy();
+  } else if (variant.policy == "ceiling" && cluster_->IsOwned()) {
+    variant.policy = "schedule";
+    variant.key_budget_bytes =
+        workload_.size() * compiler::GetKeyBytes(parameters_, MakeWholeKeyset(parameters_, {}));
+  }
+  for (const std::string& field : std::span(fields).subspan(1)) {
+    const std::pair<std::string, std::string> entry =
+        absl::StrSplit(field, absl::MaxSplits('=', 1));
+    variant.tuning[entry.first] = entry.second;
+  }
+  KL_RETURN_IF_ERROR(
+      placement::Scheduler::Create({.policy = variant.policy, .tuning = variant.tuning}).status());
+  return variant;
+}
+
+absl::Status Testbed::SelectVariant(const std::string& label) {
+  KL_ASSIGN_OR_RETURN(const ClusterVariant variant, ParseVariant(label));
+  KL_RETURN_IF_ERROR(options_.progress("Starting the cluster", 0, 0));
+  KL_RETURN_IF_ERROR(cluster_->Configure(variant));
+  label_ = label.empty() ? variant.policy : label;
+  objective_ = placement::UsesWholeKeys(variant.policy) ? compiler::Objective::kConventional
+                                                        : compiler::Objective::kKeyAware;
+  if (!tenants_.contains(objective_)) {
+    KL_ASSIGN_OR_RETURN(tenants_[objective_], CreateTenants(objective_));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BenchTenants> Testbed::CreateTenants(compiler::Objective objective) const {
+  BenchTenants tenants(workload_.size());
+  std::atomic<uint64_t> completed_count = 0;
+  const auto create_tenant = [&](size_t index) {
+    KL_RETURN_IF_ERROR(options_.progress("Setting up tenants", completed_count, tenants.size()));
+    absl::StatusOr<std::unique_ptr<BenchTenant>> tenant = BenchTenant::Create(
+        *cluster_, {&workload_[index], &circuits_[index], record_counts_[index], parameters_,
+                    GetKeysetKind(objective, index), (options_.seed << 32) + (index << 16)});
+    if (!tenant.ok()) return AddContext(tenant.status(), QuoteText(workload_[index].name));
+    tenants[index] = *std::move(tenant);
+    ++completed_count;
+    return absl::OkStatus();
+  };
+  // Each tenant generates keys on several threads.
+  KL_RETURN_IF_ERROR(
+      client::RunInParallel(tenants.size(), client::GetAvailableCpuCount() / 3 + 2, create_tenant));
+  return tenants;
+}
+
+absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOptions& options) {
+  const bool has_faults = std::any_of(events.begin(), events.end(), [](const Event& event) {
+    return event.kind == EventKind::kKill || event.kind == EventKind::kPause;
+  });
+  if (has_faults && !cluster_->processes().directory().IsLocal()) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "faults can be injected only into a cluster on this machine; remove those "
+                     "events, and stop the nodes on their own hosts");
+  }
+  const BenchTenants& tenants = tenants_.at(objective_);
+  KL_ASSIGN_OR_RETURN(RunRecord record, GenerateLoad(*cluster_, tenants, events, options));
+  RenameTenants(tenants, workload_, record);
+  Json report = DescribeSetup();
+  report["p99_limit_s"] = options.target.p99_limit_s;
+  report.update(BuildRunReport(record, workload_, options.target));
+  return report;
+}
+
+Json Testbed::DescribeSetup() const {
+  const auto workers = cluster_->processes().directory().GetNodes(Role::kWorker);
+  const bool is_conventional = objective_ == compiler::Objective::kConventional;
+  return {
+      {"scenario", scenario_.name()},
+      {"policy", label_},
+      {"parameters", parameters_.GetName()},
+      {"tenant_count", workload_.size()},
+      {"whole_keyset_tenant_count",
+       is_conventional ? workload_.size() : std::min(workload_.size(), kWholeKeysetTenantCount)},
+      {"worker_count", workers.size()},
+      {"workers_pinned", cluster_->HasPinnedWorkers()},
+      {"key_budget_bytes", workers.empty() ? 0 : workers[0].key_budget_bytes()}};
+}
+
+}  // namespace keylease::bench

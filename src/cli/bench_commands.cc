@@ -1,0 +1,186 @@
+// `keylease bench run|replay|scenarios`.
+#include <fmt/format.h>
+
+#include "bench/driver/benchmark.h"
+#include "bench/workload/scenario.h"
+#include "cli/bench/report_format.h"
+#include "cli/bench/trace_file.h"
+#include "cli/commands.h"
+#include "cli/interruption.h"
+#include "cli/progress_bar.h"
+#include "cli/text_format.h"
+#include "common/file_io.h"
+#include "common/status.h"
+
+namespace keylease::cli {
+namespace {
+
+struct BenchOptions {
+  std::string scenario = "scarce";
+  v1::Scenario overrides;
+  uint64_t key_budget_bytes = 0;
+  std::string parameters;
+  bench::BenchmarkOptions benchmark;
+
+  std::string trace_path;
+  std::string circuit_directory;
+  double time_scale = 1;
+};
+
+struct NoOptions {};
+
+// The limit is 10 s at `full` and shrinks with the ring degree, to no less than 0.6 s.
+double GetDefaultLatencyLimit(const ckks::Parameters& parameters) {
+  return std::max(0.6, 10.0 * parameters.GetRingDegree() / 32768);
+}
+
+absl::StatusOr<v1::Scenario> ResolveScenario(const BenchOptions& options) {
+  v1::Scenario overrides = options.overrides;
+  if (options.key_budget_bytes > 0) overrides.set_key_budget_bytes(options.key_budget_bytes);
+  if (!options.parameters.empty()) {
+    KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
+    overrides.set_parameters(options.parameters);
+    if (!overrides.has_p99_limit_s()) overrides.set_p99_limit_s(GetDefaultLatencyLimit(parameters));
+  }
+  return bench::LoadScenario(options.scenario, overrides);
+}
+
+// Adds the progress bar, and a line on standard error for each run.
+bench::BenchmarkOptions AddReporting(bench::BenchmarkOptions options) {
+  DeferInterruption(std::chrono::seconds(60));
+  const auto bar = std::make_shared<ProgressBar>();
+  options.testbed.progress = [bar](std::string_view label, uint64_t completed, uint64_t total) {
+    bar->Update(label, completed, total);
+    return CheckInterruption();
+  };
+  options.on_report = [bar](const Json& report) { bar->PrintLine(FormatRunLine(report)); };
+  return options;
+}
+
+CommandResult RunScenario(const BenchOptions& options) {
+  KL_ASSIGN_OR_RETURN(const v1::Scenario scenario, ResolveScenario(options));
+  KL_ASSIGN_OR_RETURN(const auto reports,
+                      bench::RunScenario(scenario, AddReporting(options.benchmark)));
+  return FormatReports(reports);
+}
+
+CommandResult RunReplay(const BenchOptions& options) {
+  const v1::Scenario& overrides = options.overrides;
+  if (options.benchmark.testbed.cluster.running_directory.empty() &&
+      (!overrides.has_worker_count() || options.key_budget_bytes == 0)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--workers and --key-budget are required unless --cluster is given");
+  }
+  KL_ASSIGN_OR_RETURN(v1::Scenario scenario, ResolveScenario(options));
+  scenario.set_name(options.trace_path);
+  KL_ASSIGN_OR_RETURN(Trace trace,
+                      ReadTrace(options.trace_path, options.circuit_directory, options.time_scale));
+  KL_ASSIGN_OR_RETURN(const auto reports,
+                      bench::ReplayTrace(scenario, std::move(trace.tenants), trace.events,
+                                         AddReporting(options.benchmark)));
+  return FormatReports(reports);
+}
+
+CommandResult ListScenarios(const NoOptions& /*options*/) {
+  CommandOutput output;
+  std::vector<TableRow> rows;
+  for (const std::string& name : bench::ListScenarioNames()) {
+    KL_ASSIGN_OR_RETURN(const v1::Scenario scenario, bench::LoadScenario(name));
+    output.json["scenarios"].push_back(Json::parse(FormatProtoJson(scenario)));
+    rows.push_back({name, scenario.description()});
+  }
+  output.text = FormatTable(rows);
+  return output;
+}
+
+template <typename Value>
+void AddOverride(CLI::App& app, const std::string& name, const std::string& description,
+                 v1::Scenario& overrides, void (v1::Scenario::*set_field)(Value)) {
+  app.add_option_function<Value>(
+      name, [&overrides, set_field](const Value& value) { (overrides.*set_field)(value); },
+      description);
+}
+
+void AddClusterOptions(CLI::App& app, BenchOptions& options) {
+  bench::ClusterOptions& cluster = options.benchmark.testbed.cluster;
+  v1::Scenario& overrides = options.overrides;
+  app.add_option("--policy", options.benchmark.policies,
+                 "POLICY[:SWITCH=VALUE]... or `ceiling`; several are interleaved")
+      ->type_name("NAME,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_option("--repeat", options.benchmark.repetition_count, "Runs of each policy; default 1")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--seed", options.benchmark.testbed.seed, "Of circuits, records and arrivals");
+  AddOverride(app, "--workers", "Workers", overrides, &v1::Scenario::set_worker_count);
+  AddOverride(app, "--worker-cores", "Cores per worker", overrides,
+              &v1::Scenario::set_worker_core_count);
+  AddOverride(app, "--gateways", "Gateways", overrides, &v1::Scenario::set_gateway_count);
+  AddOverride(app, "--store-groups", "Groups of three stores", overrides,
+              &v1::Scenario::set_store_group_count);
+  AddByteSizeOption(app, "--key-budget", options.key_budget_bytes, "Key memory per worker");
+  AddByteSizeOption(app, "--workspace-budget", cluster.workspace_budget_bytes,
+                    "Other memory per worker");
+  AddOverride(app, "--p99-limit", "The latency limit in seconds", overrides,
+              &v1::Scenario::set_p99_limit_s);
+  app.add_flag("--no-pinning", cluster.disable_pinning,
+               "Do not confine workers to their own cores");
+  CLI::Option* running = app.add_option("--cluster", cluster.running_directory,
+                                        "Use this running cluster instead of starting one");
+  running->type_name("DIR");
+  app.add_option("--work-directory", cluster.work_directory,
+                 "Keep the started cluster's keys and logs here, for later runs")
+      ->type_name("DIR")
+      ->excludes(running);
+}
+
+void AddRunCommand(CommandRegistry& registry) {
+  auto [app, options] = registry.AddCommand(
+      "bench", "run", "Run a scenario on a cluster and verify every result", RunScenario);
+  v1::Scenario& overrides = options.overrides;
+  app.add_option("--scenario", options.scenario, "See `keylease bench scenarios`; default scarce")
+      ->type_name("NAME_OR_FILE");
+  app.add_option("--rate", options.benchmark.rates, "One run at each rate")
+      ->type_name("JOBS_PER_MINUTE,...")
+      ->delimiter(',')
+      ->check(CLI::Range(1.0, 1e7).description(""));
+  app.add_flag("--find-max-rate", options.benchmark.find_max_rate,
+               "Search for the highest rate that meets the limit, starting at --rate");
+  app.add_option("--probe-duration", options.benchmark.probe_duration_s,
+                 "Measured seconds of the search's short probes; default 10")
+      ->check(CLI::Range(0.1, 86400.0).description(""));
+  app.add_option("--resolution", options.benchmark.rate_resolution,
+                 "The search's resolution as a fraction of the rate; default 0.05")
+      ->check(CLI::Range(0.005, 1.0).description(""));
+  AddOverride(app, "--duration", "Measured seconds", overrides, &v1::Scenario::set_duration_s);
+  AddOverride(app, "--warmup", "Seconds before those", overrides, &v1::Scenario::set_warmup_s);
+  AddOverride(app, "--tenants", "Tenants", overrides, &v1::Scenario::set_tenant_count);
+  AddParametersOption(app, options.parameters);
+  AddClusterOptions(app, options);
+}
+
+void AddReplayCommand(CommandRegistry& registry) {
+  auto [app, options] = registry.AddCommand(
+      "bench", "replay", "Replay a trace on a cluster and verify every result", RunReplay);
+  app.add_option("TRACE", options.trace_path, "CSV of arrival_s,tenant,circuit,record_count,event")
+      ->required();
+  app.add_option("--circuits", options.circuit_directory, "Holds NAME.json for each circuit")
+      ->type_name("DIR")
+      ->required();
+  app.add_option("--time-scale", options.time_scale, "Multiplies the arrival times; default 1")
+      ->type_name("FACTOR")
+      ->check(CLI::Range(0.0, 1e6).description(""));
+  AddParametersOption(app, options.parameters)->required();
+  AddClusterOptions(app, options);
+}
+
+}  // namespace
+
+void RegisterBenchCommands(CommandRegistry& registry) {
+  registry.AddGroup("bench", "Measure a cluster or the CKKS engine");
+  AddRunCommand(registry);
+  AddReplayCommand(registry);
+  registry.AddCommand("bench", "scenarios", "List the built-in scenarios", ListScenarios);
+}
+
+}  // namespace keylease::cli

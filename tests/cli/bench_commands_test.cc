@@ -1,0 +1,63 @@
+#include "tests/cli/command_runner.h"
+#include "tests/support/test_cluster.h"
+
+namespace keylease::cli {
+namespace {
+
+constexpr char kSmallRun[] =
+    "bench run --parameters model-512 --tenants 2 --rate 600 --warmup 0 --duration 2 ";
+
+void ExpectAllVerified(const nlohmann::json& report) {
+  EXPECT_GT(report["submitted_count"], 0);
+  EXPECT_EQ(report["verified_count"], report["submitted_count"]) << report["errors"];
+  EXPECT_GT(report["key_bytes_per_job"], 0);
+  EXPECT_GT(report["peak_key_budget_fraction"], 0);
+  EXPECT_LE(report["peak_key_budget_fraction"], 1);
+}
+
+TEST_F(CommandTest, BenchInterleavesPoliciesOnTheSameArrivals) {
+  const nlohmann::json output =
+      RunJson(std::string(kSmallRun) + "--workers 2 --policy schedule,bounded-hash");
+  ASSERT_EQ(output["runs"].size(), 2);
+  for (const nlohmann::json& report : output["runs"]) ExpectAllVerified(report);
+  EXPECT_EQ(output["runs"][0]["submitted_count"], output["runs"][1]["submitted_count"]);
+  EXPECT_EQ(output["summary"][1]["policy"], "bounded-hash");
+}
+
+TEST_F(CommandTest, BenchUsesARunningClusterAndLeavesItRunning) {
+  const test::TestCluster cluster;
+  const std::string command = kSmallRun + ("--cluster " + cluster.directory().path().string());
+  ExpectAllVerified(RunJson(command));
+  ExpectFailure(command + " --policy pinned", "FAILED_PRECONDITION", "omit --cluster");
+  EXPECT_EQ(cluster.client().GetCell().value().open_job_count(), 0);
+}
+
+TEST_F(CommandTest, BenchReplaysATraceWithFaultsAndANewGeneration) {
+  WriteText("score.json", kScoreCircuit);
+  std::string trace =
+      "arrival_s,tenant,circuit,record_count,event\n"
+      "2,St Mary's,,,rotate_keys\n3,,,,kill_worker\n4,,,,kill_store\n5,,,,kill_coordinator\n";
+  for (int i = 0; i < 600; ++i) {
+    trace += fmt::format("{},{},score,{},job\n", i / 100.0, i % 2 == 0 ? "St Mary's" : "b",
+                         i % 5 == 0 ? 300 : 1);
+  }
+  WriteText("trace.csv", trace);
+  const nlohmann::json report = RunJson(
+      "bench replay trace.csv --circuits . --workers 2 --key-budget 8MB --parameters model-256 "
+      "--time-scale 0.5");
+  ExpectAllVerified(report);
+  EXPECT_EQ(report["submitted_count"], 600);
+  EXPECT_EQ(report["events"].size(), 4);
+}
+
+TEST_F(CommandTest, BenchRefusesInvalidArgumentsBeforeStartingACluster) {
+  ExpectFailure("bench run --scenario absent", "NOT_FOUND", "scarce");
+  ExpectFailure("bench run --policy random", "INVALID_ARGUMENT", "bounded-hash");
+  WriteText("trace.csv", "arrival_s,tenant,circuit,record_count,event\n0,a,absent,1,job\n");
+  ExpectFailure(
+      "bench replay trace.csv --circuits . --workers 1 --key-budget 1GB --parameters small",
+      "NOT_FOUND", "row 2, column \"circuit\"");
+}
+
+}  // namespace
+}  // namespace keylease::cli

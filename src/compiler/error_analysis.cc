@@ -97,7 +97,7 @@ class Analyzer {
     const NodeScale& entry = schedule_.scales[id];
     const std::optional<Region>& region = graph_.nodes[id].region;
     return std::log2(2 * entry.scale * GetNoisyMagnitude(id)) <
-               GetModulusBits(parameters_, entry.limb_count) &&
+               parameters_.GetModulusBits(entry.limb_count) &&
            (!region || noise_[region->start].GetTotal() <= region->max_error);
   }
 

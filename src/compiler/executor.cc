@@ -18,19 +18,6 @@ using v1::Instruction;
 
 Basis GetBasis(bool has_special_prime) { return has_special_prime ? Basis::kQP : Basis::kQ; }
 
-Ciphertext CopyLimbs(const Ciphertext& source, size_t limb_count) {
-  Ciphertext copy{.scale = source.scale};
-  for (const ckks::Polynomial& polynomial : source.polynomials) {
-    ckks::Polynomial& target =
-        copy.polynomials.emplace_back(polynomial.GetLimbSize(), limb_count, polynomial.GetBasis());
-    for (size_t limb = 0; limb < target.GetTotalLimbCount(); ++limb) {
-      std::copy_n(polynomial.GetMatchingLimb(limb, limb_count), polynomial.GetLimbSize(),
-                  target.GetLimb(limb).begin());
-    }
-  }
-  return copy;
-}
-
 // Whether `next` only adds terms of the same input to the sums of `previous`.
 bool IsContinuation(const Instruction& previous, const Instruction& next) {
   return previous.has_sum_rotations() && next.has_sum_rotations() &&
@@ -135,7 +122,7 @@ class Execution {
   absl::StatusOr<Ciphertext> TakeValue(uint32_t index, size_t limb_count) {
     const auto found = values_.find(index);
     if (found == values_.end() || remaining_uses_[index] > 1) {
-      return CopyLimbs(GetValue(index), limb_count);
+      return GetValue(index).Clone(limb_count);
     }
     KL_RETURN_IF_ERROR(evaluator_.DropLimbsInPlace(found->second, limb_count));
     return std::move(found->second);
@@ -145,7 +132,7 @@ class Execution {
   const Ciphertext& ViewValue(uint32_t index, size_t limb_count, Ciphertext& storage) const {
     const Ciphertext& value = GetValue(index);
     if (value.GetLimbCount() == limb_count) return value;
-    storage = CopyLimbs(value, limb_count);
+    storage = value.Clone(limb_count);
     return storage;
   }
 
@@ -189,21 +176,30 @@ class Execution {
                                GetValue(instruction.operands(term.right())));
   }
 
+  absl::Status AddTerm(const Instruction& instruction, const Instruction::Combine::Term& term,
+                       Ciphertext& sum) {
+    Ciphertext product;
+    if (term.has_right()) {
+      KL_ASSIGN_OR_RETURN(product, ComputeTerm(instruction, term, sum.GetLimbCount()));
+    }
+    const Ciphertext& addend =
+        term.has_right() ? product : GetValue(instruction.operands(term.left()));
+    // The plan's multipliers already match the scales.
+    sum.scale = addend.scale;
+    return evaluator_.AddMultipleInPlace(sum, addend, term.multiplier(), 1);
+  }
+
   absl::StatusOr<Ciphertext> Combine(const Instruction& instruction, const v1::PlanValue& shape) {
     const Instruction::Combine& combine = instruction.combine();
-    Ciphertext sum;
-    for (const Instruction::Combine::Term& term : combine.terms()) {
-      KL_ASSIGN_OR_RETURN(Ciphertext addend, ComputeTerm(instruction, term, shape.limb_count()));
-      if (term.multiplier() != 1) {
-        KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(addend, term.multiplier(), 1));
-      }
-      addend.scale = shape.scale();
-      if (sum.polynomials.empty()) {
-        sum = std::move(addend);
-      } else {
-        KL_RETURN_IF_ERROR(evaluator_.AddInPlace(sum, addend));
-      }
+    KL_ASSIGN_OR_RETURN(Ciphertext sum,
+                        ComputeTerm(instruction, combine.terms(0), shape.limb_count()));
+    if (combine.terms(0).multiplier() != 1) {
+      KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(sum, combine.terms(0).multiplier(), 1));
     }
+    for (int index = 1; index < combine.terms_size(); ++index) {
+      KL_RETURN_IF_ERROR(AddTerm(instruction, combine.terms(index), sum));
+    }
+    sum.scale = shape.scale();
     if (combine.scalar() != 0)
       KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, combine.scalar()));
     if (combine.has_constant()) {

@@ -19,9 +19,7 @@ struct StandalonePlan {
 };
 
 double GetCostPerRecord(const v1::Plan& plan) {
-  double cost_us = 0;
-  for (const v1::Stage& stage : plan.stages()) cost_us += stage.cost_us();
-  return cost_us / plan.records_per_chunk();
+  return GetCostMicroseconds(plan) / plan.records_per_chunk();
 }
 
 bool IsServedWell(const StandalonePlan& standalone, const ckks::Parameters& parameters,
@@ -29,10 +27,6 @@ bool IsServedWell(const StandalonePlan& standalone, const ckks::Parameters& para
   const auto plan =
       Compile(*standalone.circuit, parameters, {.available_keys = keys, .objective = objective});
   return plan.ok() && GetCostPerRecord(*plan) <= kAcceptableSlowdown * standalone.cost_per_record;
-}
-
-void MergeKeys(const std::vector<v1::KeySlice>& slices, std::vector<v1::KeySlice>& keys) {
-  for (const v1::KeySlice& slice : slices) MergeKey(slice, keys);
 }
 
 }  // namespace

@@ -91,6 +91,12 @@ absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes) {
                                QuoteText(plan.circuit_name())));
 }
 
+double GetCostMicroseconds(const v1::Plan& plan) {
+  double cost_us = 0;
+  for (const v1::Stage& stage : plan.stages()) cost_us += stage.cost_us();
+  return cost_us;
+}
+
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan) {
   std::vector<v1::KeySlice> keys;
   for (const v1::Stage& stage : plan.stages()) {
@@ -120,6 +126,10 @@ void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys) {
     return;
   }
   keys.push_back(slice);
+}
+
+void MergeKeys(std::span<const v1::KeySlice> slices, std::vector<v1::KeySlice>& keys) {
+  for (const v1::KeySlice& slice : slices) MergeKey(slice, keys);
 }
 
 bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice) {

@@ -18,6 +18,9 @@ inline constexpr size_t kMaxPartCount = 2048;
 // Parses a stored plan and checks its format version and layout.
 absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes);
 
+// The estimated time of all stages on one chunk and one core.
+double GetCostMicroseconds(const v1::Plan& plan);
+
 // One slice per key, on the most limbs that any stage reads, in order of first use.
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan);
 std::vector<v1::KeySlice> GetManifestKeys(const v1::Manifest& manifest);
@@ -26,6 +29,7 @@ v1::KeySlice MakeKeySlice(v1::KeyRole role, uint32_t galois_element, size_t limb
 
 // Appends `slice` to `keys`, or deepens the entry for the same key.
 void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys);
+void MergeKeys(std::span<const v1::KeySlice> slices, std::vector<v1::KeySlice>& keys);
 // Whether `keys` has the key of `slice` on at least its limbs.
 bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice);
 // The resident size of `keys`, in the default key storage.

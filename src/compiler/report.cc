@@ -92,10 +92,8 @@ std::string FormatStagesText(const ckks::Parameters& parameters, const v1::Plan&
   constexpr std::string_view kRow = "  {:>5}{:>6}{:>12}{:>12}{:>12}{:>10}  {:<10} {}\n";
   std::string rows = fmt::format(kRow, "stage", "keys", "key bytes", "constants", "workspace", "ms",
                                  "after", "node");
-  double cost_us = 0;
   for (int index = 0; index < plan.stages_size(); ++index) {
     const v1::Stage& stage = plan.stages(index);
-    cost_us += stage.cost_us();
     rows += fmt::format(
         kRow, index, stage.keys_size(), FormatByteSize(GetStageKeyBytes(parameters, stage)),
         FormatByteSize(stage.constant_bytes()), FormatByteSize(stage.workspace_bytes()),
@@ -104,7 +102,7 @@ std::string FormatStagesText(const ckks::Parameters& parameters, const v1::Plan&
         QuoteText(stage.name()) + (stage.is_per_batch() ? ", per batch" : ""));
   }
   return fmt::format("\nStages: {}, an estimated {:.1f} ms of one core per ciphertext\n{}",
-                     plan.stages_size(), cost_us / 1000, rows);
+                     plan.stages_size(), GetCostMicroseconds(plan) / 1000, rows);
 }
 
 // Escapes text for a quoted DOT string.

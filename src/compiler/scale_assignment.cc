@@ -14,9 +14,16 @@ constexpr double kMultiplierTolerance = 0x1p12;
 constexpr double kSharedScaleFactor = 4;
 constexpr double kMinMagnitude = 0x1p-60;
 
+// Continues the chain with its last prime, so that a refusal can state the limbs that it needs.
 double GetPrime(const ckks::Parameters& parameters, size_t index) {
   const std::vector<uint64_t>& primes = parameters.GetDataPrimes();
   return static_cast<double>(primes[std::min(index, primes.size() - 1)]);
+}
+
+double GetExtendedModulusBits(const ckks::Parameters& parameters, size_t limb_count) {
+  const size_t chain_limbs = std::min(limb_count, parameters.GetMaxLimbCount());
+  return parameters.GetModulusBits(chain_limbs) +
+         (limb_count - chain_limbs) * std::log2(GetPrime(parameters, limb_count));
 }
 
 double RoundToMultiple(double value, double step) {
@@ -149,7 +156,7 @@ class ScaleAssigner {
     entry.unrescaled_scale = SelectUnrescaledScale(id, desired, std::min(desired, natural));
     entry.scale = entry.unrescaled_scale / GetDivisor(entry);
     const double bits = std::log2(entry.scale * nodes_[id].magnitude * kModulusMargin);
-    while (GetModulusBits(parameters_, entry.min_limb_count) < bits &&
+    while (GetExtendedModulusBits(parameters_, entry.min_limb_count) < bits &&
            entry.min_limb_count <= ckks::kMaxLimbCount) {
       has_changed_ |= ++entry.min_limb_count > entry.limb_count;
     }
@@ -286,14 +293,6 @@ std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& 
 
 double GetTermScale(const Term& term, const std::vector<NodeScale>& scales) {
   return scales[term.left].scale * (term.right ? scales[*term.right].scale : 1);
-}
-
-double GetModulusBits(const ckks::Parameters& parameters, size_t limb_count) {
-  double bits = 0;
-  for (size_t index = 0; index < limb_count; ++index) {
-    bits += std::log2(GetPrime(parameters, index));
-  }
-  return bits;
 }
 
 }  // namespace keylease::compiler

@@ -35,7 +35,4 @@ std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& 
 // The product of the operands' scales.
 double GetTermScale(const Term& term, const std::vector<NodeScale>& scales);
 
-// log2 of the product of the first `limb_count` primes.
-double GetModulusBits(const ckks::Parameters& parameters, size_t limb_count);
-
 }  // namespace keylease::compiler

@@ -1,0 +1,230 @@
+#include "tests/compiler_support/local_runner.h"
+
+#include <chrono>
+
+#include "client/key_generator.h"
+#include "common/status.h"
+#include "compiler/packing.h"
+#include "compiler/plan.h"
+
+namespace keylease::compiler::test {
+namespace {
+
+// Subtracts its own lifetime from a duration, or adds it.
+class ScopedTimer {
+ public:
+  ScopedTimer(double& seconds, double sign) : seconds_(seconds), sign_(sign) {}
+  ~ScopedTimer() {
+    seconds_ += sign_ * std::chrono::duration<double>(Clock::now() - start_).count();
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  double& seconds_;
+  const double sign_;
+  const Clock::time_point start_ = Clock::now();
+};
+
+// Unlike std::max, turns NaN into infinity.
+void RaiseMaximum(double value, double& maximum) {
+  maximum = std::isnan(value) ? INFINITY : std::max(maximum, value);
+}
+
+}  // namespace
+
+LocalRunner::LocalRunner(const ckks::Parameters& parameters)
+    : context_(ckks::Context::Get(parameters)), evaluator_(context_) {}
+
+const client::SecretKey& LocalRunner::GetSecret(const std::string& target) {
+  return secrets_.try_emplace(target, context_).first->second;
+}
+
+absl::StatusOr<ckks::BoundKey> LocalRunner::GetKey(const v1::KeySlice& slice) {
+  const ScopedTimer timer(report_.execution_s, -1);
+  std::vector<v1::KeySlice> declared;
+  for (const uint32_t stage : group_) {
+    for (const v1::KeySlice& key : plan_->stages(stage).keys()) MergeKey(key, declared);
+  }
+  if (!ContainsKey(declared, slice)) {
+    return MakeError(ErrorCode::kInternal, "undeclared " + ckks::DescribeKeySlice(slice));
+  }
+  const v1::GenerationIdentity identity = GetSecret("").MakeIdentity("hospital", 1);
+  v1::KeySlice name = slice;
+  name.clear_limb_count();
+  auto& [digest, key] = keys_[name.SerializeAsString()];
+  if (!key || key->GetLimbCount() < slice.limb_count()) {
+    KL_ASSIGN_OR_RETURN(
+        const ckks::SerializedKey generated,
+        client::GenerateKey(GetSecret(""), identity, slice,
+                            slice.target().empty() ? nullptr : &GetSecret(slice.target())));
+    digest = generated.entry.key_digest();
+    KL_ASSIGN_OR_RETURN(
+        key, ckks::ResidentKey::Load(context_, identity, generated.entry, generated.bytes));
+  }
+  if (options_.shortened_key && ckks::IsSameKey(*options_.shortened_key, slice)) {
+    key->Trim(options_.shortened_key->limb_count() - 1);
+  }
+  return key->Bind(identity, digest, slice);
+}
+
+absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
+    const v1::PlanConstant& constant) {
+  const ScopedTimer timer(report_.execution_s, -1);
+  const bool is_declared = std::any_of(group_.begin(), group_.end(), [&](uint32_t stage) {
+    const auto& indices = plan_->stages(stage).constants();
+    return std::any_of(indices.begin(), indices.end(),
+                       [&](uint32_t index) { return &plan_->constants(index) == &constant; });
+  });
+  if (!is_declared) return MakeError(ErrorCode::kInternal, "undeclared constant");
+  std::shared_ptr<const ckks::Plaintext>& cached = constants_[constant.digest()];
+  if (!cached) {
+    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, EncodeConstant(*context_, constant));
+    if (plaintext.polynomial.GetByteCount() != constant.memory_bytes()) {
+      return MakeError(ErrorCode::kInternal, "a constant's size differs from the plan's");
+    }
+    cached = std::make_shared<ckks::Plaintext>(std::move(plaintext));
+  }
+  return cached;
+}
+
+absl::StatusOr<ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
+                                                   size_t first_record, size_t record_count) {
+  ValueMap values;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const v1::PlanInput& input = plan_->inputs(index);
+    const size_t column_count = input.minimum_size();
+    const auto records =
+        std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
+    KL_ASSIGN_OR_RETURN(const auto slots, PackInput(*plan_, input, records));
+    KL_ASSIGN_OR_RETURN(const std::string bytes,
+                        GetSecret("").Encrypt(slots, input.limb_count(), input.scale()));
+    KL_ASSIGN_OR_RETURN(values[input.value_index()], ckks::ParseCiphertext(*context_, bytes));
+  }
+  return values;
+}
+
+// Passes only the declared input values, as a worker would receive them.
+absl::Status LocalRunner::RunGroup(uint32_t record_count, ValueMap& values) {
+  ValueMap inputs;
+  for (const uint32_t stage : group_) {
+    for (const uint32_t index : plan_->stages(stage).input_values()) {
+      if (!values.contains(index)) continue;
+      const std::string bytes = ckks::SerializeCiphertext(*context_, values.at(index));
+      KL_ASSIGN_OR_RETURN(inputs[index], ckks::ParseCiphertext(*context_, bytes));
+    }
+  }
+  const ScopedTimer timer(report_.execution_s, 1);
+  KL_ASSIGN_OR_RETURN(ValueMap results,
+                      ExecuteStages(evaluator_, *plan_, group_, inputs, record_count, *this));
+  values.merge(results);
+  return absl::OkStatus();
+}
+
+absl::Status LocalRunner::RunStages(bool is_per_batch, uint32_t record_count, ValueMap& values) {
+  group_.clear();
+  for (int stage = 0; stage < plan_->stages_size(); ++stage) {
+    if (plan_->stages(stage).is_per_batch() != is_per_batch) continue;
+    if (!group_.empty() && std::bernoulli_distribution(options_.cut_probability)(random_)) {
+      KL_RETURN_IF_ERROR(RunGroup(record_count, values));
+      group_.clear();
+    }
+    group_.push_back(stage);
+  }
+  return RunGroup(record_count, values);
+}
+
+void LocalRunner::CompareRecord(const v1::PlanOutput& output,
+                                std::span<const std::complex<double>> slots, size_t record_index,
+                                const double* expected) {
+  const std::vector<std::complex<double>> elements =
+      UnpackOutput(*plan_, output, slots, record_index);
+  for (int column = 0; column < output.minimum_size(); ++column) {
+    const std::complex<double> element = elements[output.is_complex() ? column / 2 : column];
+    const double value = output.is_complex() && column % 2 == 1 ? element.imag() : element.real();
+    const double unrounded_error = std::abs(value - expected[column]);
+    const double error = std::abs(RoundOutput(output, value) - expected[column]);
+    const bool is_in_interval =
+        expected[column] >= output.minimum(column) && expected[column] <= output.maximum(column);
+    RaiseMaximum(error, report_.error);
+    RaiseMaximum(unrounded_error, report_.unrounded_error);
+    for (const double fraction :
+         {error / output.error_bound(), unrounded_error / output.unrounded_error_bound(),
+          output.is_complex() ? 0 : std::abs(element.imag()) / output.unrounded_error_bound(),
+          is_in_interval ? 0.0 : INFINITY}) {
+      RaiseMaximum(fraction, report_.bound_fraction);
+    }
+    report_.rms_errors[record_index] += unrounded_error * unrounded_error;
+    ++sample_counts_[record_index];
+  }
+}
+
+absl::Status LocalRunner::CompareChunk(const ValueMap& values, const std::vector<Records>& expected,
+                                       size_t first_record, size_t record_count) {
+  for (size_t index = 0; index < expected.size(); ++index) {
+    const v1::PlanOutput& output = plan_->outputs(index);
+    const ckks::Ciphertext& result = values.at(output.value_index());
+    if (result.GetLimbCount() != output.limb_count() || result.scale != output.scale() ||
+        result.GetBasis() != ckks::Basis::kQ) {
+      return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
+    }
+    KL_ASSIGN_OR_RETURN(const auto slots, GetSecret(output.switch_target()).Decrypt(result));
+    for (size_t record = 0; record < (plan_->is_per_batch() ? 1 : plan_->records_per_chunk());
+         ++record) {
+      CompareRecord(output, slots, record,
+                    record < record_count
+                        ? &expected[index][(first_record + record) * output.minimum_size()]
+                        : output.known_answer().data());
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Plan& plan,
+                                           const std::vector<Records>& inputs,
+                                           const RunOptions& options) {
+  plan_ = &plan;
+  options_ = options;
+  report_ = {.rms_errors = std::vector<double>(plan.records_per_chunk())};
+  sample_counts_.assign(plan.records_per_chunk(), 0);
+  KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
+  const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
+  KL_RETURN_IF_ERROR(ValidateRecordCount(plan, total_count));
+  ValueMap sums;
+  for (uint64_t chunk = 0; chunk < GetChunkCount(plan, total_count); ++chunk) {
+    const size_t first_record = chunk * plan.records_per_chunk();
+    const uint32_t record_count = GetChunkRecordCount(plan, total_count, chunk);
+    KL_ASSIGN_OR_RETURN(ValueMap values, EncryptChunk(inputs, first_record, record_count));
+    KL_RETURN_IF_ERROR(RunStages(false, record_count, values));
+    KL_RETURN_IF_ERROR(plan.is_per_batch()
+                           ? AccumulateBatchValues(evaluator_, plan, values, sums)
+                           : CompareChunk(values, expected, first_record, record_count));
+  }
+  if (plan.is_per_batch()) {
+    KL_RETURN_IF_ERROR(RunStages(true, 1, sums));
+    KL_RETURN_IF_ERROR(CompareChunk(sums, expected, 0, 1));
+  }
+  for (size_t record = 0; record < sample_counts_.size(); ++record) {
+    double& error = report_.rms_errors[record];
+    error = std::sqrt(error / std::max<size_t>(1, sample_counts_[record]));
+  }
+  return report_;
+}
+
+std::vector<Records> DrawInputs(const Circuit& circuit, size_t record_count,
+                                std::mt19937_64& random) {
+  std::vector<Records> inputs(circuit.input_count);
+  const size_t first_style = random() % 8;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const CircuitNode& input = circuit.nodes[index];
+    for (size_t number = 0; number < record_count * input.GetColumnCount(); ++number) {
+      const size_t style = (first_style + number / input.GetColumnCount()) % 8;
+      const size_t element = number % input.GetColumnCount() / (input.is_complex ? 2 : 1);
+      double fraction = std::uniform_real_distribution()(random);
+      if (style < 5) fraction = style < 2 ? static_cast<double>(style) : std::round(fraction);
+      inputs[index].push_back(std::lerp(input.minimum[element], input.maximum[element], fraction));
+    }
+  }
+  return inputs;
+}
+
+}  // namespace keylease::compiler::test

@@ -1,0 +1,82 @@
+// Encrypts, evaluates and decrypts a plan in one process, and compares with the reference.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "client/secret_key.h"
+#include "compiler/executor.h"
+#include "compiler/reference.h"
+
+namespace keylease::compiler::test {
+
+struct RunOptions {
+  // The chance of a cut after each stage. At a cut, values are serialized and parsed.
+  double cut_probability = 0;
+  // A required key that has one limb less than the plan states.
+  std::optional<v1::KeySlice> shortened_key;
+};
+
+struct RunReport {
+  // The largest errors over all outputs and records.
+  double error = 0;
+  double unrounded_error = 0;
+  // The largest ratio of an error or an imaginary part to its bound. Infinite if an exact result is
+  // outside the output's interval.
+  double bound_fraction = 0;
+  // The root mean square of the unrounded error, per record index of a chunk.
+  std::vector<double> rms_errors;
+  // Without key generation, encoding of constants, encryption and decryption.
+  double execution_s = 0;
+};
+
+// Holds a secret key, and caches the keys and constants that it has made.
+class LocalRunner : private ExecutionResources {
+ public:
+  explicit LocalRunner(const ckks::Parameters& parameters);
+
+  // Also fails if the execution requests a key or constant that the running stages do not list.
+  absl::StatusOr<RunReport> Run(const Circuit& circuit, const v1::Plan& plan,
+                                const std::vector<Records>& inputs, const RunOptions& options = {});
+
+ private:
+  absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
+  absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> GetConstant(
+      const v1::PlanConstant& constant) override;
+  absl::Status CheckCancellation() override { return absl::OkStatus(); }
+
+  const client::SecretKey& GetSecret(const std::string& target);
+  absl::StatusOr<ValueMap> EncryptChunk(const std::vector<Records>& inputs, size_t first_record,
+                                        size_t record_count);
+  absl::Status RunGroup(uint32_t record_count, ValueMap& values);
+  absl::Status RunStages(bool is_per_batch, uint32_t record_count, ValueMap& values);
+  absl::Status CompareChunk(const ValueMap& values, const std::vector<Records>& expected,
+                            size_t first_record, size_t record_count);
+  void CompareRecord(const v1::PlanOutput& output, std::span<const std::complex<double>> slots,
+                     size_t record_index, const double* expected);
+
+  const std::shared_ptr<const ckks::Context> context_;
+  const ckks::Evaluator evaluator_;
+  // By switch target. The empty name is the generation's secret.
+  std::map<std::string, client::SecretKey> secrets_;
+  std::map<std::string, std::pair<std::string, std::shared_ptr<ckks::ResidentKey>>> keys_;
+  std::map<std::string, std::shared_ptr<const ckks::Plaintext>> constants_;
+  std::mt19937_64 random_;
+
+  // The state of the current Run call.
+  const v1::Plan* plan_ = nullptr;
+  RunOptions options_;
+  std::vector<uint32_t> group_;
+  std::vector<size_t> sample_counts_;
+  RunReport report_;
+};
+
+// Draws records within the circuit's ranges: all minima, all maxima, random corners, and interior
+// points.
+std::vector<Records> DrawInputs(const Circuit& circuit, size_t record_count,
+                                std::mt19937_64& random);
+
+}  // namespace keylease::compiler::test

@@ -1,0 +1,155 @@
+// Measures the compiler and prints Markdown tables.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "compiler/compiler.h"
+#include "compiler/plan.h"
+#include "tests/compiler_support/local_runner.h"
+#include "tests/compiler_support/random_circuit.h"
+#include "tests/compiler_support/sample_circuits.h"
+
+namespace keylease::compiler::test {
+namespace {
+
+struct Contender {
+  std::string label;
+  Circuit circuit;
+  v1::Plan plan;
+};
+
+// Runs the plans in turn, on full ciphertexts, and prints one row for each.
+void PrintComparison(const ckks::Parameters& parameters, const std::vector<Contender>& contenders,
+                     size_t round_count) {
+  LocalRunner runner(parameters);
+  std::mt19937_64 random(1);
+  std::vector<std::vector<double>> times_ms(contenders.size());
+  std::vector<RunReport> worst(contenders.size());
+  for (size_t run = 0; run < (round_count + 1) * contenders.size(); ++run) {
+    const size_t index = run % contenders.size();
+    const auto& [label, circuit, plan] = contenders[index];
+    const RunReport report =
+        runner.Run(circuit, plan, DrawInputs(circuit, plan.records_per_chunk(), random)).value();
+    if (run >= contenders.size()) times_ms[index].push_back(1000 * report.execution_s);
+    worst[index].error = std::max(worst[index].error, report.error);
+    worst[index].unrounded_error = std::max(worst[index].unrounded_error, report.unrounded_error);
+  }
+  fmt::print(
+      "| Plan | Limbs | Stages | Keys | Key MB | Estimated ms | Best ms | Median ms | Worst ms | "
+      "Bound | Bound / error | Before rounding |\n|-|-|-|-|-|-|-|-|-|-|-|-|\n");
+  for (size_t index = 0; index < contenders.size(); ++index) {
+    const v1::Plan& plan = contenders[index].plan;
+    const std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+    std::vector<double>& times = times_ms[index];
+    std::sort(times.begin(), times.end());
+    fmt::print(
+        "| {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.1e} | {:.1f} | "
+        "{:.1f} |\n",
+        contenders[index].label, plan.inputs(0).limb_count(), plan.stages_size(), keys.size(),
+        GetKeyBytes(parameters, keys) / 1e6, GetCostMicroseconds(plan) / 1000, times.front(),
+        times[times.size() / 2], times.back(), plan.error_bound(),
+        plan.error_bound() / worst[index].error,
+        plan.outputs(0).unrounded_error_bound() / worst[index].unrounded_error);
+  }
+}
+
+void CompareObjectives(const ckks::Parameters& parameters, uint64_t seed, size_t round_count) {
+  const std::vector<Circuit> circuits = GenerateBenchmarkCircuits(seed);
+  std::vector<Contender> contenders;
+  for (const Objective objective : {Objective::kKeyAware, Objective::kConventional}) {
+    const std::string name = objective == Objective::kKeyAware ? "key-aware" : "conventional";
+    const auto keys = SelectKeys(circuits, parameters, {}, objective).value();
+    std::vector<v1::KeySlice> unshared_keys;
+    for (const Circuit& circuit : circuits) {
+      contenders.push_back(
+          {circuit.name + ", " + name, circuit,
+           Compile(circuit, parameters, {.available_keys = keys, .objective = objective}).value()});
+      MergeKeys(GetRequiredKeys(Compile(circuit, parameters, {.objective = objective}).value()),
+                unshared_keys);
+    }
+    fmt::print("The {} keyset has {} keys and {:.2f} MB; chosen per circuit, {} and {:.2f} MB.\n",
+               name, keys.size(), GetKeyBytes(parameters, keys) / 1e6, unshared_keys.size(),
+               GetKeyBytes(parameters, unshared_keys) / 1e6);
+  }
+  PrintComparison(parameters, contenders, round_count);
+}
+
+void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
+  const std::vector<std::pair<std::string, std::optional<TransformVariant>>> variants = {
+      {"hoisted", TransformVariant::kHoisted}, {"double-hoisted", TransformVariant::kDoubleHoisted},
+      {"Horner", TransformVariant::kHorner},   {"power of two", TransformVariant::kPowerOfTwo},
+      {"two keys", TransformVariant::kTwoKey}, {"selected", std::nullopt}};
+  for (const size_t size : {16, 64, 256}) {
+    const Circuit circuit =
+        ParseCircuit(MakeChainJson(size, -1, 1, {MakeDenseNode(size, size)})).value();
+    std::vector<Contender> contenders;
+    for (const auto& variant : variants) {
+      contenders.push_back({fmt::format("{}, {}", size, variant.first), circuit,
+                            Compile(circuit, parameters, {.variant = variant.second}).value()});
+    }
+    PrintComparison(parameters, contenders, round_count);
+  }
+}
+
+void TimeCompilation(const ckks::Parameters& parameters, size_t round_count) {
+  const std::string json = MakeChainJson(1000, -1, 1, {MakeDenseNode(1000, 1000)});
+  for (size_t round = 0; round < round_count; ++round) {
+    const auto start = std::chrono::steady_clock::now();
+    const Circuit circuit = ParseCircuit(json).value();
+    const auto parsed = std::chrono::steady_clock::now();
+    const std::string plan = Compile(circuit, parameters).value().SerializeAsString();
+    const std::chrono::duration<double> parse_time = parsed - start;
+    const std::chrono::duration<double> compile_time = std::chrono::steady_clock::now() - parsed;
+    fmt::print("1000 x 1000: {} bytes parsed in {:.2f} s, compiled to {} bytes in {:.2f} s\n",
+               json.size(), parse_time.count(), plan.size(), compile_time.count());
+  }
+}
+
+bool CheckRandomCircuits(uint64_t first_seed, size_t count) {
+  std::map<std::string, size_t> counts;
+  double bound_fraction = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed);
+    ++counts[!outcome.ok() ? "violations" : outcome->refusal.empty() ? "verified" : "refused"];
+    if (!outcome.ok() || !outcome->refusal.empty()) {
+      fmt::print(stderr, "seed {}: {}\n", seed,
+                 outcome.ok() ? outcome->refusal : outcome.status().ToString());
+      continue;
+    }
+    counts["with random keysets"] += outcome->has_random_keys;
+    counts["slices removed"] += outcome->removed_slice_count;
+    bound_fraction = std::max(bound_fraction, outcome->bound_fraction);
+  }
+  for (const auto& entry : counts) fmt::print("{}: {}\n", entry.first, entry.second);
+  fmt::print("largest fraction of a bound: {:.4f}\n", bound_fraction);
+  return !counts.contains("violations");
+}
+
+int RunMeasurement(int argument_count, char** arguments) {
+  std::string measurement;
+  std::string parameter_name = "full";
+  uint64_t seed = 1;
+  size_t count = 5;
+  CLI::App application("Measures the compiler");
+  application.add_option("measurement", measurement)
+      ->required()
+      ->check(CLI::IsMember({"objectives", "variants", "compile-time", "random"}));
+  application.add_option("--parameters", parameter_name);
+  application.add_option("--seed", seed);
+  application.add_option("--count", count, "Rounds, or random circuits")
+      ->check(CLI::PositiveNumber);
+  CLI11_PARSE(application, argument_count, arguments);
+  const ckks::Parameters parameters = ckks::Parameters::FromName(parameter_name).value();
+  if (measurement == "objectives") CompareObjectives(parameters, seed, count);
+  if (measurement == "variants") CompareVariants(parameters, count);
+  if (measurement == "compile-time") TimeCompilation(parameters, count);
+  return measurement == "random" && !CheckRandomCircuits(seed, count) ? 1 : 0;
+}
+
+}  // namespace
+}  // namespace keylease::compiler::test
+
+int main(int argument_count, char** arguments) {
+  return keylease::compiler::test::RunMeasurement(argument_count, arguments);
+}

@@ -1,0 +1,329 @@
+#include "tests/compiler_support/random_circuit.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "common/status.h"
+#include "compiler/compiler.h"
+#include "compiler/plan.h"
+#include "tests/compiler_support/local_runner.h"
+
+namespace keylease::compiler::test {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Value {
+  std::string name;
+  size_t length = 0;
+  bool is_complex = false;
+  bool is_per_batch = false;
+};
+
+class CircuitGenerator {
+ public:
+  CircuitGenerator(uint64_t seed, size_t max_length) : random_(seed), max_length_(max_length) {}
+
+  Json Generate() {
+    Json circuit = {{"name", "random"}, {"max_error", std::pow(10.0, -1.0 * DrawCount(1, 5))}};
+    const size_t length = DrawLength();
+    for (size_t count = DrawCount(1, 3); count > 0; --count) {
+      circuit["inputs"].push_back(DrawInput(DrawChance(0.7) ? length : DrawLength()));
+    }
+    for (size_t count = DrawCount(1, 8); count > 0; --count) AddNode(DrawOperand());
+    if (DrawChance(0.2)) {
+      circuit["max_records"] = DrawChance(0.2) ? DrawCount(1, 3) : DrawCount(1, 600);
+      const std::array<Value, 2> addends = {DrawOperand(), values_.back()};
+      values_.clear();
+      for (Value sum : addends) {
+        sum.is_per_batch = true;
+        AppendNode({{"op", "sum_records"}, {"inputs", {sum.name}}}, sum);
+      }
+      for (size_t count = DrawCount(0, 3); count > 0; --count) AddNode(DrawOperand());
+    }
+    circuit["outputs"] = DrawOutputs();
+    circuit["nodes"] = nodes_;
+    return circuit;
+  }
+
+ private:
+  size_t DrawCount(size_t minimum, size_t maximum) {
+    return std::uniform_int_distribution(minimum, maximum)(random_);
+  }
+  bool DrawChance(double probability) { return std::bernoulli_distribution(probability)(random_); }
+
+  size_t DrawLength() {
+    const size_t limit = std::min(max_length_, size_t{1} << DrawCount(0, 7));
+    if (DrawChance(0.03)) return max_length_ - DrawCount(0, 1);
+    return DrawChance(0.35) ? limit : DrawCount(limit / 2 + 1, limit);
+  }
+
+  // Mostly moderate, but also zero, integral, large or small enough to encode to zero.
+  double DrawNumber() {
+    const double number = std::uniform_real_distribution(-1.5, 1.5)(random_);
+    const size_t kind = DrawCount(0, 39);
+    if (kind < 4) return std::round(2 * number);
+    return number * (kind == 4 ? 1e-17 : kind == 5 ? 1e-4 : kind == 6 ? 30 : 1);
+  }
+
+  std::vector<double> DrawNumbers(size_t count, double factor = 1) {
+    std::vector<double> numbers(count);
+    for (double& number : numbers) number = factor * DrawNumber();
+    return numbers;
+  }
+
+  Json DrawConstant(size_t length) {
+    return DrawChance(0.5) ? Json(DrawNumber()) : Json(DrawNumbers(length));
+  }
+
+  Json DrawInput(size_t length) {
+    const Value value{fmt::format("x{}", values_.size()), length, DrawChance(0.15)};
+    values_.push_back(value);
+    const double factor = DrawChance(0.8) ? 1 : std::pow(10.0, DrawCount(0, 6) - 3.0);
+    const double offset = DrawChance(0.2) ? 3 * factor : 0;
+    std::vector<double> minimum = DrawNumbers(length, factor);
+    std::vector<double> maximum = DrawNumbers(length, factor);
+    for (size_t index = 0; index < length; ++index) {
+      std::tie(minimum[index], maximum[index]) =
+          std::minmax({minimum[index] + offset, maximum[index] + offset});
+    }
+    const bool is_uniform = DrawChance(0.5);
+    return {{"name", value.name},
+            {"length", length},
+            {"type", value.is_complex ? "complex" : "real"},
+            {"min", is_uniform ? Json(minimum[0]) : Json(minimum)},
+            {"max", is_uniform ? Json(maximum[0]) : Json(maximum)}};
+  }
+
+  Value DrawOperand() {
+    return DrawChance(0.7) ? values_.back() : values_[DrawCount(0, values_.size() - 1)];
+  }
+
+  void AppendNode(Json node, Value result) {
+    node["name"] = result.name = fmt::format("n{}", nodes_.size());
+    nodes_.push_back(std::move(node));
+    values_.push_back(std::move(result));
+  }
+
+  void DrawArithmetic(Json& node, Value& value) {
+    if (DrawChance(0.35)) {
+      node["constant"] = DrawConstant(value.length);
+      return;
+    }
+    std::vector<Value> partners;
+    std::copy_if(values_.begin(), values_.end(), std::back_inserter(partners),
+                 [&](const Value& other) { return other.length == value.length; });
+    const Value& partner = partners[DrawCount(0, partners.size() - 1)];
+    node["inputs"].insert(node["inputs"].begin() + DrawCount(0, 1), partner.name);
+    value.is_complex |= partner.is_complex;
+  }
+
+  void DrawAffine(Json& node, Value& value) {
+    const size_t column_count = value.length;
+    if (DrawChance(0.6)) value.length = DrawLength();
+    if (DrawChance(0.6)) node["bias"] = DrawConstant(value.length);
+    if (DrawChance(0.5) && value.length * column_count <= 4096) {
+      for (size_t row = 0; row < value.length; ++row) {
+        node["weights"].push_back(DrawNumbers(column_count, 2.0 / (column_count + 1)));
+      }
+      return;
+    }
+    node["row_count"] = value.length;
+    node["entries"] = Json::array();
+    const double density = DrawCount(0, 12) / static_cast<double>(column_count);
+    for (size_t offset = 0; offset < column_count; ++offset) {
+      if (!DrawChance(std::min(density, 1.0))) continue;
+      for (size_t row = DrawCount(0, 1); row < value.length; ++row) {
+        node["entries"].push_back({row, (row + offset) % column_count, DrawNumber() / 4});
+      }
+    }
+  }
+
+  std::vector<double> DrawCoefficients() {
+    std::vector<double> coefficients = DrawNumbers(DrawCount(1, DrawChance(0.8) ? 5 : 18));
+    for (size_t degree = 3; degree < coefficients.size(); ++degree) {
+      coefficients[degree] *= std::pow(0.3, degree - 2);
+    }
+    return coefficients;
+  }
+
+  void DrawFields(const std::string& operation, Json& node, Value& value) {
+    const size_t length = value.length;
+    if (operation == "add" || operation == "subtract" || operation == "multiply") {
+      DrawArithmetic(node, value);
+    } else if (operation == "rotate") {
+      node["steps"] = static_cast<int64_t>(DrawCount(0, 6 * length) - 3 * length);
+    } else if (operation == "affine") {
+      DrawAffine(node, value);
+    } else if (operation == "sum") {
+      value.length = 1;
+    } else if (operation == "rolling_sum") {
+      value.length = DrawCount(1, length);
+      node["window"] = length - value.length + 1;
+    } else if (operation == "convolve") {
+      const size_t dilation = DrawCount(1, 3);
+      const size_t tap_count = DrawCount(1, std::min<size_t>(9, (length - 1) / dilation + 1));
+      node["kernel"] = DrawNumbers(tap_count, 0.5);
+      node["dilation"] = dilation;
+      value.length -= (tap_count - 1) * dilation;
+    } else if (operation == "polynomial") {
+      node["coefficients"] = DrawCoefficients();
+    }
+  }
+
+  void AddNode(Value value) {
+    // The last three are for real values only.
+    static constexpr std::array kOperations = {
+        "add",         "subtract", "multiply",   "multiply",  "rotate",  "affine", "affine", "sum",
+        "rolling_sum", "convolve", "polynomial", "conjugate", "sigmoid", "tanh",   "exp"};
+    const std::string operation =
+        kOperations[DrawCount(0, kOperations.size() - (value.is_complex ? 4 : 1))];
+    Json node = {{"op", operation}, {"inputs", {value.name}}};
+    DrawFields(operation, node, value);
+    AppendNode(std::move(node), std::move(value));
+  }
+
+  Json DrawOutputs() {
+    const size_t last = values_.size() - 1;
+    Json outputs = Json::array();
+    for (size_t index = 0; index <= last; ++index) {
+      if (index < last && !DrawChance(0.15)) continue;
+      const bool is_switched = DrawChance(0.1);
+      if (is_switched) {
+        AppendNode({{"op", "switch_key"}, {"inputs", {values_[index].name}}, {"target", "archive"}},
+                   values_[index]);
+      }
+      outputs.push_back(values_[is_switched ? values_.size() - 1 : index].name);
+    }
+    return outputs;
+  }
+
+  std::mt19937_64 random_;
+  const size_t max_length_;
+  std::vector<Value> values_;
+  Json nodes_ = Json::array();
+};
+
+// Mostly the chain of `full` on a small ring, but also uneven and 60-bit primes.
+absl::StatusOr<ckks::Parameters> DrawParameters(std::mt19937_64& random) {
+  switch (random() % 20) {
+    case 0:
+      return ckks::Parameters::FromBitSizes(256, {60, 40, 40, 40, 40, 40, 40, 40, 40, 40, 60});
+    case 1:
+      return ckks::Parameters::FromBitSizes(256, {50, 36, 44, 38, 47, 35, 42, 50, 39, 45, 48});
+    case 2:
+      return ckks::Parameters::FromName("small");
+    case 3:
+      return ckks::Parameters::FromName("model-2048");
+    default:
+      return ckks::Parameters::FromName(random() % 2 == 0 ? "model-256" : "model-512");
+  }
+}
+
+// The plan's keys for other roles, and rotations by powers of two or by random steps.
+std::vector<v1::KeySlice> DrawKeys(const ckks::Parameters& parameters, const v1::Plan& plan,
+                                   std::mt19937_64& random) {
+  std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+  std::erase_if(keys, [&](const v1::KeySlice& key) {
+    return key.role() == v1::KEY_ROLE_ROTATION && random() % 4 != 0;
+  });
+  const auto add_rotation = [&](size_t steps, size_t limb_count) {
+    const uint32_t element = parameters.GetGaloisElement(static_cast<int64_t>(steps));
+    if (element == ckks::kIdentityGaloisElement) return;
+    MergeKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count), keys);
+  };
+  const size_t max_limb_count = parameters.GetMaxLimbCount();
+  const bool has_powers = random() % 3 == 0;
+  for (size_t steps = 1; has_powers && steps < parameters.GetSlotCount(); steps *= 2) {
+    add_rotation(steps, max_limb_count);
+  }
+  for (size_t count = random() % 16; count > 0; --count) {
+    const size_t unit = random() % 4 == 0 ? 1 : plan.records_per_chunk();
+    const size_t steps = random() % parameters.GetSlotCount() * unit;
+    add_rotation(steps, random() % 3 == 0 ? 1 + random() % max_limb_count : max_limb_count);
+  }
+  return keys;
+}
+
+absl::Status MakeViolation(std::string_view message) {
+  return MakeError(ErrorCode::kVerificationFailed, message);
+}
+
+absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& plan,
+                                     LocalRunner& runner, std::mt19937_64& random) {
+  const std::vector<Records> inputs = DrawInputs(circuit, 1, random);
+  for (const v1::KeySlice& key : GetRequiredKeys(plan)) {
+    const absl::Status status = runner.Run(circuit, plan, inputs, {.shortened_key = key}).status();
+    if (HasErrorCode(status, ErrorCode::kMissingKey)) continue;
+    return MakeViolation(fmt::format("without the {}, the job ends with {}",
+                                     ckks::DescribeKeySlice(key), status.ToString()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameters,
+                       const v1::Plan& plan, std::mt19937_64& random,
+                       RandomCircuitOutcome& outcome) {
+  KL_RETURN_IF_ERROR(ParsePlan(plan.SerializeAsString()).status());
+  const size_t record_count =
+      plan.is_per_batch() && random() % 2 == 0 &&
+              plan.max_records() <= 40 * plan.records_per_chunk()
+          ? plan.max_records()
+          : 1 + random() % std::min<size_t>(plan.max_records(), 3 * plan.records_per_chunk());
+  LocalRunner runner(parameters);
+  const std::vector<Records> inputs = DrawInputs(circuit, record_count, random);
+  KL_ASSIGN_OR_RETURN(const RunReport report,
+                      runner.Run(circuit, plan, inputs, {0.5 * (random() % 3)}));
+  outcome.bound_fraction = report.bound_fraction;
+  if (report.bound_fraction > 1 || plan.error_bound() > circuit.max_error) {
+    return MakeViolation(fmt::format("error {}, bound {}, max_error {}, fraction of a bound {}",
+                                     report.error, plan.error_bound(), circuit.max_error,
+                                     report.bound_fraction));
+  }
+  outcome.removed_slice_count = GetRequiredKeys(plan).size();
+  return CheckSlicesAreNecessary(circuit, plan, runner, random);
+}
+
+}  // namespace
+
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length) {
+  return CircuitGenerator(seed, max_length).Generate().dump();
+}
+
+absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(uint64_t seed) {
+  std::mt19937_64 random(~seed);
+  KL_ASSIGN_OR_RETURN(const ckks::Parameters parameters, DrawParameters(random));
+  const std::string json =
+      GenerateRandomCircuit(seed, std::min<size_t>(256, parameters.GetSlotCount()));
+  KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
+  CompileOptions options{.objective =
+                             random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
+  if (random() % 4 == 0) options.variant = static_cast<TransformVariant>(random() % 6);
+  absl::StatusOr<v1::Plan> plan = Compile(circuit, parameters, options);
+  if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
+    return RandomCircuitOutcome{std::string(plan.status().message())};
+  }
+  if (!plan.ok()) return plan.status();
+
+  RandomCircuitOutcome outcome{.has_random_keys = random() % 3 != 0};
+  const std::vector<v1::KeySlice> selected_keys = GetRequiredKeys(*plan);
+  if (outcome.has_random_keys) {
+    options.available_keys = DrawKeys(parameters, *plan, random);
+    plan = Compile(circuit, parameters, options);
+    outcome.has_random_keys = plan.ok();
+  }
+  if (!outcome.has_random_keys) {
+    options.available_keys = selected_keys;
+    KL_ASSIGN_OR_RETURN(plan, Compile(circuit, parameters, options));
+  }
+  for (const v1::KeySlice& key : GetRequiredKeys(*plan)) {
+    if (!ContainsKey(*options.available_keys, key)) return MakeViolation("an unavailable key");
+  }
+  const absl::Status status = CheckPlan(circuit, parameters, *plan, random, outcome);
+  if (!status.ok()) return AddContext(status, fmt::format("{} at {}", json, parameters.GetName()));
+  return outcome;
+}
+
+}  // namespace keylease::compiler::test

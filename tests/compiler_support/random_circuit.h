@@ -1,0 +1,29 @@
+// Random circuits over all operations, and the check that the compiler is sound on one of them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "absl/status/statusor.h"
+
+namespace keylease::compiler::test {
+
+// The JSON text of a valid circuit. Its values may be too large or its depth too great to compile.
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length);
+
+struct RandomCircuitOutcome {
+  // Empty if the circuit compiled and ran. Otherwise, why the compiler refused it.
+  std::string refusal;
+  // Whether it ran with a random keyset instead of the keys that the compiler selected.
+  bool has_random_keys = false;
+  size_t removed_slice_count = 0;
+  // As in RunReport.
+  double bound_fraction = 0;
+};
+
+// Draws parameters, a circuit, a keyset, inputs and stage cuts from `seed`, and runs them. Returns
+// an error if an output is outside its bound, a key is read outside the requirements, or a job
+// does not fail with MISSING_KEY when any one of its slices is a limb short.
+absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(uint64_t seed);
+
+}  // namespace keylease::compiler::test

@@ -1,0 +1,121 @@
+#include "deployment/topology.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "common/status.h"
+#include "deployment/cluster_directory.h"
+#include "deployment/local_topology.h"
+#include "tests/common/test_authority.h"
+
+namespace keylease::deployment {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Indexes in deploy/topology.json.
+constexpr int kStoreIndex = 5;
+constexpr int kWorkerIndex = 10;
+
+v1::Topology ReadExample() {
+  v1::Topology topology;
+  EXPECT_EQ(ReadProtoJson(KEYLEASE_SOURCE_DIRECTORY "/deploy/topology.json", topology),
+            absl::OkStatus());
+  return topology;
+}
+
+TEST(TopologyTest, ErrorsNameTheCause) {
+  const auto worker = [](v1::Topology& topology) { return topology.mutable_nodes(kWorkerIndex); };
+  const std::vector<std::pair<std::function<void(v1::Topology&)>, std::string>> cases = {
+      {[](auto& topology) { topology.set_format_version(2); }, "format version 2"},
+      {[](auto& topology) { topology.set_data_root("/data\nUser=root"); }, "data_root"},
+      {[](auto& topology) { topology.clear_worker_defaults(); }, "key_budget is missing"},
+      {[](auto& topology) { topology.mutable_nodes()->DeleteSubrange(0, 1); }, "2 metadata nodes"},
+      {[](auto& topology) { topology.mutable_nodes(kStoreIndex)->set_store_group(1); },
+       "store group 0 has 2"},
+      {[&](auto& topology) { worker(topology)->set_name("../worker"); }, "node name"},
+      {[&](auto& topology) { worker(topology)->set_name("worker-1"); }, "two nodes are named"},
+      {[&](auto& topology) { worker(topology)->set_role("tenant"); }, "role \"tenant\""},
+      {[&](auto& topology) { worker(topology)->set_host("a,b"); }, "not a host name"},
+      {[&](auto& topology) { worker(topology)->set_host("compute-1.example.org"); }, "both use"},
+      {[&](auto& topology) { worker(topology)->set_port(65535); }, "port 65535 exceeds"},
+      {[&](auto& topology) { worker(topology)->add_cpus(5000); }, "CPU 5000"},
+      {[&](auto& topology) { worker(topology)->mutable_resources()->set_key_budget("big"); },
+       "big"}};
+  for (const auto& [change, message] : cases) {
+    v1::Topology topology = ReadExample();
+    change(topology);
+    EXPECT_THAT(std::string(DescribeNodes(topology).status().message()), HasSubstr(message));
+  }
+}
+
+TEST(TopologyTest, GrowingALocalClusterKeepsAddressesAndAssignsCpus) {
+  const v1::Topology small = ApplyLocalOptions({}, {.worker_count = 1}).value();
+  const v1::Topology large = ApplyLocalOptions(small, {.worker_count = 3,
+                                                       .store_group_count = 2,
+                                                       .worker_thread_count = 2,
+                                                       .worker_cpus = {4, 5, 6, 7},
+                                                       .service_cpus = {0}})
+                                 .value();
+  const std::vector<v1::NodeDescription> old_nodes = DescribeNodes(small).value();
+  const std::vector<v1::NodeDescription> nodes = DescribeNodes(large).value();
+  ASSERT_EQ(nodes.size(), old_nodes.size() + 5);
+  for (size_t index = 0; index < old_nodes.size(); ++index) {
+    EXPECT_EQ(nodes[index].address(), old_nodes[index].address());
+  }
+  for (const v1::TopologyNode& node : large.nodes()) EXPECT_LT(node.port(), 32768);
+  EXPECT_THAT(nodes.front().cpus(), ElementsAre(0));
+  EXPECT_THAT(nodes[nodes.size() - 2].cpus(), ElementsAre(6, 7));
+  EXPECT_THAT(nodes.back().cpus(), ElementsAre(4, 5));
+}
+
+class ClusterDirectoryTest : public testing::Test {
+ protected:
+  absl::Status Configure() const { return ClusterDirectory::Configure(path_, topology_).status(); }
+  std::string ReadNodeFile(const std::string& path) const {
+    return ReadFile(path_ / "nodes" / path).value();
+  }
+
+  const test::TemporaryDirectory root_;
+  const std::filesystem::path path_ = root_.GetPath() / "cluster";
+  v1::Topology topology_ = ReadExample();
+};
+
+TEST_F(ClusterDirectoryTest, WritesASelfContainedDirectoryPerNode) {
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  v1::NodeConfig config;
+  ASSERT_EQ(ReadProtoJson(path_ / "nodes/worker-2/config.json", config), absl::OkStatus());
+  EXPECT_EQ(config.node().address(), "compute-2.example.org:7420");
+  EXPECT_EQ(config.listen_address(), "0.0.0.0:7420");
+  EXPECT_EQ(config.node().key_budget_bytes(), 48'000'000'000);
+  EXPECT_EQ(config.data_directory(), "/var/lib/keylease/worker-2");
+  EXPECT_EQ(config.peers_size(), 8);
+  EXPECT_EQ(
+      std::filesystem::status(path_ / "nodes/worker-2" / config.tls().identity()).permissions(),
+      std::filesystem::perms(kPrivateFileMode));
+  EXPECT_THAT(ReadNodeFile("worker-2/keylease-worker-2.service"),
+              HasSubstr("keyleased worker --config /etc/keylease/worker-2/config.json"));
+}
+
+TEST_F(ClusterDirectoryTest, ReconfiguringKeepsCertificatesAndDurableNodes) {
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  ASSERT_EQ(ClusterDirectory::Open(path_)->MarkInitialized(), absl::OkStatus());
+  const std::string identity = ReadNodeFile("worker-0/identity.pem");
+  topology_.mutable_nodes()->RemoveLast();
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  EXPECT_EQ(ReadNodeFile("worker-0/identity.pem"), identity);
+  EXPECT_FALSE(std::filesystem::exists(path_ / "nodes/worker-2"));
+
+  topology_.mutable_nodes()->SwapElements(kStoreIndex, kStoreIndex + 1);
+  EXPECT_THAT(Configure().ToString(), HasSubstr("store-0a holds data"));
+}
+
+TEST_F(ClusterDirectoryTest, RefusesADirectoryWithOtherFiles) {
+  std::filesystem::create_directories(path_ / "patients");
+  EXPECT_TRUE(HasErrorCode(Configure(), ErrorCode::kAlreadyExists));
+}
+
+}  // namespace
+}  // namespace keylease::deployment

@@ -9,22 +9,14 @@
 #include "common/identifiers.h"
 #include "common/logging.h"
 #include "common/status.h"
+#include "coordinator/coordinator_node.h"
 #include "daemon/http_endpoint.h"
 #include "daemon/process_setup.h"
 #include "deployment/pid_file.h"
-#include "metadata/metadata_node.h"
-#ifdef HAS_coordinator
-#include "coordinator/coordinator_node.h"
-#endif
-#ifdef HAS_gateway
 #include "gateway/gateway_node.h"
-#endif
-#ifdef HAS_store
+#include "metadata/metadata_node.h"
 #include "store/store_node.h"
-#endif
-#ifdef HAS_worker
 #include "worker/worker_node.h"
-#endif
 
 namespace keylease::daemon {
 namespace {
@@ -57,22 +49,14 @@ absl::StatusOr<v1::NodeConfig> LoadConfig(const DaemonOptions& options) {
 
 absl::StatusOr<std::unique_ptr<Node>> StartRole(Role role, const v1::NodeConfig& config) {
   switch (role) {
-#ifdef HAS_coordinator
     case Role::kCoordinator:
       return coordinator::StartCoordinator(config);
-#endif
-#ifdef HAS_gateway
     case Role::kGateway:
       return gateway::StartGateway(config);
-#endif
-#ifdef HAS_store
     case Role::kStore:
       return store::StartStore(config);
-#endif
-#ifdef HAS_worker
     case Role::kWorker:
       return worker::StartWorker(config);
-#endif
     case Role::kMetadata:
       return metadata::StartMetadata(config);
     default:

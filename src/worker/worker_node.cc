@@ -62,6 +62,7 @@ class WorkerNode final : public Node {
     stores_->SetGroups(GetStoreGroups(config));
     KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {&peer_service_}));
     loop_.PostPeriodically(kMetricsInterval, [this] { UpdateMetrics(); });
+    loop_.Start();
     link_.Start();
     return absl::OkStatus();
   }

@@ -1,0 +1,1 @@
+keylease_add_test(worker keylease_worker keylease_client keylease_store_fakes)

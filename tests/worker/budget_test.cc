@@ -1,0 +1,155 @@
+// Leases, eviction and streaming within the budgets (P5).
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+
+#include "ckks/memory_pool.h"
+#include "tests/worker/test_worker.h"
+#include "worker/worker_options.h"
+
+namespace keylease::test {
+namespace {
+
+using BudgetTest = WorkerTest;
+
+TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
+  TestWorker& worker = StartWorker();
+  const uint64_t whole_key_bytes = tenant_.GetWholeKeyBytes();
+  uint64_t object_bytes = 0;
+  for (const v1::ManifestEntry& entry : tenant_.GetManifest().keys()) {
+    object_bytes += entry.object().size();
+  }
+  tenant_.AddRotationKey(1);
+
+  EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), tenant_.GetWireSliceBytes());
+  EXPECT_EQ(worker.GetStatus().resident_key_bytes(), tenant_.GetSliceBytes());
+  EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
+
+  EXPECT_EQ(RunJob(worker, tenant_, v1::LEASE_MODE_WHOLE_KEYS).store_key_bytes(),
+            object_bytes - tenant_.GetWireSliceBytes());
+  EXPECT_EQ(worker.GetStatus().resident_key_bytes(), whole_key_bytes);
+
+  EXPECT_EQ(RunJob(worker, tenant_, v1::LEASE_MODE_WHOLE_KEYSET).fetched_keys_size(), 1);
+  EXPECT_EQ(worker.GetStatus().resident_key_bytes(), tenant_.GetWholeKeyBytes());
+}
+
+TEST_F(BudgetTest, TrimsTailsBeforeSlicesThatAreInUse) {
+  TestWorker& worker = StartWorker({.key_bytes = tenant_.GetWholeKeyBytes()});
+  RunJob(worker, tenant_, v1::LEASE_MODE_WHOLE_KEYS);
+  RunJob(worker, tenant_);
+  RunJob(worker, TestTenant(*stores_, "south", MakeNetworkCircuit()));
+  EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
+  EXPECT_EQ(worker.GetStatus().peak_key_bytes(), tenant_.GetWholeKeyBytes());
+}
+
+TEST_F(BudgetTest, StreamsThroughABudgetOfOneSlice) {
+  const uint64_t budget = tenant_.GetLargestSliceBytes();
+  ASSERT_LT(budget, tenant_.GetSliceBytes());
+  TestWorker& worker = StartWorker({.key_bytes = budget});
+  for (const v1::LeaseMode mode :
+       {v1::LEASE_MODE_STREAMED, v1::LEASE_MODE_SLICES, v1::LEASE_MODE_WHOLE_KEYSET}) {
+    RunJob(worker, tenant_, mode);
+  }
+  EXPECT_LE(worker.GetStatus().peak_key_bytes(), budget);
+}
+
+TEST_F(BudgetTest, RefusesAnOperationThatCannotFit) {
+  const TestJob job = tenant_.CreateJob(1);
+  const v1::TaskResult without_keys = StartWorker({.key_bytes = tenant_.GetLargestSliceBytes() - 1})
+                                          .RunTask(tenant_.CreateTask(job));
+  ExpectFailure(without_keys, ErrorCode::kExceedsBudget);
+  EXPECT_THAT(without_keys.trace().error().message(), testing::HasSubstr("--key-budget"));
+  const v1::TaskResult without_workspace =
+      StartWorker({.workspace_bytes = 50'000}).RunTask(tenant_.CreateTask(job));
+  ExpectFailure(without_workspace, ErrorCode::kExceedsBudget);
+  EXPECT_THAT(without_workspace.trace().error().message(),
+              testing::HasSubstr("--workspace-budget"));
+}
+
+// Covers each fallback, from cached constants to split operations, against the allocator's count.
+TEST_F(BudgetTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
+  const TestJob job = tenant_.CreateJob(kRecordCount);
+  int succeeded_count = 0;
+  for (uint64_t budget = 2'000'000;; budget = budget * 4 / 5) {
+    workers_.clear();
+    TestWorker& worker = StartWorker({.workspace_bytes = budget});
+    ckks::ResetPeakMemoryUsage();
+    const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
+    const v1::TaskResult result = worker.RunTask(tenant_.CreateTask(job));
+    if (result.trace().has_error()) {
+      ExpectFailure(result, ErrorCode::kExceedsBudget);
+      break;
+    }
+    const v1::WorkerUsage usage = worker.GetUsage();
+    EXPECT_LE(ckks::GetMemoryPoolUsage().peak_allocated_bytes - initial_bytes,
+              usage.peak_key_bytes() + usage.peak_workspace_bytes());
+    EXPECT_LE(usage.peak_workspace_bytes(), budget);
+    tenant_.ExpectCorrect(job, {result});
+    ++succeeded_count;
+  }
+  EXPECT_GE(succeeded_count, 2);
+}
+
+TEST_F(BudgetTest, FinishesManyCompetingTasksWithCancellations) {
+  const Budgets budgets{tenant_.GetSliceBytes() * 3 / 2, 4'000'000, 2};
+  TestWorker& worker = StartWorker(budgets);
+  std::deque<TestTenant> tenants;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    tenants.emplace_back(*stores_, name, MakeNetworkCircuit());
+  }
+  std::mt19937 generator(1);
+  std::vector<std::tuple<const TestTenant*, TestJob, v1::Task>> submissions;
+  v1::CoordinatorToWorker message;
+  for (int index = 0; index < 80; ++index) {
+    const TestTenant& tenant = tenants[generator() % tenants.size()];
+    const TestJob job = tenant.CreateJob(1 + generator() % kRecordCount);
+    v1::Task& task = *message.mutable_command()->add_tasks() = tenant.CreateTask(job);
+    task.set_lease_mode(static_cast<v1::LeaseMode>(generator() % v1::LeaseMode_ARRAYSIZE));
+    task.set_rank(generator() % 100);
+    submissions.emplace_back(&tenant, job, task);
+  }
+  worker.Send(message);
+  for (size_t index = 0; index < submissions.size(); index += 4) {
+    worker.CancelTask(std::get<v1::Task>(submissions[index]));
+  }
+  for (size_t index = 0; index < submissions.size(); ++index) {
+    const auto& [tenant, job, task] = submissions[index];
+    if (index % 4 != 0) tenant->ExpectCorrect(job, {worker.WaitForResult(task)});
+  }
+  EXPECT_LE(worker.GetUsage().peak_key_bytes(), budgets.key_bytes);
+  EXPECT_LE(worker.GetUsage().peak_workspace_bytes(), budgets.workspace_bytes);
+}
+
+TEST_F(BudgetTest, PrefetchLoadsKeysAndConstantsWithoutLeasing) {
+  TestWorker& worker = StartWorker();
+  worker.RunPrefetch(tenant_.CreatePrefetch());
+  EXPECT_EQ(worker.GetUsage().resident_key_bytes(), tenant_.GetSliceBytes());
+  EXPECT_EQ(worker.GetUsage().leased_key_bytes(), 0);
+  const uint64_t constant_bytes = worker.GetUsage().workspace_bytes();
+  EXPECT_GT(constant_bytes, 0);
+  EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
+
+  // Another tenant's equal circuit shares the encoded constants.
+  RunJob(worker, TestTenant(*stores_, "south", MakeNetworkCircuit()));
+  EXPECT_EQ(worker.GetUsage().workspace_bytes(), constant_bytes);
+}
+
+TEST_F(BudgetTest, PrefetchThatDoesNotFitEndsWithoutFetching) {
+  TestWorker& worker = StartWorker({.key_bytes = tenant_.GetSliceBytes() - 1});
+  worker.RunPrefetch(tenant_.CreatePrefetch());
+  EXPECT_EQ(worker.GetStatus().peak_key_bytes(), 0);
+}
+
+TEST(WorkerOptionsTest, AppliesDefaultsAndRefusesUnknownTuning) {
+  v1::NodeConfig config;
+  EXPECT_FALSE(worker::WorkerOptions::FromConfig(config).ok());
+  config.mutable_node()->set_key_budget_bytes(12'000'000'000);
+  EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().workspace_budget_bytes,
+            4'000'000'000);
+  (*config.mutable_settings()->mutable_tuning())["worker.unknown"] = "on";
+  EXPECT_FALSE(worker::WorkerOptions::FromConfig(config).ok());
+}
+
+}  // namespace
+}  // namespace keylease::test

@@ -1,0 +1,235 @@
+#include "tests/worker/test_tenant.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "client/batch_encryptor.h"
+#include "client/key_generator.h"
+#include "client/result_decryptor.h"
+#include "common/digest.h"
+#include "common/format_version.h"
+#include "compiler/compiler.h"
+#include "compiler/plan.h"
+#include "compiler/reference.h"
+
+namespace keylease::test {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kVectorLength = 16;
+constexpr uint32_t kChunksPerPart = 2;
+
+std::vector<double> DrawNumbers(size_t count, double magnitude, uint64_t seed) {
+  std::mt19937_64 generator(seed);
+  std::uniform_real_distribution<double> distribution(-magnitude, magnitude);
+  std::vector<double> numbers(count);
+  for (double& number : numbers) number = distribution(generator);
+  return numbers;
+}
+
+json MakeDenseLayer(const std::string& name, const std::string& input, uint64_t seed) {
+  json weights;
+  for (size_t row = 0; row < kVectorLength; ++row) {
+    weights.push_back(DrawNumbers(kVectorLength, 0.12, seed + row));
+  }
+  return {{"name", name}, {"op", "affine"}, {"inputs", {input}}, {"weights", weights}};
+}
+
+// The last node is the output.
+json MakeCircuit(const json& nodes) {
+  return {{"name", "test"},
+          {"max_error", 0.001},
+          {"inputs", {{{"name", "x"}, {"length", kVectorLength}, {"min", -1}, {"max", 1}}}},
+          {"nodes", nodes},
+          {"outputs", {nodes.back()["name"]}}};
+}
+
+json MakeRotation(int steps) {
+  return {{"name", "rotated"}, {"op", "rotate"}, {"inputs", {"x"}}, {"steps", steps}};
+}
+
+uint64_t GetNextId() {
+  static uint64_t last_id = 0;
+  return ++last_id;
+}
+
+v1::ObjectReference PutContent(store::StoreClient& stores, const std::string& content) {
+  return stores.Put(0, EncodeHex(ComputeDigest(content)), content).value();
+}
+
+}  // namespace
+
+std::string MakeNetworkCircuit() {
+  const json activation = {{"name", "activation"},
+                           {"op", "polynomial"},
+                           {"inputs", {"hidden"}},
+                           {"coefficients", {0, 1.5, 0, -0.5}}};
+  return MakeCircuit({MakeDenseLayer("hidden", "x", 100), activation,
+                      MakeDenseLayer("y", "activation", 200)})
+      .dump();
+}
+
+std::string MakeRotationCircuit(int steps) {
+  return MakeCircuit(json::array({MakeRotation(steps)})).dump();
+}
+
+std::string MakeBatchSumCircuit() {
+  json circuit = MakeCircuit(
+      {MakeRotation(3),
+       {{"name", "total"}, {"op", "sum_records"}, {"inputs", {"rotated"}}},
+       {{"name", "y"}, {"op", "multiply"}, {"inputs", json::array({"total", "total"})}}});
+  circuit["max_records"] = 400;
+  return circuit.dump();
+}
+
+TestTenant::TestTenant(store::StoreClient& stores, const std::string& name,
+                       const std::string& circuit_json, uint64_t generation)
+    : stores_(stores),
+      circuit_(compiler::ParseCircuit(circuit_json).value()),
+      secret_(std::make_shared<client::SecretKey>(ckks::Context::FromName("model-256").value())) {
+  v1::Plan plan = compiler::Compile(circuit_, GetParameters()).value();
+  plan.set_chunks_per_part(kChunksPerPart);
+  plan.set_max_records(std::min<uint64_t>(plan.max_records(), 1000));
+  const std::string plan_bytes = plan.SerializeAsString();
+  plan_ = client::BoundPlan::Parse(plan_bytes, secret_->MakeIdentity(name, generation)).value();
+  plan_reference_ = PutContent(stores, plan_bytes);
+
+  manifest_.set_format_version(kFormatVersion);
+  *manifest_.mutable_identity() = plan_.identity;
+  *manifest_.mutable_parameters() = plan.parameters();
+  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(plan)) AddKey(slice);
+}
+
+void TestTenant::AddKey(v1::KeySlice slice) {
+  slice.set_limb_count(GetParameters().GetMaxLimbCount());
+  ckks::SerializedKey key = client::GenerateKey(*secret_, plan_.identity, slice).value();
+  *key.entry.mutable_object() = PutContent(stores_, key.bytes);
+  v1::Manifest manifest = manifest_;
+  *manifest.add_keys() = key.entry;
+  SetManifest(manifest);
+}
+
+void TestTenant::AddRotationKey(int steps) {
+  v1::KeySlice slice;
+  slice.set_role(v1::KEY_ROLE_ROTATION);
+  slice.set_galois_element(GetParameters().GetGaloisElement(steps));
+  AddKey(slice);
+}
+
+void TestTenant::SetManifest(const v1::Manifest& manifest) {
+  manifest_ = manifest;
+  manifest_reference_ = PutContent(stores_, manifest.SerializeAsString());
+}
+
+uint64_t TestTenant::GetSliceBytes() const {
+  return compiler::GetKeyBytes(GetParameters(), compiler::GetRequiredKeys(GetPlan()));
+}
+
+uint64_t TestTenant::GetLargestSliceBytes() const {
+  uint64_t largest_bytes = 0;
+  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+    largest_bytes = std::max(largest_bytes, compiler::GetKeyBytes(GetParameters(), {&slice, 1}));
+  }
+  return largest_bytes;
+}
+
+uint64_t TestTenant::GetWholeKeyBytes() const {
+  return compiler::GetKeyBytes(GetParameters(), compiler::GetManifestKeys(manifest_));
+}
+
+uint64_t TestTenant::GetWireSliceBytes() const {
+  uint64_t byte_count = 0;
+  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+    byte_count += ckks::FindKey(manifest_, slice).value()->header_size() +
+                  ckks::GetWireKeyBytes(GetParameters(), slice.limb_count());
+  }
+  return byte_count;
+}
+
+TestJob TestTenant::CreateJob(size_t record_count) const {
+  const std::vector<double> records = DrawNumbers(record_count * kVectorLength, 1, GetNextId());
+  const auto batch = client::EncryptBatch(plan_, secret_,
+                                          {{"x", client::MakeMatrixSource(records, kVectorLength)}},
+                                          {.thread_count = 1})
+                         .value();
+  TestJob job{batch->GetHeader(), {}, compiler::EvaluateCircuit(circuit_, {records}).value()[0]};
+  const client::MemoryBatch loaded = client::MemoryBatch::Load(*batch).value();
+  for (const std::string& part : loaded.GetParts()) job.inputs.push_back(PutContent(stores_, part));
+  return job;
+}
+
+v1::Task TestTenant::CreateTask(const TestJob& job, uint32_t part_index, int begin, int end) const {
+  const v1::Plan& plan = GetPlan();
+  if (end < 0) end = plan.stages_size();
+  v1::Task task;
+  task.set_task_id(GetNextId());
+  task.set_rank(task.task_id());
+  *task.mutable_header() = job.header;
+  *task.mutable_plan() = plan_reference_;
+  *task.mutable_manifest() = manifest_reference_;
+  task.set_part_index(part_index);
+  if (!plan.stages(begin).is_per_batch()) *task.mutable_input() = job.inputs[part_index];
+  if (end == plan.stages_size()) task.set_result_name(fmt::format("result-{}", task.task_id()));
+
+  std::set<uint32_t> later_inputs;
+  for (int index = end; index < plan.stages_size(); ++index) {
+    const auto& values = plan.stages(index).input_values();
+    later_inputs.insert(values.begin(), values.end());
+  }
+  for (int index = begin; index < end; ++index) {
+    task.add_stages(index);
+    for (const uint32_t value : plan.stages(index).output_values()) {
+      if (later_inputs.contains(value)) task.add_kept_values(value);
+    }
+  }
+  return task;
+}
+
+v1::Prefetch TestTenant::CreatePrefetch() const {
+  v1::Prefetch prefetch;
+  prefetch.set_prefetch_id(GetNextId());
+  *prefetch.mutable_identity() = plan_.identity;
+  *prefetch.mutable_manifest() = manifest_reference_;
+  *prefetch.mutable_plan() = plan_reference_;
+  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+    *prefetch.add_keys() = slice;
+  }
+  for (int index = 0; index < GetPlan().stages_size(); ++index) prefetch.add_stages(index);
+  return prefetch;
+}
+
+v1::KeySource TestTenant::MakeKeySource(const std::string& address) const {
+  v1::KeySource source;
+  source.set_address(address);
+  for (const v1::ManifestEntry& entry : manifest_.keys()) {
+    source.add_key_digests(entry.key_digest());
+  }
+  return source;
+}
+
+void TestTenant::ExpectCorrect(const TestJob& job,
+                               const std::vector<v1::TaskResult>& results) const {
+  std::vector<double> actual;
+  for (size_t index = 0; index < results.size(); ++index) {
+    ASSERT_FALSE(results[index].trace().has_error()) << results[index].DebugString();
+    const absl::StatusOr<client::ResultRows> rows = client::DecryptResultPart(
+        plan_, {secret_}, job.header, index, stores_.Get(results[index].result()).value(), 1);
+    ASSERT_TRUE(rows.ok()) << rows.status();
+    actual.insert(actual.end(), rows->values.begin(), rows->values.end());
+  }
+  EXPECT_THAT(actual,
+              testing::Pointwise(testing::DoubleNear(GetPlan().error_bound()), job.expected));
+}
+
+void AddSource(const v1::Task& producer, const std::string& address, v1::Task& consumer) {
+  v1::IntermediateSource& source = *consumer.add_intermediates();
+  source.set_task_id(producer.task_id());
+  source.set_address(address);
+  *source.mutable_values() = producer.kept_values();
+}
+
+}  // namespace keylease::test

@@ -1,0 +1,79 @@
+// A tenant whose plan, keys and inputs are written directly to a store.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/bound_plan.h"
+#include "client/secret_key.h"
+#include "compiler/circuit.h"
+#include "keylease/v1/worker.pb.h"
+#include "store/store_client.h"
+
+namespace keylease::test {
+
+// Two dense 16 x 16 layers with a cubic activation between them.
+std::string MakeNetworkCircuit();
+// One rotation of 16 elements.
+std::string MakeRotationCircuit(int steps);
+// A rotation, a sum over the batch, and a square of the sum.
+std::string MakeBatchSumCircuit();
+
+struct TestJob {
+  v1::JobHeader header;
+  // One per part.
+  std::vector<v1::ObjectReference> inputs;
+  // The cleartext result.
+  std::vector<double> expected;
+};
+
+// Uses the parameters model-256, whole keys, and parts of two chunks.
+class TestTenant {
+ public:
+  TestTenant(store::StoreClient& stores, const std::string& name, const std::string& circuit_json,
+             uint64_t generation = 1);
+
+  const v1::Plan& GetPlan() const { return *plan_.plan; }
+  const v1::Manifest& GetManifest() const { return manifest_; }
+  // The resident size of the plan's slices, of the largest of them, and of the whole keys.
+  uint64_t GetSliceBytes() const;
+  uint64_t GetLargestSliceBytes() const;
+  uint64_t GetWholeKeyBytes() const;
+  // The wire size of the plan's slices with their headers.
+  uint64_t GetWireSliceBytes() const;
+
+  // Adds a whole key that the plan does not read.
+  void AddRotationKey(int steps);
+  // Later tasks name this manifest.
+  void SetManifest(const v1::Manifest& manifest);
+
+  TestJob CreateJob(size_t record_count) const;
+  // A task with a new identifier for the stages [begin, end) of one part, by default all of them.
+  // It keeps what later stages read, and has no intermediate sources.
+  v1::Task CreateTask(const TestJob& job, uint32_t part_index = 0, int begin = 0,
+                      int end = -1) const;
+  v1::Prefetch CreatePrefetch() const;
+  // Names `address` as the source of all keys.
+  v1::KeySource MakeKeySource(const std::string& address) const;
+
+  // Expects that the results succeeded and decrypt to the job's cleartext result.
+  void ExpectCorrect(const TestJob& job, const std::vector<v1::TaskResult>& results) const;
+
+ private:
+  void AddKey(v1::KeySlice slice);
+  const ckks::Parameters& GetParameters() const { return secret_->GetContext()->GetParameters(); }
+
+  store::StoreClient& stores_;
+  const compiler::Circuit circuit_;
+  const std::shared_ptr<const client::SecretKey> secret_;
+  client::BoundPlan plan_;
+  v1::ObjectReference plan_reference_;
+  v1::Manifest manifest_;
+  v1::ObjectReference manifest_reference_;
+};
+
+// Makes `consumer` read the values that `producer` has kept at `address`.
+void AddSource(const v1::Task& producer, const std::string& address, v1::Task& consumer);
+
+}  // namespace keylease::test

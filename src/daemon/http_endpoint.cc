@@ -7,6 +7,7 @@
 
 #include <ctime>
 #include <fstream>
+#include <mutex>
 
 #include "common/file_io.h"
 #include "common/metrics.h"
@@ -14,38 +15,46 @@
 #include "common/status.h"
 
 namespace keylease::daemon {
-namespace {
 
-class RequestHandler final : public CivetHandler {
+class HttpEndpoint::RequestHandler final : public CivetHandler {
  public:
   RequestHandler(const v1::NodeConfig& config, const Node& node)
-      : identity_path_(config.tls().identity()), node_(node) {}
+      : identity_path_(config.tls().identity()), node_(&node) {}
+
+  void ReleaseNode() {
+    const std::lock_guard lock(mutex_);
+    node_ = nullptr;
+  }
 
   bool handleGet(CivetServer* /*server*/, mg_connection* connection) override {
-    v1::NodeStatus status;
-    node_.FillStatus(status);
-    const std::string_view path = mg_get_request_info(connection)->local_uri;
-    if (path == "/metrics") {
-      UpdateProcessMetrics(status);
-      Respond(connection, "200 OK",
-              prometheus::TextSerializer().Serialize(GetMetricRegistry()->Collect()));
-    } else if (path != "/health") {
-      Respond(connection, "404 Not Found", "the paths are /metrics and /health\n");
-    } else if (status.serving()) {
-      Respond(connection, "200 OK", "serving\n");
-    } else {
-      Respond(connection, "503 Service Unavailable", "recovering: " + status.detail() + "\n");
-    }
+    const std::string response = HandleRequest(mg_get_request_info(connection)->local_uri);
+    mg_write(connection, response.data(), response.size());
     return true;
   }
 
  private:
-  static void Respond(mg_connection* connection, std::string_view status, const std::string& body) {
-    const std::string response = fmt::format(
+  static std::string FormatResponse(std::string_view status, const std::string& body) {
+    return fmt::format(
         "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
         "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
         status, body.size(), body);
-    mg_write(connection, response.data(), response.size());
+  }
+
+  std::string HandleRequest(std::string_view path) {
+    constexpr std::string_view kUnavailable = "503 Service Unavailable";
+    const std::lock_guard lock(mutex_);
+    if (node_ == nullptr) return FormatResponse(kUnavailable, "stopping\n");
+    v1::NodeStatus status;
+    node_->FillStatus(status);
+    if (path == "/metrics") {
+      UpdateProcessMetrics(status);
+      return FormatResponse("200 OK",
+                            prometheus::TextSerializer().Serialize(GetMetricRegistry()->Collect()));
+    }
+    if (path != "/health")
+      return FormatResponse("404 Not Found", "the paths are /metrics and /health\n");
+    return status.serving() ? FormatResponse("200 OK", "serving\n")
+                            : FormatResponse(kUnavailable, "recovering: " + status.detail() + "\n");
   }
 
   void UpdateProcessMetrics(const v1::NodeStatus& status) const {
@@ -64,28 +73,30 @@ class RequestHandler final : public CivetHandler {
   }
 
   const std::string identity_path_;
-  const Node& node_;
-};
 
-}  // namespace
+  // Guards the member below.
+  std::mutex mutex_;
+  const Node* node_;
+};
 
 absl::StatusOr<std::unique_ptr<HttpEndpoint>> HttpEndpoint::Start(const v1::NodeConfig& config,
                                                                   const Node& node) {
   const std::string address = GetBindAddress(config, config.node().metrics_address());
-  auto endpoint = std::make_unique<HttpEndpoint>();
-  endpoint->handler_ = std::make_unique<RequestHandler>(config, node);
+  static CivetServer* server = nullptr;
   try {
-    endpoint->server_ = std::make_unique<CivetServer>(std::vector<std::string>{
-        "listening_ports", address, "num_threads", "2", "request_timeout_ms", "3000"});
+    server = new CivetServer(std::vector<std::string>{"listening_ports", address, "num_threads",
+                                                      "2", "request_timeout_ms", "3000"});
   } catch (const CivetException&) {
     return MakeError(
         ErrorCode::kUnavailable,
         fmt::format("cannot listen on {}: the address is in use or not local", address));
   }
-  endpoint->server_->addHandler("", *endpoint->handler_);
+  auto endpoint = std::make_unique<HttpEndpoint>();
+  endpoint->handler_ = new RequestHandler(config, node);
+  server->addHandler("", endpoint->handler_);
   return endpoint;
 }
 
-HttpEndpoint::~HttpEndpoint() = default;
+HttpEndpoint::~HttpEndpoint() { handler_->ReleaseNode(); }
 
 }  // namespace keylease::daemon

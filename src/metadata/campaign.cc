@@ -82,7 +82,7 @@ absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& conf
     auto session =
         TakeOver(config, storage, *stored_record, leader.epoch() + 1, on_lost, stop_token);
     if (session.ok()) return session;
-    LogEvent(LogLevel::kWarning, "takeover_failed", {{"error", session.status()}});
+    LogEvent(LogLevel::kInfo, "takeover_failed", {{"error", session.status()}});
   }
   return MakeError(ErrorCode::kCancelled, "the campaign was stopped");
 }

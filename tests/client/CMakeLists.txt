@@ -1,0 +1,1 @@
+keylease_add_test(client keylease_client)

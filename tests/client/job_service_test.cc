@@ -1,0 +1,239 @@
+// Retries, failover and asynchronous jobs, against scripted gateways.
+#include "client/job_service.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <deque>
+#include <semaphore>
+
+#include "common/await.h"
+#include "tests/client/test_support.h"
+#include "tests/common/test_authority.h"
+
+namespace keylease::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// What all gateways share, as the real ones share the coordinator.
+struct Backend {
+  std::mutex mutex;
+  std::condition_variable changed;
+  // Each submission takes the next status, if there is one.
+  std::deque<absl::Status> submission_errors;
+  std::vector<std::string> submitted_job_ids;
+  std::vector<std::string> uploaded_payloads;
+  // The gateway that gets the next submission stops answering.
+  bool pause_on_submission = false;
+  v1::JobState final_state = v1::JOB_STATE_SUCCEEDED;
+};
+
+class ScriptedGateway final : public v1::Gateway::Service {
+ public:
+  ScriptedGateway(const TlsContext& tls, Backend& backend)
+      : backend_(backend), server_(tls.StartServer(address_, {this}).value()) {}
+  ~ScriptedGateway() override { StopServer(*server_); }
+
+  const std::string& GetAddress() const { return address_; }
+
+  grpc::Status GetTenant(grpc::ServerContext* context, const v1::GetTenantRequest* /*request*/,
+                         v1::GetTenantResponse* /*response*/) override {
+    Enter(*context);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status UploadJobPart(grpc::ServerContext* context, const v1::UploadJobPartRequest* request,
+                             v1::UploadJobPartResponse* response) override {
+    const auto lock = Enter(*context);
+    if (!request->payload().empty()) backend_.uploaded_payloads.push_back(request->payload());
+    response->mutable_receipt()->set_name(request->payload());
+    return grpc::Status::OK;
+  }
+
+  grpc::Status SubmitJob(grpc::ServerContext* context, const v1::SubmitJobRequest* request,
+                         v1::JobResponse* response) override {
+    {
+      const std::lock_guard lock(backend_.mutex);
+      backend_.submitted_job_ids.push_back(request->header().job_id());
+      is_paused_ |= std::exchange(backend_.pause_on_submission, false);
+    }
+    const auto lock = Enter(*context);
+    if (!backend_.submission_errors.empty()) {
+      const absl::Status error = backend_.submission_errors.front();
+      backend_.submission_errors.pop_front();
+      return ToGrpcStatus(error);
+    }
+    *response->mutable_job()->mutable_header() = request->header();
+    *response->mutable_job()->mutable_inputs() = request->receipts();
+    response->mutable_job()->set_state(v1::JOB_STATE_QUEUED);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetJob(grpc::ServerContext* context, const v1::GetJobRequest* request,
+                      v1::JobResponse* response) override {
+    auto lock = Enter(*context);
+    if (backend_.final_state == v1::JOB_STATE_RUNNING) backend_.changed.wait_for(lock, 10ms);
+    v1::JobRecord& job = *response->mutable_job();
+    job.mutable_header()->set_job_id(request->job_id());
+    job.set_state(backend_.final_state);
+    if (job.state() == v1::JOB_STATE_FAILED) {
+      *job.mutable_error() = ToErrorProto(MakeError(ErrorCode::kStaleGeneration, "retired"));
+    }
+    for (int index = 0; index < 3; ++index) job.add_results();
+    response->set_result("0");
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetResultPart(grpc::ServerContext* /*context*/,
+                             const v1::GetResultPartRequest* request,
+                             v1::GetResultPartResponse* response) override {
+    response->set_payload(std::to_string(request->part_index()));
+    return grpc::Status::OK;
+  }
+
+ private:
+  std::unique_lock<std::mutex> Enter(const grpc::ServerContext& context) {
+    std::unique_lock lock(backend_.mutex);
+    while (is_paused_ && !context.IsCancelled()) backend_.changed.wait_for(lock, 10ms);
+    return lock;
+  }
+
+  Backend& backend_;
+  bool is_paused_ = false;
+  const std::string address_ = test::PickLoopbackAddress();
+  const std::unique_ptr<grpc::Server> server_;
+};
+
+class JobServiceTest : public testing::Test {
+ protected:
+  JobService& Connect(const std::vector<std::string>& addresses, RetryOptions options = {}) {
+    pool_.emplace(authority_.IssueContext(Role::kTenant, "tenant"), addresses, options);
+    return jobs_.emplace(*pool_);
+  }
+
+  JobService& Connect(RetryOptions options = {}) {
+    return Connect({first_.GetAddress(), second_.GetAddress()}, options);
+  }
+
+  static absl::StatusOr<JobResult> RunAsync(JobService& jobs, const MemoryBatch& batch) {
+    return AwaitResult<absl::StatusOr<JobResult>>(
+        [&](auto done) { jobs.SubmitAndWaitAsync(batch, {.on_finished = done}); });
+  }
+
+  const test::TestAuthority authority_;
+  const TlsContext gateway_tls_ = authority_.IssueContext(Role::kGateway, "gateway");
+  Backend backend_;
+  ScriptedGateway first_{gateway_tls_, backend_};
+  ScriptedGateway second_{gateway_tls_, backend_};
+  std::optional<GatewayPool> pool_;
+  std::optional<JobService> jobs_;
+  const MemoryBatch batch_ = MemoryBatch({}, {"part"}).CopyWithNewJobId();
+  const std::string job_id_ = batch_.GetHeader().job_id();
+};
+
+TEST_F(JobServiceTest, RetriesKeepTheJobIdentifierAndHonourTheHint) {
+  backend_.submission_errors = {MakeError(ErrorCode::kOverloaded, "full", 200ms),
+                                MakeError(ErrorCode::kUnavailable, "no coordinator")};
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_THAT(Connect().Submit(batch_), IsOk());
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
+  EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_, job_id_));
+  EXPECT_EQ(pool_->GetOverloadedCount(), 1);
+}
+
+TEST_F(JobServiceTest, DoesNotRepeatAFinalRefusal) {
+  backend_.submission_errors = {MakeError(ErrorCode::kExceedsBudget, "too large")};
+  EXPECT_THAT(Connect().Submit(batch_), FailsWith(ErrorCode::kExceedsBudget, "too large"));
+  EXPECT_EQ(backend_.submitted_job_ids.size(), 1);
+}
+
+TEST_F(JobServiceTest, ReportsBackpressureAfterItsTimeout) {
+  backend_.submission_errors.assign(1000, MakeError(ErrorCode::kOverloaded, "full", 5ms));
+  EXPECT_THAT(Connect({.overloaded_timeout = 50ms}).Submit(batch_),
+              FailsWith(ErrorCode::kOverloaded, "overloaded for 0.05 s: full"));
+}
+
+TEST_F(JobServiceTest, NamesAnUnreachableGatewayAfterItsTimeout) {
+  const std::string address = test::PickLoopbackAddress();
+  EXPECT_THAT(Connect({address}, {.unavailable_timeout = 50ms}).Submit(batch_),
+              FailsWith(ErrorCode::kUnavailable, address.c_str()));
+}
+
+TEST_F(JobServiceTest, SkipsGatewaysThatAreDown) {
+  EXPECT_THAT(
+      Connect({test::PickLoopbackAddress(), first_.GetAddress(), test::PickLoopbackAddress()})
+          .SubmitAndWait(batch_),
+      IsOk());
+}
+
+TEST_F(JobServiceTest, LeavesAPausedGateway) {
+  backend_.pause_on_submission = true;
+  EXPECT_THAT(RunAsync(Connect(), batch_), IsOk());
+  EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+TEST_F(JobServiceTest, UploadsPartsAgainAfterReceiptsExpire) {
+  backend_.submission_errors = {MakeError(ErrorCode::kFailedPrecondition, "expired")};
+  const MemoryBatch batch(batch_.GetHeader(), {"a", "b", "c", "d", "e", "f"});
+  const v1::JobRecord job = Connect().Submit(batch).value();
+  std::string receipt_names;
+  for (const v1::ObjectReference& input : job.inputs()) receipt_names += input.name();
+  EXPECT_EQ(receipt_names, "abcdef");
+  EXPECT_EQ(backend_.uploaded_payloads.size(), 12);
+}
+
+TEST_F(JobServiceTest, FetchesAllResultPartsInOrder) {
+  JobService& jobs = Connect();
+  std::string payloads;
+  EXPECT_THAT(jobs.VisitResultParts(jobs.SubmitAndWait(batch_).value(),
+                                    [&](const std::string& payload) {
+                                      payloads += payload;
+                                      return absl::OkStatus();
+                                    }),
+              IsOk());
+  EXPECT_EQ(payloads, "012");
+  EXPECT_THAT(RunAsync(jobs, MemoryBatch(batch_.GetHeader(), {"a", "b"}))->parts,
+              ElementsAre("0", "1", "2"));
+}
+
+TEST_F(JobServiceTest, ReturnsTheErrorOfAFailedJob) {
+  backend_.final_state = v1::JOB_STATE_FAILED;
+  JobService& jobs = Connect();
+  EXPECT_THAT(jobs.Wait(job_id_), FailsWith(ErrorCode::kStaleGeneration, "failed: retired"));
+  EXPECT_THAT(RunAsync(jobs, batch_), FailsWith(ErrorCode::kStaleGeneration, "failed: retired"));
+}
+
+TEST_F(JobServiceTest, WaitEndsAtItsTimeoutOrWhenProgressFails) {
+  backend_.final_state = v1::JOB_STATE_RUNNING;
+  JobService& jobs = Connect();
+  EXPECT_THAT(jobs.Wait(job_id_, {.timeout = 30ms}),
+              FailsWith(ErrorCode::kDeadlineExceeded, "still running"));
+  const auto interrupt = [](const Progress&) { return MakeError(ErrorCode::kCancelled, "signal"); };
+  EXPECT_THAT(jobs.Wait(job_id_, {.progress = interrupt}),
+              FailsWith(ErrorCode::kCancelled, "signal"));
+}
+
+TEST_F(JobServiceTest, ShutdownFinishesEveryAsynchronousJobOnce) {
+  constexpr int kJobCount = 40;
+  backend_.final_state = v1::JOB_STATE_RUNNING;
+  backend_.submission_errors.assign(kJobCount / 2, MakeError(ErrorCode::kOverloaded, "full", 1h));
+  JobService& jobs = Connect();
+  std::counting_semaphore<> accepted(0);
+  std::atomic<int> cancelled_count = 0;
+  for (int index = 0; index < kJobCount; ++index) {
+    jobs.SubmitAndWaitAsync(batch_.CopyWithNewJobId(),
+                            {[&] { accepted.release(); },
+                             [&](const absl::StatusOr<JobResult>& result) {
+                               cancelled_count +=
+                                   HasErrorCode(result.status(), ErrorCode::kCancelled);
+                             }});
+  }
+  for (int index = 0; index < kJobCount / 2; ++index) accepted.acquire();
+  pool_->Shutdown();
+  EXPECT_EQ(cancelled_count, kJobCount);
+}
+
+}  // namespace
+}  // namespace keylease::client

@@ -1,0 +1,75 @@
+#include "client/sampling.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <span>
+
+namespace keylease::client {
+namespace {
+
+constexpr size_t kSampleCount = 1 << 20;
+// A correct sampler exceeds this many standard deviations once in 10^11 comparisons.
+constexpr double kMaxDeviationCount = 7;
+
+void ExpectFrequency(const std::vector<int64_t>& values, int64_t value, double probability) {
+  EXPECT_NEAR(std::count(values.begin(), values.end(), value), values.size() * probability,
+              kMaxDeviationCount * std::sqrt(values.size() * probability * (1 - probability)))
+      << "value " << value;
+}
+
+double ComputeCorrelation(std::span<const int64_t> left, std::span<const int64_t> right) {
+  double product = 0;
+  double energy = 0;
+  for (size_t index = 0; index < right.size(); ++index) {
+    product += left[index] * right[index];
+    energy += right[index] * right[index];
+  }
+  return product / energy;
+}
+
+void ExpectUncorrelated(std::span<const int64_t> left, std::span<const int64_t> right) {
+  EXPECT_NEAR(ComputeCorrelation(left, right), 0, kMaxDeviationCount / std::sqrt(right.size()));
+}
+
+TEST(SamplingTest, ErrorsFollowTheCenteredBinomialDistribution) {
+  const SecretCoefficients errors = SampleErrors(kSampleCount);
+  for (int64_t value = -11; value <= 11; ++value) {
+    const double log_probability =
+        std::lgamma(43) - std::lgamma(22 + value) - std::lgamma(22 - value) - 42 * std::log(2);
+    ExpectFrequency(errors.values, value, std::exp(log_probability));
+  }
+  double energy = 0;
+  for (const int64_t value : errors.values) {
+    ASSERT_LE(std::abs(value), kMaxErrorMagnitude);
+    energy += value * value;
+  }
+  EXPECT_NEAR(energy / kSampleCount, 10.5,
+              kMaxDeviationCount * 10.5 * std::sqrt(2.0 / kSampleCount));
+}
+
+TEST(SamplingTest, ErrorsAreIndependentWithinAndAcrossCalls) {
+  const SecretCoefficients errors = SampleErrors(kSampleCount);
+  ExpectUncorrelated(errors.values, std::span(errors.values).subspan(1));
+  ExpectUncorrelated(errors.values, SampleErrors(kSampleCount).values);
+}
+
+TEST(SamplingTest, SecretsAreUniformAndIndependentAcrossSeedsAndParameters) {
+  const SecretSeed seed = SecretSeed::Generate();
+  const SecretCoefficients secret = DeriveTernarySecret(seed, "a", kSampleCount);
+  for (const int64_t value : {-1, 0, 1}) ExpectFrequency(secret.values, value, 1.0 / 3);
+  ExpectUncorrelated(secret.values, std::span(secret.values).subspan(1));
+  ExpectUncorrelated(secret.values, DeriveTernarySecret(seed, "b", kSampleCount).values);
+  ExpectUncorrelated(secret.values,
+                     DeriveTernarySecret(SecretSeed::Generate(), "a", kSampleCount).values);
+}
+
+// Stored seeds must give the same secret in every release. The expected values were computed with
+// the openssl command.
+TEST(SamplingTest, DerivationIsStable) {
+  EXPECT_EQ(DeriveTernarySecret(SecretSeed(), "digest", 16).values,
+            (std::vector<int64_t>{1, 1, 0, 1, 1, -1, 0, 1, 1, 1, 0, -1, 1, -1, -1, 1}));
+}
+
+}  // namespace
+}  // namespace keylease::client

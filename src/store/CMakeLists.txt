@@ -1,2 +1,2 @@
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
-keylease_add_library(store keylease_common OpenSSL::SSL ${ROCKSDB_LIBRARY})
+keylease_add_library(store keylease_common ${ROCKSDB_LIBRARY})

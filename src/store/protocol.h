@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
+#include "common/transport/frame_channel.h"
 #include "keylease/v1/store.pb.h"
 #include "store/store_client.h"
-#include "store/transport/frame_channel.h"
 
 namespace keylease::store {
 

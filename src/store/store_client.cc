@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "common/await.h"
 #include "common/digest.h"
-#include "store/wait_for_callback.h"
 
 namespace keylease::store {
 
@@ -29,45 +29,43 @@ uint32_t StoreClient::ChooseGroup(std::string_view name) const {
 
 absl::StatusOr<v1::ObjectReference> StoreClient::Put(uint32_t group, std::string name,
                                                      std::string content) {
-  return WaitForCallback<absl::StatusOr<v1::ObjectReference>>(
+  return AwaitResult<absl::StatusOr<v1::ObjectReference>>(
       [&](auto done) { PutAsync(group, std::move(name), std::move(content), done); });
 }
 
 absl::StatusOr<std::string> StoreClient::Get(const v1::ObjectReference& reference) {
-  return WaitForCallback<absl::StatusOr<std::string>>(
-      [&](auto done) { GetAsync(reference, done); });
+  return AwaitResult<absl::StatusOr<std::string>>([&](auto done) { GetAsync(reference, done); });
 }
 
 absl::StatusOr<std::string> StoreClient::GetRange(const v1::ObjectReference& reference,
                                                   uint64_t offset, uint64_t length,
                                                   RangeVerifier verify) {
-  return WaitForCallback<absl::StatusOr<std::string>>(
+  return AwaitResult<absl::StatusOr<std::string>>(
       [&](auto done) { GetRangeAsync(reference, offset, length, std::move(verify), done); });
 }
 
 absl::StatusOr<v1::ObjectReference> StoreClient::Stat(uint32_t group, std::string name) {
-  return WaitForCallback<absl::StatusOr<v1::ObjectReference>>(
+  return AwaitResult<absl::StatusOr<v1::ObjectReference>>(
       [&](auto done) { StatAsync(group, std::move(name), done); });
 }
 
 absl::StatusOr<Object> StoreClient::GetByName(uint32_t group, std::string name) {
-  return WaitForCallback<absl::StatusOr<Object>>(
+  return AwaitResult<absl::StatusOr<Object>>(
       [&](auto done) { GetByNameAsync(group, std::move(name), done); });
 }
 
 absl::StatusOr<std::vector<Object>> StoreClient::List(uint32_t group, ListRequest request) {
-  return WaitForCallback<absl::StatusOr<std::vector<Object>>>(
+  return AwaitResult<absl::StatusOr<std::vector<Object>>>(
       [&](auto done) { ListAsync(group, std::move(request), done); });
 }
 
 absl::Status StoreClient::DeleteRange(uint32_t group, std::string begin, std::string end) {
-  return WaitForCallback<absl::Status>(
+  return AwaitResult<absl::Status>(
       [&](auto done) { DeleteRangeAsync(group, std::move(begin), std::move(end), done); });
 }
 
 absl::Status StoreClient::Delete(uint32_t group, std::string name) {
-  return WaitForCallback<absl::Status>(
-      [&](auto done) { DeleteAsync(group, std::move(name), done); });
+  return AwaitResult<absl::Status>([&](auto done) { DeleteAsync(group, std::move(name), done); });
 }
 
 std::string GetNameSuccessor(std::string_view name) { return std::string(name) + '\0'; }

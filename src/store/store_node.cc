@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "common/transport/shared_port_server.h"
+#include "common/transport/socket.h"
 #include "store/node/periodic_thread.h"
 #include "store/node/replica.h"
-#include "store/transport/shared_port_server.h"
-#include "store/transport/socket.h"
 
 namespace keylease::store {
 namespace {

@@ -8,10 +8,10 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "common/await.h"
+#include "common/transport/socket.h"
 #include "store/client/write_operation.h"
-#include "store/transport/socket.h"
-#include "store/wait_for_callback.h"
-#include "tests/store/test_group.h"
+#include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
 namespace {
@@ -163,7 +163,7 @@ TEST_F(RecoveryTest, DestroyingTheClientCancelsItsOperations) {
   group_.StopNode(0);
   group_.StopNode(1);
   auto client = group_.CreateClient(milliseconds(60'000));
-  const auto status = WaitForCallback<absl::Status>([&](auto done) {
+  const auto status = AwaitResult<absl::Status>([&](auto done) {
     client->DeleteAsync(0, "name", done);
     client.reset();
   });

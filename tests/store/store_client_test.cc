@@ -5,8 +5,8 @@
 #include <latch>
 
 #include "keylease/v1/node.grpc.pb.h"
-#include "tests/store/test_group.h"
 #include "tests/store_fakes/in_memory_store.h"
+#include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
 namespace {

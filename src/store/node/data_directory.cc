@@ -5,10 +5,10 @@
 
 #include <algorithm>
 
+#include "common/file_descriptor.h"
 #include "common/file_io.h"
 #include "common/format_version.h"
 #include "keylease/v1/store.pb.h"
-#include "store/transport/file_descriptor.h"
 
 namespace keylease::store {
 namespace {

@@ -1,12 +1,12 @@
 #include "store/node/peer.h"
 
+#include "common/await.h"
 #include "common/digest.h"
-#include "store/wait_for_callback.h"
 
 namespace keylease::store {
 
 absl::StatusOr<v1::StoreResponse> Peer::Call(v1::StoreRequest request) {
-  auto reply = WaitForCallback<Reply>([&](auto done) { CallAsync(std::move(request), done); });
+  auto reply = AwaitResult<Reply>([&](auto done) { CallAsync(std::move(request), done); });
   KL_RETURN_IF_ERROR(reply.status);
   return std::move(reply.response);
 }

@@ -2,10 +2,10 @@
 
 #include <condition_variable>
 
+#include "common/await.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "store/node/periodic_thread.h"
-#include "store/wait_for_callback.h"
 
 namespace keylease::store {
 namespace {
@@ -189,7 +189,7 @@ void PeerFollower::CopyObjectAsync(const v1::StoredObject& object,
 }
 
 absl::Status PeerFollower::SaveCursor(const v1::LogPosition& position) {
-  return WaitForCallback<absl::Status>(
+  return AwaitResult<absl::Status>(
       [&](auto done) { context_.store.SetPeerCursorAsync(peer_.GetSlot(), position, done); });
 }
 

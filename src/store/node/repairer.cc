@@ -1,9 +1,9 @@
 #include "store/node/repairer.h"
 
+#include "common/await.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "store/node/periodic_thread.h"
-#include "store/wait_for_callback.h"
 
 namespace keylease::store {
 namespace {
@@ -63,7 +63,7 @@ void Repairer::RepairRequestedObjects(const std::stop_token& stop) {
       LogEvent(LogLevel::kError, "object_repair_failed", {{"object", name}, {"error", status}});
     }
   }
-  if (has_retries) SleepUnlessStopped(stop, kRepairRetryDelay);
+  if (has_retries) SleepUnlessStopped(kRepairRetryDelay, stop);
 }
 
 absl::Status Repairer::RepairObject(const std::string& name) {
@@ -100,13 +100,13 @@ absl::Status Repairer::CopyFromAnyPeer(const v1::StoredObject& object, ConflictP
       GetCounter("store_repairs_total", "Missing or corrupt objects fetched again from a peer");
   absl::Status status;
   for (Peer* peer : peers_) {
-    const auto content = WaitForCallback<absl::StatusOr<std::string>>(
+    const auto content = AwaitResult<absl::StatusOr<std::string>>(
         [&](auto done) { peer->FetchAsync(object, done); });
     if (!content.ok()) {
       if (!IsRetryable(status)) status = content.status();
       continue;
     }
-    KL_RETURN_IF_ERROR(WaitForCallback<absl::Status>(
+    KL_RETURN_IF_ERROR(AwaitResult<absl::Status>(
         [&](auto done) { store_.PutAsync(object, *content, policy, done); }));
     repair_count.Increment();
     LogEvent(LogLevel::kWarning, "object_repaired", {{"object", object.name()}});
@@ -127,7 +127,7 @@ absl::Status Repairer::ScrubAllObjects(const std::stop_token& stop, bool is_thro
       scrubbed_bytes.Increment(static_cast<double>(entry.size()));
       const uint64_t cost = is_throttled ? std::max(entry.size(), kMinScrubCostBytes) : 0;
       const std::chrono::nanoseconds pause(cost * std::nano::den / options_.scrub_bytes_per_second);
-      if (!SleepUnlessStopped(stop, pause)) break;
+      if (!SleepUnlessStopped(pause, stop)) break;
     }
     range.set_begin(page.end);
   }

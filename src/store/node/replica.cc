@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "common/await.h"
 #include "common/digest.h"
 #include "common/metrics.h"
 #include "store/node/random_number.h"
-#include "store/wait_for_callback.h"
 
 namespace keylease::store {
 namespace {
@@ -40,7 +40,7 @@ Replica::Replica(const ReplicaConfig& config, uint64_t incarnation,
 Replica::~Replica() {
   for (Peer& peer : peers_) peer.Close();
   // The callbacks of the clients' changes use the followers, and changes commit in order.
-  WaitForCallback<absl::Status>([this](auto done) {
+  AwaitResult<absl::Status>([this](auto done) {
     store_->DeleteRangeAsync({}, done);
   }).IgnoreError();
 }

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
+#include "common/file_descriptor.h"
 #include "store/node/object_index.h"
 #include "store/protocol.h"
-#include "store/transport/file_descriptor.h"
 
 namespace keylease::store {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "store/transport/file_descriptor.h"
+#include "common/file_descriptor.h"
 
 namespace keylease::transport {
 

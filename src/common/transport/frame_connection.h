@@ -13,7 +13,7 @@
 #include <mutex>
 #include <string>
 
-#include "store/transport/tls_session.h"
+#include "common/transport/tls_session.h"
 
 namespace keylease::transport {
 

@@ -9,8 +9,8 @@
 #include <thread>
 #include <vector>
 
-#include "store/transport/frame_connection.h"
-#include "store/transport/thread_set.h"
+#include "common/transport/frame_connection.h"
+#include "common/transport/thread_set.h"
 
 namespace keylease::transport {
 

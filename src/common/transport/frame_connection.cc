@@ -1,4 +1,4 @@
-#include "store/transport/frame_connection.h"
+#include "common/transport/frame_connection.h"
 
 #include <fmt/format.h>
 #include <poll.h>

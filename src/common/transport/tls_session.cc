@@ -1,4 +1,4 @@
-#include "store/transport/tls_session.h"
+#include "common/transport/tls_session.h"
 
 #include <fmt/format.h>
 #include <openssl/err.h>
@@ -7,7 +7,7 @@
 #include <sys/socket.h>
 
 #include "common/status.h"
-#include "store/transport/socket.h"
+#include "common/transport/socket.h"
 
 namespace keylease::transport {
 namespace {

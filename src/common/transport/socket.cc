@@ -1,4 +1,4 @@
-#include "store/transport/socket.h"
+#include "common/transport/socket.h"
 
 #include <fmt/format.h>
 #include <netdb.h>

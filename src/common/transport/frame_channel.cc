@@ -1,11 +1,11 @@
-#include "store/transport/frame_channel.h"
+#include "common/transport/frame_channel.h"
 
 #include <algorithm>
 #include <span>
 #include <utility>
 
 #include "common/status.h"
-#include "store/transport/socket.h"
+#include "common/transport/socket.h"
 
 namespace keylease::transport {
 namespace {

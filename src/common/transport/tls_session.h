@@ -11,9 +11,9 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "common/file_descriptor.h"
 #include "common/identity.h"
 #include "keylease/v1/node.pb.h"
-#include "store/transport/file_descriptor.h"
 
 namespace keylease::transport {
 

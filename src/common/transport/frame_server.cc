@@ -1,4 +1,4 @@
-#include "store/transport/frame_server.h"
+#include "common/transport/frame_server.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -9,7 +9,7 @@
 
 #include "common/logging.h"
 #include "common/status.h"
-#include "store/transport/socket.h"
+#include "common/transport/socket.h"
 
 namespace keylease::transport {
 namespace {

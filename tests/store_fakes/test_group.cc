@@ -1,10 +1,10 @@
-#include "tests/store/test_group.h"
+#include "tests/store_fakes/test_group.h"
 
 #include <sys/stat.h>
 
 #include <fstream>
 
-#include "store/wait_for_callback.h"
+#include "common/await.h"
 
 namespace keylease::store {
 
@@ -22,7 +22,7 @@ void CorruptFiles(const std::filesystem::path& directory) {
 
 uint64_t GetAllocatedBytes(const std::filesystem::path& directory) {
   uint64_t byte_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     struct stat attributes {};
     if (stat(entry.path().c_str(), &attributes) == 0) byte_count += attributes.st_blocks * 512;
   }
@@ -113,7 +113,7 @@ v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std:
 Reply TestGroup::CallReplica(size_t slot, const v1::StoreRequest& request,
                              const std::string& payload) {
   transport::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
-  return WaitForCallback<Reply>([&](auto done) {
+  return AwaitResult<Reply>([&](auto done) {
     const absl::Status status =
         SendRequest(channel, request, std::make_shared<std::string>(payload), done);
     if (!status.ok()) done({status});

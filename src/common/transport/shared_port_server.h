@@ -6,7 +6,7 @@
 
 #include "common/node.h"
 #include "common/status.h"
-#include "store/transport/frame_server.h"
+#include "common/transport/frame_server.h"
 
 namespace keylease::transport {
 

@@ -1,0 +1,21 @@
+// The benchmarks of the data path. Both ends of each run in this process.
+#pragma once
+
+#include <string>
+
+#include "bench/store/measurement.h"
+
+namespace keylease::store {
+
+// Sends payloads over `transport`: "frames" or "grpc".
+nlohmann::ordered_json MeasureTransport(const std::string& transport, const LoadOptions& options);
+
+// Writes, reads and 2 s later deletes objects on one disk, with `layout`: "segments", "files",
+// "rocksdb" or "rocksdb-blobs".
+nlohmann::ordered_json MeasureLayout(const std::string& layout, const LoadOptions& options);
+
+// Runs `workload` on a store group: "jobs", the store operations of a job whose input has the
+// object size; or "keys", range reads of that size.
+nlohmann::ordered_json MeasureGroup(const std::string& workload, const LoadOptions& options);
+
+}  // namespace keylease::store

@@ -1,0 +1,38 @@
+// The `store_benchmark` program. It prints one JSON object.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "bench/store/benchmarks.h"
+
+int main(int argument_count, char** arguments) {
+  using keylease::store::LoadOptions;
+  using Benchmark = nlohmann::ordered_json (*)(const std::string&, const LoadOptions&);
+  const std::map<std::string, Benchmark> benchmarks = {
+      {"frames", keylease::store::MeasureTransport},
+      {"grpc", keylease::store::MeasureTransport},
+      {"segments", keylease::store::MeasureLayout},
+      {"files", keylease::store::MeasureLayout},
+      {"rocksdb", keylease::store::MeasureLayout},
+      {"rocksdb-blobs", keylease::store::MeasureLayout},
+      {"jobs", keylease::store::MeasureGroup},
+      {"keys", keylease::store::MeasureGroup}};
+  std::string name;
+  LoadOptions options;
+  CLI::App app("Measures a transport, a disk layout or a store group in this process");
+  app.add_option("NAME", name, "The benchmark")->required()->check(CLI::IsMember(benchmarks));
+  app.add_option("--size", options.object_size, "Bytes per operation")
+      ->check(CLI::Range(1 << 10, 128 << 20));
+  app.add_option("--concurrency", options.concurrency, "Operations in progress")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--rate", options.operations_per_second, "Operations per second; 0 is unlimited")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--seconds", options.duration_s, "Duration")->check(CLI::Range(0.1, 3600.0));
+  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    std::cout << benchmarks.at(name)(name, options) << "\n";
+  } catch (const std::exception& error) {
+    std::cerr << "store_benchmark: " << error.what() << "\n";
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}

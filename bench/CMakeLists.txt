@@ -1,5 +1,6 @@
 add_subdirectory(workload)
 add_subdirectory(driver)
+add_subdirectory(simulation)
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/engine/CMakeLists.txt)
   add_subdirectory(engine)
 endif()

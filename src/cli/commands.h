@@ -10,6 +10,8 @@ void RegisterKeyCommands(CommandRegistry& registry);
 void RegisterBatchCommands(CommandRegistry& registry);
 void RegisterJobCommands(CommandRegistry& registry);
 void RegisterBenchCommands(CommandRegistry& registry);
+// Requires the group that RegisterBenchCommands adds.
+void RegisterSimulationCommands(CommandRegistry& registry);
 void RegisterClusterCommands(CommandRegistry& registry);
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);

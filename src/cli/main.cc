@@ -10,5 +10,6 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterClusterCommands(registry);
   keylease::cli::RegisterTenantCommands(registry);
   keylease::cli::RegisterBenchCommands(registry);
+  keylease::cli::RegisterSimulationCommands(registry);
   return registry.Run(argument_count, arguments);
 }

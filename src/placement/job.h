@@ -52,6 +52,10 @@ struct Job {
   // The per-batch groups form one more part, after those of the input.
   bool HasBatchPart() const { return parts.size() > GetInputPartCount(); }
 
+  ReadyTask DescribeReadyTask(uint32_t part_index, uint32_t group_index) const {
+    return {parts[part_index].rank, number, part_index, group_index, start_time};
+  }
+
   // Increases with the time of submission.
   uint64_t number = 0;
   std::shared_ptr<const v1::JobRecord> record;

@@ -127,7 +127,8 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
 JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
     StopPart(job, index, /*keeps_result_writer=*/false);
-    ledger_.AddWork(job.GetTenant(), -job.parts[index].open_work_s);
+    ledger_.RemoveWork(job.GetTenant(), job.parts[index].open_work_s, /*was_served=*/false,
+                       pool_.thread_count());
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
   ledger_.CloseJob(job.GetTenant());
@@ -301,8 +302,7 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
     working_set.work_demand.Add(work_s, now);
     part.open_work_s += work_s;
   }
-  part.rank = ledger_.GetRank(job.GetTenant(), part.open_work_s, pool_.thread_count(), now);
-  ledger_.AddWork(job.GetTenant(), part.open_work_s);
+  part.rank = ledger_.AddWork(job.GetTenant(), part.open_work_s, pool_.thread_count());
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -313,7 +313,7 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
       continue;
     }
     part.runs[group].state = GroupRun::State::kQueued;
-    const ReadyTask ready{part.rank, job.number, part_index, group};
+    const ReadyTask ready = job.DescribeReadyTask(part_index, group);
     if (IsIsolated(part)) {
       isolated_tasks_.insert(ready);
     } else {
@@ -436,7 +436,8 @@ void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
 void JobRunner::FinishPart(Job& job, Part& part) {
   part.is_finished = true;
   ++job.finished_part_count;
-  ledger_.AddWork(job.GetTenant(), -std::exchange(part.open_work_s, 0));
+  ledger_.RemoveWork(job.GetTenant(), std::exchange(part.open_work_s, 0), /*was_served=*/true,
+                     pool_.thread_count());
 }
 
 void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {
@@ -453,7 +454,7 @@ void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer
   }
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
     if (part.runs[group].state == GroupRun::State::kQueued) {
-      Unqueue(job, {part.rank, job.number, part_index, group});
+      Unqueue(job, job.DescribeReadyTask(part_index, group));
     }
     part.runs[group] = {};
   }

@@ -54,6 +54,7 @@ struct ReadyTask {
   uint64_t job_number = 0;
   uint32_t part_index = 0;
   uint32_t group_index = 0;
+  TimePoint job_start_time;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -152,6 +153,8 @@ struct Worker {
   // Tasks and prefetches that wait for keys, and the time of their transfers.
   uint32_t load_count = 0;
   double loading_s = 0;
+  // The key bytes that they lease.
+  uint64_t loading_lease_bytes = 0;
   // Loads by other workers that were directed to this one.
   uint32_t upload_count = 0;
   // Tasks that have not finished computing, with or without their keys.

@@ -171,6 +171,7 @@ void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_
   store_load_count_ += load.reads_store ? 1 : 0;
   ++worker.load_count;
   worker.loading_s += load.fetch_s;
+  worker.loading_lease_bytes += working_set.min_budget_bytes;
   UpdateCopy(worker, working_set, 0, 1);
 }
 
@@ -182,6 +183,7 @@ void Pool::EndLoad(uint64_t operation_id) {
   store_load_count_ -= load.reads_store ? 1 : 0;
   Worker& worker = *load.worker;
   worker.loading_s = --worker.load_count == 0 ? 0 : worker.loading_s - load.fetch_s;
+  worker.loading_lease_bytes -= load.working_set->min_budget_bytes;
   UpdateCopy(worker, *load.working_set, 0, -1);
   NotifyWorkerFreed(worker);
   loads_.erase(found);

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <queue>
 
+#include "absl/strings/str_split.h"
 #include "common/byte_size.h"
 #include "common/identifiers.h"
 #include "common/status.h"
@@ -339,6 +340,17 @@ class CellScheduler final : public Scheduler {
 };
 
 }  // namespace
+
+SchedulerOptions ParsePolicyLabel(const std::string& label) {
+  const std::vector<std::string> fields = absl::StrSplit(label, ':');
+  SchedulerOptions options{.policy = fields[0]};
+  for (const std::string& field : std::span(fields).subspan(1)) {
+    const std::pair<std::string, std::string> entry =
+        absl::StrSplit(field, absl::MaxSplits('=', 1));
+    options.tuning[entry.first] = entry.second;
+  }
+  return options;
+}
 
 std::vector<std::string> ListPolicyNames() {
   std::vector<std::string> names;

@@ -28,6 +28,9 @@ struct SchedulerOptions {
   std::map<std::string, std::string> tuning;
 };
 
+// Parses "POLICY[:NAME=VALUE]...". Scheduler::Create validates the result.
+SchedulerOptions ParsePolicyLabel(const std::string& label);
+
 std::vector<std::string> ListPolicyNames();
 
 // Whether the policy leases whole keys, and so is best served by the plan with the least compute.

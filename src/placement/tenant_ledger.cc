@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/status.h"
 
@@ -74,26 +75,46 @@ void TenantLedger::CloseJob(const std::string& tenant) {
   if (--account.open_job_count == 0) {
     active_weight_ -= account.options.weight;
     // Discards the accumulated rounding error.
-    AddWork(tenant, -account.open_work_s);
+    open_work_s_ -= std::exchange(account.open_work_s, 0);
   }
   --open_job_count_;
 }
 
-void TenantLedger::AddWork(const std::string& tenant, double work_s) {
-  accounts_[tenant].open_work_s += work_s;
+uint64_t TenantLedger::AddWork(const std::string& tenant, double work_s, uint32_t thread_count) {
+  Account& account = accounts_.at(tenant);
+  const double backlog_s =
+      account.open_work_s / account.options.weight / thread_count - kBurstAllowanceSeconds;
+  double rank_s = virtual_time_s_;
+  if (tuning_.fair_queueing && backlog_s > 0) {
+    if (backlogged_accounts_.insert(&account).second) account.virtual_time_s = virtual_time_s_;
+    rank_s = std::max(rank_s, account.virtual_time_s + backlog_s);
+  }
+  if (tuning_.short_tasks_first) rank_s += kWorkStretch * work_s / active_weight_;
+  account.open_work_s += work_s;
   open_work_s_ += work_s;
+  return static_cast<uint64_t>(rank_s * 1e9);
 }
 
-uint64_t TenantLedger::GetRank(const std::string& tenant, double work_s, uint32_t thread_count,
-                               TimePoint now) const {
-  const Account& account = accounts_.at(tenant);
-  double rank_s = ToSeconds(now.time_since_epoch());
-  if (tuning_.short_tasks_first) rank_s += kWorkStretch * work_s;
-  if (tuning_.fair_queueing) {
-    const double backlog_s = account.open_work_s / account.options.weight / thread_count;
-    rank_s += std::max(0.0, backlog_s - kBurstAllowanceSeconds) * active_weight_;
+void TenantLedger::RemoveWork(const std::string& tenant, double work_s, bool was_served,
+                              uint32_t thread_count) {
+  Account& account = accounts_.at(tenant);
+  const double pool_size = std::max(1U, thread_count);
+  account.open_work_s -= work_s;
+  open_work_s_ -= work_s;
+  if (was_served) {
+    virtual_time_s_ += work_s / active_weight_ / pool_size;
+    account.virtual_time_s += work_s / account.options.weight / pool_size;
   }
-  return static_cast<uint64_t>(rank_s * 1e6);
+  if (!backlogged_accounts_.contains(&account)) return;
+  // Tenants without a backlog leave part of their shares unused, so the others advance faster.
+  double earliest_s = account.virtual_time_s;
+  for (const Account* other : backlogged_accounts_) {
+    earliest_s = std::min(earliest_s, other->virtual_time_s);
+  }
+  virtual_time_s_ = std::max(virtual_time_s_, earliest_s - kBurstAllowanceSeconds);
+  if (account.open_work_s / account.options.weight / pool_size <= kBurstAllowanceSeconds) {
+    backlogged_accounts_.erase(&account);
+  }
 }
 
 }  // namespace keylease::placement

@@ -4,7 +4,8 @@
 #include <cstdint>
 #include <string>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/container/node_hash_map.h"
 #include "absl/status/status.h"
 #include "placement/scheduler.h"
 #include "placement/tuning.h"
@@ -18,6 +19,8 @@ class TenantLedger {
     TenantOptions options;
     uint32_t open_job_count = 0;
     double open_work_s = 0;
+    // While it has a backlog: the virtual time at which its oldest open work starts.
+    double virtual_time_s = 0;
   };
 
   explicit TenantLedger(const Tuning& tuning) : tuning_(tuning) {}
@@ -30,21 +33,24 @@ class TenantLedger {
 
   void OpenJob(const std::string& tenant);
   void CloseJob(const std::string& tenant);
-  // `work_s` is negative for work that has ended.
-  void AddWork(const std::string& tenant, double work_s);
 
-  // Returns the rank of `work_s` of new work: the time, in microseconds, at which weighted fair
-  // queueing would serve it. Because it is a time, all later arrivals eventually rank behind it,
-  // and no job starves. A small backlog is not counted, so that ordinary bursts are served in order
-  // of arrival, which gives the lowest tail latency.
-  uint64_t GetRank(const std::string& tenant, double work_s, uint32_t thread_count,
-                   TimePoint now) const;
+  // Adds work and returns its rank: its start in the virtual time of weighted fair queueing, in
+  // nanoseconds. Virtual time advances with all finished work, so later arrivals eventually rank
+  // behind any task and none starves. Open work within a small allowance is not a backlog, so that
+  // ordinary bursts are served in order of arrival, which gives the lowest tail latency.
+  uint64_t AddWork(const std::string& tenant, double work_s, uint32_t thread_count);
+  // `was_served` is false for work that was cancelled.
+  void RemoveWork(const std::string& tenant, double work_s, bool was_served, uint32_t thread_count);
 
-  const absl::flat_hash_map<std::string, Account>& accounts() const { return accounts_; }
+  const absl::node_hash_map<std::string, Account>& accounts() const { return accounts_; }
 
  private:
   const Tuning& tuning_;
-  absl::flat_hash_map<std::string, Account> accounts_;
+  absl::node_hash_map<std::string, Account> accounts_;
+  // The accounts whose open work exceeds the allowance.
+  absl::flat_hash_set<const Account*> backlogged_accounts_;
+  // In seconds of the whole pool per unit of weight.
+  double virtual_time_s_ = 0;
   uint64_t open_job_count_ = 0;
   double open_work_s_ = 0;
   // Of the tenants with open jobs.

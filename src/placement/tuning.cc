@@ -100,6 +100,7 @@ absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& over
                                   Tuning& tuning) {
   const std::map<std::string, Setter> setters = MakeSetters(tuning);
   for (const auto& [name, text] : overrides) {
+    if (name.starts_with("worker.")) continue;
     const absl::StatusOr<Setter> setter = FindByName(setters, name);
     if (!setter.ok()) return AddContext(setter.status(), "tuning name");
     if (const absl::Status status = (*setter)(text); !status.ok()) {

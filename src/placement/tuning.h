@@ -84,7 +84,8 @@ struct Tuning {
 // queueing, hedging and peer transfers.
 Tuning GetBaselineTuning();
 
-// Returns INVALID_ARGUMENT for an unknown name or an invalid value.
+// Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with
+// "worker." belong to the workers and are skipped.
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
                                   Tuning& tuning);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr uint32_t kMinTasksPerThread = 2;
 constexpr uint32_t kMaxTasksPerThread = 8;
 constexpr uint32_t kMaxLoadsPerThread = 3;
+// Loads pin their keys for long, and a task that cannot lease blocks those behind it.
+constexpr double kMaxLoadingBudgetFraction = 0.7;
 constexpr double kEncodeSecondsPerByte = 4e-9;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
@@ -22,7 +24,7 @@ constexpr double kFullUtilizationCostFactor = 2;
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
-constexpr double kMaxRankLagSeconds = 0.1;
+constexpr double kMaxLagSeconds = 0.1;
 constexpr size_t kMaxNewCopiesPerTick = 8;
 
 class SchedulePolicy final : public Policy {
@@ -37,7 +39,7 @@ class SchedulePolicy final : public Policy {
     } else if (worker == nullptr && !tuning_.late_binding) {
       worker = FindLeastLoadedWorker(pool_, working_set.loaders, working_set);
     }
-    if (worker != nullptr) RecordDispatch(working_set.queue.begin()->rank, now);
+    if (worker != nullptr) RecordDispatch(*working_set.queue.begin());
     return worker;
   }
 
@@ -60,8 +62,7 @@ class SchedulePolicy final : public Policy {
     }
     for (const auto& [id, working_set] : pool_.backlog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
-      const bool is_lagging = working_set->queue.begin()->rank / 1e6 + kMaxRankLagSeconds <
-                              std::min(mean_rank_s_, ToSeconds(now.time_since_epoch()));
+      const bool is_lagging = IsLagging(*working_set->queue.begin());
       const double wasted_thread_count =
           std::min(CountUnservedTasks(*working_set, now),
                    std::max(idle_thread_count, is_lagging ? 1.0 : 0.0));
@@ -167,7 +168,9 @@ class SchedulePolicy final : public Policy {
     for (size_t position = 0; position < workers.size(); ++position) {
       const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
       if (!pool_.CanRun(worker, working_set) ||
-          worker.load_count >= kMaxLoadsPerThread * worker.thread_count) {
+          worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
+          (worker.load_count > 0 && worker.loading_lease_bytes + working_set.min_budget_bytes >
+                                        kMaxLoadingBudgetFraction * worker.key_budget_bytes)) {
         continue;
       }
       const auto copy = worker.copies.find(working_set.id);
@@ -242,10 +245,17 @@ class SchedulePolicy final : public Policy {
     return true;
   }
 
-  void RecordDispatch(uint64_t rank, TimePoint now) {
+  void RecordDispatch(const ReadyTask& task) {
     constexpr double kSampleWeight = 0.05;
-    const double rank_s = std::min(rank / 1e6, ToSeconds(now.time_since_epoch()));
-    mean_rank_s_ += kSampleWeight * (rank_s - mean_rank_s_);
+    mean_rank_ += kSampleWeight * (task.rank - mean_rank_);
+    mean_start_s_ +=
+        kSampleWeight * (ToSeconds(task.job_start_time.time_since_epoch()) - mean_start_s_);
+  }
+
+  // Whether the rest of the pool is serving tasks that are much younger and of lower priority.
+  bool IsLagging(const ReadyTask& task) const {
+    return task.rank < mean_rank_ &&
+           ToSeconds(task.job_start_time.time_since_epoch()) + kMaxLagSeconds < mean_start_s_;
   }
 
   Pool& pool_;
@@ -254,8 +264,9 @@ class SchedulePolicy final : public Policy {
   absl::flat_hash_map<uint64_t, CachedForecast> forecasts_;
   uint64_t membership_version_ = 0;
   size_t scan_offset_ = 0;
-  // A moving average over the dispatched tasks.
-  double mean_rank_s_ = 0;
+  // Moving averages over the dispatched tasks.
+  double mean_rank_ = 0;
+  double mean_start_s_ = 0;
 };
 
 }  // namespace

@@ -1,0 +1,1 @@
+keylease_add_library(simulation keylease_bench)

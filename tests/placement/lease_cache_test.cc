@@ -1,0 +1,126 @@
+#include "placement/lease_cache.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+#include <rapidcheck/gtest.h>
+
+#include <array>
+#include <map>
+
+namespace keylease::placement {
+namespace {
+
+constexpr std::array<uint64_t, 4> kPrefixBytes = {2, 6, 12, 20};
+
+LeaseCache::Request MakeRequest(const std::string& id, size_t depth) {
+  return {id, std::span(kPrefixBytes).first(depth)};
+}
+
+std::optional<LeaseCache::Reservation> Reserve(
+    LeaseCache& cache, const std::vector<LeaseCache::Request>& requests, double time_s = 0,
+    LeaseCache::Purpose purpose = LeaseCache::Purpose::kUse) {
+  return cache.Reserve(requests, 0, purpose, TimePoint(FromSeconds(time_s)));
+}
+
+void UseEntry(LeaseCache& cache, const std::string& id, size_t depth, double time_s = 0) {
+  cache.Release(Reserve(cache, {MakeRequest(id, depth)}, time_s).value().lease_id);
+}
+
+TEST(LeaseCacheTest, ReservesAllOrNothing) {
+  LeaseCache cache(45);
+  UseEntry(cache, "cached", 2);
+  ASSERT_TRUE(Reserve(cache, {MakeRequest("leased", 4)}));
+  EXPECT_FALSE(Reserve(cache, {MakeRequest("first", 4), MakeRequest("second", 2)}));
+  EXPECT_EQ(cache.charged_bytes(), 26);
+  EXPECT_EQ(cache.GetDepth("cached"), 2);
+  EXPECT_EQ(cache.GetDepth("first"), 0);
+}
+
+TEST(LeaseCacheTest, ChargesASharedPrefixOnce) {
+  LeaseCache cache(20);
+  const auto deep = Reserve(cache, {MakeRequest("key", 4)});
+  ASSERT_TRUE(Reserve(cache, {MakeRequest("key", 2)}));
+  cache.Release(deep.value().lease_id);
+  EXPECT_EQ(cache.leased_bytes(), 6);
+  EXPECT_EQ(cache.Trim("key", 0), 2);
+}
+
+TEST(LeaseCacheTest, TrimsARarelyUsedTailBeforeAnotherEntry) {
+  LeaseCache cache(40);
+  UseEntry(cache, "mixed", 4);
+  for (int count = 0; count < 3; ++count) {
+    UseEntry(cache, "mixed", 2);
+    UseEntry(cache, "steady", 4);
+  }
+  UseEntry(cache, "new", 3);
+  EXPECT_EQ(cache.GetDepth("mixed"), 2);
+  EXPECT_EQ(cache.GetDepth("steady"), 4);
+}
+
+TEST(LeaseCacheTest, ChoosesTheVictimByPolicy) {
+  for (const auto& [policy, expected_victim] :
+       {std::pair(v1::EVICTION_POLICY_LRU, "frequent"), {v1::EVICTION_POLICY_REUSE, "recent"}}) {
+    LeaseCache cache(40);
+    cache.SetEvictionPolicy(policy);
+    for (int count = 0; count < 5; ++count) UseEntry(cache, "frequent", 4);
+    UseEntry(cache, "recent", 4, 1);
+    UseEntry(cache, "new", 1, 2);
+    EXPECT_EQ(cache.GetDepth(expected_victim), 0);
+    EXPECT_EQ(cache.charged_bytes(), 22);
+  }
+}
+
+TEST(LeaseCacheTest, OldUsesStopCounting) {
+  LeaseCache cache(40);
+  for (int count = 0; count < 100; ++count) UseEntry(cache, "formerly_hot", 4);
+  UseEntry(cache, "recent", 4, 1e6);
+  UseEntry(cache, "new", 4, 1e6);
+  EXPECT_EQ(cache.GetDepth("formerly_hot"), 0);
+}
+
+TEST(LeaseCacheTest, EvictsADemotedEntryFirstAlthoughAPeerReadsIt) {
+  LeaseCache cache(40);
+  UseEntry(cache, "cold", 4);
+  for (int count = 0; count < 5; ++count) UseEntry(cache, "demoted", 4);
+  cache.Demote("demoted");
+  cache.Release(
+      Reserve(cache, {MakeRequest("demoted", 4)}, 0, LeaseCache::Purpose::kPeerRequest)->lease_id);
+  UseEntry(cache, "new", 4);
+  EXPECT_EQ(cache.GetDepth("demoted"), 0);
+  EXPECT_EQ(cache.GetDepth("cold"), 4);
+}
+
+RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
+  LeaseCache cache(*rc::gen::inRange<uint64_t>(1, 100));
+  cache.SetEvictionPolicy(static_cast<v1::EvictionPolicy>(*rc::gen::inRange(1, 4)));
+  const auto generate_below = [](size_t end) {
+    return *rc::gen::resize(100, rc::gen::inRange<size_t>(0, end));
+  };
+  // What a caller that follows the reservations would hold.
+  std::map<std::string, size_t> depths;
+  std::map<LeaseCache::LeaseId, std::pair<LeaseCache::Request, uint64_t>> leases;
+  for (int step = 0; step < 100; ++step) {
+    const LeaseCache::Request request =
+        MakeRequest(std::to_string(generate_below(8)), generate_below(4) + 1);
+    const uint64_t scratch_bytes = generate_below(4);
+    if (!leases.empty() && generate_below(2) == 0) {
+      cache.Release(leases.extract(std::next(leases.begin(), generate_below(leases.size()))).key());
+    } else if (const auto reservation = cache.Reserve({&request, 1}, scratch_bytes,
+                                                      LeaseCache::Purpose::kUse, TimePoint())) {
+      for (const auto& eviction : reservation->evictions) depths[eviction.id] = eviction.depth;
+      depths[request.id] = std::max(depths[request.id], request.prefix_bytes.size());
+      leases[reservation->lease_id] = {request, scratch_bytes};
+    }
+    uint64_t held_bytes = 0;
+    for (const auto& [id, depth] : depths) held_bytes += depth == 0 ? 0 : kPrefixBytes[depth - 1];
+    for (const auto& [id, lease] : leases) {
+      RC_ASSERT(depths[lease.first.id] >= lease.first.prefix_bytes.size());
+      held_bytes += lease.second;
+    }
+    RC_ASSERT(held_bytes == cache.charged_bytes());
+    RC_ASSERT(cache.peak_bytes() <= cache.budget_bytes());
+  }
+}
+
+}  // namespace
+}  // namespace keylease::placement

@@ -1,0 +1,1 @@
+keylease_add_test(cluster keylease_test_support keylease_client keylease_store)

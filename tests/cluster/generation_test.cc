@@ -1,0 +1,89 @@
+// P4: after a generation is acknowledged, no job uses an older one.
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+class GenerationTest : public testing::Test {
+ protected:
+  // Stops the workers, so that the jobs stay open.
+  std::vector<TestBatch> SubmitBlockedJobs(size_t job_count) {
+    EXPECT_TRUE(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+    std::vector<TestBatch> batches;
+    for (size_t index = 0; index < job_count; ++index) {
+      batches.push_back(tenant_.EncryptRecords(2));
+      EXPECT_EQ(tenant_.GetJobs().Submit(batches.back().ciphertexts).status(), absl::OkStatus());
+    }
+    return batches;
+  }
+
+  TestCluster cluster_;
+  TestTenant tenant_{cluster_, "north"};
+};
+
+TEST_F(GenerationTest, AnOldBatchIsRefusedAndAnOldResultStaysReadable) {
+  const TestBatch old_batch = tenant_.EncryptRecords(3);
+  ASSERT_EQ(tenant_.SubmitAndVerify(old_batch), absl::OkStatus());
+  ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+
+  EXPECT_THAT(tenant_.SubmitAndVerify(old_batch.CopyWithNewJobId()),
+              HasCode(ErrorCode::kStaleGeneration));
+  EXPECT_EQ(tenant_.SubmitAndVerify(old_batch), absl::OkStatus());
+  EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(3)), absl::OkStatus());
+}
+
+TEST_F(GenerationTest, AnOldInputUnderANewHeaderIsRefused) {
+  const TestBatch old_batch = tenant_.EncryptRecords(3);
+  ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+  const client::MemoryBatch mixed_batch(tenant_.EncryptRecords(3).ciphertexts.GetHeader(),
+                                        old_batch.ciphertexts.GetParts());
+  EXPECT_THAT(tenant_.GetJobs().Submit(mixed_batch).status(),
+              HasCode(ErrorCode::kMixedGenerations));
+}
+
+TEST_F(GenerationTest, ImmediateFailsTheOpenJobsBeforeItReturns) {
+  const std::vector<TestBatch> batches = SubmitBlockedJobs(10);
+  ASSERT_EQ(tenant_.GenerateKeys(/*immediate=*/true), absl::OkStatus());
+  for (const TestBatch& batch : batches) {
+    EXPECT_EQ(tenant_.GetJobs().GetStatus(batch.GetJobId()).value().error().code(),
+              "STALE_GENERATION");
+  }
+}
+
+TEST_F(GenerationTest, TheNextCoordinatorFinishesADrainOf300Jobs) {
+  const std::vector<TestBatch> batches = SubmitBlockedJobs(300);
+  auto regeneration = std::async(std::launch::async, [&] { return tenant_.GenerateKeys(); });
+  ASSERT_TRUE(WaitUntil(
+      [&] { return !tenant_.GetClient().GetTenant().value().generation_acknowledged(); }));
+  EXPECT_THAT(tenant_.SubmitAndVerify(batches[0].CopyWithNewJobId()),
+              HasCode(ErrorCode::kStaleGeneration));
+  ASSERT_TRUE(cluster_.processes().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
+  ASSERT_TRUE(cluster_.processes().StartNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+
+  ASSERT_EQ(regeneration.get(), absl::OkStatus());
+  EXPECT_EQ(cluster_.client().GetCell().value().open_job_count(), 0);
+  for (const TestBatch& batch : batches) EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+}
+
+TEST_F(GenerationTest, OfTwoUploadsForOneGenerationOneWins) {
+  const auto parameters = ckks::Parameters::FromName("model-256").value();
+  std::once_flag once;
+  const auto overtake_upload = [&](auto&&...) {
+    std::call_once(once, [&] { EXPECT_EQ(tenant_.GenerateKeys(), absl::OkStatus()); });
+    return absl::OkStatus();
+  };
+  EXPECT_THAT(
+      tenant_.GetClient().keys().Generate(parameters, {.progress = overtake_upload}).status(),
+      HasCode(ErrorCode::kGenerationConflict));
+
+  const TestBatch batch = tenant_.EncryptRecords(1);
+  EXPECT_EQ(batch.ciphertexts.GetHeader().identity().generation(), 2);
+  EXPECT_EQ(tenant_.SubmitAndVerify(batch), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace keylease::test

@@ -1,0 +1,65 @@
+// A tenant reaches only its own jobs, circuits and keys, and only through a gateway.
+#include <gtest/gtest.h>
+
+#include "deployment/tenants.h"
+#include "keylease/v1/coordinator.grpc.pb.h"
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+class IsolationTest : public testing::Test {
+ protected:
+  TestCluster cluster_;
+  TestTenant owner_{cluster_, "north"};
+  const TestBatch batch_ = owner_.EncryptRecords(2);
+};
+
+TEST_F(IsolationTest, AnotherTenantReachesNothing) {
+  ASSERT_EQ(owner_.SubmitAndVerify(batch_), absl::OkStatus());
+  const auto other = client::Client::Open(cluster_.CreateTenant("south")).value();
+  const auto is_not_found = HasCode(ErrorCode::kNotFound);
+  EXPECT_THAT(other->jobs().GetStatus(batch_.GetJobId()).status(), is_not_found);
+  EXPECT_THAT(other->jobs().Cancel(batch_.GetJobId()).status(), is_not_found);
+  EXPECT_THAT(other->jobs().Delete({batch_.GetJobId()}), is_not_found);
+  EXPECT_THAT(other->GetCircuit("risk").status(), is_not_found);
+  EXPECT_THAT(other->GetJobPlan(batch_.ciphertexts.GetHeader()).status(), is_not_found);
+  EXPECT_THAT(other->jobs().List().value(), testing::IsEmpty());
+  EXPECT_THAT(other->jobs().Submit(batch_.CopyWithNewJobId().ciphertexts).status(),
+              HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(owner_.VerifyResult(batch_), absl::OkStatus());
+}
+
+TEST_F(IsolationTest, ATenantCannotCallTheCoordinator) {
+  v1::TlsFiles files;
+  files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
+  files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
+  ASSERT_TRUE(cluster_.directory().IssueIdentity({Role::kTenant, "north"}, files).ok());
+  const auto channel = TlsContext::Load(files).value().CreateChannel(
+      cluster_.directory().FindNode(cluster_.WaitForLeader(Role::kCoordinator)).value().address(),
+      Role::kCoordinator);
+
+  grpc::ClientContext operator_call;
+  v1::GetCellResponse cell;
+  EXPECT_THAT(FromGrpcStatus(v1::Operator::NewStub(channel)->GetCell(&operator_call, {}, &cell)),
+              HasCode(ErrorCode::kPermissionDenied));
+  const auto stub = v1::Coordinator::NewStub(channel);
+  grpc::ClientContext gateway_call;
+  EXPECT_THAT(FromGrpcStatus(stub->AttachGateway(&gateway_call)->Finish()),
+              HasCode(ErrorCode::kPermissionDenied));
+  grpc::ClientContext worker_call;
+  EXPECT_THAT(FromGrpcStatus(stub->AttachWorker(&worker_call)->Finish()),
+              HasCode(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(IsolationTest, ARevokedCertificateStopsWorkingOnItsOpenConnection) {
+  ASSERT_EQ(owner_.SubmitAndVerify(batch_), absl::OkStatus());
+  ASSERT_TRUE(deployment::RevokeTenantCertificates(cluster_.client(), "north", {}).ok());
+  const auto is_denied = HasCode(ErrorCode::kPermissionDenied);
+  EXPECT_THAT(owner_.VerifyResult(batch_), is_denied);
+  EXPECT_THAT(owner_.SubmitAndVerify(batch_.CopyWithNewJobId()), is_denied);
+  EXPECT_THAT(owner_.GenerateKeys(), is_denied);
+}
+
+}  // namespace
+}  // namespace keylease::test

@@ -1,0 +1,128 @@
+// Retries, cancellation, deletion, retention, quotas and collection.
+#include <gtest/gtest.h>
+
+#include "common/object_names.h"
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+class JobLifecycleTest : public testing::Test {
+ protected:
+  size_t CountObjects(const std::string& prefix) const {
+    return stores_->List(0, {.prefix = prefix}).value().size();
+  }
+
+  void UpdateSettings(const v1::TenantSettings& settings) const {
+    v1::UpdateTenantRequest request;
+    request.set_name("north");
+    *request.mutable_settings() = settings;
+    ASSERT_EQ(cluster_.client().UpdateTenant(request).status(), absl::OkStatus());
+  }
+
+  TestCluster cluster_;
+  TestTenant tenant_{cluster_, "north"};
+  const std::unique_ptr<store::StoreClient> stores_ = OpenStores(cluster_);
+  const TestBatch batch_ = tenant_.EncryptRecords(2);
+};
+
+TEST_F(JobLifecycleTest, ARetryAfterArchivalReturnsTheSameJob) {
+  const v1::JobRecord accepted = tenant_.GetJobs().Submit(batch_.ciphertexts).value();
+  ASSERT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+
+  const v1::JobRecord retried = tenant_.GetJobs().Submit(batch_.ciphertexts).value();
+  EXPECT_EQ(retried.state(), v1::JOB_STATE_SUCCEEDED);
+  EXPECT_EQ(retried.accepted_unix_ms(), accepted.accepted_unix_ms());
+  EXPECT_EQ(tenant_.GetJobs().List().value().size(), 1);
+}
+
+TEST_F(JobLifecycleTest, AnOldBatchIsAcceptedAfterNewerOnesWereArchived) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(1)), absl::OkStatus());
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+  EXPECT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+}
+
+TEST_F(JobLifecycleTest, ListingSpansPagesOfRecentAndArchivedJobs) {
+  std::set<std::string> expected_ids;
+  for (int index = 0; index < 620; ++index) {
+    if (index == 560) {
+      ASSERT_TRUE(WaitUntil([&] { return cluster_.client().GetCell()->recent_job_count() == 0; }));
+    }
+    const TestBatch batch = batch_.CopyWithNewJobId();
+    ASSERT_EQ(tenant_.GetJobs().Submit(batch.ciphertexts).status(), absl::OkStatus());
+    expected_ids.insert(batch.GetJobId());
+  }
+  ASSERT_EQ(tenant_.GetJobs().Delete({*expected_ids.begin()}), absl::OkStatus());
+  expected_ids.erase(expected_ids.begin());
+
+  std::vector<std::string> listed_ids;
+  const std::vector<v1::JobRecord> jobs = tenant_.GetJobs().List().value();
+  listed_ids.reserve(jobs.size());
+  for (const v1::JobRecord& job : jobs) listed_ids.push_back(job.header().job_id());
+  EXPECT_THAT(listed_ids, testing::ElementsAreArray(expected_ids));
+}
+
+TEST_F(JobLifecycleTest, ADeletedJobLeavesNoObjectAndKeepsItsIdentifier) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+  ASSERT_EQ(CountObjects(GetResultPrefix("north", batch_.GetJobId())), 1);
+  ASSERT_EQ(tenant_.GetJobs().Delete({batch_.GetJobId()}), absl::OkStatus());
+  EXPECT_THAT(tenant_.VerifyResult(batch_), HasCode(ErrorCode::kDeleted));
+
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+  EXPECT_EQ(CountObjects(GetResultPrefix("north", batch_.GetJobId())), 0);
+  EXPECT_EQ(CountObjects(GetJobRecordPrefix("north")), 0);
+  EXPECT_EQ(CountObjects("cells/"), 0);
+  EXPECT_THAT(tenant_.SubmitAndVerify(batch_), HasCode(ErrorCode::kDeleted));
+}
+
+TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {
+  v1::UploadJobPartRequest upload;
+  *upload.mutable_header() = batch_.ciphertexts.GetHeader();
+  upload.set_payload(batch_.ciphertexts.GetParts().at(0));
+  ASSERT_TRUE(
+      tenant_.GetClient().gateways().Call(&client::GatewayPool::Calls::UploadJobPart, upload).ok());
+  const std::string key_prefix =
+      GetGenerationPrefix("north", upload.header().identity().secret_key_id());
+  ASSERT_EQ(CountObjects("cells/"), 1);
+  ASSERT_GT(CountObjects(key_prefix), 0);
+
+  // A failover ends the admission without the wait for its expiry.
+  ASSERT_TRUE(cluster_.processes().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
+  ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+  EXPECT_TRUE(WaitUntil([&] { return CountObjects("cells/") + CountObjects(key_prefix) == 0; }));
+  EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(1)), absl::OkStatus());
+}
+
+TEST_F(JobLifecycleTest, RetentionDeletesFinishedJobs) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+  v1::TenantSettings settings;
+  settings.set_retention_s(1);
+  UpdateSettings(settings);
+  EXPECT_TRUE(WaitUntil([&] {
+    return HasErrorCode(tenant_.GetJobs().GetStatus(batch_.GetJobId()).status(),
+                        ErrorCode::kDeleted);
+  }));
+}
+
+TEST_F(JobLifecycleTest, TheQuotaRefusesWithAHintUntilAJobIsCancelled) {
+  v1::TenantSettings settings;
+  settings.set_open_job_quota(1);
+  UpdateSettings(settings);
+  ASSERT_TRUE(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+  ASSERT_TRUE(tenant_.GetJobs().Submit(batch_.ciphertexts).ok());
+  const auto client = client::Client::Open(tenant_.GetClient().home_directory(),
+                                           {.retry = {.overloaded_timeout = {}}})
+                          .value();
+  const TestBatch second_batch = batch_.CopyWithNewJobId();
+  const absl::Status refusal = client->jobs().Submit(second_batch.ciphertexts).status();
+  EXPECT_THAT(refusal, HasCode(ErrorCode::kOverloaded));
+  EXPECT_GT(GetRetryAfter(refusal).count(), 0);
+
+  EXPECT_EQ(tenant_.GetJobs().Cancel(batch_.GetJobId()).value().state(), v1::JOB_STATE_CANCELLED);
+  EXPECT_EQ(client->jobs().Submit(second_batch.ciphertexts).status(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace keylease::test

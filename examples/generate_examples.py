@@ -91,7 +91,7 @@ def write_breast_cancer_examples() -> None:
 
 
 def write_dose_example() -> None:
-    doses = np.random.default_rng(1).integers(0, MAX_DAILY_DOSE, (40, DAY_COUNT), endpoint=True)
+    doses = np.random.default_rng(1).uniform(0, MAX_DAILY_DOSE, (40, DAY_COUNT)).round(4)
     write_table(
         "daily_doses",
         ["patient_id", *(f"day_{day + 1}" for day in range(DAY_COUNT))],

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "absl/strings/str_split.h"
 #include "client/parallel.h"
 #include "common/identifiers.h"
 #include "common/status.h"
@@ -74,21 +73,15 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
 }
 
 absl::StatusOr<ClusterVariant> Testbed::ParseVariant(const std::string& label) const {
-  const std::vector<std::string> fields = absl::StrSplit(label, ':');
-  ClusterVariant variant{.policy = fields[0],
-                         .tuning = {scenario_.tuning().begin(), scenario_.tuning().end()},
-                         .key_budget_bytes = key_budget_bytes_};
+  const placement::SchedulerOptions parsed = placement::ParsePolicyLabel(label);
+  ClusterVariant variant{parsed.policy, parsed.tuning, key_budget_bytes_};
+  variant.tuning.insert(scenario_.tuning().begin(), scenario_.tuning().end());
   if (variant.policy.empty()) {
     variant.policy = cluster_->IsOwned() ? "schedule" : cluster_->GetPolicy();
   } else if (variant.policy == "ceiling" && cluster_->IsOwned()) {
     variant.policy = "schedule";
     variant.key_budget_bytes =
         workload_.size() * compiler::GetKeyBytes(parameters_, MakeWholeKeyset(parameters_, {}));
-  }
-  for (const std::string& field : std::span(fields).subspan(1)) {
-    const std::pair<std::string, std::string> entry =
-        absl::StrSplit(field, absl::MaxSplits('=', 1));
-    variant.tuning[entry.first] = entry.second;
   }
   KL_RETURN_IF_ERROR(
       placement::Scheduler::Create({.policy = variant.policy, .tuning = variant.tuning}).status());

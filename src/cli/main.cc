@@ -1,7 +1,13 @@
 // The `keylease` program: the client and operator tool.
+#include <grpc/support/log.h>
+
+#include <cstdlib>
+
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
+  // A failed call reports its own cause, so gRPC's log is printed only on request.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   keylease::cli::CommandRegistry registry;
   keylease::cli::RegisterCircuitCommands(registry);
   keylease::cli::RegisterKeyCommands(registry);

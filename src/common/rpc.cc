@@ -1,10 +1,12 @@
 #include "common/rpc.h"
 
 #include <fmt/format.h>
+#include <grpc/grpc.h>
 #include <grpcpp/security/tls_certificate_provider.h>
 #include <grpcpp/security/tls_credentials_options.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/file_io.h"
 #include "common/status.h"
@@ -28,6 +30,10 @@ void UseProvider(
 }  // namespace
 
 absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
+  // This reference is never released: gRPC's shutdown waits up to 10 s for its backup poller after
+  // any write that blocked, which would delay the destruction of the last channel.
+  static std::once_flag initialization;
+  std::call_once(initialization, grpc_init);
   // gRPC would only log an unreadable file and then fail every handshake.
   KL_RETURN_IF_ERROR(ReadFile(files.authority_certificate()).status());
   KL_RETURN_IF_ERROR(ReadFile(files.identity()).status());

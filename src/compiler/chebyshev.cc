@@ -111,7 +111,9 @@ Interval SeriesRange::GetRange(const Interval& argument) const {
        index < kSampleCount && index * kSampleSpacing - 1 <= argument.maximum; ++index) {
     range = range.Join({samples_[index], samples_[index]});
   }
-  return range.Widen(margin_);
+  // The second bound is exact for powers, whose margins would otherwise compound.
+  const double limit = SumMagnitudes(series_);
+  return {std::max(range.minimum - margin_, -limit), std::min(range.maximum + margin_, limit)};
 }
 
 }  // namespace keylease::compiler

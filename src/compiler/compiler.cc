@@ -24,6 +24,11 @@ struct Precision {
 constexpr std::array<Precision, 9> kPrecisions = {
     {{0.9, 0}, {0.9, 3}, {0.4, 0}, {0.4, 3}, {0.4, 8}, {0.4, 16}, {0.4, 24}, {0.4, 36}, {0.4, 48}}};
 
+struct Candidate {
+  Schedule schedule;
+  ErrorAnalysis analysis;
+};
+
 class Compilation {
  public:
   Compilation(const Circuit& circuit, const FoldedCircuit& folded,
@@ -36,6 +41,7 @@ class Compilation {
     absl::StatusOr<v1::Plan> plan = CompileLayout(records_per_chunk);
     while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && records_per_chunk > 1) {
       records_per_chunk /= 2;
+      is_smaller_layout_ = true;
       if (auto smaller = CompileLayout(records_per_chunk); smaller.ok()) plan = std::move(smaller);
     }
     if (plan.ok()) KL_RETURN_IF_ERROR(CheckKeysAvailable(*plan));
@@ -70,26 +76,64 @@ class Compilation {
   absl::StatusOr<v1::Plan> CompileLayout(size_t records_per_chunk) {
     absl::StatusOr<Graph> graph;
     double lowered_share = 0;
-    absl::Status failure;
+    failure_ = absl::OkStatus();
     for (const Precision& precision : kPrecisions) {
       if (precision.approximation_share != lowered_share) {
         lowered_share = precision.approximation_share;
         graph = LowerCircuit(folded_, records_per_chunk, lowered_share * circuit_.max_error);
       }
-      if (!graph.ok()) return failure.ok() ? graph.status() : failure;
+      if (!graph.ok()) return failure_.ok() ? graph.status() : failure_;
       depends_on_parameters_ = true;
-      Schedule schedule{AssignScales(*graph, parameters_, precision.extra_scale_bits)};
-      if (const absl::Status depth = CheckDepth(*graph, schedule.scales); !depth.ok()) {
-        if (failure.ok()) return depth;
+      const std::vector<NodeScale> scales =
+          AssignScales(*graph, parameters_, precision.extra_scale_bits);
+      if (const absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
+        if (failure_.ok()) return depth;
         continue;
       }
-      KL_ASSIGN_OR_RETURN(schedule.rotations, ScheduleRotations(circuit_, *graph, schedule.scales,
-                                                                parameters_, options_));
-      const ErrorAnalysis analysis = AnalyzeErrors(*graph, schedule, parameters_);
-      failure = CheckErrors(*graph, analysis);
-      if (failure.ok()) return BuildPlan(*graph, schedule, analysis);
+      KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
+      if (best) return BuildPlan(*graph, best->schedule, best->analysis);
     }
-    return failure;
+    return failure_;
+  }
+
+  // Returns no value if the schedule misses `max_error`.
+  absl::StatusOr<std::optional<Candidate>> TrySchedule(const Graph& graph,
+                                                       const std::vector<NodeScale>& scales,
+                                                       const CompileOptions& options) {
+    Candidate candidate{{scales}};
+    KL_ASSIGN_OR_RETURN(candidate.schedule.rotations,
+                        ScheduleRotations(circuit_, graph, scales, parameters_, options));
+    candidate.analysis = AnalyzeErrors(graph, candidate.schedule, parameters_);
+    const absl::Status status = CheckErrors(graph, candidate.analysis);
+    if (status.ok()) return std::optional(std::move(candidate));
+    if (failure_.ok() || candidate.analysis.GetLargestError() < failure_error_) {
+      failure_ = status;
+      failure_error_ = candidate.analysis.GetLargestError();
+    }
+    return std::nullopt;
+  }
+
+  // The free choice competes with the search over the available keys, because that search is greedy
+  // and may end worse, even with the very keys that the free choice led to.
+  absl::StatusOr<std::optional<Candidate>> SelectSchedule(const Graph& graph,
+                                                          const std::vector<NodeScale>& scales) {
+    auto restricted = TrySchedule(graph, scales, options_);
+    if (!options_.available_keys || is_smaller_layout_) return restricted;
+    CompileOptions free_options = options_;
+    free_options.available_keys.reset();
+    KL_ASSIGN_OR_RETURN(std::optional<Candidate> free, TrySchedule(graph, scales, free_options));
+    const bool has_restricted = restricted.ok() && *restricted;
+    // Keys are not missing for a precision that is too low with any keys.
+    if (!free) return has_restricted ? *std::move(restricted) : std::nullopt;
+    const RotationPlan& rotations = free->schedule.rotations;
+    const bool is_available = std::all_of(
+        rotations.keys.begin(), rotations.keys.end(),
+        [&](const v1::KeySlice& key) { return ContainsKey(*options_.available_keys, key); });
+    if (is_available &&
+        (!has_restricted || rotations.cost <= (*restricted)->schedule.rotations.cost)) {
+      return free;
+    }
+    return restricted;
   }
 
   absl::Status CheckDepth(const Graph& graph, const std::vector<NodeScale>& scales) const {
@@ -164,6 +208,10 @@ class Compilation {
   const ckks::Parameters& parameters_;
   const CompileOptions& options_;
   bool depends_on_parameters_ = false;
+  bool is_smaller_layout_ = false;
+  // Of the schedule that came closest to `max_error`.
+  absl::Status failure_;
+  double failure_error_ = 0;
 };
 
 std::string SuggestParameters(const Circuit& circuit, const FoldedCircuit& folded,

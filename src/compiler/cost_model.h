@@ -10,11 +10,11 @@ namespace keylease::compiler {
 constexpr double GetKeyLimbs(size_t limb_count) { return limb_count * (limb_count + 1.0); }
 
 constexpr double GetDecompositionCost(size_t limb_count) { return GetKeyLimbs(limb_count); }
-constexpr double GetKeyProductCost(size_t limb_count) { return 1.2 * GetKeyLimbs(limb_count); }
+constexpr double GetKeyProductCost(size_t limb_count) { return 2 * GetKeyLimbs(limb_count); }
 // A mod-down, a rescale, or both fused.
-constexpr double GetDivisionCost(size_t limb_count) { return 2.6 * (limb_count + 1); }
+constexpr double GetDivisionCost(size_t limb_count) { return 3.3 * (limb_count + 1); }
 // A plaintext product, or another pass over a ciphertext.
-constexpr double GetElementwiseCost(size_t limb_count) { return 0.5 * (limb_count + 1); }
+constexpr double GetElementwiseCost(size_t limb_count) { return limb_count + 1.0; }
 
 // Includes the division of the switched polynomial, which is usually over QP.
 constexpr double GetKeySwitchCost(size_t limb_count) {
@@ -27,7 +27,7 @@ constexpr double GetKeySwitchCost(size_t limb_count) {
 inline constexpr double kKeyLimbCost = 1.5;
 
 inline double ConvertCostToMicroseconds(double cost, size_t ring_degree) {
-  return cost * 0.04e-3 * ring_degree * std::log2(ring_degree);
+  return cost * 0.055e-3 * ring_degree * std::log2(ring_degree);
 }
 
 }  // namespace keylease::compiler

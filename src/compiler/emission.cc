@@ -46,15 +46,11 @@ class Emitter {
       }
     }
     is_per_batch_ = graph_.nodes[graph_.outputs.front()].is_per_batch;
-    std::vector<uint32_t> results;
+    program_.first_output_instruction = program_.instructions.size();
     for (const NodeId output : graph_.outputs) {
       id_ = output;
-      results.push_back(EmitModDown(node_values_[output]));
-    }
-    for (size_t index = 0; index < results.size(); ++index) {
-      id_ = graph_.outputs[index];
-      program_.outputs.push_back(
-          EmitSum({results[index]}, GetScale().limb_count, GetScale().scale));
+      const uint32_t result = EmitModDown(node_values_[output]);
+      program_.outputs.push_back(EmitSum({result}, GetScale().limb_count, GetScale().scale));
     }
     return std::move(program_);
   }
@@ -73,7 +69,7 @@ class Emitter {
     size_t limb_count = 0;
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const GraphNode& node = graph_.nodes[id];
-      const RotationSchedule& rotations = schedule_.rotations[id];
+      const RotationSchedule& rotations = schedule_.rotations.nodes[id];
       if (node.HasProduct() || node.kind == NodeKind::kConjugate ||
           node.kind == NodeKind::kSwitchKey || !rotations.babies.empty() ||
           !rotations.giants.empty()) {
@@ -193,7 +189,7 @@ class Emitter {
       case NodeKind::kTransform:
         return EmitTransform(EmitModDown(value));
       case NodeKind::kRotate:
-        for (const ScheduledRotation& rotation : schedule_.rotations[id_].babies) {
+        for (const ScheduledRotation& rotation : schedule_.rotations.nodes[id_].babies) {
           value = EmitRotation(value, rotation.galois_element);
         }
         return value;
@@ -282,7 +278,7 @@ class Emitter {
 
   uint32_t EmitTransform(uint32_t input) {
     const GraphNode& node = GetNode();
-    const RotationSchedule& rotations = schedule_.rotations[id_];
+    const RotationSchedule& rotations = schedule_.rotations.nodes[id_];
     const size_t operand_period = graph_.nodes[node.GetOperand()].period;
     std::map<size_t, std::vector<PendingTerm>> baby_terms;
     for (size_t index = 0; index < node.diagonals.size(); ++index) {
@@ -347,7 +343,7 @@ class Emitter {
   }
 
   void AddHoistedTerm(const PendingTerm& pending, GiantSums& sums, EmittedInstruction& emitted) {
-    const size_t giant_step = schedule_.rotations[id_].giant_steps[pending.diagonal_index];
+    const size_t giant_step = schedule_.rotations.nodes[id_].giant_steps[pending.diagonal_index];
     // The giant step will rotate the weights back.
     std::vector<double> weights = GetNode().diagonals[pending.diagonal_index].weights;
     std::rotate(weights.rbegin(), weights.rbegin() + giant_step, weights.rend());
@@ -362,7 +358,7 @@ class Emitter {
   uint32_t EmitGiantSteps(const GiantSums& sums) {
     std::map<size_t, uint32_t> values;
     for (const auto& [step, index] : sums.indices) values[step] = sums.values[index];
-    const std::vector<ScheduledRotation>& giants = schedule_.rotations[id_].giants;
+    const std::vector<ScheduledRotation>& giants = schedule_.rotations.nodes[id_].giants;
     for (auto giant = giants.rbegin(); giant != giants.rend(); ++giant) {
       const uint32_t rotated = EmitRotation(values.at(giant->offset), giant->galois_element);
       const auto [parent, is_new] = values.try_emplace(giant->parent, rotated);

@@ -29,8 +29,9 @@ struct Program {
   // In topological order, with the per-chunk instructions first. The first values of the plan are
   // the inputs.
   std::vector<EmittedInstruction> instructions;
-  // The last instructions yield these values, one each.
+  // The instructions from `first_output_instruction` on yield these values, and need no key.
   std::vector<uint32_t> outputs;
+  size_t first_output_instruction = 0;
   // The size of the largest slice. No instruction reads more.
   uint64_t max_key_bytes = 0;
 };

@@ -83,7 +83,9 @@ class Analyzer {
     for (const NodeId id : graph_.outputs) {
       ErrorBound& error = analysis.output_errors.emplace_back(noise_[id]);
       error.AddScaled(graph_.ideal_errors[id], 1);
-      error.parts[kFloatingPoint] += 2 * ckks::kEncoderRelativeError * GetNoisyMagnitude(id);
+      error.parts[kFloatingPoint] +=
+          2 * ckks::kEncoderRelativeError *
+          std::max(GetNoisyMagnitude(id), 1 / schedule_.scales[id].scale);
     }
     return analysis;
   }
@@ -104,7 +106,7 @@ class Analyzer {
   void AddOperationNoise(NodeId id, ErrorBound& error) const {
     const GraphNode& node = graph_.nodes[id];
     const NodeScale& entry = schedule_.scales[id];
-    const RotationSchedule& rotations = schedule_.rotations[id];
+    const RotationSchedule& rotations = schedule_.rotations.nodes[id];
     // The key switches at the scale of the unrescaled result.
     size_t switch_count = 0;
     switch (node.kind) {
@@ -140,6 +142,9 @@ class Analyzer {
   void AddCombineNoise(const GraphNode& node, const NodeScale& entry, ErrorBound& error) const {
     for (size_t index = 0; index < node.terms.size(); ++index) {
       const Term& term = node.terms[index];
+      const bool is_exact = !term.right && entry.multipliers[index] == term.coefficient &&
+                            schedule_.scales[term.left].scale == entry.unrescaled_scale;
+      if (is_exact) continue;
       const double magnitude =
           GetNoisyMagnitude(term.left) * (term.right ? GetNoisyMagnitude(*term.right) : 1);
       const double coefficient =
@@ -158,7 +163,7 @@ class Analyzer {
     const GraphNode& node = graph_.nodes[id];
     const NodeScale& entry = schedule_.scales[id];
     const double operand_scale = schedule_.scales[node.GetOperand()].scale;
-    const double baby_noise = GetTreeHeight(schedule_.rotations[id].babies) *
+    const double baby_noise = GetTreeHeight(schedule_.rotations.nodes[id].babies) *
                               model_.GetKeySwitchNoise(entry.GetWorkingLimbCount()) / operand_scale;
     const double magnitude = GetNoisyMagnitude(node.GetOperand()) + baby_noise;
     double weight_sum = node.diagonals.empty() ? 1 : 0;
@@ -179,6 +184,12 @@ class Analyzer {
 };
 
 }  // namespace
+
+double ErrorAnalysis::GetLargestError() const {
+  double largest = unbounded_node ? INFINITY : 0;
+  for (const ErrorBound& error : output_errors) largest = std::max(largest, error.GetTotal());
+  return largest;
+}
 
 ErrorAnalysis AnalyzeErrors(const Graph& graph, const Schedule& schedule,
                             const ckks::Parameters& parameters) {

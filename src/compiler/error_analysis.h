@@ -12,7 +12,7 @@ namespace keylease::compiler {
 // Everything that the passes up to here have decided, per graph node.
 struct Schedule {
   std::vector<NodeScale> scales;
-  std::vector<RotationSchedule> rotations;
+  RotationPlan rotations;
 };
 
 struct ErrorAnalysis {
@@ -21,6 +21,9 @@ struct ErrorAnalysis {
   // The first node whose value with its error may overflow the modulus or leave the domain of a
   // polynomial. The bounds are void if there is one.
   std::optional<NodeId> unbounded_node;
+
+  // Infinite if the bounds are void.
+  double GetLargestError() const;
 };
 
 ErrorAnalysis AnalyzeErrors(const Graph& graph, const Schedule& schedule,

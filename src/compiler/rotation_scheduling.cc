@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <map>
 #include <numeric>
 #include <set>
@@ -9,6 +10,7 @@
 #include "common/identifiers.h"
 #include "common/status.h"
 #include "compiler/cost_model.h"
+#include "compiler/plan.h"
 #include "compiler/sparse_search.h"
 
 namespace keylease::compiler {
@@ -146,17 +148,18 @@ std::vector<StepSet> ListStepSets(std::optional<TransformVariant> variant, bool 
   return {has_one_key ? StepSet::kOneKey : StepSet::kOwnKeys};
 }
 
-// Powers of two and their triples, in units of the offsets' common divisor. The last exceeds all
-// offsets, and so has no giant step.
+// Powers of two, in units of the offsets' common divisor. Their triples suit other numbers of
+// diagonals, but no other circuit would share those keys.
 std::vector<size_t> ListStrides(const std::vector<size_t>& offsets) {
   const size_t divisor = std::max<size_t>(
       1, std::accumulate(offsets.begin(), offsets.end(), size_t{0}, std::gcd<size_t, size_t>));
   std::vector<size_t> strides;
   for (size_t stride = divisor; stride <= offsets.back(); stride *= 2) {
     strides.push_back(stride);
-    if (3 * stride <= offsets.back()) strides.push_back(3 * stride);
+    if (3 * stride <= offsets.back() && !std::has_single_bit(offsets.size()))
+      strides.push_back(3 * stride);
   }
-  strides.push_back(offsets.back() + 1);
+
   return strides;
 }
 
@@ -173,8 +176,7 @@ std::vector<double> ListStepCosts(const StepKeys& keys, size_t period, double co
 class Scheduler {
  public:
   Scheduler(const Circuit& circuit, const Graph& graph, const std::vector<NodeScale>& scales,
-            const ckks::Parameters& parameters, const CompileOptions& options,
-            std::optional<KeyDepths> available)
+            const ckks::Parameters& parameters, const CompileOptions& options)
       : circuit_(circuit),
         graph_(graph),
         scales_(scales),
@@ -182,20 +184,13 @@ class Scheduler {
         variant_(options.variant),
         key_limb_cost_(options.objective == Objective::kKeyAware ? kKeyLimbCost
                                                                  : kNegligibleKeyLimbCost),
-        available_(std::move(available)),
-        paid_(ListRotationKeys(parameters, options.shared_keys)) {}
-
-  double GetCost() const { return cost_; }
-
-  bool IsCoveredBy(const KeyDepths& keys) const {
-    return std::all_of(used_.begin(), used_.end(), [&](const auto& key) {
-      return keys.contains(key.first) && keys.at(key.first) >= key.second;
-    });
+        paid_(ListRotationKeys(parameters, options.shared_keys)) {
+    if (options.available_keys) available_ = ListRotationKeys(parameters, *options.available_keys);
   }
 
   // Single rotations have little choice and go first. The matrices follow from the most limbs to
   // the fewest, so that each can reuse the keys of the earlier ones.
-  absl::StatusOr<std::vector<RotationSchedule>> Run() {
+  absl::StatusOr<RotationPlan> Run() && {
     std::vector<NodeId> order(graph_.nodes.size());
     std::iota(order.begin(), order.end(), 0);
     const auto get_rank = [&](NodeId id) {
@@ -204,17 +199,17 @@ class Scheduler {
     };
     std::stable_sort(order.begin(), order.end(),
                      [&](NodeId left, NodeId right) { return get_rank(left) > get_rank(right); });
-    std::vector<RotationSchedule> schedules(order.size());
+    result_.nodes.resize(order.size());
     for (const NodeId id : order) {
       const NodeKind kind = graph_.nodes[id].kind;
       if (kind != NodeKind::kRotate && kind != NodeKind::kTransform) continue;
       KL_ASSIGN_OR_RETURN(Candidate best,
                           kind == NodeKind::kRotate ? ScheduleRotation(id) : ScheduleTransform(id));
-      cost_ += best.GetCost();
-      schedules[id] = {CommitTree(best.babies, id), CommitTree(best.giants, id),
-                       std::move(best.giant_steps)};
+      result_.cost += best.GetCost();
+      result_.nodes[id] = {CommitTree(best.babies, id), CommitTree(best.giants, id),
+                           std::move(best.giant_steps)};
     }
-    return schedules;
+    return std::move(result_);
   }
 
  private:
@@ -239,8 +234,10 @@ class Scheduler {
     for (size_t index = 0; index < tree.edges.size(); ++index) {
       const int64_t steps = tree.slot_steps[index];
       rotations.push_back({tree.edges[index], parameters_.GetGaloisElement(steps)});
-      used_[steps] = std::max(used_[steps], scales_[id].GetWorkingLimbCount());
-      paid_[steps] = std::max(paid_[steps], used_[steps]);
+      const size_t limb_count = scales_[id].GetWorkingLimbCount();
+      MergeKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, rotations.back().galois_element, limb_count),
+               result_.keys);
+      paid_[steps] = std::max(paid_[steps], limb_count);
     }
     return rotations;
   }
@@ -275,10 +272,17 @@ class Scheduler {
                                               const StepKeys& baby_keys,
                                               const StepKeys& giant_keys) {
     std::vector<std::vector<size_t>> splits;
-    for (const size_t stride : ListStrides(offsets)) {
-      if (variant_ == TransformVariant::kHoisted && stride <= offsets.back()) continue;
-      std::vector<size_t>& giant_steps = splits.emplace_back();
-      for (const size_t offset : offsets) giant_steps.push_back(offset - offset % stride);
+    splits.emplace_back(offsets.size(), 0);
+    if (variant_ == TransformVariant::kHoisted) return splits;
+    // Baby steps that are multiples of the stride come first, and so win a tie: they are the same
+    // fractions of the slots in every layout, so circuits of different lengths share their keys.
+    for (const bool has_long_baby_steps : {true, false}) {
+      for (const size_t stride : ListStrides(offsets)) {
+        std::vector<size_t>& giant_steps = splits.emplace_back();
+        for (const size_t offset : offsets) {
+          giant_steps.push_back(has_long_baby_steps ? offset % stride : offset - offset % stride);
+        }
+      }
     }
     if (variant_.value_or(TransformVariant::kSparse) == TransformVariant::kSparse &&
         offsets.size() > 2 && offsets.size() <= kMaxSparseDiagonalCount &&
@@ -322,31 +326,20 @@ class Scheduler {
   const ckks::Parameters& parameters_;
   const std::optional<TransformVariant> variant_;
   const double key_limb_cost_;
-  const std::optional<KeyDepths> available_;
-  // The keys that this plan reads, and those together with the shared keys.
-  KeyDepths used_;
+  std::optional<KeyDepths> available_;
+  // The shared keys, and those that this plan already reads.
   KeyDepths paid_;
-  double cost_ = 0;
+  RotationPlan result_;
   size_t sparse_search_count_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<std::vector<RotationSchedule>> ScheduleRotations(
-    const Circuit& circuit, const Graph& graph, const std::vector<NodeScale>& scales,
-    const ckks::Parameters& parameters, const CompileOptions& options) {
-  Scheduler unrestricted(circuit, graph, scales, parameters, options, std::nullopt);
-  auto unrestricted_result = unrestricted.Run();
-  if (!options.available_keys) return unrestricted_result;
-
-  // The search is greedy, so with the very keys that a free choice led to, it may still end worse.
-  const KeyDepths available = ListRotationKeys(parameters, *options.available_keys);
-  Scheduler restricted(circuit, graph, scales, parameters, options, available);
-  auto restricted_result = restricted.Run();
-  const bool prefers_unrestricted =
-      unrestricted_result.ok() && unrestricted.IsCoveredBy(available) &&
-      (!restricted_result.ok() || unrestricted.GetCost() <= restricted.GetCost());
-  return prefers_unrestricted ? std::move(unrestricted_result) : std::move(restricted_result);
+absl::StatusOr<RotationPlan> ScheduleRotations(const Circuit& circuit, const Graph& graph,
+                                               const std::vector<NodeScale>& scales,
+                                               const ckks::Parameters& parameters,
+                                               const CompileOptions& options) {
+  return Scheduler(circuit, graph, scales, parameters, options).Run();
 }
 
 }  // namespace keylease::compiler

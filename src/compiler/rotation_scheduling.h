@@ -28,9 +28,18 @@ struct RotationSchedule {
   std::vector<size_t> giant_steps;
 };
 
-// Returns one schedule per node, or MISSING_KEY with a step that cannot be composed.
-absl::StatusOr<std::vector<RotationSchedule>> ScheduleRotations(
-    const Circuit& circuit, const Graph& graph, const std::vector<NodeScale>& scales,
-    const ckks::Parameters& parameters, const CompileOptions& options);
+struct RotationPlan {
+  // Per graph node.
+  std::vector<RotationSchedule> nodes;
+  std::vector<v1::KeySlice> keys;
+  // The objective's value, in the units of cost_model.h.
+  double cost = 0;
+};
+
+// Returns MISSING_KEY with a step that cannot be composed from `options.available_keys`.
+absl::StatusOr<RotationPlan> ScheduleRotations(const Circuit& circuit, const Graph& graph,
+                                               const std::vector<NodeScale>& scales,
+                                               const ckks::Parameters& parameters,
+                                               const CompileOptions& options);
 
 }  // namespace keylease::compiler

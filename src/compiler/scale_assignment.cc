@@ -1,5 +1,9 @@
 #include "compiler/scale_assignment.h"
 
+#include <set>
+
+#include "compiler/chebyshev.h"
+
 namespace keylease::compiler {
 namespace {
 
@@ -155,12 +159,25 @@ class ScaleAssigner {
         std::clamp(requested.value_or(natural), natural / factor, natural * factor);
     entry.unrescaled_scale = SelectUnrescaledScale(id, desired, std::min(desired, natural));
     entry.scale = entry.unrescaled_scale / GetDivisor(entry);
-    const double bits = std::log2(entry.scale * nodes_[id].magnitude * kModulusMargin);
+    const double bits = std::log2(entry.scale * GetLargestMagnitude(id) * kModulusMargin);
     while (GetExtendedModulusBits(parameters_, entry.min_limb_count) < bits &&
            entry.min_limb_count <= ckks::kMaxLimbCount) {
       has_changed_ |= ++entry.min_limb_count > entry.limb_count;
     }
     return entry.scale;
+  }
+
+  // The modulus must also hold the plaintexts, which exceed the result where terms cancel or an
+  // operand's element is nearly zero.
+  double GetLargestMagnitude(NodeId id) const {
+    const GraphNode& node = nodes_[id];
+    double magnitude = std::max(node.magnitude, GetMaxMagnitude(node.constants));
+    for (const Diagonal& diagonal : node.diagonals) {
+      magnitude =
+          std::max(magnitude, GetMaxMagnitude(diagonal.weights) / scales_[node.GetOperand()].scale);
+    }
+    if (node.kind != NodeKind::kMaskRecords) return magnitude;
+    return std::max(magnitude, 1 / scales_[node.GetOperand()].scale);
   }
 
   // `precision` is the scale whose noise the node may add.
@@ -261,10 +278,13 @@ class ScaleAssigner {
     }
     for (;; AddRescale(entry)) {
       const double ideal = std::max(minimum, desired * GetDivisor(entry));
-      std::vector<double> candidates = {ideal};
-      for (const double step : steps) candidates.push_back(RoundToMultiple(ideal, step));
-      std::sort(candidates.begin() + 1, candidates.end());
-      for (const double scale : candidates) {
+      std::set<std::pair<double, double>> candidates;
+      if (entry.rescale_count > 0 || steps.empty()) candidates.emplace(0, ideal);
+      for (const double step : steps) {
+        const double scale = RoundToMultiple(ideal, step);
+        candidates.emplace(std::abs(scale - ideal), scale);
+      }
+      for (const auto& [distance, scale] : candidates) {
         if (IsExcessive(entry, scale, desired)) break;
         if (TryMultipliers(id, term_scales, scale, kMultiplierTolerance / precision)) return scale;
       }

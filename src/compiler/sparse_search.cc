@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <set>
+#include <tuple>
 
 namespace keylease::compiler {
 namespace {
@@ -11,6 +12,19 @@ namespace {
 constexpr size_t kMaxGiantCount = 6;
 // Up to this period every step is a candidate. Above it, only the offsets' differences are.
 constexpr size_t kMaxExhaustivePeriod = 512;
+
+// How many of the best single giant steps are extended. See journal/rotation-schedules.md.
+constexpr size_t kStartCount = 8;
+
+struct Selection {
+  double cost = 0;
+  // The first is 0.
+  std::vector<size_t> giants;
+
+  bool operator<(const Selection& other) const {
+    return std::tie(cost, giants) < std::tie(other.cost, other.giants);
+  }
+};
 
 class SparseSearch {
  public:
@@ -25,11 +39,20 @@ class SparseSearch {
 
   std::vector<size_t> Run() {
     const std::vector<size_t> candidates = ListCandidates();
-    best_cost_ = CoverOffsets(best_giants_);
-    while (best_giants_.size() <= kMaxGiantCount && TryGiants(best_giants_.size(), candidates)) {
-      for (size_t index = 1; index + 1 < best_giants_.size(); ++index) TryGiants(index, candidates);
+    std::vector<Selection> starts;
+    starts.reserve(candidates.size());
+    for (const size_t step : candidates) starts.push_back({CoverOffsets({0, step}), {0, step}});
+    std::sort(starts.begin(), starts.end());
+    starts.resize(std::min(starts.size(), kStartCount));
+    Selection best{CoverOffsets({0}), {0}};
+    for (Selection& selection : starts) {
+      while (selection.giants.size() <= kMaxGiantCount &&
+             TryGiants(selection.giants.size(), candidates, selection)) {
+      }
+      best = std::min(best, selection);
     }
-    CoverOffsets(best_giants_);
+    for (size_t index = 1; index < best.giants.size(); ++index) TryGiants(index, candidates, best);
+    CoverOffsets(best.giants);
     std::vector<size_t> giants;
     for (size_t index = 0; index < offsets_.size(); ++index) {
       giants.push_back(Subtract(offsets_[index], babies_[index]));
@@ -53,18 +76,15 @@ class SparseSearch {
   }
 
   // Tries each candidate as the giant step at `index`. Returns whether one lowered the cost.
-  bool TryGiants(size_t index, const std::vector<size_t>& candidates) {
-    std::vector<size_t> giants = best_giants_;
+  bool TryGiants(size_t index, const std::vector<size_t>& candidates, Selection& best) {
+    std::vector<size_t> giants = best.giants;
     giants.resize(std::max(giants.size(), index + 1));
-    const double previous_cost = best_cost_;
+    const double previous_cost = best.cost;
     for (const size_t candidate : candidates) {
       giants[index] = candidate;
-      if (const double cost = CoverOffsets(giants); cost < best_cost_) {
-        best_cost_ = cost;
-        best_giants_ = giants;
-      }
+      if (const double cost = CoverOffsets(giants); cost < best.cost) best = {cost, giants};
     }
-    return best_cost_ < previous_cost;
+    return best.cost < previous_cost;
   }
 
   // Greedy set cover of the offsets by baby steps. Sets `babies_` and returns the cost.
@@ -110,8 +130,6 @@ class SparseSearch {
   const std::span<const double> baby_costs_;
   const std::span<const double> giant_costs_;
   const size_t period_;
-  std::vector<size_t> best_giants_ = {0};
-  double best_cost_ = 0;
   // Per baby step, a bit for each offset that it reaches with some giant step.
   std::vector<uint32_t> coverage_;
   std::vector<size_t> steps_;

@@ -20,15 +20,28 @@ struct StageDraft {
   std::set<uint32_t> constants;
 };
 
+// Whether the next instruction belongs to other work than `draft`. An instruction without a key
+// that completes the draft's work stays, so that the values that leave a stage are small.
+bool StartsOtherWork(const Program& program, const StageDraft& draft) {
+  const EmittedInstruction& next = program.instructions[draft.end];
+  if (next.is_per_batch != draft.is_per_batch) return true;
+  if (draft.end >= program.first_output_instruction) {
+    return draft.end == program.first_output_instruction && program.outputs.size() > 1;
+  }
+  if (draft.keys.empty() || next.source == draft.source) return false;
+  // Values are numbered in the order of their instructions.
+  const uint32_t first_result = program.instructions[draft.begin].instruction.results(0);
+  const auto& operands = next.instruction.operands();
+  return !next.keys.empty() || *std::min_element(operands.begin(), operands.end()) < first_result;
+}
+
 // Appends the next instruction to `draft`, unless it must start a new stage.
 bool TryExtend(const Program& program, const ckks::Parameters& parameters, StageDraft& draft) {
   const EmittedInstruction& next = program.instructions[draft.end];
   std::vector<v1::KeySlice> keys = draft.keys;
-  for (const v1::KeySlice& key : next.keys) MergeKey(key, keys);
+  MergeKeys(next.keys, keys);
   if (draft.end > draft.begin &&
-      (next.is_per_batch != draft.is_per_batch ||
-       (!next.keys.empty() && !draft.keys.empty() && next.source != draft.source) ||
-       GetKeyBytes(parameters, keys) > program.max_key_bytes ||
+      (StartsOtherWork(program, draft) || GetKeyBytes(parameters, keys) > program.max_key_bytes ||
        draft.constants.size() + next.constants.size() > kMaxStageConstantCount)) {
     return false;
   }

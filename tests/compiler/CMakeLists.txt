@@ -1,0 +1,1 @@
+keylease_add_test(compiler keylease_compiler_support)

@@ -1,0 +1,105 @@
+// The parser and the cleartext reference.
+#include "compiler/reference.h"
+#include "tests/compiler/compiler_fixture.h"
+
+namespace keylease::compiler::test {
+namespace {
+
+void ExpectInvalid(const std::string& json, const std::string& fragment) {
+  ExpectError(ParseCircuit(json).status(), ErrorCode::kInvalidCircuit, {fragment});
+}
+
+TEST(ParseCircuit, RefusesMalformedText) {
+  ExpectInvalid("", "not valid JSON");
+  ExpectInvalid("{\"name\": \xff}", "error at byte 10");
+  ExpectInvalid("[]", "expected an object");
+  ExpectInvalid(std::string(100000, '['), "nested more than");
+  ExpectInvalid(R"({"name": "a", "name": "b"})", "\"name\" appears twice");
+  ExpectInvalid(R"({"name": "a", "max_error": 1e999})", "not valid JSON");
+}
+
+TEST(ParseCircuit, NamesTheInvalidSetting) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"({"name": "../x"})", "circuit name"},
+      {R"({"max_error": 0})", "must be positive"},
+      {R"({"max_error": "small"})", "must be a number"},
+      {R"({"max_eror": 1})", "\"max_eror\" is unknown"},
+      {R"({"outputs": []})", "\"outputs\" has 0 entries"},
+      {R"({"outputs": ["y"]})", "names \"y\""},
+      {R"({"outputs": ["x", "x"]})", "twice"},
+      {R"({"inputs": [{"name": "x", "length": 0, "min": 0, "max": 1}]})", "\"length\" is 0"},
+      {R"({"inputs": [{"name": "x", "length": 2, "min": 0}]})", "\"max\" is missing"},
+      {R"({"inputs": [{"name": "x", "length": 2, "min": [0, 3], "max": 1}]})", "element 1"},
+      {R"({"inputs": [{"name": "x", "length": 2, "min": [0], "max": 1}]})", "has 1 entries"},
+      {R"({"inputs": [{"name": "x\n", "length": 2, "min": 0, "max": 1}]})", "control character"},
+      {R"({"inputs": [{"name": "x", "length": 1, "min": 0, "max": 1, "type": "complex",
+                       "columns": ["a"]}]})",
+       "a record has 2 columns"}};
+  for (const auto& [overrides, fragment] : cases) {
+    ExpectInvalid(MakeChainJson(3, 0, 1, {}, Json::parse(overrides)), fragment);
+  }
+}
+
+TEST(ParseCircuit, NamesTheInvalidNode) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"([{"op": "relu"}])", "node \"n0\": \"op\" is \"relu\""},
+      {R"([{"op": "sum", "inputs": ["n0"]}])", "not an input or an earlier node"},
+      {R"([{"op": "add"}])", "\"constant\" is missing"},
+      {R"([{"op": "add", "inputs": ["x", "x"], "constant": 1}])", "\"constant\" is unknown"},
+      {R"([{"op": "sum"}, {"op": "add", "inputs": ["x", "n0"]}])", "has length 1"},
+      {R"([{"op": "rotate", "steps": 1.5}])", "must be an integer"},
+      {R"([{"op": "affine", "weights": [[1, 2, 3], [1, 2]]}])", "row 1 of \"weights\" has 2"},
+      {R"([{"op": "affine", "row_count": 1, "entries": [[0, 3, 1]]}])", "column is 3"},
+      {R"([{"op": "affine", "row_count": 1, "entries": [[0, 1, 1], [0, 1, 2]]}])", "twice"},
+      {R"([{"op": "rolling_sum", "window": 4}])", "integer from 1 to 3"},
+      {R"([{"op": "convolve", "kernel": [1, 1], "dilation": 3}])", "spans 4 elements"},
+      {R"([{"op": "polynomial", "coefficients": [1e31]}])", "magnitude must be at most"},
+      {R"([{"op": "sum_records"}])", "max_records"},
+      {R"([{"op": "switch_key", "target": "a"}, {"op": "sum"}])", "can only be an output"}};
+  for (const auto& [nodes, fragment] : cases) {
+    ExpectInvalid(MakeChainJson(3, 0, 1, Json::parse(nodes).get<std::vector<Json>>()), fragment);
+  }
+}
+
+TEST(ParseCircuit, RefusesToMixRecordsAndBatches) {
+  const Json sum = MakeNode("sum_records");
+  ExpectInvalid(MakeChainJson(3, 0, 1, {sum, MakeNode("add", {"x", "n0"})}, {{"max_records", 5}}),
+                "one row per batch");
+  ExpectInvalid(MakeChainJson(3, 0, 1, {sum}, {{"max_records", 5}, {"outputs", {"x", "n0"}}}),
+                "must be of one kind");
+}
+
+TEST(EvaluateCircuit, FollowsTheDefinitionOfEachOperation) {
+  const std::vector<std::pair<std::string, Records>> cases = {
+      {R"({"op": "subtract", "constant": [1, 1, 0, 0, 9]})", {0, 1, 3, 4, -4}},
+      {R"({"op": "multiply", "inputs": ["x", "x"]})", {1, 4, 9, 16, 25}},
+      {R"({"op": "rotate", "steps": 2})", {3, 4, 5, 1, 2}},
+      {R"({"op": "rotate", "steps": -6})", {5, 1, 2, 3, 4}},
+      {R"({"op": "rotate", "steps": 18446744073709551611})", {2, 3, 4, 5, 1}},
+      {R"({"op": "affine", "row_count": 2, "entries": [[1, 4, 2]], "bias": 1})", {1, 11}},
+      {R"({"op": "sum"})", {15}},
+      {R"({"op": "rolling_sum", "window": 3})", {6, 9, 12}},
+      {R"({"op": "convolve", "kernel": [1, 10], "dilation": 2})", {31, 42, 53}},
+      {R"({"op": "polynomial", "coefficients": [1, 0, 2]})", {3, 9, 19, 33, 51}}};
+  for (const auto& [node, expected] : cases) {
+    const Circuit circuit = MakeChain(5, 0, 5, {Json::parse(node)});
+    EXPECT_EQ(EvaluateCircuit(circuit, {{1, 2, 3, 4, 5}}).value()[0], expected) << node;
+  }
+  for (const auto& [name, expected] :
+       {std::pair("sigmoid", 0.7310585786), {"tanh", 0.7615941560}, {"exp", 2.7182818285}}) {
+    EXPECT_NEAR(EvaluateCircuit(MakeChain(1, 0, 5, {MakeNode(name)}), {{1}}).value()[0][0],
+                expected, 1e-9);
+  }
+}
+
+TEST(EvaluateCircuit, SumsComplexRecords) {
+  const Json overrides = Json::parse(R"({"max_records": 9,
+      "inputs": [{"name": "x", "length": 1, "type": "complex", "min": 0, "max": 9}]})");
+  const Circuit circuit =
+      MakeChain(1, 0, 9, {MakeNode("conjugate"), MakeNode("sum_records")}, overrides);
+  EXPECT_EQ(EvaluateCircuit(circuit, {{1, 2, 3, 4}}).value()[0], Records({4, -6}));
+  ExpectError(EvaluateCircuit(circuit, {{1, 2, 3}}).status(), ErrorCode::kInvalidInput);
+}
+
+}  // namespace
+}  // namespace keylease::compiler::test

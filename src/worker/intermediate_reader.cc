@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/digest.h"
 #include "common/generation_identity.h"
 #include "compiler/plan.h"
 
@@ -56,9 +57,9 @@ absl::Status IntermediateReader::Read(const v1::Task& task, const Program& progr
   for (const v1::IntermediateSource& source : task.intermediates()) {
     for (const uint32_t index : source.values()) {
       if (is_cancelled) return MakeError(ErrorCode::kCancelled, "the task was cancelled");
-      const absl::StatusOr<SharedValue> value = unreachable_addresses.contains(source.address())
-                                                    ? failure
-                                                    : ReadValue(task, program, source, index);
+      absl::StatusOr<v1::KeptValue> value = unreachable_addresses.contains(source.address())
+                                                ? failure
+                                                : ReadValue(task, program, source, index);
       if (!value.ok()) {
         // Reading on reports all losses at once, so that one round of recomputation suffices.
         if (IsRetryable(value.status())) unreachable_addresses.insert(source.address());
@@ -70,10 +71,10 @@ absl::Status IntermediateReader::Read(const v1::Task& task, const Program& progr
         break;
       }
       if (program.plan->is_batch_value[index]) {
-        KL_RETURN_IF_ERROR(AddBatchValue(program, **value, intermediates.batch_values));
-        parts[index].insert((*value)->part_index());
+        KL_RETURN_IF_ERROR(AddBatchValue(program, *value, intermediates.batch_values));
+        parts[index].insert(value->part_index());
       } else {
-        intermediates.chunk_values[index] = *value;
+        intermediates.chunk_values[index].Swap(value->mutable_value());
       }
     }
   }
@@ -81,10 +82,10 @@ absl::Status IntermediateReader::Read(const v1::Task& task, const Program& progr
   return CheckSumsAreComplete(task, program.plan->message, std::move(parts));
 }
 
-absl::StatusOr<SharedValue> IntermediateReader::ReadValue(const v1::Task& task,
-                                                          const Program& program,
-                                                          const v1::IntermediateSource& source,
-                                                          uint32_t value_index) const {
+absl::StatusOr<v1::KeptValue> IntermediateReader::ReadValue(const v1::Task& task,
+                                                            const Program& program,
+                                                            const v1::IntermediateSource& source,
+                                                            uint32_t value_index) const {
   const v1::Plan& plan = program.plan->message;
   const v1::JobHeader& header = task.header();
   const bool is_batch_value = program.plan->is_batch_value[value_index];
@@ -95,27 +96,25 @@ absl::StatusOr<SharedValue> IntermediateReader::ReadValue(const v1::Task& task,
   request.set_task_id(source.task_id());
   request.set_value_index(value_index);
 
-  SharedValue kept;
-  if (source.address() == own_address_) {
-    KL_ASSIGN_OR_RETURN(kept, values_.Read(request));
-  } else {
-    const PeerClient::Call call{source.address(),
-                                ciphertext_count * plan.values(value_index).wire_bytes(),
-                                environment_.value_threads.GetStopToken()};
-    KL_ASSIGN_OR_RETURN(v1::KeptValue received, environment_.peers.ReadValue(call, request));
-    kept = std::make_shared<const v1::KeptValue>(std::move(received));
+  const PeerClient::Call call{source.address(),
+                              ciphertext_count * plan.values(value_index).wire_bytes(),
+                              environment_.value_threads.GetStopToken()};
+  KL_ASSIGN_OR_RETURN(const SerializedValue serialized,
+                      source.address() == own_address_
+                          ? values_.Read(request)
+                          : environment_.peers.ReadValue(call, request));
+  v1::KeptValue kept;
+  if (ComputeDigest(*serialized.bytes) != serialized.digest ||
+      !kept.ParseFromString(*serialized.bytes)) {
+    return MakeError(ErrorCode::kDataLoss, "the value does not have its digest");
   }
-
-  const v1::EncryptedValue& value = kept->value();
-  if (kept->source().task_id() != source.task_id() || kept->source().value_index() != value_index ||
-      kept->job_id() != header.job_id() || value.plan_digest() != header.plan_digest() ||
+  const v1::EncryptedValue& value = kept.value();
+  if (kept.source().task_id() != source.task_id() || kept.source().value_index() != value_index ||
+      kept.job_id() != header.job_id() || value.plan_digest() != header.plan_digest() ||
       !IsSameGeneration(value.identity(), header.identity()) ||
-      (!is_batch_value && kept->part_index() != task.part_index()) ||
+      (!is_batch_value && kept.part_index() != task.part_index()) ||
       static_cast<uint32_t>(value.ciphertexts_size()) != ciphertext_count) {
     return MakeError(ErrorCode::kDataLoss, "the value belongs to another job, part or generation");
-  }
-  if (ComputeValueDigest(value) != kept->digest()) {
-    return MakeError(ErrorCode::kDataLoss, "the value does not have its digest");
   }
   return kept;
 }

@@ -13,7 +13,7 @@ namespace keylease::worker {
 
 struct Intermediates {
   // Still serialized, by value index.
-  std::map<uint32_t, SharedValue> chunk_values;
+  std::map<uint32_t, v1::EncryptedValue> chunk_values;
   // Summed over their sources.
   compiler::ValueMap batch_values;
   // The sources that could not be read, or whose values failed verification.
@@ -34,9 +34,9 @@ class IntermediateReader {
                     const std::atomic<bool>& is_cancelled, Intermediates& intermediates) const;
 
  private:
-  absl::StatusOr<SharedValue> ReadValue(const v1::Task& task, const Program& program,
-                                        const v1::IntermediateSource& source,
-                                        uint32_t value_index) const;
+  absl::StatusOr<v1::KeptValue> ReadValue(const v1::Task& task, const Program& program,
+                                          const v1::IntermediateSource& source,
+                                          uint32_t value_index) const;
 
   const Environment& environment_;
   const ValueStore& values_;

@@ -1,10 +1,9 @@
 #include "worker/key_transfer.h"
 
-#include <condition_variable>
 #include <mutex>
-#include <optional>
 
 #include "common/logging.h"
+#include "worker/pending_result.h"
 
 namespace keylease::worker {
 namespace {
@@ -28,9 +27,6 @@ uint64_t GetMissingBytes(const KeyTransfer& transfer) {
 
 // Verifies `bytes` as the next piece and makes it resident.
 absl::Status AppendPiece(std::string_view bytes, KeyTransfer& transfer) {
-  if (IsComplete(transfer)) {
-    return MakeError(ErrorCode::kDataLoss, "the source sent more segments than were requested");
-  }
   if (transfer.resident) return transfer.resident->AppendSegment(GetNextPiece(transfer), bytes);
   const KeyDescriptor& key = *transfer.target.key;
   KL_ASSIGN_OR_RETURN(transfer.resident, ckks::ResidentKey::Create(key.context, key.identity,
@@ -38,78 +34,76 @@ absl::Status AppendPiece(std::string_view bytes, KeyTransfer& transfer) {
   return absl::OkStatus();
 }
 
-// `range` starts at `range_offset` of the object. An earlier replica may have supplied its start.
-absl::Status AppendRange(std::string_view range, uint64_t range_offset, KeyTransfer& transfer) {
+// Appends the missing pieces that `range` contains. It starts at `range_offset` of the object, and
+// an earlier replica may have supplied its start.
+absl::Status AppendRange(std::string_view range, uint64_t range_offset, KeyTransfer& transfer,
+                         uint64_t& verified_bytes) {
   while (!IsComplete(transfer)) {
     const uint64_t begin = GetNextOffset(transfer) - range_offset;
     const uint64_t end =
         transfer.target.key->piece_offsets[GetNextPiece(transfer) + 1] - range_offset;
-    if (end > range.size()) return MakeError(ErrorCode::kDataLoss, "the key object is truncated");
+    if (end > range.size()) break;
     KL_RETURN_IF_ERROR(AppendPiece(range.substr(begin, end - begin), transfer));
-    transfer.traffic.store_bytes += end - begin;
+    verified_bytes += end - begin;
   }
   return absl::OkStatus();
 }
 
-void ReadFromPeer(PeerClient& peers, const std::stop_token& stop, KeyTransfer& transfer) {
+absl::Status ReadFromPeer(PeerClient& peers, const std::stop_token& stop, KeyTransfer& transfer) {
   v1::ReadKeyRequest request;
   request.set_key_digest(transfer.target.GetDigest());
   request.set_first_piece(GetNextPiece(transfer));
   request.set_last_piece(transfer.target.limb_count);
-  const absl::Status status =
-      peers.ReadKey({transfer.peer_address, GetMissingBytes(transfer), stop}, request,
-                    [&transfer](std::string_view piece) {
-                      KL_RETURN_IF_ERROR(AppendPiece(piece, transfer));
-                      transfer.traffic.peer_bytes += piece.size();
-                      return absl::OkStatus();
-                    });
-  if (status.ok() || HasErrorCode(status, ErrorCode::kOverloaded)) return;
-  LogEvent(LogLevel::kWarning, "peer_key_read_failed",
-           {{"peer", transfer.peer_address},
-            {"tenant", transfer.target.key->identity.tenant()},
-            {"error", status}});
+  KL_ASSIGN_OR_RETURN(
+      const std::string range,
+      peers.ReadKey({transfer.peer_address, GetMissingBytes(transfer), stop}, request));
+  return AppendRange(range, GetNextOffset(transfer), transfer, transfer.traffic.peer_bytes);
 }
 
 absl::Status ReadFromStores(store::StoreClient& stores, const std::stop_token& stop,
                             KeyTransfer& transfer) {
-  // Shared with the callbacks, which may outlive this call after a stop request.
-  struct Read {
+  // Shared with the verifier, which may outlive this call after a stop request.
+  struct Progress {
     std::mutex mutex;
-    std::condition_variable_any finished;
     KeyTransfer transfer;
     absl::Status verification;
-    std::optional<absl::Status> status;
   };
-  const auto read = std::make_shared<Read>();
-  read->transfer = transfer;
+  const auto progress = std::make_shared<Progress>();
+  progress->transfer = transfer;
   const uint64_t offset = GetNextOffset(transfer);
+  PendingResult<std::string> pending;
   stores.GetRangeAsync(
       transfer.target.key->entry.object(), offset, GetMissingBytes(transfer),
-      [read, offset](std::string_view range) {
-        const std::lock_guard lock(read->mutex);
-        read->verification = AppendRange(range, offset, read->transfer);
-        return read->verification.ok();
+      [progress, offset](std::string_view range) {
+        const std::lock_guard lock(progress->mutex);
+        KeyTransfer& shared = progress->transfer;
+        progress->verification = AppendRange(range, offset, shared, shared.traffic.store_bytes);
+        return IsComplete(shared);
       },
-      [read](const absl::StatusOr<std::string>& range) {
-        const std::lock_guard lock(read->mutex);
-        read->status = range.status();
-        read->finished.notify_one();
-      });
-  std::unique_lock lock(read->mutex);
-  if (!read->finished.wait(lock, stop, [&read] { return read->status.has_value(); })) {
-    return MakeError(ErrorCode::kCancelled, "the worker is stopping");
-  }
-  transfer = read->transfer;
+      pending.GetCallback());
+  const absl::Status status = pending.Wait(stop).status();
+  const std::lock_guard lock(progress->mutex);
+  transfer = progress->transfer;
+  // A late answer of a slow replica must not append segments after their lease has ended.
+  progress->transfer.target.limb_count = 0;
   const bool is_rejected =
-      HasErrorCode(*read->status, ErrorCode::kDataLoss) && !read->verification.ok();
-  return is_rejected ? read->verification : *read->status;
+      HasErrorCode(status, ErrorCode::kDataLoss) && !progress->verification.ok();
+  return is_rejected ? progress->verification : status;
 }
 
 }  // namespace
 
 absl::Status RunKeyTransfer(store::StoreClient& stores, PeerClient& peers,
                             const std::stop_token& stop, KeyTransfer& transfer) {
-  if (!transfer.peer_address.empty()) ReadFromPeer(peers, stop, transfer);
+  const absl::Status peer_status =
+      transfer.peer_address.empty() ? absl::OkStatus() : ReadFromPeer(peers, stop, transfer);
+  if (!peer_status.ok() && !HasErrorCode(peer_status, ErrorCode::kOverloaded)) {
+    peers.SuspendPeer(transfer.peer_address);
+    LogEvent(LogLevel::kWarning, "peer_key_read_failed",
+             {{"peer", transfer.peer_address},
+              {"tenant", transfer.target.key->identity.tenant()},
+              {"error", peer_status}});
+  }
   if (IsComplete(transfer)) return absl::OkStatus();
   absl::Status status = ReadFromStores(stores, stop, transfer);
   if (status.ok()) return status;

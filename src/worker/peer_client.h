@@ -2,20 +2,24 @@
 #pragma once
 
 #include <chrono>
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <stop_token>
 #include <string>
-#include <string_view>
 
-#include "common/rpc.h"
-#include "keylease/v1/peer.grpc.pb.h"
+#include "common/transport/frame_channel.h"
+#include "keylease/v1/peer.pb.h"
 
 namespace keylease::worker {
 
-// Keeps a bounded number of connections. Thread-safe.
+// A serialized v1::KeptValue, and the digest that its producer computed.
+struct SerializedValue {
+  transport::SharedBytes bytes;
+  std::string digest;
+};
+
+// Keeps connections to a bounded number of peers. The caller verifies what it reads. Thread-safe.
 class PeerClient {
  public:
   // Where to read, and how many bytes to expect, from which the timeout follows.
@@ -25,29 +29,28 @@ class PeerClient {
     std::stop_token stop;
   };
 
-  explicit PeerClient(TlsContext tls) : tls_(std::move(tls)) {}
+  explicit PeerClient(std::shared_ptr<transport::TlsCredentials> credentials)
+      : credentials_(std::move(credentials)) {}
 
-  // Passes each piece to `consume` and stops at its first error. A peer that was unreachable or
-  // sent a bad piece is not asked for keys again for a few seconds: the call fails at once.
-  absl::Status ReadKey(const Call& call, const v1::ReadKeyRequest& request,
-                       const std::function<absl::Status(std::string_view)>& consume);
+  // Fails at once with OVERLOADED while the peer is suspended.
+  absl::StatusOr<std::string> ReadKey(const Call& call, const v1::ReadKeyRequest& request);
+  absl::StatusOr<SerializedValue> ReadValue(const Call& call, const v1::ReadValueRequest& request);
 
-  // The caller verifies the value.
-  absl::StatusOr<v1::KeptValue> ReadValue(const Call& call, const v1::ReadValueRequest& request);
+  // Stops asking the peer for keys for a few seconds.
+  void SuspendPeer(const std::string& address);
 
  private:
   using Clock = std::chrono::steady_clock;
 
   struct Peer {
-    std::shared_ptr<v1::Peer::Stub> stub;
+    std::shared_ptr<transport::FrameChannel> channel;
     Clock::time_point last_use;
-    Clock::time_point skip_until;
+    Clock::time_point suspended_until;
   };
 
   Peer GetPeer(const std::string& address);
-  void SkipPeer(const std::string& address);
 
-  const TlsContext tls_;
+  const std::shared_ptr<transport::TlsCredentials> credentials_;
   std::mutex mutex_;
   std::map<std::string, Peer> peers_;  // Guarded by mutex_.
 };

@@ -1,72 +1,65 @@
 #include "worker/peer_service.h"
 
-#include <future>
-
 #include "absl/cleanup/cleanup.h"
+#include "worker/pending_result.h"
 
 namespace keylease::worker {
-namespace {
 
-// How long a value waits for a transfer buffer. Keys do not wait, because the stores have them too.
-constexpr std::chrono::milliseconds kValueBufferTimeout{2000};
-
-absl::Status MakeBusyError() {
-  return MakeError(ErrorCode::kOverloaded, "the worker's transfer buffers are in use");
+void PeerService::HandleRequest(transport::FrameConnection& connection,
+                                const transport::Frame& frame) {
+  v1::PeerResponse response;
+  const absl::StatusOr<transport::SharedBytes> payload = ReadPayload(frame.header, response);
+  if (!payload.ok()) *response.mutable_error() = ToErrorProto(payload.status());
+  connection.Send(frame.call_id, response.SerializeAsString(), payload.value_or(nullptr));
 }
 
-}  // namespace
-
-grpc::Status PeerService::ReadKey(grpc::ServerContext* context, const v1::ReadKeyRequest* request,
-                                  grpc::ServerWriter<v1::KeyPiece>* writer) {
-  const absl::Status status = Authorize(*context, {Role::kWorker}).status();
-  return ToGrpcStatus(status.ok() ? SendKey(*request, *writer) : status);
+absl::StatusOr<transport::SharedBytes> PeerService::ReadPayload(const std::string& request_bytes,
+                                                                v1::PeerResponse& response) {
+  v1::PeerRequest request;
+  if (!request.ParseFromString(request_bytes) ||
+      request.operation_case() == v1::PeerRequest::OPERATION_NOT_SET) {
+    return MakeError(ErrorCode::kInvalidArgument, "the request has no known operation");
+  }
+  if (request.has_read_key()) return ReadKey(request.read_key());
+  KL_ASSIGN_OR_RETURN(const SerializedValue value, values_.Read(request.read_value()));
+  response.set_digest(value.digest);
+  return value.bytes;
 }
 
-grpc::Status PeerService::ReadValue(grpc::ServerContext* context,
-                                    const v1::ReadValueRequest* request,
-                                    grpc::ServerWriter<v1::KeptValue>* writer) {
-  const absl::Status status = Authorize(*context, {Role::kWorker}).status();
-  return ToGrpcStatus(status.ok() ? SendValue(*request, *writer) : status);
-}
-
-absl::Status PeerService::SendKey(const v1::ReadKeyRequest& request,
-                                  grpc::ServerWriter<v1::KeyPiece>& writer) {
-  const auto promise = std::make_shared<std::promise<std::optional<KeyCache::PinnedKey>>>();
-  environment_.loop.Post([this, promise, &request] {
-    promise->set_value(keys_.PinForPeer(request.key_digest(), request.last_piece()));
+absl::StatusOr<transport::SharedBytes> PeerService::ReadKey(const v1::ReadKeyRequest& request) {
+  PendingResult<std::optional<KeyCache::PinnedKey>> pending;
+  environment_.loop.Post([this, request, done = pending.GetCallback()] {
+    done(keys_.PinForPeer(request.key_digest(), request.last_piece()));
   });
-  const std::optional<KeyCache::PinnedKey> pinned = promise->get_future().get();
-  if (!pinned) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::optional<KeyCache::PinnedKey> pinned, pending.Wait({}));
+  if (!pinned) return nullptr;
   const absl::Cleanup unpin = [this, lease_id = pinned->lease_id] {
     environment_.loop.Post([this, lease_id] { keys_.Release(lease_id); });
   };
 
-  // The last segment is the largest.
-  const uint64_t buffer_bytes =
-      kTransferCopyCount * pinned->key->GetSegmentBytes(pinned->limb_count);
-  if (!transfer_budget_.TryAcquire(buffer_bytes)) return MakeBusyError();
-  const absl::Cleanup release = [&] { transfer_budget_.Release(buffer_bytes); };
-  for (uint32_t index = request.first_piece(); index <= pinned->limb_count; ++index) {
-    v1::KeyPiece piece;
-    if (index == 0) {
-      piece.set_content(pinned->key->GetHeaderBytes());
-    } else {
-      KL_ASSIGN_OR_RETURN(*piece.mutable_content(), pinned->key->SerializeSegment(index));
-    }
-    if (!writer.Write(piece)) break;
+  const ckks::ResidentKey& key = *pinned->key;
+  const uint32_t first_segment = std::max(request.first_piece(), 1U);
+  uint64_t byte_count = key.GetHeaderBytes().size();
+  for (uint32_t index = first_segment; index <= pinned->limb_count; ++index) {
+    byte_count += key.GetSegmentBytes(index);
   }
-  return absl::OkStatus();
-}
-
-absl::Status PeerService::SendValue(const v1::ReadValueRequest& request,
-                                    grpc::ServerWriter<v1::KeptValue>& writer) {
-  KL_ASSIGN_OR_RETURN(const uint64_t value_bytes, values_.GetSize(request));
-  const uint64_t buffer_bytes = kTransferCopyCount * value_bytes;
-  if (!transfer_budget_.TryAcquire(buffer_bytes, kValueBufferTimeout)) return MakeBusyError();
-  const absl::Cleanup release = [&] { transfer_budget_.Release(buffer_bytes); };
-  KL_ASSIGN_OR_RETURN(const SharedValue value, values_.Read(request));
-  writer.Write(*value);
-  return absl::OkStatus();
+  const uint64_t buffer_bytes = kTransferCopyCount * byte_count;
+  if (!transfer_budget_.TryAcquire(buffer_bytes)) {
+    return MakeError(ErrorCode::kOverloaded, "the worker's transfer buffers are in use");
+  }
+  // The charge lasts until the connection has sent the payload.
+  const std::shared_ptr<std::string> payload(new std::string,
+                                             [this, buffer_bytes](const std::string* bytes) {
+                                               delete bytes;
+                                               transfer_budget_.Release(buffer_bytes);
+                                             });
+  payload->reserve(byte_count);
+  if (request.first_piece() == 0) payload->append(key.GetHeaderBytes());
+  for (uint32_t index = first_segment; index <= pinned->limb_count; ++index) {
+    KL_ASSIGN_OR_RETURN(const std::string segment, key.SerializeSegment(index));
+    payload->append(segment);
+  }
+  return payload;
 }
 
 }  // namespace keylease::worker

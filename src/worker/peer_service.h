@@ -1,14 +1,13 @@
 // Serves resident keys and kept values to other workers.
 #pragma once
 
-#include "keylease/v1/peer.grpc.pb.h"
+#include "common/transport/frame_connection.h"
 #include "worker/key_cache.h"
 #include "worker/value_store.h"
 
 namespace keylease::worker {
 
-// Handlers run on gRPC's threads and wait for the loop, so the server must stop before the loop.
-class PeerService final : public v1::Peer::Service {
+class PeerService {
  public:
   PeerService(const Environment& environment, KeyCache& keys, const ValueStore& values)
       : environment_(environment),
@@ -16,19 +15,19 @@ class PeerService final : public v1::Peer::Service {
         values_(values),
         transfer_budget_(environment.options.transfer_bytes) {}
 
-  grpc::Status ReadKey(grpc::ServerContext* context, const v1::ReadKeyRequest* request,
-                       grpc::ServerWriter<v1::KeyPiece>* writer) override;
-  grpc::Status ReadValue(grpc::ServerContext* context, const v1::ReadValueRequest* request,
-                         grpc::ServerWriter<v1::KeptValue>* writer) override;
+  // Runs on the connection's thread and waits for the loop, so the server must stop before the
+  // loop.
+  void HandleRequest(transport::FrameConnection& connection, const transport::Frame& frame);
 
  private:
-  absl::Status SendKey(const v1::ReadKeyRequest& request, grpc::ServerWriter<v1::KeyPiece>& writer);
-  absl::Status SendValue(const v1::ReadValueRequest& request,
-                         grpc::ServerWriter<v1::KeptValue>& writer);
+  absl::StatusOr<transport::SharedBytes> ReadPayload(const std::string& request_bytes,
+                                                     v1::PeerResponse& response);
+  absl::StatusOr<transport::SharedBytes> ReadKey(const v1::ReadKeyRequest& request);
 
   const Environment& environment_;
   KeyCache& keys_;
   const ValueStore& values_;
+  // For keys. A value is sent from the memory in which it is kept.
   TransferBudget transfer_budget_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/digest.h"
 #include "common/format_version.h"
 #include "compiler/plan.h"
 
@@ -20,8 +21,8 @@ TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
 
 absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
   inputs_ = std::move(inputs);
-  for (const auto& [index, kept] : inputs_.intermediates.chunk_values) {
-    serialized_values_[index] = &kept->value();
+  for (const auto& [index, value] : inputs_.intermediates.chunk_values) {
+    serialized_values_[index] = &value;
   }
   if (task_.has_input()) {
     KL_ASSIGN_OR_RETURN(input_part_,
@@ -148,8 +149,13 @@ absl::Status TaskExecution::Advance() {
 }
 
 TaskOutputs TaskExecution::TakeOutputs() {
-  for (v1::KeptValue& kept : kept_values_) kept.set_digest(ComputeValueDigest(kept.value()));
-  return {result_.SerializeAsString(), std::move(kept_values_)};
+  TaskOutputs outputs{result_.SerializeAsString()};
+  for (v1::KeptValue& kept : kept_values_) {
+    const auto bytes = std::make_shared<const std::string>(kept.SerializeAsString());
+    outputs.kept_values[kept.source().value_index()] = {bytes, ComputeDigest(*bytes)};
+    kept = {};
+  }
+  return outputs;
 }
 
 absl::StatusOr<ckks::BoundKey> TaskExecution::GetKey(const v1::KeySlice& slice) {

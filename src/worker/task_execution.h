@@ -25,7 +25,7 @@ struct TaskInputs {
 struct TaskOutputs {
   // The serialized v1::JobPart. Empty unless the task has the plan's last stage.
   std::string result;
-  std::vector<v1::KeptValue> kept_values;
+  KeptValues kept_values;
 };
 
 // Performs no I/O and never blocks. Not thread-safe. The references must outlive it.

@@ -49,7 +49,7 @@ struct TaskRunner::Task {
   bool is_computing = false;
   std::unique_ptr<TaskExecution> execution;
   size_t next_step_index = 0;
-  std::vector<v1::KeptValue> kept_values;
+  KeptValues kept_values;
   TaskTracer::Clock::duration compute_time{};
 };
 
@@ -196,8 +196,13 @@ void TaskRunner::Compute(const TaskPointer& task) {
   ThreadPool& threads = environment_.compute_threads;
   absl::Status status;
   if (!task->execution && !task->is_ended) {
+    ckks::ParallelFor parallel_for;
+    const ckks::Parameters& parameters = task->program.keyset->GetContext()->GetParameters();
+    if (environment_.options.GetTaskThreadCount(parameters) > 1) {
+      parallel_for = std::bind_front(&ThreadPool::RunInParallel, &threads);
+    }
     task->execution = std::make_unique<TaskExecution>(task->request, task->program, task->schedule,
-                                                      task->is_ended, nullptr);
+                                                      task->is_ended, std::move(parallel_for));
     status = task->execution->SetInputs(std::move(task->inputs));
   }
   bool is_preempted = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ckks/evaluator.h"
 #include "common/byte_size.h"
 #include "compiler/plan.h"
 #include "worker/transfer_budget.h"
@@ -144,12 +145,22 @@ class ScheduleBuilder {
       }
       added_bytes += SumMemoryBytes(plan_.stages(step.stages.front()).input_values()) +
                      SumMemoryBytes(plan_.stages(step.stages.back()).output_values());
-      step_bytes = std::max(step_bytes, peak_bytes + added_bytes);
+      step_bytes = std::max(step_bytes, peak_bytes + added_bytes + CountHelperBytes(step));
     }
     const uint64_t idle_chunk_count =
         schedule_.is_streamed && schedule_.chunk_count > 0 ? schedule_.chunk_count - 1 : 0;
     schedule_.scratch_bytes = step_bytes + idle_chunk_count * live_bytes + CountInputBytes();
     return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
+  }
+
+  // The scratch space of the threads besides the one that Stage.workspace_bytes includes.
+  uint64_t CountHelperBytes(const Step& step) const {
+    const ckks::Parameters& parameters = program_.keyset->GetContext()->GetParameters();
+    uint32_t limb_count = 0;
+    for (const KeyRequirement& key : step.keys) limb_count = std::max(limb_count, key.limb_count);
+    return ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size(),
+                                   options_.GetTaskThreadCount(parameters)) -
+           ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size());
   }
 
   void GroupStages(Strategy strategy) {
@@ -234,6 +245,8 @@ class ScheduleBuilder {
         is_counted[value] = true;
       }
     }
+    // Kept values exist twice while they are serialized.
+    for (const uint32_t value : task_.kept_values()) byte_count += GetSerializedBytes(value);
     for (const v1::PlanValue& value : plan_.values()) {
       if (value.is_summed_over_batch()) byte_count += 2 * value.memory_bytes();
     }

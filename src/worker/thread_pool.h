@@ -26,6 +26,10 @@ class ThreadPool {
   // Whether a function of a lower rank is waiting for a thread.
   bool HasWorkBefore(uint64_t rank) const;
 
+  // Calls body(index) for each index in [0, count), on the calling thread and on the threads that
+  // are idle now. Returns when all calls have returned.
+  void RunInParallel(size_t count, const std::function<void(size_t)>& body);
+
   // Functions that block must return when this is triggered.
   std::stop_token GetStopToken() const { return stop_source_.get_token(); }
 
@@ -36,9 +40,13 @@ class ThreadPool {
   void Run();
 
   std::stop_source stop_source_;
+
+  // Guards the next two members.
   mutable std::mutex mutex_;
+  std::multimap<uint64_t, std::function<void()>> queue_;
+  size_t idle_count_ = 0;
+
   std::condition_variable changed_;
-  std::multimap<uint64_t, std::function<void()>> queue_;  // Guarded by mutex_.
   std::vector<std::jthread> threads_;
 };
 

@@ -7,30 +7,27 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "keylease/v1/peer.pb.h"
 #include "worker/workspace.h"
 
 namespace keylease::worker {
 
-using SharedValue = std::shared_ptr<const v1::KeptValue>;
-
-// The digest that v1::KeptValue carries.
-std::string ComputeValueDigest(const v1::EncryptedValue& value);
+// By value index.
+using KeptValues = std::map<uint32_t, SerializedValue>;
 
 // Values stay in the workspace until a task needs the memory, and then move to files. So they never
 // block their own consumers, and a sum over more parts than fit in memory still completes. The
 // files are a cache: they are not synchronized, and a restart deletes them.
 //
-// GetSize and Read are thread-safe. The other methods are for the loop.
+// Read is thread-safe. The other methods are for the loop.
 class ValueStore {
  public:
   ValueStore(Workspace& workspace, std::filesystem::path spill_directory);
 
   // Takes over `lease_id`, the workspace lease that covers `values`.
-  void Keep(uint64_t task_id, const v1::GenerationIdentity& identity,
-            std::vector<v1::KeptValue> values, LeaseId lease_id);
+  void Keep(uint64_t task_id, const v1::GenerationIdentity& identity, KeptValues values,
+            LeaseId lease_id);
 
   // Frees the memory of one task's values. Returns false if none are in memory.
   bool SpillOne();
@@ -38,26 +35,19 @@ class ValueStore {
   void Drop(uint64_t task_id);
   void DropIf(const std::function<bool(const v1::GenerationIdentity&)>& predicate);
 
-  // These return NOT_FOUND for an unknown or lost value. The reader verifies the digest.
-  absl::StatusOr<uint64_t> GetSize(const v1::ReadValueRequest& request) const;
-  absl::StatusOr<SharedValue> Read(const v1::ReadValueRequest& request) const;
+  // Returns NOT_FOUND for an unknown or lost value. The reader verifies the digest.
+  absl::StatusOr<SerializedValue> Read(const v1::ReadValueRequest& request) const;
 
  private:
-  struct Value {
-    // Null once it has been spilled.
-    SharedValue content;
-    uint64_t byte_count = 0;
-  };
-
   struct TaskValues {
     v1::GenerationIdentity identity;
-    // By value index.
-    std::map<uint32_t, Value> values;
+    // The bytes are null once they have been spilled.
+    KeptValues values;
     // Absent once the values have been spilled.
     std::optional<LeaseId> lease_id;
   };
 
-  absl::StatusOr<Value> FindValue(const v1::ReadValueRequest& request) const;
+  std::optional<SerializedValue> FindValue(const v1::ReadValueRequest& request) const;
   std::filesystem::path GetSpillPath(uint64_t task_id, uint32_t value_index) const;
 
   Workspace& workspace_;

@@ -10,6 +10,8 @@
 #include "common/coordinator_link.h"
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "common/transport/shared_port_server.h"
+#include "common/transport/socket.h"
 #include "store/quorum_client.h"
 #include "worker/peer_service.h"
 #include "worker/prefetcher.h"
@@ -37,11 +39,12 @@ uint64_t GenerateIncarnation() {
 class WorkerNode final : public Node {
  public:
   WorkerNode(const v1::NodeConfig& config, const WorkerOptions& options, const TlsContext& tls,
+             const std::shared_ptr<transport::TlsCredentials>& credentials,
              std::shared_ptr<store::StoreClient> stores)
       : description_(config.node()),
         options_(options),
         stores_(std::move(stores)),
-        peers_(tls),
+        peers_(credentials),
         compute_threads_("compute", options.thread_count),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         link_(tls, GetCoordinatorAddresses(config, config.node().cell()),
@@ -58,9 +61,15 @@ class WorkerNode final : public Node {
     stores_ = nullptr;
   }
 
-  absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
+  absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls, FileDescriptor listener,
+                     const std::shared_ptr<transport::TlsCredentials>& credentials) {
     stores_->SetGroups(GetStoreGroups(config));
-    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {&peer_service_}));
+    const auto handle_request = [this](const auto& connection, const transport::Frame& request) {
+      peer_service_.HandleRequest(*connection, request);
+    };
+    KL_ASSIGN_OR_RETURN(server_, transport::SharedPortServer::Start(
+                                     config, tls, *this, {}, std::move(listener),
+                                     {credentials, {Role::kWorker}, handle_request}));
     loop_.PostPeriodically(kMetricsInterval, [this] { UpdateMetrics(); });
     loop_.Start();
     link_.Start();
@@ -221,7 +230,7 @@ class WorkerNode final : public Node {
   Prefetcher prefetcher_{environment_, caches_, tasks_};
   PeerService peer_service_{environment_, caches_.keys, caches_.values};
   Link link_;
-  std::unique_ptr<NodeServer> server_;
+  std::unique_ptr<transport::SharedPortServer> server_;
 };
 
 }  // namespace
@@ -237,8 +246,12 @@ absl::StatusOr<std::unique_ptr<Node>> StartWorkerWithStores(
     const v1::NodeConfig& config, std::shared_ptr<store::StoreClient> stores) {
   KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  auto node = std::make_unique<WorkerNode>(config, options, tls, std::move(stores));
-  KL_RETURN_IF_ERROR(node->Start(config, tls));
+  KL_ASSIGN_OR_RETURN(const auto credentials, transport::TlsCredentials::Load(config.tls()));
+  // The port is bound first, so that a second process never touches the data directory.
+  KL_ASSIGN_OR_RETURN(auto listener,
+                      transport::ListenOnAddress(GetBindAddress(config, config.node().address())));
+  auto node = std::make_unique<WorkerNode>(config, options, tls, credentials, std::move(stores));
+  KL_RETURN_IF_ERROR(node->Start(config, tls, std::move(listener), credentials));
   return node;
 }
 

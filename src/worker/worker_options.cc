@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/numbers.h"
 #include "common/status.h"
 
 namespace keylease::worker {
@@ -27,8 +28,14 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
     KL_ASSIGN_OR_RETURN(options.key_storage, ckks::ParseKeyStorage(value));
     return absl::OkStatus();
   }
+  if (name == "worker.min_parallel_ring_degree" &&
+      absl::SimpleAtoi(value, &options.min_parallel_ring_degree)) {
+    return absl::OkStatus();
+  }
   return MakeError(ErrorCode::kInvalidArgument,
-                   fmt::format("unknown tuning entry '{}'; workers have worker.key_storage", name));
+                   fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME "
+                               "and worker.min_parallel_ring_degree=INTEGER",
+                               name, value));
 }
 
 }  // namespace

@@ -12,6 +12,11 @@ struct WorkerOptions {
   // Tuning entries that start with "worker." belong to the worker; an unknown one is an error.
   static absl::StatusOr<WorkerOptions> FromConfig(const v1::NodeConfig& config);
 
+  // The threads over which one task may spread its limbs while they are idle.
+  uint32_t GetTaskThreadCount(const ckks::Parameters& parameters) const {
+    return parameters.GetRingDegree() >= min_parallel_ring_degree ? thread_count : 1;
+  }
+
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
   uint32_t thread_count = 0;
@@ -27,6 +32,9 @@ struct WorkerOptions {
 
   // "worker.key_storage".
   ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
+  // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
+  // work; see journal/worker-execution.md.
+  size_t min_parallel_ring_degree = 8192;
 };
 
 }  // namespace keylease::worker

@@ -1,41 +1,35 @@
 // A key of the wrong step, tenant or generation is never used, wherever it comes from (P1).
 #include <gmock/gmock.h>
 
-#include "keylease/v1/peer.grpc.pb.h"
+#include "common/transport/frame_server.h"
+#include "common/transport/socket.h"
 #include "tests/worker/test_worker.h"
-#include "worker/keyset.h"
+#include "worker/peer_client.h"
 
 namespace keylease::test {
 namespace {
 
-// Answers every request with the pieces of one key object.
-class FixedPeer final : public v1::Peer::Service {
+std::shared_ptr<transport::TlsCredentials> IssueCredentials(const TestAuthority& authority,
+                                                            Role role) {
+  return transport::TlsCredentials::Load(authority.IssueFiles(role, "test")).value();
+}
+
+// Answers every request with `payload`, or never if that is null.
+class FixedPeer {
  public:
-  FixedPeer(const TestAuthority& authority, std::string object, std::vector<uint64_t> piece_offsets)
-      : object_(std::move(object)),
-        piece_offsets_(std::move(piece_offsets)),
-        server_(
-            authority.IssueContext(Role::kWorker, "peer").StartServer(address_, {this}).value()) {}
-  ~FixedPeer() override { StopServer(*server_); }
+  FixedPeer(const TestAuthority& authority, const transport::SharedBytes& payload)
+      : server_(transport::ListenOnAddress(address_).value(),
+                {IssueCredentials(authority, Role::kWorker),
+                 {Role::kWorker},
+                 [payload](const auto& connection, const transport::Frame& request) {
+                   if (payload) connection->Send(request.call_id, "", payload);
+                 }}) {}
 
   const std::string& GetAddress() const { return address_; }
 
-  grpc::Status ReadKey(grpc::ServerContext* /*context*/, const v1::ReadKeyRequest* request,
-                       grpc::ServerWriter<v1::KeyPiece>* writer) override {
-    for (uint32_t index = request->first_piece(); index <= request->last_piece(); ++index) {
-      v1::KeyPiece piece;
-      piece.set_content(
-          object_.substr(piece_offsets_[index], piece_offsets_[index + 1] - piece_offsets_[index]));
-      writer->Write(piece);
-    }
-    return grpc::Status::OK;
-  }
-
  private:
-  const std::string object_;
-  const std::vector<uint64_t> piece_offsets_;
   const std::string address_ = PickLoopbackAddress();
-  const std::unique_ptr<grpc::Server> server_;
+  const transport::FrameServer server_;
 };
 
 enum class WrongKey { kStep, kTenant, kGeneration };
@@ -61,13 +55,6 @@ class KeyIdentityTest : public WorkerTest, public testing::WithParamInterface<Wr
   std::string SpliceObjects() {
     return ReadObject(GetRightEntry()).substr(0, GetRightEntry().header_size()) +
            ReadObject(GetWrongEntry()).substr(GetWrongEntry().header_size());
-  }
-
-  static std::vector<uint64_t> GetPieceOffsets(const TestTenant& owner,
-                                               const v1::ManifestEntry& entry) {
-    return worker::Keyset::Parse(owner.GetManifest().SerializeAsString(), ckks::kDefaultKeyStorage)
-        ->FindKey(entry.slice())
-        ->key->piece_offsets;
   }
 
   v1::TaskResult RunVictimTask(TestWorker& worker) {
@@ -97,10 +84,9 @@ TEST_P(KeyIdentityTest, InEveryReplicaFailsTheTask) {
 }
 
 TEST_P(KeyIdentityTest, OnAPeerIsReplacedFromTheStores) {
-  const FixedPeer wrong_peer(authority_, ReadObject(GetWrongEntry()),
-                             GetPieceOffsets(GetOwner(), GetWrongEntry()));
-  const FixedPeer splicing_peer(authority_, SpliceObjects(),
-                                GetPieceOffsets(victim_, GetRightEntry()));
+  const FixedPeer wrong_peer(authority_,
+                             std::make_shared<std::string>(ReadObject(GetWrongEntry())));
+  const FixedPeer splicing_peer(authority_, std::make_shared<std::string>(SpliceObjects()));
   for (const FixedPeer* peer : {&wrong_peer, &splicing_peer}) {
     const TestJob job = victim_.CreateJob(kRecordCount);
     v1::Task task = victim_.CreateTask(job);
@@ -164,24 +150,28 @@ TEST_F(PeerTest, TakesWhatAPeerHasAndTheRestFromTheStores) {
   }
 }
 
-TEST_F(PeerTest, FallsBackToTheStoresIfThePeerHasStopped) {
-  const std::string address = StartWorker().GetAddress();
+TEST_F(PeerTest, FallsBackToTheStoresIfThePeerHasStoppedOrHangs) {
+  const std::string stopped_address = StartWorker().GetAddress();
   workers_.clear();
+  const FixedPeer hanging_peer(authority_, nullptr);
   const TestJob job = tenant_.CreateJob(kRecordCount);
-  v1::Task task = tenant_.CreateTask(job);
-  *task.add_key_sources() = tenant_.MakeKeySource(address);
-  tenant_.ExpectCorrect(job, {StartWorker().RunTask(task)});
+  for (const std::string& address : {stopped_address, hanging_peer.GetAddress()}) {
+    v1::Task task = tenant_.CreateTask(job);
+    *task.add_key_sources() = tenant_.MakeKeySource(address);
+    tenant_.ExpectCorrect(job, {StartWorker().RunTask(task)});
+  }
 }
 
 TEST_F(PeerTest, ServesOnlyWorkers) {
   TestWorker& worker = StartWorker();
-  for (const Role role : {Role::kTenant, Role::kGateway, Role::kOperator}) {
-    const auto stub = v1::Peer::NewStub(
-        authority_.IssueContext(role, "caller").CreateChannel(worker.GetAddress(), Role::kWorker));
-    grpc::ClientContext key_context;
-    EXPECT_EQ(stub->ReadKey(&key_context, {})->Finish().error_code(), grpc::PERMISSION_DENIED);
-    grpc::ClientContext value_context;
-    EXPECT_EQ(stub->ReadValue(&value_context, {})->Finish().error_code(), grpc::PERMISSION_DENIED);
+  const v1::Task head = tenant_.CreateTask(tenant_.CreateJob(1), 0, 0, 1);
+  worker.RunTask(head);
+  v1::ReadValueRequest request;
+  request.set_task_id(head.task_id());
+  request.set_value_index(head.kept_values(0));
+  for (const Role role : {Role::kWorker, Role::kTenant, Role::kGateway, Role::kOperator}) {
+    worker::PeerClient client(IssueCredentials(authority_, role));
+    EXPECT_EQ(client.ReadValue({worker.GetAddress()}, request).ok(), role == Role::kWorker);
   }
 }
 

@@ -14,8 +14,18 @@ namespace {
 // Every instruction set transforms and reduces integers up to this magnitude at full speed.
 constexpr double kDigitBase = 0x1p49;
 
-size_t GetPlaintextLimbSize(size_t period_length) {
+enum class Form { kFull, kCompact };
+
+size_t GetTransformSize(size_t period_length) {
   return std::max(2 * period_length, kMinRingDegree);
+}
+
+// Removes the floating-point error from m(X) = m(1 / X), which holds for real slots.
+void EnforceSymmetry(std::vector<double>& coefficients) {
+  const size_t count = coefficients.size();
+  coefficients[count / 2] = 0;
+  for (size_t index = 1; index < count / 2; ++index)
+    coefficients[count - index] = -coefficients[index];
 }
 
 // Rounds to nearest, for magnitudes up to 2^51, without a library call.
@@ -59,7 +69,8 @@ void TransformDigits(const LimbKernels& kernels, const std::vector<std::vector<i
 
 template <typename Value>
 absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Value> values,
-                                      size_t period_length, const EncodingOptions& options) {
+                                      size_t period_length, Form form,
+                                      const EncodingOptions& options) {
   const Parameters& parameters = context.GetParameters();
   KL_RETURN_IF_ERROR(parameters.ValidateLimbCount(options.limb_count));
   KL_RETURN_IF_ERROR(ValidateScale(options.scale));
@@ -82,12 +93,18 @@ absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Va
         "half the modulus of {:.1f} bits at limb_count {}",
         options.scale, magnitude, modulus_bits, options.limb_count);
   }
-  const size_t limb_size = GetPlaintextLimbSize(period_length);
-  const auto digits = SplitIntoDigits(coefficients, magnitude, limb_size);
+  if (form == Form::kCompact) EnforceSymmetry(coefficients);
+  const size_t transform_size = GetTransformSize(period_length);
+  const size_t limb_size = form == Form::kCompact ? transform_size / 2 : transform_size;
+  const auto digits = SplitIntoDigits(coefficients, magnitude, transform_size);
   Plaintext plaintext{Polynomial(limb_size, options.limb_count, options.basis), options.scale};
+  const Block scratch(transform_size * sizeof(uint64_t));
   for (size_t index = 0; index < plaintext.polynomial.GetTotalLimbCount(); ++index) {
+    uint64_t* limb = plaintext.polynomial.GetLimb(index).data();
     TransformDigits(context.GetKernels(index, options.limb_count), digits,
-                    std::min(magnitude, kDigitBase), plaintext.polynomial.GetLimb(index));
+                    std::min(magnitude, kDigitBase),
+                    {form == Form::kCompact ? scratch.GetData() : limb, transform_size});
+    if (form == Form::kCompact) std::copy_n(scratch.GetData(), limb_size, limb);
   }
   return plaintext;
 }
@@ -102,12 +119,12 @@ absl::Status ValidateScale(double scale) {
 absl::StatusOr<Plaintext> Encode(const Context& context,
                                  std::span<const std::complex<double>> values,
                                  const EncodingOptions& options) {
-  return EncodeSlots(context, values, context.GetParameters().GetSlotCount(), options);
+  return EncodeSlots(context, values, context.GetParameters().GetSlotCount(), Form::kFull, options);
 }
 
 absl::StatusOr<Plaintext> Encode(const Context& context, std::span<const double> values,
                                  const EncodingOptions& options) {
-  return EncodeSlots(context, values, context.GetParameters().GetSlotCount(), options);
+  return EncodeSlots(context, values, context.GetParameters().GetSlotCount(), Form::kFull, options);
 }
 
 absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const double> period,
@@ -115,14 +132,15 @@ absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const
   if (!std::has_single_bit(period.size())) {
     return MakeArgumentError("period length {} is not a power of two", period.size());
   }
-  if (period.size() > 1) return EncodeSlots(context, period, period.size(), options);
+  if (period.size() > 1)
+    return EncodeSlots(context, period, period.size(), Form::kCompact, options);
   const double doubled[] = {period[0], period[0]};
   return EncodePeriodic(context, doubled, options);
 }
 
 size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, size_t limb_count,
                          Basis basis) {
-  return std::min(GetPlaintextLimbSize(period_length), parameters.GetRingDegree()) *
+  return std::min(GetTransformSize(period_length), parameters.GetRingDegree()) / 2 *
          CountTotalLimbs(limb_count, basis) * sizeof(uint64_t);
 }
 

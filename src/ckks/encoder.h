@@ -15,8 +15,9 @@ namespace keylease::ckks {
 inline constexpr double kEncoderRelativeError = 0x1p-46;
 
 struct Plaintext {
-  // If its limb size is below N, the plaintext is compact: each residue stands for a run of equal
-  // residues. Only the evaluator reads compact plaintexts.
+  // If its limb size is below N, the plaintext is compact. Real slots make a limb symmetric, so it
+  // holds the first half only, and periodic slots make runs of equal residues, of which it holds
+  // one each. Only the evaluator reads compact plaintexts.
   Polynomial polynomial;
   double scale = 0;
 };
@@ -39,12 +40,12 @@ absl::StatusOr<Plaintext> Encode(const Context& context, std::span<const double>
                                  const EncodingOptions& options);
 
 // Repeats `period`, whose length is a power of two, over all slots. Only 2 * period.size()
-// coefficients are nonzero and rounded. The plaintext is compact: its memory and encoding time are
-// those of a ring of that degree, or of kMinRingDegree if that is larger.
+// coefficients are nonzero and rounded. The plaintext is compact, with period.size() residues per
+// limb, or kMinRingDegree / 2 if that is larger.
 absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const double> period,
                                          const EncodingOptions& options);
 
-// The memory of a plaintext from EncodePeriodic. For Encode, `period_length` is the slot count.
+// The memory of a plaintext from EncodePeriodic.
 size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, size_t limb_count,
                          Basis basis);
 

@@ -230,7 +230,7 @@ absl::Status Evaluator::AddPlaintextInPlace(Ciphertext& target, const Plaintext&
     const ProductTerm term =
         MakeProductTerm(*context_, plaintext, index, limb_count, factors.GetData(), nullptr);
     uint64_t* limb = target.polynomials[0].GetLimb(index).data();
-    kernels.SumProducts({&term, 1, 1, {limb}, {limb}}, 0, degree);
+    kernels.SumProducts({&term, 1, 1, {limb}, {limb}}, 0, degree / 2);
   }
   return absl::OkStatus();
 }
@@ -303,7 +303,8 @@ absl::StatusOr<Ciphertext> Evaluator::SumProducts(
       });
       uint64_t* const outputs[] = {result.polynomials[lower].GetLimb(index).data(),
                                    result.polynomials[upper].GetLimb(index).data()};
-      SumManyProducts(kernels, terms, {outputs, upper - lower + 1}, 0, context_->GetRingDegree());
+      SumManyProducts(kernels, terms, {outputs, upper - lower + 1}, 0,
+                      context_->GetRingDegree() / 2);
     }
   });
   return result;
@@ -325,11 +326,11 @@ absl::StatusOr<Ciphertext> Evaluator::Multiply(const Ciphertext& left,
     const auto get_limb = [index](auto& ciphertext, size_t polynomial_index) {
       return ciphertext.polynomials[polynomial_index].GetLimb(index).data();
     };
-    const ProductTerm lower{get_limb(left, 0), 0, {get_limb(right, 0), get_limb(right, 1)}};
-    const ProductTerm upper{get_limb(left, 1), 0, {get_limb(right, 0), get_limb(right, 1)}};
+    const ProductTerm lower{get_limb(left, 0), {get_limb(right, 0), get_limb(right, 1)}};
+    const ProductTerm upper{get_limb(left, 1), {get_limb(right, 0), get_limb(right, 1)}};
     uint64_t* middle = get_limb(result, 1);
-    for (size_t begin = 0; begin < degree; begin += tile_size) {
-      const size_t end = begin + tile_size;
+    for (size_t begin = 0; begin < degree / 2; begin += tile_size / 2) {
+      const size_t end = begin + tile_size / 2;
       kernels.SumProducts({&lower, 1, 2, {}, {get_limb(result, 0), middle}}, begin, end);
       kernels.SumProducts({&upper, 1, 2, {middle}, {middle, get_limb(result, 2)}}, begin, end);
     }

@@ -17,6 +17,7 @@ namespace {
 // A distinct key of the terms, or the unrotated input if `key` is null.
 struct Rotation {
   const BoundKey* key;
+  // Within the source tile.
   std::vector<uint16_t> source_indices;
   // By source tile: the tile of the result that it becomes.
   std::vector<size_t> target_tiles;
@@ -50,6 +51,7 @@ Rotation MakeRotation(const BoundKey* key, size_t degree) {
   for (size_t tile = 0; tile < rotation.target_tiles.size(); ++tile) {
     rotation.target_tiles[rotation.source_indices[tile * tile_size] / tile_size] = tile;
   }
+  for (uint16_t& index : rotation.source_indices) index &= tile_size - 1;
   return rotation;
 }
 
@@ -147,11 +149,12 @@ class LimbSwitcher {
     return {polynomials[0].GetLimb(limb_index_).data(), polynomials[1].GetLimb(limb_index_).data()};
   }
 
-  // Null where an input over Q has no limb.
-  const uint64_t* GetInputLimb(size_t polynomial_index) const {
+  // From the start of `tile`. Null where an input over Q has no limb.
+  const uint64_t* GetInputLimb(size_t polynomial_index, size_t tile = 0) const {
     const Polynomial& polynomial = input_.polynomials[polynomial_index];
-    return limb_index_ < polynomial.GetTotalLimbCount() ? polynomial.GetLimb(limb_index_).data()
-                                                        : nullptr;
+    return limb_index_ < polynomial.GetTotalLimbCount()
+               ? polynomial.GetLimb(limb_index_).data() + tile * tile_size_
+               : nullptr;
   }
 
   uint64_t GetInputFactor() const {
@@ -196,21 +199,37 @@ class LimbSwitcher {
     return tiles;
   }
 
-  // Completes one tile of each digit's NTT, and meanwhile loads the first key from memory.
+  // What to load during the NTT of one tile of `digit_index`. With one tile per limb, the digits
+  // stay in the cache and that is the first key. Otherwise it is the input of the next NTT.
+  PrefetchRanges GetPrefetchRanges(const Rotation& first_rotation, size_t digit_index,
+                                   size_t tile) const {
+    if (degree_ == tile_size_) return GetKeyTiles(first_rotation, digit_index, tile);
+    size_t next = tile * limb_count_ + digit_index + 1;
+    if (next % limb_count_ == limb_index_) ++next;
+    if (next < limb_count_ || next / limb_count_ >= degree_ / tile_size_) return {};
+    const auto* input = reinterpret_cast<const uint8_t*>(digits_[next % limb_count_] +
+                                                         next / limb_count_ * tile_size_);
+    const size_t half_bytes = tile_size_ / 2 * sizeof(uint64_t);
+    return {{input, input + half_bytes}, half_bytes};
+  }
+
+  // Completes one tile of each digit's NTT.
   void TransformDigits(size_t tile, const Rotation& first_rotation) {
     for (size_t index = 0; index < limb_count_; ++index) {
       if (index == limb_index_) {
-        digit_terms_[index].digit = decomposition_.GetTransformedDigit(index);
+        digit_terms_[index].digit = decomposition_.GetTransformedDigit(index) + tile * tile_size_;
         continue;
       }
-      PrefetchRanges prefetch = GetKeyTiles(first_rotation, index, tile);
+      if (tile == 0) digit_terms_[index].digit = digits_[index] = AllocateLimb();
+      PrefetchRanges prefetch = GetPrefetchRanges(first_rotation, index, tile);
       if (tile == 0) {
-        digit_terms_[index].digit = digits_[index] = AllocateLimb();
         kernels_.BeginForwardNtt(decomposition_.GetDigit(index),
                                  context_.GetParameters().GetDataPrimes()[index] / 2, degree_,
                                  digits_[index], prefetch);
       }
-      kernels_.FinishForwardNtt(digits_[index], degree_, tile, Reduction::kLazy, prefetch);
+      // Every finished tile replaces the first, which is still cached.
+      kernels_.FinishForwardNtt(digits_[index], degree_, tile, Reduction::kLazy, digits_[index],
+                                prefetch);
     }
   }
 
@@ -221,7 +240,8 @@ class LimbSwitcher {
     }
     for (size_t index = 0; index < limb_count_; ++index) {
       auto* packed = uniform_tiles_[index].GetData<uint8_t>();
-      expander.ExpandTile(index, limb_index_, limb_count_, target_tile, packed);
+      expander.ExpandTile(index, limb_index_, limb_count_, target_tile, packed,
+                          digit_terms_[index].key_halves[0]);
       digit_terms_[index].key_halves[1] = packed;
     }
   }
@@ -240,7 +260,8 @@ class LimbSwitcher {
          .term_count = limb_count_,
          .is_key_packed = storage != KeyStorage::kWords,
          .source_indices = rotation.source_indices.data() + offset,
-         .addends = {GetInputLimb(0), input_.polynomials.size() == 3 ? GetInputLimb(1) : nullptr},
+         .addends = {GetInputLimb(0, source_tile),
+                     input_.polynomials.size() == 3 ? GetInputLimb(1, source_tile) : nullptr},
          .addend_factor = GetInputFactor(),
          .outputs = {outputs[0] + offset, outputs[1] + offset}},
         tile_size_);
@@ -272,9 +293,10 @@ class LimbSwitcher {
                                                   limb_count_, limbs[0], limbs[1]));
       }
     }
-    for (size_t begin = 0; begin < degree_; begin += tile_size_) {
+    for (size_t begin = 0; begin < degree_ / 2; begin += tile_size_ / 2) {
       for (size_t index = 0; index < sums_.size(); ++index) {
-        SumManyProducts(kernels_, products[index], GetSumLimbs(index), begin, begin + tile_size_);
+        SumManyProducts(kernels_, products[index], GetSumLimbs(index), begin,
+                        begin + tile_size_ / 2);
       }
     }
   }

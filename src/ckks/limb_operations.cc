@@ -66,9 +66,12 @@ uint64_t GetLiftFactor(const Context& context, const LimbKernels& kernels, Basis
 ProductTerm MakeProductTerm(const Context& context, const Plaintext& plaintext, size_t limb_index,
                             size_t limb_count, const uint64_t* first, const uint64_t* second) {
   const Polynomial& polynomial = plaintext.polynomial;
-  return {polynomial.GetMatchingLimb(limb_index, limb_count),
-          std::countr_zero(context.GetRingDegree()) - std::countr_zero(polynomial.GetLimbSize()),
-          {first, second}};
+  const int size_shift =
+      std::countr_zero(context.GetRingDegree()) - std::countr_zero(polynomial.GetLimbSize());
+  return {.factor = polynomial.GetMatchingLimb(limb_index, limb_count),
+          .operands = {first, second},
+          .is_compact = size_shift > 0,
+          .repeat_shift = std::max(size_shift - 1, 0)};
 }
 
 void SumManyProducts(const LimbKernels& kernels, std::span<const ProductTerm> terms,

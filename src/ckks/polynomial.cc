@@ -39,10 +39,10 @@ const uint64_t* GetOperandLimb(const Polynomial& operand, const Polynomial& targ
 void StoreProduct(const Context& context, const Polynomial& left, const Polynomial& right,
                   bool accumulates, Polynomial& target) {
   ForEachLimb(context, target, [&](const LimbKernels& kernels, size_t index, uint64_t* limb) {
-    const ProductTerm term{
-        GetOperandLimb(left, target, index), 0, {GetOperandLimb(right, target, index)}};
+    const ProductTerm term{GetOperandLimb(left, target, index),
+                           {GetOperandLimb(right, target, index)}};
     kernels.SumProducts({&term, 1, 1, {accumulates ? limb : nullptr}, {limb}}, 0,
-                        target.GetLimbSize());
+                        target.GetLimbSize() / 2);
   });
 }
 

@@ -68,7 +68,7 @@ std::vector<int64_t> GetCenteredCoefficients(const Context& context, const Polyn
                                              size_t limb_index);
 
 // The uniform polynomial that a public seed of kSeedSize bytes stands for. Each digit and limb has
-// its own AES-256-CTR stream, so the result on fewer limbs is a truncation. Ciphertexts use digit
+// its own AES-CTR stream, so the result on fewer limbs is a truncation. Ciphertexts use digit
 // 0.
 Polynomial ExpandSeed(const Context& context, std::string_view seed, size_t digit_index,
                       size_t limb_count, Basis basis);

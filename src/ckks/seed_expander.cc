@@ -2,7 +2,7 @@
 
 #include <openssl/evp.h>
 
-#include <array>
+#include <algorithm>
 
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
@@ -14,8 +14,14 @@ namespace {
 // Stands for the special prime in a stream's counter block, whatever the limb count.
 constexpr uint8_t kSpecialLimbIndex = 0xFF;
 
+// The seed is the cipher key, then the start of the counter block, whose last bytes start at zero.
+constexpr size_t kCipherKeyBytes = 16;
+constexpr size_t kNonceBytes = 12;
+// The bytes generated between two bursts of prefetches.
+constexpr size_t kPrefetchBurstBytes = 2048;
+
 void CheckCipherResult(int result) {
-  CheckPrecondition(result == 1, "OpenSSL provides AES-256-CTR");
+  CheckPrecondition(result == 1, "OpenSSL provides AES-128-CTR");
 }
 
 }  // namespace
@@ -23,7 +29,8 @@ void CheckCipherResult(int result) {
 SeedExpander::SeedExpander(const Context& context, std::string_view seed)
     : context_(context), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
-  static EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-256-CTR", nullptr);
+  seed.copy(reinterpret_cast<char*>(nonce_.data()), kNonceBytes, kCipherKeyBytes);
+  static EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-128-CTR", nullptr);
   CheckCipherResult(EVP_EncryptInit_ex2(
       cipher_.get(), algorithm, reinterpret_cast<const uint8_t*>(seed.data()), nullptr, nullptr));
 }
@@ -36,16 +43,25 @@ void SeedExpander::ReadStream(size_t byte_count, uint8_t* output) {
 }
 
 void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count,
-                              size_t tile_index, uint8_t* packed) {
-  const std::array<uint8_t, 16> counter_block = {
-      static_cast<uint8_t>(digit_index),
-      limb_index == limb_count ? kSpecialLimbIndex : static_cast<uint8_t>(limb_index),
-      static_cast<uint8_t>(tile_index)};
+                              size_t tile_index, uint8_t* packed, const uint8_t* prefetch) {
+  std::array<uint8_t, 16> counter_block = nonce_;
+  counter_block[0] ^= digit_index;
+  counter_block[1] ^= limb_index == limb_count ? kSpecialLimbIndex : limb_index;
+  counter_block[2] ^= tile_index;
   CheckCipherResult(
       EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, counter_block.data(), nullptr));
   const LimbKernels& kernels = context_.GetKernels(limb_index, limb_count);
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
-  ReadStream(kernels.GetPackedBytes(tile_size), packed);
+  const size_t byte_count = kernels.GetPackedBytes(tile_size);
+
+  const size_t step = prefetch == nullptr ? byte_count : kPrefetchBurstBytes;
+  for (size_t begin = 0; begin < byte_count; begin += step) {
+    const size_t end = std::min(begin + step, byte_count);
+    for (size_t offset = begin; prefetch != nullptr && offset < end; offset += 64) {
+      PrefetchForOneUse(prefetch + offset);
+    }
+    ReadStream(end - begin, packed + begin);
+  }
   // With a prime just below a power of two, as SEAL selects, a rejection is rare.
   if (kernels.Unpack(packed, tile_size, nullptr)) return;
   std::array<uint64_t, kMaxTileSize> residues;

@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <string_view>
@@ -11,16 +12,18 @@
 
 namespace keylease::ckks {
 
-// Each digit, limb and tile has an AES-256-CTR stream, keyed by the seed. The start of the stream
-// is the tile in bit-packed form. In order of index, each value that is not below the prime is then
-// replaced by the first that is, among the low bits of the following 64-bit words. Not thread-safe.
+// Each digit, limb and tile has an AES-128-CTR stream (see docs/evaluator.md). The start of the
+// stream is the tile in bit-packed form. In order of index, each value that is not below the prime
+// is then replaced by the first that is, among the low bits of the following 64-bit words. Not
+// thread-safe.
 class SeedExpander {
  public:
   SeedExpander(const Context& context, std::string_view seed);
 
   // Writes one tile in bit-packed form. `limb_index` == `limb_count` selects the special prime.
+  // Meanwhile, loads as many bytes at `prefetch` into the cache.
   void ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count, size_t tile_index,
-                  uint8_t* packed);
+                  uint8_t* packed, const uint8_t* prefetch = nullptr);
   // Writes every tile of a limb.
   void ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count, uint8_t* packed);
 
@@ -28,6 +31,7 @@ class SeedExpander {
   void ReadStream(size_t byte_count, uint8_t* output);
 
   const Context& context_;
+  std::array<uint8_t, 16> nonce_{};
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_;
 };
 

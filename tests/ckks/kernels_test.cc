@@ -126,13 +126,17 @@ TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
 TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   const Residues factor = SampleResidues();
   const Residues operand = SampleResidues();
-  for (int shift = 0; shift <= 5; ++shift) {
-    const std::vector<ProductTerm> terms(kMaxTermCount, {factor.data(), shift, {operand.data()}});
+  for (int shift = -1; shift <= 5; ++shift) {
+    const bool is_compact = shift >= 0;
+    const std::vector<ProductTerm> terms(
+        kMaxTermCount, {factor.data(), {operand.data()}, is_compact, std::max(shift, 0)});
     Residues actual = operand;
     kernels_->SumProducts({terms.data(), terms.size(), 1, {actual.data()}, {actual.data()}}, 0,
-                          degree_);
+                          degree_ / 2);
     EXPECT_EQ(actual, Tabulate([&](size_t index) {
-                return (__int128{factor[index >> shift]} * kMaxTermCount + 1) * operand[index];
+                const size_t source =
+                    is_compact ? std::min(index, degree_ - 1 - index) >> shift : index;
+                return (__int128{factor[source]} * kMaxTermCount + 1) * operand[index];
               }));
   }
 }

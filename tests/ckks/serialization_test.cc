@@ -34,13 +34,12 @@ TEST(SeedTest, DigitsLimbsAndTilesHaveDistinctStreamsThatIgnoreTheLimbCount) {
   EXPECT_EQ(first_residues.size(), 3 * 3 * 4);
 }
 
-// Stored keys and ciphertexts depend on this value. It is the start of the output of
-// `openssl enc -aes-256-ctr` for a zero key and counter block, the standard test vector
-// dc95c078a24089...
+// Stored keys and ciphertexts depend on this. AES-128 maps a zero key and block to
+// 66e94bd4ef8a2c3b...
 TEST(SeedTest, ExpansionIsTheAesStream) {
   const auto context = Context::FromName("model-256").value();
   EXPECT_EQ(ExpandSeed(*context, std::string(kSeedSize, '\0'), 0, 1, Basis::kQ).GetLimb(0)[0],
-            0x8940A278C095DC & ((uint64_t{1} << 50) - 1));
+            0x3B2C8AEFD44BE966 & ((uint64_t{1} << 50) - 1));
 }
 
 class CiphertextFormatTest : public testing::Test {

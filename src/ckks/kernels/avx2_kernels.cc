@@ -174,6 +174,7 @@ class FmaArithmetic {
 
   __m256d Add(__m256d left, __m256d right) const { return Subtract(left + right, prime_); }
   __m256d Subtract(__m256d left, __m256d right) const { return AddPrimeIfNegative(left - right); }
+  static __m256d Reverse(__m256d residues) { return _mm256_permute4x64_pd(residues, 0x1B); }
   static __m256d StartSum(__m256d addend) { return addend; }
   void AddProduct(__m256d left, __m256d right, __m256d& sum) const {
     sum = CenterIfWide(sum + GetRemainder(left, right, RoundProduct(left * right, reciprocal_)));

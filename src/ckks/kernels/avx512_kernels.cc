@@ -177,6 +177,7 @@ class IfmaArithmetic {
 
   Lanes Add(Lanes left, Lanes right) const { return SubtractIfAtLeast(left + right, prime_); }
   Lanes Subtract(Lanes left, Lanes right) const { return Add(left, prime_ - right); }
+  static Lanes Reverse(Lanes residues) { return SelectLanes(residues, 7 - kLaneIndices); }
   static Accumulator StartSum(Lanes addend) { return {addend, Lanes{}}; }
   static void AddProduct(Lanes left, Lanes right, Accumulator& sum) {
     sum = {AddLowProduct(sum.low, left, right), AddHighProduct(sum.high, left, right)};

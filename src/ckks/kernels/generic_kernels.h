@@ -7,7 +7,7 @@
 //   LoadIntermediate, StoreIntermediate                       residues between the passes of an NTT
 //   EncodeFactor, LoadCyclic, MultiplyTwiddle, RunForwardButterfly, RunInverseButterfly,
 //   Interleave, Deinterleave, Normalize                       the NTT itself
-//   Add, Subtract, StartSum, AddProduct, Reduce, GetMaximum, IsCanonical
+//   Add, Subtract, Reverse, StartSum, AddProduct, Reduce, GetMaximum, IsCanonical
 //
 // The Arithmetic type must have internal linkage, so that no instantiation is shared between files
 // compiled for different instruction sets.
@@ -37,9 +37,9 @@ class GenericKernels final : public LimbKernels {
     forward_ntt_.BeginForward(input, size, output, prefetch);
   }
 
-  void FinishForwardNtt(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
-                        PrefetchRanges& prefetch) const override {
-    forward_ntt_.FinishForward(limb, size, tile_index, reduction, prefetch);
+  void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+                        uint64_t* tile, PrefetchRanges& prefetch) const override {
+    forward_ntt_.FinishForward(limb, size, tile_index, reduction, tile, prefetch);
   }
 
   void InverseNtt(const uint64_t* input, int64_t* output) const override {
@@ -120,8 +120,11 @@ class GenericKernels final : public LimbKernels {
   using Unpacker = typename Arithmetic::Unpacker;
 
   static constexpr size_t kLaneCount = Arithmetic::kLaneCount;
-  // Inner products work on two vectors at a time, to hide the latency of the accumulators.
+  // Key products work on two vectors at a time, to hide the latency of the accumulators.
   static constexpr size_t kStep = 2 * kLaneCount;
+
+  // An inner product reads more streams than the hardware prefetcher follows. In bytes.
+  static constexpr size_t kPrefetchDistance = 512;
 
   static EncodedFactor EncodeFactor(uint64_t factor, uint64_t prime) {
     EncodedFactor encoded{};
@@ -140,31 +143,33 @@ class GenericKernels final : public LimbKernels {
   template <size_t OutputCount>
   [[gnu::flatten]] void RunSumProducts(const ProductSum sum, size_t begin, size_t end) const {
     const Arithmetic arithmetic = arithmetic_;
-    for (size_t index = begin; index < end; index += kStep) {
+    for (size_t index = begin; index < end; index += kLaneCount) {
+      const size_t offsets[2] = {index, ring_degree_ - kLaneCount - index};
       Accumulator sums[2][OutputCount] = {};
       const auto for_each_sum = [&](const auto& body) {
-        Unroll<2 * OutputCount>([&](auto position) {
-          body(position % OutputCount, index + position / OutputCount * kLaneCount,
-               sums[position / OutputCount][position % OutputCount]);
+        Unroll<2>([&](auto side) {
+          Unroll<OutputCount>([&](auto half) { body(side, half, sums[side][half]); });
         });
       };
-      for_each_sum([&](size_t half, size_t offset, Accumulator& accumulator) {
+      for_each_sum([&](size_t side, size_t half, Accumulator& accumulator) {
         if (sum.addends[half] == nullptr) return;
-        accumulator = Arithmetic::StartSum(Arithmetic::Load(sum.addends[half] + offset));
+        accumulator = Arithmetic::StartSum(Arithmetic::Load(sum.addends[half] + offsets[side]));
       });
       for (const ProductTerm* term = sum.terms; term != sum.terms + sum.term_count; ++term) {
-        for_each_sum([&](size_t half, size_t offset, Accumulator& accumulator) {
-          const Vector factor =
-              term->repeat_shift == 0
-                  ? Arithmetic::Load(term->factor + offset)
-                  : Arithmetic::LoadRepeated(term->factor + (offset >> term->repeat_shift),
-                                             term->repeat_shift);
-          arithmetic.AddProduct(Arithmetic::Load(term->operands[half] + offset), factor,
-                                accumulator);
+        const uint64_t* source = term->factor + (index >> term->repeat_shift);
+        PrefetchForOneUse(source + kPrefetchDistance / sizeof(uint64_t));
+        Vector factors[2];
+        factors[0] = term->repeat_shift == 0 ? Arithmetic::Load(source)
+                                             : Arithmetic::LoadRepeated(source, term->repeat_shift);
+        factors[1] = term->is_compact ? Arithmetic::Reverse(factors[0])
+                                      : Arithmetic::Load(term->factor + offsets[1]);
+        for_each_sum([&](size_t side, size_t half, Accumulator& accumulator) {
+          arithmetic.AddProduct(Arithmetic::Load(term->operands[half] + offsets[side]),
+                                factors[side], accumulator);
         });
       }
-      for_each_sum([&](size_t half, size_t offset, const Accumulator& accumulator) {
-        Arithmetic::Store(arithmetic.Reduce(accumulator), sum.outputs[half] + offset);
+      for_each_sum([&](size_t side, size_t half, const Accumulator& accumulator) {
+        Arithmetic::Store(arithmetic.Reduce(accumulator), sum.outputs[half] + offsets[side]);
       });
     }
   }
@@ -174,13 +179,19 @@ class GenericKernels final : public LimbKernels {
     const Arithmetic arithmetic = arithmetic_;
     const Unpacker unpacker = unpacker_;
     const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
+    const size_t key_bit_count = IsKeyPacked ? modulus_.GetBitCount() : 64;
     const DigitTerm* const terms_end = product.terms + product.term_count;
     for (size_t index = 0; index < count; index += kStep) {
       const Permutation permutations[2] = {
           Permutation(product.source_indices + index),
           Permutation(product.source_indices + index + kLaneCount)};
+      const size_t prefetch_offset = index * key_bit_count / 8 + kPrefetchDistance;
       Accumulator sums[2][2] = {};
       for (const DigitTerm* term = product.terms; term != terms_end; ++term) {
+        for (const uint8_t* key : term->key_halves) {
+          Unroll<(kStep + 7) / 8>(
+              [&](auto line) { PrefetchForOneUse(key + prefetch_offset + 64 * line); });
+        }
         Unroll<2>([&](auto part) {
           const Vector digit = permutations[part].Load(term->digit);
           const size_t offset = index + part * kLaneCount;

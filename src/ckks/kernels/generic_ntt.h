@@ -36,20 +36,22 @@ class GenericNtt {
     const size_t stage_count = GetPassStageCount(size, end_size);
     RunPass<Pass::kFirstForward>(stage_count, reinterpret_cast<const uint64_t*>(input), size, 1,
                                  output, prefetch);
-    RunForwardPasses(output, size, 1, size >> stage_count, end_size, prefetch);
+    RunForwardPasses(output, size, 1, size >> stage_count, end_size, output, prefetch);
   }
 
-  void FinishForward(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
-                     PrefetchRanges& prefetch) const {
+  void FinishForward(const uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+                     uint64_t* tile, PrefetchRanges& prefetch) const {
     const size_t tile_size = GetTileSize(size);
-    uint64_t* tile = limb + tile_index * tile_size;
+    const uint64_t* input = limb + tile_index * tile_size;
     const size_t node = size / tile_size + tile_index;
-    RunForwardPasses(tile, tile_size, node, GetBlockSizeAfterBegin(size), kLeafSize, prefetch);
+    const size_t block_size = GetBlockSizeAfterBegin(size);
+    RunForwardPasses(input, tile_size, node, block_size, kLeafSize, tile, prefetch);
+    if (block_size > kLeafSize) input = tile;
     const size_t leaf_count = tile_size / kLeafSize;
     if (reduction == Reduction::kLazy && Arithmetic::kHasLazyResidues) {
-      RunForwardLeaves<Reduction::kLazy>(tile, leaf_count, node * leaf_count, prefetch);
+      RunForwardLeaves<Reduction::kLazy>(input, leaf_count, node * leaf_count, tile, prefetch);
     } else {
-      RunForwardLeaves<Reduction::kCanonical>(tile, leaf_count, node * leaf_count, prefetch);
+      RunForwardLeaves<Reduction::kCanonical>(input, leaf_count, node * leaf_count, tile, prefetch);
     }
   }
 
@@ -81,6 +83,9 @@ class GenericNtt {
   static constexpr size_t kLeafVectorCount = size_t{1} << kMaxStageCount;
   static constexpr size_t kLeafSize = kLeafVectorCount * kLaneCount;
 
+  // In residues.
+  static constexpr size_t kPrefetchDistance = 32;
+
   // Divides the stages from blocks of `size` to blocks of `end_size` evenly among passes.
   static size_t GetPassStageCount(size_t size, size_t end_size) {
     const size_t stage_count = __builtin_ctzl(size / end_size);
@@ -98,8 +103,8 @@ class GenericNtt {
     constexpr size_t kLineCount = (ResidueCount + 15) / 16;
     if (ranges.byte_count < 64 * kLineCount) return;
     Unroll<kLineCount>([&](auto line) {
-      __builtin_prefetch(ranges.starts[0] + 64 * line, 0, 2);
-      __builtin_prefetch(ranges.starts[1] + 64 * line, 0, 2);
+      PrefetchForOneUse(ranges.starts[0] + 64 * line);
+      PrefetchForOneUse(ranges.starts[1] + 64 * line);
     });
     ranges.starts[0] += 64 * kLineCount;
     ranges.starts[1] += 64 * kLineCount;
@@ -173,10 +178,17 @@ class GenericNtt {
     const GenericNtt ntt = *this;
     PrefetchRanges ranges = prefetch;
     const size_t stride = size / kVectorCount;
+
     for (size_t offset = 0; offset < stride; offset += kLaneCount) {
       Vector vectors[kVectorCount];
       Unroll<kVectorCount>([&](auto index) {
         const uint64_t* source = input + offset + index * stride;
+        if (kIsForward && size > kMaxTileSize) {
+          // A pass over a long limb has too many streams for the hardware prefetcher.
+          __builtin_prefetch(source + kPrefetchDistance, 0, 2);
+          __builtin_prefetch(output + offset + index * stride + kPrefetchDistance, 0, 2);
+        }
+
         vectors[index] = Kind == Pass::kFirstForward ? ntt.arithmetic_.LoadSigned(source)
                                                      : ntt.arithmetic_.LoadIntermediate(source);
       });
@@ -199,29 +211,29 @@ class GenericNtt {
   }
 
   // Transforms the `size` residues at `node` from blocks of `block_size` to blocks of `end_size`.
-  void RunForwardPasses(uint64_t* data, size_t size, size_t node, size_t block_size,
-                        size_t end_size, PrefetchRanges& prefetch) const {
+  void RunForwardPasses(const uint64_t* input, size_t size, size_t node, size_t block_size,
+                        size_t end_size, uint64_t* output, PrefetchRanges& prefetch) const {
     while (block_size > end_size) {
       const size_t stage_count = GetPassStageCount(block_size, end_size);
       const size_t block_count = size / block_size;
       for (size_t index = 0; index < block_count; ++index) {
-        uint64_t* block = data + index * block_size;
-        RunPass<Pass::kForward>(stage_count, block, block_size, node * block_count + index, block,
-                                prefetch);
+        RunPass<Pass::kForward>(stage_count, input + index * block_size, block_size,
+                                node * block_count + index, output + index * block_size, prefetch);
       }
       block_size >>= stage_count;
+      input = output;
     }
   }
 
   template <Reduction Kind>
-  [[gnu::flatten]] void RunForwardLeaves(uint64_t* data, size_t leaf_count, size_t node,
-                                         PrefetchRanges& prefetch) const {
+  [[gnu::flatten]] void RunForwardLeaves(const uint64_t* input, size_t leaf_count, size_t node,
+                                         uint64_t* output, PrefetchRanges& prefetch) const {
     const GenericNtt ntt = *this;
     PrefetchRanges ranges = prefetch;
-    for (const size_t end_node = node + leaf_count; node < end_node; ++node, data += kLeafSize) {
+    for (size_t offset = 0; offset < leaf_count * kLeafSize; offset += kLeafSize, ++node) {
       Vector vectors[kLeafVectorCount];
       Unroll<kLeafVectorCount>([&](auto index) {
-        vectors[index] = ntt.arithmetic_.LoadIntermediate(data + index * kLaneCount);
+        vectors[index] = ntt.arithmetic_.LoadIntermediate(input + offset + index * kLaneCount);
       });
       Prefetch<kLeafSize>(ranges);
       ntt.template RunVectorStages<true, kMaxStageCount>(vectors, node);
@@ -229,7 +241,7 @@ class GenericNtt {
       Unroll<kLeafVectorCount>([&](auto index) {
         Arithmetic::Store(
             Kind == Reduction::kLazy ? vectors[index] : ntt.arithmetic_.Normalize(vectors[index]),
-            data + index * kLaneCount);
+            output + offset + index * kLaneCount);
       });
     }
     prefetch = ranges;

@@ -27,18 +27,24 @@ inline constexpr int kMaxVectorPrimeBits = 50;
 
 enum class Reduction { kLazy, kCanonical };
 
+// Requests a cache line that is read once, so that it does not displace the digits.
+[[gnu::always_inline]] inline void PrefetchForOneUse(const void* address) {
+  __builtin_prefetch(address, 0, 0);
+}
+
 // Two ranges of equal length that a kernel loads into the cache while it computes.
 struct PrefetchRanges {
   const uint8_t* starts[2] = {};
   size_t byte_count = 0;
 };
 
-// Term of a sum of products: `factor` times each operand. Residue i of the factor is
-// factor[i >> repeat_shift]. All are canonical.
+// Term of a sum of products: `factor` times each operand. All are canonical.
 struct ProductTerm {
   const uint64_t* factor;
-  int repeat_shift;
   const uint64_t* operands[2];
+  // If set, residues i and N - 1 - i of the factor are factor[i >> repeat_shift], for i < N / 2.
+  bool is_compact = false;
+  int repeat_shift = 0;
 };
 
 // outputs[h] = addends[h] + the sum of factor * operands[h], for h below `output_count`.
@@ -85,9 +91,11 @@ class LimbKernels {
   void ForwardNtt(const int64_t* input, uint64_t magnitude, size_t size, Reduction reduction,
                   uint64_t* output) const;
   // The same in two phases: the stages that span tiles, then those within each tile.
+  // `tile` receives the finished tile; it is that part of `limb`, or does not overlap it.
   virtual void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
                                uint64_t* output, PrefetchRanges& prefetch) const = 0;
-  virtual void FinishForwardNtt(uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
+  virtual void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index,
+                                Reduction reduction, uint64_t* tile,
                                 PrefetchRanges& prefetch) const = 0;
   // From canonical residues to centered coefficients, at the ring degree.
   virtual void InverseNtt(const uint64_t* input, int64_t* output) const = 0;
@@ -107,7 +115,7 @@ class LimbKernels {
   virtual void ReduceSigned(const int64_t* low, const int64_t* high, uint64_t high_factor,
                             uint64_t magnitude, size_t count, uint64_t* output) const = 0;
 
-  // Covers the residues from `begin` to `end`.
+  // Covers residues i and N - 1 - i for each i from `begin` to `end`, which is at most N / 2.
   virtual void SumProducts(const ProductSum& sum, size_t begin, size_t end) const = 0;
   virtual void MultiplyKey(const KeyProduct& product, size_t count) const = 0;
   // output[i] = input[source_indices[i]], with indices as in KeyProduct.

@@ -100,6 +100,7 @@ class PortableArithmetic {
     return SubtractIfAtLeast(left + right, prime_);
   }
   uint64_t Subtract(uint64_t left, uint64_t right) const { return Add(left, prime_ - right); }
+  static uint64_t Reverse(uint64_t residue) { return residue; }
   static Uint128 StartSum(uint64_t addend) { return addend; }
   static void AddProduct(uint64_t left, uint64_t right, Uint128& sum) {
     sum += Uint128{left} * right;

@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 
-keylease_add_library(cli keylease_bench keylease_simulation keylease_client keylease_deployment CLI11::CLI11 ${CSV_LIBRARY})
+keylease_add_library(cli keylease_engine_bench
+  keylease_bench keylease_simulation keylease_client keylease_deployment CLI11::CLI11 ${CSV_LIBRARY})
 target_compile_definitions(keylease_cli PRIVATE KEYLEASE_VERSION="${PROJECT_VERSION}")
 
 add_executable(keylease main.cc)

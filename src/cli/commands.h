@@ -12,6 +12,7 @@ void RegisterJobCommands(CommandRegistry& registry);
 void RegisterBenchCommands(CommandRegistry& registry);
 // Requires the group that RegisterBenchCommands adds.
 void RegisterSimulationCommands(CommandRegistry& registry);
+void RegisterBenchEngineCommand(CommandRegistry& registry);
 void RegisterClusterCommands(CommandRegistry& registry);
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);

@@ -17,5 +17,6 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterTenantCommands(registry);
   keylease::cli::RegisterBenchCommands(registry);
   keylease::cli::RegisterSimulationCommands(registry);
+  keylease::cli::RegisterBenchEngineCommand(registry);
   return registry.Run(argument_count, arguments);
 }

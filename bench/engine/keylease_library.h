@@ -1,0 +1,17 @@
+// Keylease's own client and evaluator as a benchmark library.
+#pragma once
+
+#include <memory>
+
+#include "bench/engine/library.h"
+#include "ckks/resident_key.h"
+
+namespace keylease::bench {
+
+std::unique_ptr<Library> CreateKeyleaseLibrary(std::shared_ptr<const ckks::Context> context,
+                                               ckks::KeyStorage key_storage);
+
+// The scale at which every library encodes: the power of two next to the rescaling primes.
+int GetScaleBits(const ckks::Parameters& parameters);
+
+}  // namespace keylease::bench

@@ -144,7 +144,8 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
   for (const LeaseCache::Eviction& eviction : reservation->evictions) {
     SetLimbCount(eviction.id, std::min(keys_[eviction.id].limb_count, eviction.depth));
   }
-  StartTransfers(*operation);
+  operation->has_all_keys = HasAllKeys(*operation);
+  if (!operation->has_all_keys) StartTransfers(*operation);
   operation->has_inputs ? Continue(operation) : ReadInputs(operation);
   return true;
 }
@@ -267,12 +268,16 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
   });
 }
 
+bool SimulatedWorker::HasAllKeys(const Operation& operation) const {
+  return std::all_of(operation.keys.begin(), operation.keys.end(),
+                     [this](const auto& key) { return HasKey(key.first, key.second); });
+}
+
 bool SimulatedWorker::AreKeysReady(const Operation& operation) const {
   const v1::Task& task = operation.task;
+  if (operation.has_all_keys) return true;
   if (task.waits_for_all_keys() || task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
-    return (operation.next_stage > 0 && task.lease_mode() != v1::LEASE_MODE_STREAMED) ||
-           std::all_of(operation.keys.begin(), operation.keys.end(),
-                       [this](const auto& key) { return HasKey(key.first, key.second); });
+    return HasAllKeys(operation);
   }
   const auto& keys = operation.program->stage_keys[task.stages(operation.next_stage)];
   return std::all_of(keys.begin(), keys.end(), [&](const SimulatedProgram::StageKey& key) {

@@ -85,6 +85,7 @@ class SimulatedWorker {
     // The limb counts that the current lease covers, by digest.
     std::map<std::string, uint32_t> keys;
     std::optional<LeaseCache::LeaseId> lease;
+    bool has_all_keys = false;
     bool has_inputs = false;
     bool is_computing = false;
     int next_stage = 0;
@@ -104,6 +105,7 @@ class SimulatedWorker {
   void SetLimbCount(const std::string& digest, uint32_t limb_count);
   bool HasKey(const std::string& digest, uint32_t limb_count) const;
   void ReadInputs(const OperationPointer& operation);
+  bool HasAllKeys(const Operation& operation) const;
   bool AreKeysReady(const Operation& operation) const;
   void Continue(const OperationPointer& operation);
   double EncodeConstants(const Operation& operation, uint32_t stage_index);
@@ -120,7 +122,7 @@ class SimulatedWorker {
   SimulatedCpu cpu_;
   LeaseCache key_cache_;
   LeaseCache constant_cache_;
-  std::map<std::string, KeyState> keys_;
+  absl::node_hash_map<std::string, KeyState> keys_;
   // By id.
   std::map<uint64_t, OperationPointer> operations_;
   // Operations without a lease, by rank and id.

@@ -6,6 +6,14 @@ cd "$(dirname "$0")/.."
 build_directory=$1
 
 git ls-files -z '*.cc' '*.h' | xargs -0 clang-format --dry-run --Werror
-git ls-files -z '*.cc' |
-  xargs -0 -n 1 -P "$(scripts/count_build_jobs.sh)" clang-tidy -p "$build_directory" --quiet \
+run_clang_tidy() {
+  xargs -0 -n 1 -P "$(scripts/count_build_jobs.sh)" clang-tidy -p "$1" --quiet \
     --extra-arg=-fno-caret-diagnostics
+}
+git ls-files -z '*.cc' ':!python' | run_clang_tidy "$build_directory"
+git ls-files -z 'python/*.cc' | run_clang_tidy build-wheel
+
+tools=build/python-venv/bin
+git ls-files -z '*.py' '*.pyi' | xargs -0 "$tools/ruff" format --check
+git ls-files -z '*.py' '*.pyi' | xargs -0 "$tools/ruff" check
+"$tools/mypy"

@@ -77,7 +77,7 @@ absl::StatusOr<std::string> SealCipher::Encrypt(std::span<const std::complex<dou
 
 absl::StatusOr<Slots> SealCipher::Decrypt(const ckks::Ciphertext& ciphertext) const {
   const ckks::Parameters& parameters = context_->GetParameters();
-  const std::string exported = ExportSealCiphertext(parameters, ciphertext);
+  const std::string exported = ExportSealCiphertext(parameters, ciphertext, minor_version_);
   const std::lock_guard lock(callback_mutex_);
   KL_ASSIGN_OR_RETURN(Slots slots, callbacks_.decrypt(exported));
   if (slots.size() != parameters.GetSlotCount()) {
@@ -135,6 +135,7 @@ absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots, s
   lock.unlock();
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
                       ImportSealCiphertext(context_->GetParameters(), bytes));
+  minor_version_ = GetSealMinorVersion(bytes);
   if (ciphertext.GetLimbCount() < limb_count || ciphertext.scale != scale) {
     return MakeError(
         ErrorCode::kPlanMismatch,

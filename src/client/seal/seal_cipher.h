@@ -1,6 +1,7 @@
 // A secret key that stays in Microsoft SEAL, reached through the user's encryptor and decryptor.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -8,6 +9,7 @@
 #include <string_view>
 
 #include "ckks/key_format.h"
+#include "client/seal/seal_reader.h"
 #include "client/slot_cipher.h"
 
 namespace keylease::client {
@@ -50,6 +52,8 @@ class SealCipher final : public SlotCipher {
   const std::shared_ptr<const ckks::Context> context_;
   const SealCallbacks callbacks_;
   mutable std::mutex callback_mutex_;
+  // That of the encryptor's last ciphertext, so that the same SEAL loads what is exported.
+  mutable std::atomic<uint8_t> minor_version_ = kDefaultSealMinorVersion;
 };
 
 }  // namespace keylease::client

@@ -8,7 +8,6 @@
 
 #include "client/little_endian.h"
 #include "client/seal/seal_hashing.h"
-#include "client/seal/seal_reader.h"
 
 namespace keylease::client {
 namespace {
@@ -136,7 +135,7 @@ absl::StatusOr<ckks::Ciphertext> ImportSealCiphertext(const ckks::Parameters& pa
 }
 
 std::string ExportSealCiphertext(const ckks::Parameters& parameters,
-                                 const ckks::Ciphertext& ciphertext) {
+                                 const ckks::Ciphertext& ciphertext, uint8_t minor_version) {
   const size_t limb_count = ciphertext.GetLimbCount();
   std::string words;
   AppendField<uint64_t>(words, ciphertext.GetByteCount() / sizeof(uint64_t));
@@ -153,7 +152,7 @@ std::string ExportSealCiphertext(const ckks::Parameters& parameters,
                                      .ring_degree = parameters.GetRingDegree(),
                                      .prime_count = limb_count,
                                      .scale = ciphertext.scale});
-  return AddSealHeader(body + AddSealHeader(words));
+  return AddSealHeader(body + AddSealHeader(words, minor_version), minor_version);
 }
 
 absl::StatusOr<std::vector<ckks::SerializedKey>> ImportSealKeys(

@@ -11,6 +11,7 @@
 
 #include "ckks/ciphertext.h"
 #include "ckks/key_format.h"
+#include "client/seal/seal_reader.h"
 
 namespace keylease::client {
 
@@ -20,7 +21,8 @@ absl::StatusOr<ckks::Ciphertext> ImportSealCiphertext(const ckks::Parameters& pa
 
 // Requires a ciphertext over Q.
 std::string ExportSealCiphertext(const ckks::Parameters& parameters,
-                                 const ckks::Ciphertext& ciphertext);
+                                 const ckks::Ciphertext& ciphertext,
+                                 uint8_t minor_version = kDefaultSealMinorVersion);
 
 // Reads serialized RelinKeys or GaloisKeys, and returns those of `slices` that they contain, each
 // cut to its slice. Nothing proves yet that the keys are what SEAL's container says; see

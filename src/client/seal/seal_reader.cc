@@ -23,7 +23,7 @@ struct Header {
   uint16_t magic = kMagic;
   uint8_t header_size = kSealHeaderSize;
   uint8_t major_version = kMajorVersion;
-  uint8_t minor_version = 1;
+  uint8_t minor_version = kDefaultSealMinorVersion;
   Compression compression = Compression::kNone;
   uint16_t reserved = 0;
   // Includes the header.
@@ -89,9 +89,13 @@ absl::Status MakeSealError(std::string_view problem) {
   return MakeError(ErrorCode::kInvalidInput, fmt::format("the SEAL object {}", problem));
 }
 
-std::string AddSealHeader(std::string_view body) {
+uint8_t GetSealMinorVersion(std::string_view bytes) {
+  return LoadField<Header>(bytes).minor_version;
+}
+
+std::string AddSealHeader(std::string_view body, uint8_t minor_version) {
   std::string bytes;
-  AppendField(bytes, Header{.size = kSealHeaderSize + body.size()});
+  AppendField(bytes, Header{.minor_version = minor_version, .size = kSealHeaderSize + body.size()});
   return bytes.append(body);
 }
 

@@ -17,8 +17,14 @@ inline constexpr size_t kSealHeaderSize = 16;
 // Returns INVALID_INPUT with the message "the SEAL object <problem>".
 absl::Status MakeSealError(std::string_view problem);
 
-// Prefixes an uncompressed body with a header of version 4.1, which every SEAL 4 loads.
-std::string AddSealHeader(std::string_view body);
+// Many releases of SEAL 4 load only objects of their own minor version. Later ones load this too.
+inline constexpr uint8_t kDefaultSealMinorVersion = 1;
+
+// Prefixes an uncompressed body with its header.
+std::string AddSealHeader(std::string_view body, uint8_t minor_version = kDefaultSealMinorVersion);
+
+// Requires an object that SealReader::Open accepts.
+uint8_t GetSealMinorVersion(std::string_view bytes);
 
 // Reads the body of an object, decompressing only as much as is read. Not thread-safe.
 class SealReader {

@@ -1,0 +1,69 @@
+#include "python/bindings/callbacks.h"
+
+#include <array>
+
+#include "client/seal/seal_generation.h"
+
+namespace keylease::python {
+namespace {
+
+using SlotArray =
+    nb::ndarray<const std::complex<double>, nb::ndim<1>, nb::c_contig, nb::device::cpu>;
+
+// Indexed by client::Phase.
+constexpr std::array kPhaseNames = {"uploading_keys", "activating_keys", "encrypting",
+                                    "uploading",      "waiting",         "decrypting"};
+static_assert(kPhaseNames.size() == static_cast<size_t>(client::Phase::kDecrypting) + 1);
+
+}  // namespace
+
+template <typename Call>
+auto Callbacks::CallPython(Call call) -> decltype(call()) {
+  const nb::gil_scoped_acquire acquire;
+  try {
+    if (PyErr_CheckSignals() != 0) throw nb::python_error();
+    return call();
+  } catch (...) {
+    if (!exception_) exception_ = std::current_exception();
+    return MakeError(ErrorCode::kCancelled, "a Python callback raised an exception");
+  }
+}
+
+client::ProgressCallback Callbacks::MakeProgressCallback() {
+  return [this](const client::Progress& progress) {
+    return CallPython([&] {
+      if (!report_progress_.is_none()) {
+        report_progress_(kPhaseNames[static_cast<size_t>(progress.phase)], progress.completed_count,
+                         progress.total_count);
+      }
+      return absl::OkStatus();
+    });
+  };
+}
+
+client::SealCallbacks Callbacks::MakeSealCallbacks() {
+  const auto encrypt = [this](const client::Slots& slots, size_t limb_count, double scale) {
+    return CallPython([&]() -> absl::StatusOr<std::string> {
+      const nb::bytes saved(seal_secret_.attr("encrypt")(MoveToArray(slots), limb_count, scale));
+      return std::string(saved.c_str(), saved.size());
+    });
+  };
+  const auto decrypt = [this](std::string_view ciphertext) {
+    return CallPython([&]() -> absl::StatusOr<client::Slots> {
+      const nb::object decoded =
+          seal_secret_.attr("decrypt")(nb::bytes(ciphertext.data(), ciphertext.size()));
+      const auto slots = nb::cast<SlotArray>(
+          nb::module_::import_("numpy").attr("ravel")(decoded).attr("astype")("complex128"));
+      return client::Slots(slots.data(), slots.data() + slots.size());
+    });
+  };
+  return {encrypt, decrypt};
+}
+
+std::shared_ptr<const client::SlotCipher> Callbacks::OpenCipher(const client::Client& client,
+                                                                const client::BoundPlan& plan) {
+  if (seal_secret_.is_none()) return nullptr;
+  return Unwrap(client::OpenSealCipher(client, plan.context, plan.identity, MakeSealCallbacks()));
+}
+
+}  // namespace keylease::python

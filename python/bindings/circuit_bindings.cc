@@ -1,0 +1,158 @@
+// Parameters, circuits and plans.
+#include "client/bound_plan.h"
+#include "compiler/compiler.h"
+#include "compiler/plan.h"
+#include "compiler/reference.h"
+#include "compiler/report.h"
+#include "python/bindings/bindings.h"
+
+namespace keylease::python {
+namespace {
+
+using client::BoundPlan;
+using compiler::Circuit;
+
+// An input or output of a circuit or plan.
+struct ValueLayout {
+  std::string name;
+  size_t length;
+  bool is_complex;
+  std::vector<std::string> columns;
+  // Zero except for a plan's outputs.
+  double error_bound = 0;
+};
+
+ValueLayout DescribeNode(const compiler::CircuitNode& node) {
+  return {node.name, node.length, node.is_complex, node.columns};
+}
+
+template <typename PlanValue>
+std::vector<ValueLayout> DescribeValues(
+    const google::protobuf::RepeatedPtrField<PlanValue>& values) {
+  std::vector<ValueLayout> layouts;
+  for (const PlanValue& value : values) {
+    layouts.push_back({value.name(),
+                       value.length(),
+                       value.is_complex(),
+                       {value.columns().begin(), value.columns().end()}});
+    if constexpr (std::is_same_v<PlanValue, v1::PlanOutput>) {
+      layouts.back().error_bound = value.error_bound();
+    }
+  }
+  return layouts;
+}
+
+nb::list EvaluateCircuit(const Circuit& circuit, const std::vector<InputMatrix>& inputs) {
+  std::vector<compiler::Records> records;
+  {
+    const nb::gil_scoped_release release;
+    for (const InputMatrix& input : inputs) {
+      records.emplace_back(input.data(), input.data() + input.size());
+    }
+    records = Unwrap(compiler::EvaluateCircuit(circuit, records));
+  }
+  nb::list outputs;
+  for (compiler::Records& output : records) outputs.append(MoveToArray(std::move(output)));
+  return outputs;
+}
+
+void BindParameters(nb::module_& module) {
+  using ckks::Parameters;
+  nb::class_<Parameters>(module, "Parameters", "A CKKS ring degree and its primes.")
+      .def_static(
+          "from_name", [](std::string_view name) { return Unwrap(Parameters::FromName(name)); },
+          nb::arg("name"))
+      .def_static(
+          "from_bit_sizes",
+          [](size_t ring_degree, const std::vector<int>& bit_sizes) {
+            return Unwrap(Parameters::FromBitSizes(ring_degree, bit_sizes));
+          },
+          nb::arg("ring_degree"), nb::arg("bit_sizes"))
+      .def_static(
+          "from_primes",
+          [](uint32_t ring_degree, const std::vector<uint64_t>& primes) {
+            v1::ParameterSet proto;
+            proto.set_ring_degree(ring_degree);
+            if (!primes.empty()) {
+              proto.mutable_data_primes()->Add(primes.begin(), primes.end() - 1);
+              proto.set_special_prime(primes.back());
+            }
+            return Unwrap(Parameters::FromProto(proto));
+          },
+          nb::arg("ring_degree"), nb::arg("primes"))
+      .def_prop_ro("name", &Parameters::GetName)
+      .def_prop_ro("ring_degree", &Parameters::GetRingDegree)
+      .def_prop_ro("is_secure", &Parameters::IsSecure)
+      .def_prop_ro("primes", [](const Parameters& parameters) {
+        std::vector<uint64_t> primes = parameters.GetDataPrimes();
+        primes.push_back(parameters.GetSpecialPrime());
+        return primes;
+      });
+}
+
+void BindPlan(nb::module_& module) {
+  nb::class_<BoundPlan>(module, "Plan", "A circuit compiled for one parameter set and its keys.")
+      .def_prop_ro("error_bound", [](const BoundPlan& self) { return self.plan->error_bound(); })
+      .def_prop_ro("records_per_ciphertext",
+                   [](const BoundPlan& self) { return self.plan->records_per_chunk(); })
+      .def_prop_ro("is_per_batch", [](const BoundPlan& self) { return self.plan->is_per_batch(); })
+      .def_prop_ro("key_bytes",
+                   [](const BoundPlan& self) {
+                     return compiler::GetKeyBytes(self.context->GetParameters(),
+                                                  compiler::GetRequiredKeys(*self.plan));
+                   })
+      .def_prop_ro("inputs",
+                   [](const BoundPlan& self) { return DescribeValues(self.plan->inputs()); })
+      .def_prop_ro("outputs",
+                   [](const BoundPlan& self) { return DescribeValues(self.plan->outputs()); })
+      .def("__str__", [](const BoundPlan& self) {
+        return compiler::FormatPlanText(self.context->GetParameters(), *self.plan);
+      });
+}
+
+}  // namespace
+
+void BindCircuits(nb::module_& module) {
+  BindParameters(module);
+  nb::class_<ValueLayout>(module, "ValueLayout")
+      .def_ro("name", &ValueLayout::name)
+      .def_ro("length", &ValueLayout::length)
+      .def_ro("is_complex", &ValueLayout::is_complex)
+      .def_ro("columns", &ValueLayout::columns)
+      .def_ro("error_bound", &ValueLayout::error_bound);
+  BindPlan(module);
+  nb::class_<Circuit>(module, "Circuit")
+      .def_static(
+          "parse", [](std::string_view json) { return Unwrap(compiler::ParseCircuit(json)); },
+          ReleaseGil())
+      .def_ro("name", &Circuit::name)
+      .def_prop_ro("inputs",
+                   [](const Circuit& self) {
+                     std::vector<ValueLayout> layouts(self.input_count);
+                     std::transform(self.nodes.begin(), self.nodes.begin() + self.input_count,
+                                    layouts.begin(), DescribeNode);
+                     return layouts;
+                   })
+      .def_prop_ro("outputs",
+                   [](const Circuit& self) {
+                     std::vector<ValueLayout> layouts(self.outputs.size());
+                     std::transform(
+                         self.outputs.begin(), self.outputs.end(), layouts.begin(),
+                         [&self](size_t index) { return DescribeNode(self.nodes[index]); });
+                     return layouts;
+                   })
+      .def("is_source_of",
+           [](const Circuit& self, const BoundPlan& bound) {
+             return self.digest == bound.plan->circuit_digest();
+           })
+      .def("evaluate", EvaluateCircuit)
+      .def(
+          "compile",
+          [](const Circuit& self, const ckks::Parameters& parameters) {
+            const v1::Plan plan = Unwrap(compiler::Compile(self, parameters));
+            return Unwrap(BoundPlan::Parse(plan.SerializeAsString(), {}));
+          },
+          ReleaseGil());
+}
+
+}  // namespace keylease::python

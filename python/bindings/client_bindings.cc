@@ -1,0 +1,244 @@
+// The service client, with its batches, jobs and keys.
+#include <future>
+
+#include "client/key_generator.h"
+#include "client/seal/seal_generation.h"
+#include "python/bindings/callbacks.h"
+
+namespace keylease::python {
+namespace {
+
+using client::Batch;
+using client::BoundPlan;
+using client::Client;
+using client::JobResult;
+using client::KeyReport;
+using client::MemoryBatch;
+using std::chrono::milliseconds;
+
+// How often a wait checks for signals such as Ctrl-C.
+constexpr milliseconds kSignalCheckInterval{100};
+
+struct PendingJob {
+  std::future<absl::StatusOr<JobResult>> outcome;
+};
+
+std::unique_ptr<Client> OpenClient(const std::filesystem::path& home,
+                                   milliseconds unavailable_timeout,
+                                   milliseconds overloaded_timeout, size_t thread_count) {
+  return Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count}));
+}
+
+KeyReport GenerateKeys(Client& client, const ckks::Parameters& parameters,
+                       const std::optional<std::vector<int64_t>>& steps, bool immediate,
+                       Callbacks& callbacks) {
+  client::KeyOptions options{.immediate = immediate, .progress = callbacks.MakeProgressCallback()};
+  if (steps) options.slices = client::ListWholeKeys(parameters, *steps);
+  return callbacks.Unwrap(client.keys().Generate(parameters, options));
+}
+
+KeyReport ExtendKeys(Client& client, Callbacks& callbacks) {
+  return callbacks.Unwrap(client.keys().Extend({.progress = callbacks.MakeProgressCallback()}));
+}
+
+// SEAL takes step 0 for conjugation.
+std::vector<int64_t> ListSealSteps(Client& client, const ckks::Parameters& parameters,
+                                   bool extend) {
+  std::vector<int64_t> steps;
+  for (const v1::KeySlice& slice :
+       Unwrap(client::ListRequiredSealKeys(client, parameters, extend))) {
+    if (slice.role() == v1::KEY_ROLE_CONJUGATION) steps.push_back(0);
+    if (slice.role() != v1::KEY_ROLE_ROTATION) continue;
+    steps.push_back(Unwrap(parameters.GetRotationSteps(slice.galois_element())));
+  }
+  std::sort(steps.begin(), steps.end());
+  return steps;
+}
+
+KeyReport ImportSealKeys(Client& client, const ckks::Parameters& parameters,
+                         const std::vector<nb::bytes>& saved_keys, bool extend, bool immediate,
+                         Callbacks& callbacks) {
+  std::vector<std::string_view> views;
+  views.reserve(saved_keys.size());
+  for (const nb::bytes& bytes : saved_keys) views.emplace_back(bytes.c_str(), bytes.size());
+  const nb::gil_scoped_release release;
+  return callbacks.Unwrap(client::ImportSealGeneration(
+      client, parameters, views, callbacks.MakeSealCallbacks(),
+      {extend, {.immediate = immediate, .progress = callbacks.MakeProgressCallback()}}));
+}
+
+// The batch refers to `matrices` and `callbacks`.
+std::unique_ptr<Batch> Encrypt(Client& client, const BoundPlan& plan,
+                               const std::map<std::string, InputMatrix>& matrices,
+                               Callbacks& callbacks, bool allow_missing_inputs) {
+  client::InputSources sources;
+  for (const auto& [name, matrix] : matrices) {
+    std::vector<std::string> columns;
+    for (const v1::PlanInput& input : plan.plan->inputs()) {
+      if (input.name() == name) columns.assign(input.columns().begin(), input.columns().end());
+    }
+    sources[name] =
+        client::MakeMatrixSource({matrix.data(), matrix.size()}, matrix.shape(1), columns);
+  }
+  return callbacks.Unwrap(client.Encrypt(
+      plan, sources,
+      {.allow_missing_inputs = allow_missing_inputs, .progress = callbacks.MakeProgressCallback()},
+      callbacks.OpenCipher(client, plan)));
+}
+
+v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {
+  return callbacks.Unwrap(client.jobs().Submit(batch, callbacks.MakeProgressCallback()));
+}
+
+JobResult SubmitAndWait(Client& client, const Batch& batch, Callbacks& callbacks) {
+  return callbacks.Unwrap(
+      client.jobs().SubmitAndWait(batch, {.progress = callbacks.MakeProgressCallback()}));
+}
+
+JobResult Wait(Client& client, const std::string& job_id, std::optional<milliseconds> timeout,
+               Callbacks& callbacks) {
+  return callbacks.Unwrap(client.jobs().Wait(job_id, {timeout, callbacks.MakeProgressCallback()}));
+}
+
+PendingJob StartJob(Client& client, const MemoryBatch& batch) {
+  auto promise = std::make_shared<std::promise<absl::StatusOr<JobResult>>>();
+  PendingJob job{promise->get_future()};
+  client.jobs().SubmitAndWaitAsync(batch,
+                                   {.on_finished = [promise](absl::StatusOr<JobResult> result) {
+                                     promise->set_value(std::move(result));
+                                   }});
+  return job;
+}
+
+JobResult TakeResult(PendingJob& job, Callbacks& callbacks) {
+  while (job.outcome.wait_for(kSignalCheckInterval) != std::future_status::ready) {
+    callbacks.Unwrap(callbacks.MakeProgressCallback()({client::Phase::kWaiting}));
+  }
+  return Unwrap(job.outcome.get());
+}
+
+// Returns the plan and the result's rows, one after another.
+nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks) {
+  BoundPlan plan;
+  client::ResultRows rows;
+  {
+    const nb::gil_scoped_release release;
+    plan = Unwrap(client.GetJobPlan(result.job.header()));
+    callbacks.Unwrap(client.Decrypt(result, client::MakeCollectingSink(rows),
+                                    callbacks.MakeProgressCallback(),
+                                    callbacks.OpenCipher(client, plan)));
+  }
+  return nb::make_tuple(plan, MoveToArray(std::move(rows.values)));
+}
+
+void BindBatches(nb::module_& module) {
+  nb::class_<Batch>(module, "Batch")
+      .def_prop_ro("job_id", [](const Batch& self) { return self.GetHeader().job_id(); })
+      .def_prop_ro("record_count",
+                   [](const Batch& self) { return self.GetHeader().record_count(); })
+      .def_prop_ro("generation",
+                   [](const Batch& self) { return self.GetHeader().identity().generation(); });
+  nb::class_<MemoryBatch, Batch>(module, "EncryptedBatch", "The encrypted inputs of one job.")
+      .def_static(
+          "load",
+          [](const std::filesystem::path& path) {
+            return Unwrap(MemoryBatch::Load(*Unwrap(client::OpenBatchFile(path))));
+          },
+          nb::arg("path"), ReleaseGil())
+      .def_static(
+          "merge",
+          [](const std::vector<MemoryBatch>& batches) {
+            return Unwrap(MemoryBatch::Merge(batches));
+          },
+          nb::arg("batches"), ReleaseGil())
+      .def(
+          "save",
+          [](const MemoryBatch& self, const std::filesystem::path& path) {
+            Unwrap(client::WriteBatchFile(self, path));
+          },
+          nb::arg("path"), ReleaseGil());
+  module.def(
+      "load_batch",
+      [](const Batch& batch, Callbacks& callbacks) {
+        return callbacks.Unwrap(MemoryBatch::Load(batch));
+      },
+      ReleaseGil());
+}
+
+void BindRecords(nb::module_& module) {
+  using v1::JobRecord;
+  nb::class_<JobRecord>(module, "JobStatus", "A job as the service last reported it.")
+      .def_prop_ro("job_id", [](const JobRecord& self) { return self.header().job_id(); })
+      .def_prop_ro("circuit_name", [](const JobRecord& self) { return self.circuit_name(); })
+      .def_prop_ro("state",
+                   [](const JobRecord& self) { return client::GetJobStateName(self.state()); })
+      .def_prop_ro("generation",
+                   [](const JobRecord& self) { return self.header().identity().generation(); })
+      .def_prop_ro("record_count",
+                   [](const JobRecord& self) { return self.header().record_count(); })
+      .def_prop_ro("error_code", [](const JobRecord& self) { return self.error().code(); })
+      .def_prop_ro("error_message", [](const JobRecord& self) { return self.error().message(); });
+  nb::class_<JobResult>(module, "EncryptedResult").def_ro("status", &JobResult::job);
+  nb::class_<PendingJob>(module, "PendingJob").def("take_result", TakeResult, ReleaseGil());
+  nb::class_<KeyReport>(module, "KeyReport", "The outcome of a key upload.")
+      .def_prop_ro("generation",
+                   [](const KeyReport& self) { return self.manifest.identity().generation(); })
+      .def_prop_ro("key_count", [](const KeyReport& self) { return self.manifest.keys_size(); })
+      .def_ro("uploaded_key_count", &KeyReport::uploaded_key_count)
+      .def_ro("uploaded_byte_count", &KeyReport::uploaded_byte_count);
+}
+
+}  // namespace
+
+void BindClient(nb::module_& module) {
+  nb::class_<Callbacks>(module, "Callbacks")
+      .def(nb::init<nb::object, nb::object>(), nb::arg().none(), nb::arg().none());
+  BindBatches(module);
+  BindRecords(module);
+  using Text = const std::string&;
+  nb::class_<Client>(module, "Client")
+      .def_static("open", OpenClient, ReleaseGil())
+      .def(
+          "close", [](Client& self) { self.gateways().Shutdown(); }, ReleaseGil())
+      .def(
+          "register_circuit",
+          [](Client& self, Text json) { return Unwrap(self.RegisterCircuit(json)); }, ReleaseGil())
+      .def(
+          "get_circuit", [](Client& self, Text name) { return Unwrap(self.GetCircuit(name)); },
+          ReleaseGil())
+      .def(
+          "get_plan", [](Client& self, Text name) { return Unwrap(self.GetPlan(name)); },
+          ReleaseGil())
+      .def("generate_keys", GenerateKeys, ReleaseGil())
+      .def("extend_keys", ExtendKeys, ReleaseGil())
+      .def(
+          "add_target", [](Client& self, Text name) { Unwrap(self.keys().AddTarget(name)); },
+          ReleaseGil())
+      .def("list_seal_steps", ListSealSteps, ReleaseGil())
+      .def("import_seal_keys", ImportSealKeys)
+      .def("encrypt", Encrypt, nb::arg(), nb::arg().noconvert(), nb::arg(), nb::arg(),
+           nb::keep_alive<0, 3>(), nb::keep_alive<0, 4>(), ReleaseGil())
+      .def("submit", Submit, ReleaseGil())
+      .def("submit_and_wait", SubmitAndWait, ReleaseGil())
+      .def("start_job", StartJob, ReleaseGil())
+      .def("wait", Wait, ReleaseGil())
+      .def("decrypt", Decrypt)
+      .def(
+          "get_job_status",
+          [](Client& self, Text job_id) { return Unwrap(self.jobs().GetStatus(job_id)); },
+          ReleaseGil())
+      .def(
+          "cancel_job",
+          [](Client& self, Text job_id) { return Unwrap(self.jobs().Cancel(job_id)); },
+          ReleaseGil())
+      .def(
+          "delete_jobs",
+          [](Client& self, const std::vector<std::string>& job_ids) {
+            Unwrap(self.jobs().Delete(job_ids));
+          },
+          ReleaseGil())
+      .def(
+          "list_jobs", [](Client& self) { return Unwrap(self.jobs().List()); }, ReleaseGil());
+}
+
+}  // namespace keylease::python

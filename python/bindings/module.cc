@@ -1,0 +1,31 @@
+#include "common/status.h"
+#include "python/bindings/bindings.h"
+
+namespace keylease::python {
+namespace {
+
+void TranslateStatusError(const std::exception_ptr& exception, void* /*payload*/) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const StatusError& error) {
+    const nb::object raised =
+        nb::module_::import_("keylease.errors")
+            .attr("make_error")(
+                GetErrorCodeName(GetErrorCode(error.status)),
+                nb::bytes(error.status.message().data(), error.status.message().size())
+                    .attr("decode")("utf-8", "replace"),
+                std::chrono::duration<double>(GetRetryAfter(error.status)).count());
+    PyErr_SetObject(raised.type().ptr(), raised.ptr());
+  }
+}
+
+}  // namespace
+}  // namespace keylease::python
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the macro declares the parameter.
+NB_MODULE(_core, module) {
+  nanobind::register_exception_translator(keylease::python::TranslateStatusError);
+  keylease::python::BindCircuits(module);
+  keylease::python::BindClient(module);
+  keylease::python::BindCluster(module);
+}

@@ -1,0 +1,82 @@
+"""Run CKKS circuits on encrypted records in a Keylease cluster."""
+
+from importlib.metadata import version
+
+from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan
+from keylease.circuit import Circuit
+from keylease.client import Client, Job
+from keylease.cluster import LocalCluster
+from keylease.errors import (
+    AlreadyExistsError,
+    CancelledError,
+    DeadlineExceededError,
+    DeletedError,
+    ExceedsBudgetError,
+    GenerationConflictError,
+    InputOutOfRangeError,
+    InsecureParametersError,
+    InvalidArgumentError,
+    InvalidCircuitError,
+    InvalidInputError,
+    KeyleaseError,
+    KeyMismatchError,
+    LimitExceededError,
+    MissingKeyError,
+    MixedGenerationsError,
+    NotFoundError,
+    OverloadedError,
+    PermissionDeniedError,
+    PlanMismatchError,
+    StaleGenerationError,
+    UnavailableError,
+    VerificationFailedError,
+)
+from keylease.estimators import convert_sklearn
+from keylease.result import Result
+from keylease.seal import SealSecret
+from keylease.values import Input, Value, exp, sigmoid, tanh
+
+__version__ = version("keylease")
+
+__all__ = [
+    "AlreadyExistsError",
+    "CancelledError",
+    "Circuit",
+    "Client",
+    "DeadlineExceededError",
+    "DeletedError",
+    "EncryptedBatch",
+    "ExceedsBudgetError",
+    "GenerationConflictError",
+    "Input",
+    "InputOutOfRangeError",
+    "InsecureParametersError",
+    "InvalidArgumentError",
+    "InvalidCircuitError",
+    "InvalidInputError",
+    "Job",
+    "JobStatus",
+    "KeyMismatchError",
+    "KeyReport",
+    "KeyleaseError",
+    "LimitExceededError",
+    "LocalCluster",
+    "MissingKeyError",
+    "MixedGenerationsError",
+    "NotFoundError",
+    "OverloadedError",
+    "Parameters",
+    "PermissionDeniedError",
+    "Plan",
+    "PlanMismatchError",
+    "Result",
+    "SealSecret",
+    "StaleGenerationError",
+    "UnavailableError",
+    "Value",
+    "VerificationFailedError",
+    "convert_sklearn",
+    "exp",
+    "sigmoid",
+    "tanh",
+]

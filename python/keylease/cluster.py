@@ -1,0 +1,79 @@
+"""A cluster on this machine."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Self
+
+from keylease import _core
+from keylease._programs import PROGRAM_DIRECTORY
+from keylease.client import Client
+
+
+class LocalCluster:
+    """Runs every role as its own process, until `stop` or the end of the `with` block.
+
+    The nodes also end if this process does. `directory` is the DIR of `keylease cluster status`.
+    """
+
+    def __init__(
+        self,
+        directory: str | os.PathLike[str] | None = None,
+        *,
+        worker_count: int | None = None,
+        key_budget: int | str | None = None,
+        allow_insecure_parameters: bool = False,
+    ) -> None:
+        """Start the cluster, and return once it serves.
+
+        Args:
+            directory: Keeps the cluster's data, and by default its tenants' secret keys, across
+                restarts. Without it, all of that is temporary and is deleted by `stop`.
+            worker_count: The default is 4.
+            key_budget: Each worker's memory for keys: a byte count, or a value such as "2GB".
+            allow_insecure_parameters: Accepts the "model-N" parameter sets, for tests.
+        """
+        self._is_temporary = directory is None
+        self.directory = Path(directory or tempfile.mkdtemp(prefix="keylease-")).absolute()
+        self._clients: list[Client] = []
+        self._core: _core.LocalCluster | None = None
+        try:
+            self._core = _core.LocalCluster.start(
+                self.directory,
+                PROGRAM_DIRECTORY / "keyleased",
+                worker_count,
+                None if key_budget is None else str(key_budget),
+                allow_insecure_parameters,
+            )
+        except BaseException:
+            self.stop()
+            raise
+
+    def create_tenant(self, name: str, home: str | os.PathLike[str] | None = None) -> Client:
+        """Create a tenant, or reopen it, and return its client.
+
+        `home` will hold its certificate and secret keys. The default is `directory/homes/name`.
+        """
+        if self._core is None:
+            raise RuntimeError("the cluster is stopped")
+        home = home or self.directory / "homes" / name
+        self._core.create_tenant(name, home)
+        self._clients.append(Client(home))
+        return self._clients[-1]
+
+    def stop(self) -> None:
+        """Close the clients from `create_tenant` and stop the nodes."""
+        for client in self._clients:
+            client.close()
+        if self._core is not None:
+            self._core.stop()
+            self._core = None
+        if self._is_temporary:
+            shutil.rmtree(self.directory, ignore_errors=True)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.stop()

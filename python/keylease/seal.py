@@ -1,0 +1,24 @@
+"""The interface to a secret key that stays in Microsoft SEAL."""
+
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+
+class SealSecret(Protocol):
+    """Your SEAL encoder, encryptor and decryptor. Keylease never sees the secret key itself.
+
+    Within one operation, the methods are called by one thread at a time.
+    """
+
+    def encrypt(self, slots: NDArray[np.complex128], limb_count: int, scale: float, /) -> bytes:
+        """Encode `slots` at exactly `scale`, apply `encrypt_symmetric`, and save the ciphertext.
+
+        It may be on any level that has at least `limb_count` primes, seeded and compressed.
+        """
+        ...
+
+    def decrypt(self, ciphertext: bytes, /) -> ArrayLike:
+        """Load, decrypt and decode `ciphertext`, and return all slots as complex numbers."""
+        ...

@@ -1,0 +1,212 @@
+"""Jobs and keys on a live cluster."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import keylease
+from keylease import Circuit, Input
+
+PARAMETERS = "model-512"
+X = Input("x", columns=["a", "b", "c"], minimum=-1, maximum=1)
+Y = Input("y", columns=["d", "e", "f"], minimum=-1, maximum=1)
+SCORE = Circuit.from_outputs("score", {"risk": keylease.sigmoid(X @ [1, -2, 3]), "twice": 2 * X})
+PRODUCT = Circuit.from_outputs("product", X * Y)
+
+
+def make_records(record_count):
+    return np.random.default_rng(record_count).uniform(-1, 1, (record_count, 3))
+
+
+def prepare_keys(client, *circuits):
+    for circuit in circuits:
+        client.register_circuit(circuit)
+    return client.generate_keys(PARAMETERS)
+
+
+def assert_within_bound(result, circuit, inputs):
+    for name, expected in circuit.evaluate(inputs).items():
+        assert result[name].shape == expected.shape
+        for part in (np.real, np.imag):
+            assert abs(part(result[name] - expected)).max() <= result.error_bounds[name] <= 0.001
+
+
+@pytest.mark.parametrize("record_count", [1, 64, 65, 100_000])
+def test_result_is_within_its_bound(client, record_count):
+    prepare_keys(client, SCORE)
+    records = make_records(record_count)
+    assert_within_bound(client.run("score", records), SCORE, records)
+
+
+def test_data_frame_keeps_its_index_and_feeds_several_inputs(client):
+    prepare_keys(client, PRODUCT)
+    frame = pd.DataFrame(np.full((2, 6), 0.5), index=["ann", "bob"], columns=list("fedcba"))
+    result = client.run(PRODUCT, frame).to_frame()
+    assert list(result.index) == ["ann", "bob"]
+    np.testing.assert_allclose(result, 0.25, atol=result.attrs["error_bound"])
+
+
+def test_complex_values_batch_sums_and_key_switching(client):
+    spectrum = Input("spectrum", 2, minimum=-1, maximum=1, is_complex=True)
+    power = Circuit.from_outputs("power", {"power": spectrum * spectrum.conjugate()})
+    total = Circuit.from_outputs("total", X.sum_records().switch_key("archive"), max_records=500)
+    client.add_target("archive")
+    prepare_keys(client, power, total)
+    spectra = make_records(9)[:, :2] + 1j * make_records(9)[:, 1:]
+    assert_within_bound(client.run(power, spectra), power, spectra)
+    job = client.submit(total, pd.DataFrame(make_records(300), columns=list("abc")))
+    assert len(job.get_result().to_frame()) == 1
+    for path in (client.home / "secrets").glob("generation-*"):
+        path.unlink()
+    archived = keylease.Client(client.home).get_job(job.job_id).get_result()
+    assert_within_bound(archived, total, make_records(300))
+
+
+def test_many_jobs_in_flight_return_in_order(client):
+    prepare_keys(client, SCORE)
+    batches = [make_records(1 + index) for index in range(100)]
+    with ThreadPoolExecutor(8) as pool:
+        threaded_results = pool.map(lambda records: client.run(SCORE, records), batches)
+        results = zip(batches, client.run_many(SCORE, batches), threaded_results, strict=True)
+        for records, pipelined_result, threaded_result in results:
+            assert_within_bound(pipelined_result, SCORE, records)
+            assert_within_bound(threaded_result, SCORE, records)
+
+
+@pytest.mark.parametrize(
+    ("value", "error_class"),
+    [(1.5, keylease.InputOutOfRangeError), (pd.NA, keylease.InvalidInputError)],
+)
+def test_bad_value_is_located_and_nothing_is_submitted(client, value, error_class):
+    prepare_keys(client, SCORE)
+    frame = pd.DataFrame({"a": [0, 0], "b": [0, value], "c": [0, 0]})
+    with pytest.raises(error_class, match='row index 1, column "b"'):
+        client.run(SCORE, frame)
+    assert client.list_jobs() == []
+
+
+def test_job_life_cycle(client, tmp_path):
+    prepare_keys(client, SCORE)
+    client.encrypt(SCORE, make_records(5)).save(tmp_path / "batch")
+    batch = keylease.EncryptedBatch.load(tmp_path / "batch")
+    job = client.submit_batch(batch)
+    assert client.submit_batch(batch).job_id == job.job_id == batch.job_id
+    assert_within_bound(job.get_result(timeout=120), SCORE, make_records(5))
+    assert job.cancel().state == job.get_status().state == "succeeded"
+    assert [(job.circuit_name, job.record_count) for job in client.list_jobs()] == [("score", 5)]
+    job.delete()
+    with pytest.raises(keylease.NotFoundError):
+        job.get_result()
+
+
+def test_regeneration_refuses_old_batches_and_keeps_old_results(client):
+    prepare_keys(client, PRODUCT)
+    inputs = {"x": make_records(4), "y": -make_records(4)}
+    old_x, old_y = (client.encrypt(PRODUCT, {name: inputs[name]}) for name in "xy")
+    job = client.submit_batch(keylease.EncryptedBatch.merge([old_x, old_y]))
+    assert client.generate_keys(PARAMETERS).generation == 2
+    with pytest.raises(keylease.StaleGenerationError):
+        client.submit_batch(keylease.EncryptedBatch.merge([old_y, old_x]))
+    with pytest.raises(keylease.MixedGenerationsError):
+        keylease.EncryptedBatch.merge([old_x, client.encrypt(PRODUCT, {"y": inputs["y"]})])
+    old_result = keylease.Client(client.home).get_job(job.job_id).get_result()
+    assert (old_result.generation, client.run(PRODUCT, inputs).generation) == (1, 2)
+    assert_within_bound(old_result, PRODUCT, inputs)
+
+
+def test_new_circuit_needs_extended_keys(client):
+    prepare_keys(client)
+    with pytest.raises(keylease.MissingKeyError):
+        client.run(SCORE, make_records(1))
+    assert client.extend_keys().uploaded_key_count > 0
+    assert client.extend_keys().uploaded_key_count == 0
+    assert_within_bound(client.run(SCORE, make_records(1)), SCORE, make_records(1))
+
+
+def test_circuit_object_runs_even_if_its_name_was_reused(client):
+    prepare_keys(client, SCORE)
+    keylease.Client(client.home).register_circuit(Circuit.from_outputs("score", -X))
+    assert_within_bound(client.run(SCORE, make_records(2)), SCORE, make_records(2))
+
+
+def test_interrupted_key_upload_resumes(client):
+    def interrupt_upload(phase, completed_count, total_count):
+        if phase == "uploading_keys" and completed_count > total_count / 2:
+            signal.raise_signal(signal.SIGINT)
+
+    interrupted_client = keylease.Client(client.home, progress=interrupt_upload, thread_count=1)
+    with pytest.raises(KeyboardInterrupt):
+        interrupted_client.generate_keys(PARAMETERS, steps=range(1, 10))
+    report = client.generate_keys(PARAMETERS, steps=range(1, 10))
+    assert (report.generation, report.key_count, report.uploaded_key_count) == (1, 10, 4)
+    assert len(list((client.home / "secrets").iterdir())) == 1
+
+
+def test_one_of_two_concurrent_regenerations_wins(client):
+    client.register_circuit(SCORE)
+
+    def regenerate_meanwhile(phase, _completed_count, _total_count):
+        if phase == "activating_keys":
+            client.generate_keys(PARAMETERS)
+
+    with pytest.raises(keylease.GenerationConflictError):
+        keylease.Client(client.home, progress=regenerate_meanwhile).generate_keys(PARAMETERS)
+    assert len(list((client.home / "secrets").iterdir())) == 2
+    result = client.run(SCORE, make_records(3))
+    assert result.generation == 1
+    assert_within_bound(result, SCORE, make_records(3))
+
+
+def run_command(*arguments):
+    program = Path(sys.executable).parent / "keylease"
+    return json.loads(subprocess.check_output([program, *arguments, "--json"]))
+
+
+def test_jobs_continue_while_either_gateway_is_paused(cluster, client):
+    prepare_keys(client, SCORE)
+    nodes = run_command("cluster", "status", cluster.directory)["nodes"]
+    gateway_pids = [node["pid"] for node in nodes if node["role"] == "gateway"]
+    assert len(gateway_pids) == 2
+    for pid in gateway_pids:
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            assert_within_bound(client.run(SCORE, make_records(7)), SCORE, make_records(7))
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_command_line_submits_a_batch_from_python(client, tmp_path):
+    prepare_keys(client, SCORE)
+    client.encrypt(SCORE, make_records(5)).save(tmp_path / "batch")
+    job_id = run_command("submit", tmp_path / "batch", "--home", client.home)["job_id"]
+    assert_within_bound(client.get_job(job_id).get_result(), SCORE, make_records(5))
+
+
+def test_closed_client_and_missing_home_raise_typed_errors(client, tmp_path):
+    client.close()
+    with pytest.raises(keylease.CancelledError):
+        client.list_jobs()
+    with pytest.raises(keylease.NotFoundError, match="tenant create") as raised:
+        keylease.Client(tmp_path)
+    assert raised.value.code == "NOT_FOUND"
+
+
+def test_cluster_in_a_directory_keeps_results_across_restarts(tmp_path):
+    options = {"worker_count": 1, "allow_insecure_parameters": True}
+    with keylease.LocalCluster(tmp_path / "cluster", **options) as cluster:
+        client = cluster.create_tenant("hospital")
+        prepare_keys(client, SCORE)
+        job_id = client.run(SCORE, make_records(2)).job_id
+    with pytest.raises(keylease.UnavailableError):
+        keylease.Client(client.home, unavailable_timeout=0.1).list_jobs()
+    with keylease.LocalCluster(tmp_path / "cluster", **options) as cluster:
+        result = cluster.create_tenant("hospital").get_job(job_id).get_result()
+    assert_within_bound(result, SCORE, make_records(2))

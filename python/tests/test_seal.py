@@ -1,0 +1,174 @@
+"""Real SEAL's keys and ciphertexts in, evaluation on a live cluster, SEAL's decryption out.
+
+TenSEAL's binding is used because it can save SEAL's seeded forms. It compresses with Zstandard.
+"""
+
+import numpy as np
+import pytest
+from tenseal import sealapi as seal
+
+import keylease
+from keylease import Circuit, Input, Parameters
+
+SMALL = Parameters.from_name("small")
+SIXTY_BIT = Parameters.from_bit_sizes(8192, [60, 49, 49, 60])
+SPECTRUM = Input("spectrum", 5, minimum=-1, maximum=1, is_complex=True)
+MATRIX = np.random.default_rng(0).uniform(-1, 1, (3, 5))
+# Needs rotation, conjugation and relinearization keys.
+POWER = Circuit.from_outputs("power", MATRIX @ (SPECTRUM * SPECTRUM.conjugate()))
+SPECTRA = np.random.default_rng(1).uniform(-1, 1, (700, 10)).view(np.complex128)
+
+
+class TensealSecret:
+    def __init__(self, parameters, directory, *, is_seeded=True, generator_factory=None):
+        settings = seal.EncryptionParameters(seal.SCHEME_TYPE.CKKS)
+        settings.set_poly_modulus_degree(parameters.ring_degree)
+        settings.set_coeff_modulus([seal.Modulus(prime) for prime in parameters.primes])
+        if generator_factory is not None:
+            settings.set_random_generator(generator_factory)
+        self.context = seal.SEALContext(settings, True, seal.SEC_LEVEL_TYPE.TC128)
+        self.key_generator = seal.KeyGenerator(self.context)
+        self.encoder = seal.CKKSEncoder(self.context)
+        self.encryptor = seal.Encryptor(self.context, self.key_generator.secret_key())
+        self.decryptor = seal.Decryptor(self.context, self.key_generator.secret_key())
+        self.path = directory / "object"
+        self.ring_degree = parameters.ring_degree
+        self.is_seeded = is_seeded
+
+    def save(self, seal_object):
+        seal_object.save(str(self.path))
+        return self.path.read_bytes()
+
+    def create(self, method, object_class, *arguments):
+        if self.is_seeded:
+            return self.save(method(*arguments))
+        destination = object_class()
+        method(*arguments, destination)
+        return self.save(destination)
+
+    def create_keys(self, steps):
+        # This binding takes Galois elements.
+        order = 2 * self.ring_degree
+        elements = [pow(3, step, order) if step else order - 1 for step in steps]
+        return [
+            self.create(self.key_generator.create_relin_keys, seal.RelinKeys),
+            self.create(self.key_generator.create_galois_keys, seal.GaloisKeys, elements),
+        ]
+
+    def encode(self, slots, limb_count, scale):
+        level = self.context.first_context_data()
+        while level.chain_index() >= limb_count:
+            level = level.next_context_data()
+        plaintext = seal.Plaintext()
+        self.encoder.encode(slots.tolist(), level.parms_id(), scale, plaintext)
+        return plaintext
+
+    def encrypt(self, slots, limb_count, scale):
+        plaintext = self.encode(slots, limb_count, scale)
+        return self.create(self.encryptor.encrypt_symmetric, seal.Ciphertext, plaintext)
+
+    def decrypt(self, ciphertext):
+        self.path.write_bytes(ciphertext)
+        loaded, plaintext = seal.Ciphertext(), seal.Plaintext()
+        loaded.load(self.context, str(self.path))
+        self.decryptor.decrypt(loaded, plaintext)
+        return self.encoder.decode_complex(plaintext)
+
+
+def set_up_secret(client, parameters, directory, **options):
+    client.seal_secret = TensealSecret(parameters, directory, **options)
+    client.register_circuit(POWER)
+    return client.seal_secret.create_keys(client.list_seal_steps(parameters))
+
+
+def assert_runs_within_bound(client, circuit=POWER):
+    result = client.run(circuit, SPECTRA)
+    error = (result["output"] - circuit.evaluate(SPECTRA)["output"]).view(np.float64)
+    assert abs(error).max() <= result.error_bound <= 0.001
+
+
+@pytest.mark.parametrize("parameters", [SMALL, SIXTY_BIT], ids=["small", "sixty-bit"])
+@pytest.mark.parametrize("is_seeded", [True, False], ids=["seeded", "expanded"])
+def test_job_runs_without_a_secret_outside_seal(client, tmp_path, parameters, is_seeded):
+    saved_keys = set_up_secret(client, parameters, tmp_path, is_seeded=is_seeded)
+    assert client.import_seal_keys(parameters, saved_keys).generation == 1
+    assert_runs_within_bound(client)
+    assert not (client.home / "secrets").exists()
+
+
+def test_seeds_of_shake256_expand(client, tmp_path):
+    factory = seal.Shake256PRNGFactory()
+    client.import_seal_keys(
+        SMALL, set_up_secret(client, SMALL, tmp_path, generator_factory=factory)
+    )
+    assert_runs_within_bound(client)
+
+
+def test_primes_are_those_that_seal_selects():
+    moduli = seal.CoeffModulus.Create(8192, [60, 49, 49, 60])
+    assert SIXTY_BIT.primes == [modulus.value() for modulus in moduli]
+    assert Parameters.from_primes(8192, SMALL.primes).name == "small"
+
+
+def test_keys_extend_with_the_same_secret_only(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    secret = client.seal_secret
+    rotated = Circuit.from_outputs(
+        "rotated", Input("x", 5, minimum=-1, maximum=1, is_complex=True).rotate(2)
+    )
+    client.register_circuit(rotated)
+    saved_keys = secret.create_keys([*client.list_seal_steps(SMALL, extend=True), 0])
+    client.seal_secret = TensealSecret(SMALL, tmp_path)
+    with pytest.raises(keylease.KeyMismatchError, match="another secret key"):
+        client.import_seal_keys(SMALL, saved_keys, extend=True)
+    with pytest.raises(keylease.KeyMismatchError, match="another secret key"):
+        client.run(POWER, SPECTRA)
+    client.seal_secret = secret
+    assert client.import_seal_keys(SMALL, saved_keys, extend=True).generation == 1
+    assert_runs_within_bound(client, rotated)
+
+
+def test_wrong_keys_are_refused_on_the_client(client, tmp_path):
+    saved_keys = set_up_secret(client, SMALL, tmp_path)
+    secret, steps = client.seal_secret, client.list_seal_steps(SMALL)
+    secret_key = secret.save(secret.key_generator.secret_key())
+    other_secret_keys = TensealSecret(SMALL, tmp_path).create_keys(steps)
+    other_parameter_keys = TensealSecret(SIXTY_BIT, tmp_path).create_keys(steps)
+    for offered_keys, error_class, message in [
+        ([*saved_keys, secret_key], keylease.InvalidArgumentError, "SecretKey"),
+        (other_secret_keys, keylease.KeyMismatchError, "does not work"),
+        (other_parameter_keys, keylease.InvalidInputError, "other parameters"),
+        (saved_keys[1:], keylease.MissingKeyError, "relinearization"),
+        ([saved_keys[0][:-1]], keylease.InvalidInputError, "header states"),
+    ]:
+        with pytest.raises(error_class, match=message):
+            client.import_seal_keys(SMALL, offered_keys)
+    with pytest.raises(keylease.MissingKeyError, match="no keys"):
+        client.get_plan(POWER)
+
+
+def test_public_key_encryption_is_refused_for_its_noise(client, tmp_path):
+    saved_keys = set_up_secret(client, SMALL, tmp_path)
+    secret, public_key = client.seal_secret, seal.PublicKey()
+    secret.key_generator.create_public_key(public_key)
+    secret.encryptor.set_public_key(public_key)
+    secret.is_seeded = False
+    secret.encrypt = lambda *arguments: secret.create(
+        secret.encryptor.encrypt, seal.Ciphertext, secret.encode(*arguments)
+    )
+    with pytest.raises(keylease.KeyMismatchError, match="encrypt_symmetric"):
+        client.import_seal_keys(SMALL, saved_keys)
+
+
+def test_result_checks_run_on_the_decryptors_output(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    job = client.submit(POWER, SPECTRA)
+    decrypt = client.seal_secret.decrypt
+    # The first two decryptions identify the secret.
+    offsets = iter([0, 0])
+    client.seal_secret.decrypt = lambda ciphertext: np.add(decrypt(ciphertext), next(offsets, 0.01))
+    with pytest.raises(keylease.VerificationFailedError):
+        job.get_result()
+    client.seal_secret.decrypt = lambda ciphertext: 1 / 0
+    with pytest.raises(ZeroDivisionError):
+        job.get_result()

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Builds the wheel, installs it in build/python-venv, and runs the Python tests and examples outside
+# the checkout. Then installs from the git URL of the checkout's HEAD and runs the main job again.
+# Usage: test_python.sh [PYTEST_ARGUMENT...]. With arguments, the git URL is skipped.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+root=$PWD
+environment=$root/build/python-venv
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+export CMAKE_BUILD_PARALLEL_LEVEL=${CMAKE_BUILD_PARALLEL_LEVEL:-$(scripts/count_build_jobs.sh)}
+# CMake's default compilers instead of Python's, so that ccache reuses the objects of build/.
+export CC=${CC:-cc} CXX=${CXX:-c++}
+
+[[ -x $environment/bin/pip ]] || python3 -m venv "$environment"
+pip=("$environment/bin/pip" --quiet)
+"${pip[@]}" install 'pip>=25.1'
+"${pip[@]}" install --group development
+# Without isolation the paths of nanobind stay valid, for incremental builds and for clang-tidy.
+"${pip[@]}" wheel --no-build-isolation --no-deps --wheel-dir "$scratch" .
+"${pip[@]}" install --force-reinstall --no-deps "$scratch"/keylease-*.whl
+
+cd "$scratch"
+"$environment/bin/pytest" --rootdir "$root" "$root/python/tests" "$@"
+
+if (($# == 0)) && git -C "$root" rev-parse --verify --quiet HEAD >/dev/null; then
+  python3 -m venv git-environment
+  git-environment/bin/pip --quiet --disable-pip-version-check install "git+file://$root"
+  git-environment/bin/python "$root/examples/python/numpy_circuit.py"
+fi

@@ -8,7 +8,7 @@ set -euo pipefail
 
 isolate=(unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc)
 if [[ "${KEYLEASE_TEST_ISOLATED:-}" != 1 ]]; then
-  "${isolate[@]}" sh -c 'ip link add probe type bridge && ip link add a type veth peer name b' || exit 77
+  "${isolate[@]}" sh -c 'ip link add type bridge && ip link add type veth' || exit 77
   KEYLEASE_TEST_ISOLATED=1 exec "${isolate[@]}" bash "$0" "$@"
 fi
 
@@ -30,12 +30,16 @@ trap clean_up EXIT
 cd "$directory"
 
 create_network() {
+  touch hosts resolv.conf
+  mount --bind hosts /etc/hosts
+  mount --bind resolv.conf /etc/resolv.conf
   mount -t tmpfs tmpfs /run
   ip link set lo up
   ip link add switch type bridge
   ip address add 10.77.0.254/24 dev switch
   ip link set switch up
   for host in "${hosts[@]}"; do
+    echo "10.77.0.$host host-$host.test" >>hosts
     ip netns add "host-$host"
     ip link add "port-$host" type veth peer name eth0 netns "host-$host"
     ip link set "port-$host" master switch up
@@ -51,7 +55,7 @@ write_topology() {
   echo '"worker_defaults": {"key_budget": "128MiB", "thread_count": 1}, "nodes": ['
   for host in "${hosts[@]}"; do
     for role in metadata store coordinator gateway worker; do
-      echo "$separator{\"name\": \"$role-$host\", \"role\": \"$role\", \"host\": \"10.77.0.$host\"}"
+      echo "$separator{\"name\": \"$role-$host\", \"role\": \"$role\", \"host\": \"host-$host.test\"}"
       separator=,
     done
   done
@@ -86,7 +90,11 @@ isolate_host() {
 }
 
 wait_for_detail() {
-  until keylease cluster status cluster | grep "^$1 .*$2"; do sleep 0.2; done
+  local deadline=$((SECONDS + 120))
+  until keylease cluster status cluster | grep "^$1 .*$2"; do
+    ((SECONDS < deadline))
+    sleep 0.2
+  done
 }
 
 # Each tenant is one confirmed write.

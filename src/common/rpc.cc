@@ -6,9 +6,11 @@
 #include <grpcpp/security/tls_credentials_options.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <mutex>
 
 #include "common/file_io.h"
+#include "common/logging.h"
 #include "common/status.h"
 
 namespace keylease {
@@ -27,13 +29,25 @@ void UseProvider(
   options.watch_identity_key_cert_pairs();
 }
 
+void InitializeGrpc() {
+  // The default resolver waits 3 s for an unreachable DNS server even if /etc/hosts has the name.
+  setenv("GRPC_DNS_RESOLVER", "native", 0);
+  // gRPC's own messages would be unstructured lines in a log, or noise on a user's terminal.
+  gpr_set_log_function([](gpr_log_func_args* entry) {
+    const bool is_assertion = std::string_view(entry->message).starts_with("assertion failed");
+    LogEvent(is_assertion ? LogLevel::kError : LogLevel::kWarning, "grpc_message",
+             {{"file", entry->file}, {"line", entry->line}, {"message", entry->message}});
+  });
+  // This reference is never released: gRPC's shutdown waits up to 10 s for its backup poller after
+  // any write that blocked, which would delay the destruction of the last channel.
+  grpc_init();
+}
+
 }  // namespace
 
 absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
-  // This reference is never released: gRPC's shutdown waits up to 10 s for its backup poller after
-  // any write that blocked, which would delay the destruction of the last channel.
   static std::once_flag initialization;
-  std::call_once(initialization, grpc_init);
+  std::call_once(initialization, InitializeGrpc);
   // gRPC would only log an unreadable file and then fail every handshake.
   KL_RETURN_IF_ERROR(ReadFile(files.authority_certificate()).status());
   KL_RETURN_IF_ERROR(ReadFile(files.identity()).status());
@@ -64,6 +78,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& addr
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  // A replaced machine keeps its host name and may get another IP address.
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 2000);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // Despite its name, this is the timeout of one connection attempt.

@@ -22,7 +22,7 @@ write_count=0
 clean_up() {
   local status=$?
   kill -KILL "${pids[@]}" 2>/dev/null || true
-  wait
+  wait 2>/dev/null
   if ((status != 0)); then tail --lines=20 "$directory"/*.log; fi
   rm -rf "$directory"
 }

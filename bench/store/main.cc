@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "bench/store/benchmarks.h"
+#include "common/process_tuning.h"
 
 int main(int argument_count, char** arguments) {
   using keylease::store::LoadOptions;
@@ -27,7 +28,13 @@ int main(int argument_count, char** arguments) {
   app.add_option("--rate", options.operations_per_second, "Operations per second; 0 is unlimited")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", options.duration_s, "Duration")->check(CLI::Range(0.1, 3600.0));
+  bool keeps_deadlock_detection = false;
+  bool keeps_malloc_defaults = false;
+  app.add_flag("--deadlock-detection", keeps_deadlock_detection, "Keep Abseil's default");
+  app.add_flag("--default-malloc", keeps_malloc_defaults, "Keep the defaults of malloc");
   CLI11_PARSE(app, argument_count, arguments);
+  if (!keeps_deadlock_detection) keylease::DisableDeadlockDetection();
+  if (!keeps_malloc_defaults) keylease::RetainFreedMemory();
   try {
     std::cout << benchmarks.at(name)(name, options) << "\n";
   } catch (const std::exception& error) {

@@ -33,7 +33,7 @@ std::string GetManifestName(std::string_view tenant, std::string_view secret_key
 }
 
 std::string GetCellInputPrefix(std::string_view cell) {
-  return fmt::format("cells/{}/inputs/", cell);
+  return fmt::format("{}{}/inputs/", kInputRoot, cell);
 }
 
 std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::string_view tenant,

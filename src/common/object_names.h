@@ -19,6 +19,8 @@ std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view sec
 std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
                             std::string_view digest);
 
+// Starts the name of every input, and of no other object.
+inline constexpr std::string_view kInputRoot = "cells/";
 // Inputs sort by admission ticket, so that one range covers all that can no longer be accepted.
 std::string GetCellInputPrefix(std::string_view cell);
 std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::string_view tenant,

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "common/identity.h"
+#include "common/process_tuning.h"
 #include "common/status.h"
 #include "deployment/machine.h"
 
@@ -76,6 +77,9 @@ absl::StatusOr<std::function<void()>> Detach() {
 }
 
 absl::Status PrepareProcess(const v1::NodeDescription& node) {
+  DisableDeadlockDetection();
+  // A worker has its own settings, which respect its budgets.
+  if (node.role() != GetRoleName(Role::kWorker)) RetainFreedMemory();
   KL_RETURN_IF_ERROR(ApplyAffinity(node));
   size_t core_count = deployment::GetAllowedCpus().size();
   if (node.thread_count() != 0) core_count = node.thread_count();

@@ -33,8 +33,8 @@ QuorumOperation::Request MakeScanRequest(v1::NameRange range, size_t limit, bool
 
 class QuorumClient final : public StoreClient {
  public:
-  QuorumClient(std::shared_ptr<transport::TlsCredentials> credentials, const ClientOptions& options)
-      : credentials_(std::move(credentials)), options_(options) {}
+  QuorumClient(std::shared_ptr<transport::TlsCredentials> credentials, ClientOptions options)
+      : credentials_(std::move(credentials)), options_(std::move(options)) {}
 
   ~QuorumClient() override {
     std::unique_lock lock(mutex_);
@@ -75,7 +75,9 @@ class QuorumClient final : public StoreClient {
     absl::Status status = ValidateObjectName(name);
     status.Update(ValidateObjectSize(name, content.size()));
     if (!status.ok()) return done(status);
-    QuorumOperation::Request request{.affinity = HashName(name), .is_broadcast = true};
+    const std::string& prefix = options_.short_lived_prefix;
+    QuorumOperation::Request request{.affinity = HashName(name),
+                                     .is_broadcast = prefix.empty() || !name.starts_with(prefix)};
     v1::StoredObject& object = *request.header.mutable_put();
     object.set_name(std::move(name));
     object.set_size(content.size());

@@ -211,6 +211,17 @@ TEST_F(BackgroundRepairTest, AntiEntropySpreadsObjectsAndTombstones) {
   EXPECT_TRUE(WaitUntil([&] { return !group_.ReplicaHas(2, "deleted", content_); }));
 }
 
+TEST_F(RecoveryTest, ShortLivedObjectsAvoidAStoppedReplicaAndReachItLater) {
+  ASSERT_EQ(GetOutcome(client_.Put(0, "cells/input", content_)), "OK");
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    group_.StopNode(slot);
+    const std::string name = fmt::format("cells/{}", slot);
+    EXPECT_TRUE(client_.Get(client_.Put(0, name, content_).value()).value() == content_);
+    group_.StartAllNodes();
+    EXPECT_TRUE(group_.ReplicaHas(slot, "cells/input", content_));
+  }
+}
+
 TEST_F(RecoveryTest, AcknowledgedContentReplacesThatOfAFailedWrite) {
   ASSERT_EQ(group_.PutAtReplica(2, "name", "never acknowledged"), absl::OkStatus());
   ASSERT_EQ(GetOutcome(client_.Put(0, "name", content_)), "OK");

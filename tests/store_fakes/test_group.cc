@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "common/await.h"
+#include "common/object_names.h"
 
 namespace keylease::store {
 
@@ -74,7 +75,9 @@ std::filesystem::path TestGroup::GetDataDirectory(size_t slot) const {
 
 std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds timeout,
                                                      Role role) const {
-  auto client = CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout}).value();
+  auto client =
+      CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout, std::string(kInputRoot)})
+          .value();
   client->SetGroups(GetStoreGroups(configs_[0]));
   return client;
 }

@@ -11,6 +11,8 @@ namespace {
 
 // Content of at most this size is stored in the index.
 constexpr size_t kMaxInlineSize = 2048;
+constexpr int64_t kUncheckedAllowance = int64_t{8} << 20;
+constexpr int64_t kEntryOverhead = 4096;
 constexpr uint64_t kVerifyBlockSize = uint64_t{1} << 20;
 constexpr std::chrono::milliseconds kReclaimInterval{500};
 // Lets reads in progress end, and lets most segments empty completely before holes are punched.
@@ -56,8 +58,9 @@ void LocalStore::PutAsync(const v1::StoredObject& object, std::optional<std::str
   } else if (content) {
     entry.set_inline_content(content->data(), content->size());
   }
-  change.apply = [name = object.name(), entry = std::move(entry), policy](IndexBatch& batch) {
-    return batch.PutObject(name, entry, policy);
+  change.apply = [name = object.name(), entry = std::move(entry),
+                  policy](IndexBatch& batch) mutable {
+    return batch.PutObject(name, std::move(entry), policy);
   };
   change.done = std::move(done);
   EnqueueChange(std::move(change));
@@ -100,6 +103,16 @@ absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {
   }
   if (hasher.Finish() == entry.digest()) return absl::OkStatus();
   return MakeError(ErrorCode::kDataLoss, "the content does not match its digest");
+}
+
+absl::Status LocalStore::CheckFreeSpace(uint64_t size) {
+  const int64_t cost = static_cast<int64_t>(size) + kEntryOverhead;
+  if (unchecked_allowance_.fetch_sub(cost) >= cost) return absl::OkStatus();
+  if (!directory_.CheckFreeSpace(size + kUncheckedAllowance).ok()) {
+    return directory_.CheckFreeSpace(size);
+  }
+  unchecked_allowance_ = kUncheckedAllowance;
+  return absl::OkStatus();
 }
 
 absl::Status LocalStore::CheckHealth() const {

@@ -40,7 +40,8 @@ class LocalStore {
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
 
   const ObjectIndex& GetIndex() const { return *index_; }
-  absl::Status CheckFreeSpace(uint64_t size) const { return directory_.CheckFreeSpace(size); }
+  // Fails with DISK_FULL unless `size` more bytes fit.
+  absl::Status CheckFreeSpace(uint64_t size);
   bool HasMissingFiles() const { return segments_->HasMissingFiles(); }
 
   // After an error the store must be reopened; after DATA_LOSS, rebuilt.
@@ -62,6 +63,8 @@ class LocalStore {
   const DataDirectory directory_;
   const std::unique_ptr<ObjectIndex> index_;
   const std::unique_ptr<SegmentFiles> segments_;
+  // How many bytes may be written before the file system is queried again.
+  std::atomic<int64_t> unchecked_allowance_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any changes_added_;

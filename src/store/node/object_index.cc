@@ -16,7 +16,8 @@ namespace keylease::store {
 namespace {
 
 constexpr size_t kMaxPageTombstoneCount = 4096;
-constexpr size_t kMaxPageLogEntryCount = 4096;
+// A page of the log ends with the entry that reaches this size.
+constexpr size_t kLogPageBytes = size_t{512} << 10;
 // A peer that is further behind than this compares every name instead.
 constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
 
@@ -25,6 +26,7 @@ rocksdb::DBOptions MakeDatabaseOptions() {
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   options.allow_fallocate = false;
+  options.allow_concurrent_memtable_write = false;
   options.max_open_files = 256;
   options.max_background_jobs = 4;
   options.max_total_wal_size = uint64_t{128} << 20;
@@ -71,6 +73,14 @@ std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
 
 }  // namespace
 
+v1::StoredObject DescribeObject(std::string name, const v1::ObjectEntry& entry) {
+  v1::StoredObject object;
+  object.set_name(std::move(name));
+  object.set_size(entry.size());
+  object.set_digest(entry.digest());
+  return object;
+}
+
 absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(
     const std::filesystem::path& directory, uint64_t incarnation) {
   auto index = std::make_unique<ObjectIndex>();
@@ -85,7 +95,7 @@ absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(
   KL_RETURN_IF_ERROR(index->CheckStatus(log->status()));
   if (log->Valid()) index->last_sequence_ = DecodeNumber(log->key());
   IndexBatch batch(*index);
-  batch.AppendLogEntry({});
+  batch.ForceLogEntry();
   KL_RETURN_IF_ERROR(batch.Commit());
   return index;
 }
@@ -96,16 +106,19 @@ ObjectIndex::~ObjectIndex() {
 
 absl::StatusOr<NameState> ObjectIndex::FindName(std::string_view name) const {
   // The tombstone is read second, so that a concurrent deletion cannot hide both.
+  NameState state;
+  KL_ASSIGN_OR_RETURN(state.entry, FindEntry(name));
+  if (state.entry) return state;
+  KL_ASSIGN_OR_RETURN(state.is_deleted, IsRangeDeleted(MakeRange(name)));
+  return state;
+}
+
+absl::StatusOr<std::optional<v1::ObjectEntry>> ObjectIndex::FindEntry(std::string_view name) const {
   rocksdb::PinnableSlice value;
   const rocksdb::Status status = database_->Get({}, tables_[kObjects], name, &value);
-  NameState state;
-  if (status.IsNotFound()) {
-    KL_ASSIGN_OR_RETURN(state.is_deleted, IsRangeDeleted(MakeRange(name)));
-  } else {
-    KL_RETURN_IF_ERROR(CheckStatus(status));
-    KL_ASSIGN_OR_RETURN(state.entry, ParseValue<v1::ObjectEntry>(value));
-  }
-  return state;
+  if (status.IsNotFound()) return std::nullopt;
+  KL_RETURN_IF_ERROR(CheckStatus(status));
+  return ParseValue<v1::ObjectEntry>(value);
 }
 
 absl::StatusOr<bool> ObjectIndex::IsRangeDeleted(const v1::NameRange& range) const {
@@ -154,27 +167,25 @@ v1::LogPosition ObjectIndex::GetLogHead() const {
 
 absl::StatusOr<v1::StorePage> ObjectIndex::ReadLog(const v1::ReadLogRequest& request) const {
   const uint64_t first_sequence = request.after().sequence();
-  const uint64_t last_sequence =
-      std::clamp(request.last_sequence(), first_sequence, first_sequence + kMaxPageLogEntryCount);
   v1::StorePage page;
+  size_t page_bytes = 0;
   const auto log = CreateIterator(kLog);
   log->Seek(EncodeNumber(first_sequence));
-  for (uint64_t sequence = first_sequence;
-       sequence <= last_sequence && log->Valid() && DecodeNumber(log->key()) == sequence;
+  for (uint64_t sequence = first_sequence; log->Valid() && DecodeNumber(log->key()) == sequence;
        ++sequence, log->Next()) {
     KL_ASSIGN_OR_RETURN(v1::LogEntry entry, ParseValue<v1::LogEntry>(log->value()));
     if (sequence == first_sequence) {
       if (entry.incarnation() != request.after().incarnation()) break;
-    } else if (entry.has_object()) {
-      *page.add_objects() = std::move(*entry.mutable_object());
-    } else if (entry.has_tombstone()) {
-      *page.add_tombstones() = std::move(*entry.mutable_tombstone());
+      continue;
     }
+    for (auto& object : *entry.mutable_objects()) page.add_objects()->Swap(&object);
+    for (auto& tombstone : *entry.mutable_tombstones()) page.add_tombstones()->Swap(&tombstone);
     page.mutable_last_position()->set_sequence(sequence);
     page.mutable_last_position()->set_incarnation(entry.incarnation());
+    page_bytes += log->value().size();
+    if (sequence >= request.last_sequence() || page_bytes >= kLogPageBytes) return page;
   }
   KL_RETURN_IF_ERROR(CheckStatus(log->status()));
-  if (page.last_position().sequence() == last_sequence && page.has_last_position()) return page;
   return MakeError(ErrorCode::kFailedPrecondition,
                    "the log does not continue from sequence " + std::to_string(first_sequence));
 }

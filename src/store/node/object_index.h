@@ -13,6 +13,7 @@
 
 #include "absl/status/statusor.h"
 #include "keylease/v1/store.pb.h"
+#include "store/node/recent_changes.h"
 
 namespace keylease::store {
 
@@ -36,6 +37,8 @@ struct NameState {
   bool is_deleted = false;
 };
 
+v1::StoredObject DescribeObject(std::string name, const v1::ObjectEntry& entry);
+
 // Invariants: tombstones are disjoint and not adjacent, and no object lies inside one.
 //
 // Thread-safe. Reads see only synchronized changes. A failure of RocksDB is DATA_LOSS if the
@@ -51,6 +54,7 @@ class ObjectIndex {
   absl::StatusOr<bool> IsRangeDeleted(const v1::NameRange& range) const;
   absl::StatusOr<IndexPage> Scan(const v1::NameRange& range, size_t object_limit) const;
 
+  const RecentChanges& GetRecentChanges() const { return recent_changes_; }
   v1::LogPosition GetLogHead() const;
   // Fails with FAILED_PRECONDITION if the log has no entry at `request.after`, because it was
   // truncated or the disk was replaced.
@@ -80,6 +84,7 @@ class ObjectIndex {
 
   static std::string EncodeNumber(uint64_t number);
   static uint64_t DecodeNumber(const rocksdb::Slice& bytes, size_t index = 0);
+  absl::StatusOr<std::optional<v1::ObjectEntry>> FindEntry(std::string_view name) const;
   // `tombstones` iterates over kTombstones.
   absl::StatusOr<bool> IsCovered(rocksdb::Iterator& tombstones, const v1::NameRange& range) const;
   // Converts `status`, and records a failure.
@@ -97,6 +102,7 @@ class ObjectIndex {
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> tables_;
   uint64_t incarnation_ = 0;
+  RecentChanges recent_changes_;
 
   // Guards the members below.
   mutable std::mutex mutex_;

@@ -139,8 +139,10 @@ absl::StatusOr<v1::StorePage> PeerFollower::RequestPage(v1::StoreRequest request
 }
 
 absl::Status PeerFollower::ApplyPage(const v1::StorePage& page) {
+  const RecentChanges& recent_changes = context_.store.GetIndex().GetRecentChanges();
   CallWindow window;
   for (const v1::NameRange& tombstone : page.tombstones()) {
+    if (recent_changes.Contains(tombstone)) continue;
     KL_ASSIGN_OR_RETURN(const bool is_known, context_.store.GetIndex().IsRangeDeleted(tombstone));
     if (!is_known) context_.store.DeleteRangeAsync(tombstone, window.AddCall(0));
   }
@@ -148,6 +150,7 @@ absl::Status PeerFollower::ApplyPage(const v1::StorePage& page) {
 
   const std::lock_guard lock(context_.copy_mutex);
   for (const v1::StoredObject& object : page.objects()) {
+    if (recent_changes.Contains(object)) continue;
     KL_ASSIGN_OR_RETURN(const NameState local, context_.store.GetIndex().FindName(object.name()));
     if (local.entry) {
       if (local.entry->digest() != object.digest()) context_.repairer.RequestRepair(object.name());

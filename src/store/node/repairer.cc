@@ -70,11 +70,7 @@ absl::Status Repairer::RepairObject(const std::string& name) {
   KL_ASSIGN_OR_RETURN(const NameState local, store_.GetIndex().FindName(name));
   if (local.is_deleted) return absl::OkStatus();
   if (local.entry && HasErrorCode(store_.VerifyContent(*local.entry), ErrorCode::kDataLoss)) {
-    v1::StoredObject object;
-    object.set_name(name);
-    object.set_size(local.entry->size());
-    object.set_digest(local.entry->digest());
-    return CopyFromAnyPeer(object, ConflictPolicy::kKeepExisting);
+    return CopyFromAnyPeer(DescribeObject(name, *local.entry), ConflictPolicy::kKeepExisting);
   }
 
   absl::Status status;

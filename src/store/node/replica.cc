@@ -154,9 +154,7 @@ absl::StatusOr<v1::StorePage> Replica::ScanObjects(const v1::ScanRequest& reques
   }
   for (const auto& [name, entry] : index_page.objects) {
     v1::StoredObject& object = *page.add_objects();
-    object.set_name(name);
-    object.set_size(entry.size());
-    object.set_digest(entry.digest());
+    object = DescribeObject(name, entry);
     if (request.include_content() && entry.size() <= kMaxListedContentSize) {
       // The client verifies the content, and asks for the repair of what is missing or corrupt.
       object.set_content(store_->ReadContent(entry, 0, entry.size()).value_or(""));

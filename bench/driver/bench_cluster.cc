@@ -61,8 +61,10 @@ absl::StatusOr<std::unique_ptr<BenchCluster>> BenchCluster::Create(const v1::Sce
   auto cluster = std::make_unique<BenchCluster>();
   cluster->options_ = options;
   if (!cluster->IsOwned()) {
-    KL_ASSIGN_OR_RETURN(cluster->cluster_,
-                        deployment::LocalCluster::Open(options.running_directory, options.launch));
+    // LocalCluster::Open would refuse a cluster on several hosts, which can be measured too.
+    KL_ASSIGN_OR_RETURN(auto client, deployment::ClusterClient::Open(options.running_directory));
+    cluster->cluster_ =
+        std::make_unique<deployment::LocalCluster>(std::move(client), options.launch);
     return cluster;
   }
   cluster->options_.launch.exit_with_caller = true;

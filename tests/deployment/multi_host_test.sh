@@ -36,14 +36,14 @@ create_network() {
   mount -t tmpfs tmpfs /run
   ip link set lo up
   ip link add switch type bridge
-  ip address add 10.77.0.254/24 dev switch
+  ip address add 192.0.2.254/24 dev switch
   ip link set switch up
   for host in "${hosts[@]}"; do
-    echo "10.77.0.$host host-$host.test" >>hosts
+    echo "192.0.2.$host host-$host.test" >>hosts
     ip netns add "host-$host"
     ip link add "port-$host" type veth peer name eth0 netns "host-$host"
     ip link set "port-$host" master switch up
-    ip -netns "host-$host" address add "10.77.0.$host/24" dev eth0
+    ip -netns "host-$host" address add "192.0.2.$host/24" dev eth0
     ip -netns "host-$host" link set eth0 up
     ip -netns "host-$host" link set lo up
   done
@@ -77,7 +77,7 @@ restart_with_empty_disk() {
 
 # Drops the packets from the first host to the second. `del` as the third argument restores them.
 block_route() {
-  ip -netns "host-$1" route "${3:-add}" blackhole "10.77.0.$2/32"
+  ip -netns "host-$1" route "${3:-add}" blackhole "192.0.2.$2/32"
 }
 
 # Blocks, or with `del` restores, both directions between a host and the other two.

@@ -132,7 +132,14 @@ class LimbSwitcher {
     }
     for (size_t tile = 0; tile < degree_ / tile_size_ && !keyed_rotations.empty(); ++tile) {
       TransformDigits(tile, schedule_.rotations[keyed_rotations.front()]);
-      for (const size_t index : keyed_rotations) {
+      for (size_t position = 0; position < keyed_rotations.size(); ++position) {
+        prefetch_ranges_.clear();
+        if (position + 1 < keyed_rotations.size()) {
+          for (size_t digit = 0; digit < limb_count_; ++digit) {
+            QueueKeyTiles(schedule_.rotations[keyed_rotations[position + 1]], digit, tile);
+          }
+        }
+        const size_t index = keyed_rotations[position];
         MultiplyKey(tile, schedule_.rotations[index], rotated_[index]);
       }
     }
@@ -186,31 +193,37 @@ class LimbSwitcher {
                                                   : kernels_.GetPackedBytes(tile_size_);
   }
 
-  // The tile of each resident half that multiplies `source_tile` of a digit.
-  PrefetchRanges GetKeyTiles(const Rotation& rotation, size_t digit_index,
-                             size_t source_tile) const {
-    const BoundKey& key = *rotation.key;
-    PrefetchRanges tiles{.byte_count = GetKeyTileBytes(key)};
-    for (size_t half = 0; half < 2; ++half) {
-      const size_t resident_half = key.GetStorage() == KeyStorage::kSeeded ? 0 : half;
-      tiles.starts[half] = key.GetLimb(digit_index, limb_index_, limb_count_, resident_half) +
-                           rotation.target_tiles[source_tile] * tiles.byte_count;
-    }
-    return tiles;
+  // The tile of a resident half that multiplies `source_tile` of a digit.
+  ByteRange GetKeyTile(const Rotation& rotation, size_t digit_index, size_t half,
+                       size_t source_tile) const {
+    const size_t byte_count = GetKeyTileBytes(*rotation.key);
+    const uint8_t* begin = rotation.key->GetLimb(digit_index, limb_index_, limb_count_, half) +
+                           rotation.target_tiles[source_tile] * byte_count;
+    return {begin, begin + byte_count};
   }
 
-  // What to load during the NTT of one tile of `digit_index`. With one tile per limb, the digits
-  // stay in the cache and that is the first key. Otherwise it is the input of the next NTT.
-  PrefetchRanges GetPrefetchRanges(const Rotation& first_rotation, size_t digit_index,
-                                   size_t tile) const {
-    if (degree_ == tile_size_) return GetKeyTiles(first_rotation, digit_index, tile);
+  static size_t CountResidentHalves(const Rotation& rotation) {
+    return rotation.key->GetStorage() == KeyStorage::kSeeded ? 1 : 2;
+  }
+
+  void QueueKeyTiles(const Rotation& rotation, size_t digit_index, size_t source_tile) {
+    for (size_t half = 0; half < CountResidentHalves(rotation); ++half) {
+      prefetch_ranges_.push_back(GetKeyTile(rotation, digit_index, half, source_tile));
+    }
+  }
+
+  // Queues what FinishForwardNtt reads after this tile of this digit.
+  void QueueNextInput(size_t digit_index, size_t tile) {
     size_t next = tile * limb_count_ + digit_index + 1;
     if (next % limb_count_ == limb_index_) ++next;
-    if (next < limb_count_ || next / limb_count_ >= degree_ / tile_size_) return {};
+    if (next < limb_count_ || next / limb_count_ >= degree_ / tile_size_) return;
     const auto* input = reinterpret_cast<const uint8_t*>(digits_[next % limb_count_] +
                                                          next / limb_count_ * tile_size_);
-    const size_t half_bytes = tile_size_ / 2 * sizeof(uint64_t);
-    return {{input, input + half_bytes}, half_bytes};
+    prefetch_ranges_.push_back({input, input + tile_size_ * sizeof(uint64_t)});
+  }
+
+  PrefetchQueue GetPrefetchQueue() const {
+    return {prefetch_ranges_.data(), prefetch_ranges_.data() + prefetch_ranges_.size()};
   }
 
   // Completes one tile of each digit's NTT.
@@ -221,7 +234,11 @@ class LimbSwitcher {
         continue;
       }
       if (tile == 0) digit_terms_[index].digit = digits_[index] = AllocateLimb();
-      PrefetchRanges prefetch = GetPrefetchRanges(first_rotation, index, tile);
+      prefetch_ranges_.clear();
+      // Digits of one tile stay in the cache, which leaves the bandwidth for the first key.
+      degree_ == tile_size_ ? QueueKeyTiles(first_rotation, index, tile)
+                            : QueueNextInput(index, tile);
+      PrefetchQueue prefetch = GetPrefetchQueue();
       if (tile == 0) {
         kernels_.BeginForwardNtt(decomposition_.GetDigit(index),
                                  context_.GetParameters().GetDataPrimes()[index] / 2, degree_,
@@ -248,13 +265,15 @@ class LimbSwitcher {
 
   void MultiplyKey(size_t source_tile, const Rotation& rotation, const LimbPair& outputs) {
     for (size_t index = 0; index < limb_count_; ++index) {
-      std::copy_n(GetKeyTiles(rotation, index, source_tile).starts, 2,
-                  digit_terms_[index].key_halves);
+      for (size_t half = 0; half < CountResidentHalves(rotation); ++half) {
+        digit_terms_[index].key_halves[half] = GetKeyTile(rotation, index, half, source_tile).begin;
+      }
     }
     const size_t target_tile = rotation.target_tiles[source_tile];
     const KeyStorage storage = rotation.key->GetStorage();
     if (storage == KeyStorage::kSeeded) ExpandUniformTiles(*rotation.key, target_tile);
     const size_t offset = target_tile * tile_size_;
+    PrefetchQueue prefetch = GetPrefetchQueue();
     kernels_.MultiplyKey(
         {.terms = digit_terms_.data(),
          .term_count = limb_count_,
@@ -264,7 +283,7 @@ class LimbSwitcher {
                      input_.polynomials.size() == 3 ? GetInputLimb(1, source_tile) : nullptr},
          .addend_factor = GetInputFactor(),
          .outputs = {outputs[0] + offset, outputs[1] + offset}},
-        tile_size_);
+        tile_size_, prefetch);
   }
 
   void AddRotations(const std::vector<SumTerm>& terms, const LimbPair& outputs) const {
@@ -312,6 +331,7 @@ class LimbSwitcher {
   const size_t tile_size_;
   const LimbKernels& kernels_;
 
+  std::vector<ByteRange> prefetch_ranges_;
   std::vector<Block> scratch_;
   std::vector<Block> uniform_tiles_;
   std::vector<DigitTerm> digit_terms_;

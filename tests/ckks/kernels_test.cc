@@ -154,6 +154,7 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
   std::vector<uint8_t> packed_key(kernels_->GetPackedBytes(degree_) + 64);
   kernels_->Pack(key.data(), degree_, packed_key.data());
   const std::vector<uint16_t> sources = ComputeSourceIndices(degree_, 27);
+  PrefetchQueue no_prefetch;
   for (const bool is_packed : {false, true}) {
     const auto* half = is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
     const std::vector<DigitTerm> terms(kMaxTermCount, {lazy_digit.data(), {half, half}});
@@ -165,7 +166,7 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
                            {addend.data()},
                            prime_ - 1,
                            {outputs[0].data(), outputs[1].data()}},
-                          degree_);
+                          degree_, no_prefetch);
     const auto get_sum = [&](size_t index) {
       return __int128{digit[sources[index]]} * key[index] * kMaxTermCount;
     };

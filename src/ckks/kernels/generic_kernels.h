@@ -29,7 +29,7 @@ class GenericKernels final : public LimbKernels {
         inverse_ntt_(arithmetic_, inverse_twiddles_.values, inverse_twiddles_.quotients) {}
 
   void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size, uint64_t* output,
-                       PrefetchRanges& prefetch) const override {
+                       PrefetchQueue& prefetch) const override {
     if (magnitude > Arithmetic::GetMaxNttInput(modulus_.GetValue())) {
       ReduceSigned(input, nullptr, 0, magnitude, size, output);
       input = reinterpret_cast<const int64_t*>(output);
@@ -38,7 +38,7 @@ class GenericKernels final : public LimbKernels {
   }
 
   void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
-                        uint64_t* tile, PrefetchRanges& prefetch) const override {
+                        uint64_t* tile, PrefetchQueue& prefetch) const override {
     forward_ntt_.FinishForward(limb, size, tile_index, reduction, tile, prefetch);
   }
 
@@ -101,9 +101,10 @@ class GenericKernels final : public LimbKernels {
     sum.output_count == 2 ? RunSumProducts<2>(sum, begin, end) : RunSumProducts<1>(sum, begin, end);
   }
 
-  void MultiplyKey(const KeyProduct& product, size_t count) const override {
-    product.is_key_packed ? RunKeyProduct<true>(product, count)
-                          : RunKeyProduct<false>(product, count);
+  void MultiplyKey(const KeyProduct& product, size_t count,
+                   PrefetchQueue& prefetch) const override {
+    product.is_key_packed ? RunKeyProduct<true>(product, count, prefetch)
+                          : RunKeyProduct<false>(product, count, prefetch);
   }
 
   void Permute(const uint64_t* input, const uint16_t* source_indices, size_t count,
@@ -175,7 +176,9 @@ class GenericKernels final : public LimbKernels {
   }
 
   template <bool IsKeyPacked>
-  [[gnu::flatten]] void RunKeyProduct(const KeyProduct product, size_t count) const {
+  [[gnu::flatten]] void RunKeyProduct(const KeyProduct product, size_t count,
+                                      PrefetchQueue& prefetch) const {
+    PrefetchQueue queue = prefetch;
     const Arithmetic arithmetic = arithmetic_;
     const Unpacker unpacker = unpacker_;
     const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
@@ -188,6 +191,7 @@ class GenericKernels final : public LimbKernels {
       const size_t prefetch_offset = index * key_bit_count / 8 + kPrefetchDistance;
       Accumulator sums[2][2] = {};
       for (const DigitTerm* term = product.terms; term != terms_end; ++term) {
+        queue.Advance<(3 * kStep + 15) / 16>();
         for (const uint8_t* key : term->key_halves) {
           Unroll<(kStep + 7) / 8>(
               [&](auto line) { PrefetchForOneUse(key + prefetch_offset + 64 * line); });
@@ -216,6 +220,7 @@ class GenericKernels final : public LimbKernels {
                           product.outputs[kHalf] + index + kPart * kLaneCount);
       });
     }
+    prefetch = queue;
   }
 
   bool UnpackPadded(const uint8_t* packed, size_t count, uint64_t* output) const override {

@@ -31,7 +31,7 @@ class GenericNtt {
 
   // Runs the stages that span tiles, or the first pass of a limb that is one tile.
   void BeginForward(const int64_t* input, size_t size, uint64_t* output,
-                    PrefetchRanges& prefetch) const {
+                    PrefetchQueue& prefetch) const {
     const size_t end_size = GetBlockSizeAfterBegin(size);
     const size_t stage_count = GetPassStageCount(size, end_size);
     RunPass<Pass::kFirstForward>(stage_count, reinterpret_cast<const uint64_t*>(input), size, 1,
@@ -40,7 +40,7 @@ class GenericNtt {
   }
 
   void FinishForward(const uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
-                     uint64_t* tile, PrefetchRanges& prefetch) const {
+                     uint64_t* tile, PrefetchQueue& prefetch) const {
     const size_t tile_size = GetTileSize(size);
     const uint64_t* input = limb + tile_index * tile_size;
     const size_t node = size / tile_size + tile_index;
@@ -65,7 +65,7 @@ class GenericNtt {
       Inverse(input + child * child_size, child_size, (node << stage_count) + child,
               output + child * child_size);
     }
-    PrefetchRanges no_prefetch;
+    PrefetchQueue no_prefetch;
     if (node == 1) {
       RunPass<Pass::kLastInverse>(stage_count, output, size, node, output, no_prefetch);
     } else {
@@ -97,18 +97,10 @@ class GenericNtt {
     return size > kMaxTileSize ? kMaxTileSize : size >> GetPassStageCount(size, kLeafSize);
   }
 
-  // Requests one cache line of each range per 16 residues transformed.
+  // Requests one byte for each byte transformed.
   template <size_t ResidueCount>
-  [[gnu::always_inline]] static void Prefetch(PrefetchRanges& ranges) {
-    constexpr size_t kLineCount = (ResidueCount + 15) / 16;
-    if (ranges.byte_count < 64 * kLineCount) return;
-    Unroll<kLineCount>([&](auto line) {
-      PrefetchForOneUse(ranges.starts[0] + 64 * line);
-      PrefetchForOneUse(ranges.starts[1] + 64 * line);
-    });
-    ranges.starts[0] += 64 * kLineCount;
-    ranges.starts[1] += 64 * kLineCount;
-    ranges.byte_count -= 64 * kLineCount;
+  [[gnu::always_inline]] static void Prefetch(PrefetchQueue& queue) {
+    Unroll<(ResidueCount + 31) / 32>([&](auto /*burst*/) { queue.Advance<4>(); });
   }
 
   // The factors of `Count` consecutive nodes, repeated over the lanes.
@@ -166,7 +158,7 @@ class GenericNtt {
 
   template <Pass Kind, size_t StageCount = kMaxStageCount>
   [[gnu::flatten]] void RunPass(size_t stage_count, const uint64_t* input, size_t size, size_t node,
-                                uint64_t* output, PrefetchRanges& prefetch) const {
+                                uint64_t* output, PrefetchQueue& prefetch) const {
     if constexpr (StageCount > 1) {
       if (stage_count < StageCount) {
         return RunPass<Kind, StageCount - 1>(stage_count, input, size, node, output, prefetch);
@@ -176,7 +168,7 @@ class GenericNtt {
     constexpr bool kIsForward = Kind == Pass::kFirstForward || Kind == Pass::kForward;
     // The copies cannot alias `output`, so they stay in registers.
     const GenericNtt ntt = *this;
-    PrefetchRanges ranges = prefetch;
+    PrefetchQueue ranges = prefetch;
     const size_t stride = size / kVectorCount;
 
     for (size_t offset = 0; offset < stride; offset += kLaneCount) {
@@ -212,7 +204,7 @@ class GenericNtt {
 
   // Transforms the `size` residues at `node` from blocks of `block_size` to blocks of `end_size`.
   void RunForwardPasses(const uint64_t* input, size_t size, size_t node, size_t block_size,
-                        size_t end_size, uint64_t* output, PrefetchRanges& prefetch) const {
+                        size_t end_size, uint64_t* output, PrefetchQueue& prefetch) const {
     while (block_size > end_size) {
       const size_t stage_count = GetPassStageCount(block_size, end_size);
       const size_t block_count = size / block_size;
@@ -227,15 +219,16 @@ class GenericNtt {
 
   template <Reduction Kind>
   [[gnu::flatten]] void RunForwardLeaves(const uint64_t* input, size_t leaf_count, size_t node,
-                                         uint64_t* output, PrefetchRanges& prefetch) const {
+                                         uint64_t* output, PrefetchQueue& prefetch) const {
     const GenericNtt ntt = *this;
-    PrefetchRanges ranges = prefetch;
+    PrefetchQueue ranges = prefetch;
     for (size_t offset = 0; offset < leaf_count * kLeafSize; offset += kLeafSize, ++node) {
       Vector vectors[kLeafVectorCount];
       Unroll<kLeafVectorCount>([&](auto index) {
         vectors[index] = ntt.arithmetic_.LoadIntermediate(input + offset + index * kLaneCount);
       });
       Prefetch<kLeafSize>(ranges);
+
       ntt.template RunVectorStages<true, kMaxStageCount>(vectors, node);
       ntt.template RunLaneStages<true>(vectors, node);
       Unroll<kLeafVectorCount>([&](auto index) {

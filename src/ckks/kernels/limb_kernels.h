@@ -32,10 +32,27 @@ enum class Reduction { kLazy, kCanonical };
   __builtin_prefetch(address, 0, 0);
 }
 
-// Two ranges of equal length that a kernel loads into the cache while it computes.
-struct PrefetchRanges {
-  const uint8_t* starts[2] = {};
-  size_t byte_count = 0;
+struct ByteRange {
+  const uint8_t* begin = nullptr;
+  const uint8_t* end = nullptr;
+};
+
+// Memory that later kernels will read. A kernel requests it in order, a few cache lines per
+// iteration, so that the loads overlap its arithmetic.
+struct PrefetchQueue {
+  const ByteRange* next_range = nullptr;
+  const ByteRange* ranges_end = nullptr;
+  ByteRange current;
+
+  template <size_t LineCount>
+  [[gnu::always_inline]] void Advance() {
+    if (current.begin >= current.end) {
+      if (next_range == ranges_end) return;
+      current = *next_range++;
+    }
+    for (size_t line = 0; line < LineCount; ++line) PrefetchForOneUse(current.begin + 64 * line);
+    current.begin += 64 * LineCount;
+  }
 };
 
 // Term of a sum of products: `factor` times each operand. All are canonical.
@@ -93,10 +110,10 @@ class LimbKernels {
   // The same in two phases: the stages that span tiles, then those within each tile.
   // `tile` receives the finished tile; it is that part of `limb`, or does not overlap it.
   virtual void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
-                               uint64_t* output, PrefetchRanges& prefetch) const = 0;
+                               uint64_t* output, PrefetchQueue& prefetch) const = 0;
   virtual void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index,
                                 Reduction reduction, uint64_t* tile,
-                                PrefetchRanges& prefetch) const = 0;
+                                PrefetchQueue& prefetch) const = 0;
   // From canonical residues to centered coefficients, at the ring degree.
   virtual void InverseNtt(const uint64_t* input, int64_t* output) const = 0;
 
@@ -117,7 +134,8 @@ class LimbKernels {
 
   // Covers residues i and N - 1 - i for each i from `begin` to `end`, which is at most N / 2.
   virtual void SumProducts(const ProductSum& sum, size_t begin, size_t end) const = 0;
-  virtual void MultiplyKey(const KeyProduct& product, size_t count) const = 0;
+  virtual void MultiplyKey(const KeyProduct& product, size_t count,
+                           PrefetchQueue& prefetch) const = 0;
   // output[i] = input[source_indices[i]], with indices as in KeyProduct.
   virtual void Permute(const uint64_t* input, const uint16_t* source_indices, size_t count,
                        uint64_t* output) const = 0;

@@ -87,7 +87,7 @@ absl::StatusOr<std::string> CellStorage::ReadLeaderRecord() {
 }
 
 absl::Status CellStorage::Advance(const std::string& expected, const std::string& next,
-                                  WriteSet writes, const RetryLimit& limit) {
+                                  WriteSet&& writes, const RetryLimit& limit) {
   etcd::TxnRequest request = MakeGuardedRequest(leader_key_, expected, next);
   for (auto& [key, value] : writes) {
     etcd::RequestOp& operation = *request.add_success();

@@ -37,7 +37,7 @@ class CellStorage {
   // `next` must differ from every other record ever written. That makes the transaction
   // idempotent: a retry finds `next` if an earlier attempt was applied, and a delayed attempt
   // fails its comparison. Returns FAILED_PRECONDITION if another record is found.
-  absl::Status Advance(const std::string& expected, const std::string& next, WriteSet writes,
+  absl::Status Advance(const std::string& expected, const std::string& next, WriteSet&& writes,
                        const RetryLimit& limit);
 
   // Reads all records, no older than the last Advance. The pages are consistent with each other

@@ -1,6 +1,5 @@
 #include "compiler/compiler.h"
 
-#include <array>
 #include <bit>
 
 #include "ckks/key_format.h"
@@ -15,14 +14,12 @@
 namespace keylease::compiler {
 namespace {
 
-// How `max_error` is met. The compiler takes the first that works, which has the fewest limbs.
+// A way to meet `max_error`.
 struct Precision {
   // The share of `max_error` for approximations. The rest is for noise and rounding.
   double approximation_share;
-  int extra_scale_bits;
+  std::vector<int> extra_scale_bits;
 };
-constexpr std::array<Precision, 9> kPrecisions = {
-    {{0.9, 0}, {0.9, 3}, {0.4, 0}, {0.4, 3}, {0.4, 8}, {0.4, 16}, {0.4, 24}, {0.4, 36}, {0.4, 48}}};
 
 struct Candidate {
   Schedule schedule;
@@ -73,27 +70,41 @@ class Compilation {
                                  : count;
   }
 
+  // The first precision suits nearly all circuits, and has the least depth.
   absl::StatusOr<v1::Plan> CompileLayout(size_t records_per_chunk) {
-    absl::StatusOr<Graph> graph;
-    double lowered_share = 0;
     failure_ = absl::OkStatus();
-    for (const Precision& precision : kPrecisions) {
-      if (precision.approximation_share != lowered_share) {
-        lowered_share = precision.approximation_share;
-        graph = LowerCircuit(folded_, records_per_chunk, lowered_share * circuit_.max_error);
-      }
+    for (const Precision& precision :
+         {Precision{0.9, {0, 3}},
+          Precision{0.4, {0, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 30, 35, 41, 48}}}) {
+      const absl::StatusOr<Graph> graph = LowerCircuit(
+          folded_, records_per_chunk, precision.approximation_share * circuit_.max_error);
       if (!graph.ok()) return failure_.ok() ? graph.status() : failure_;
       depends_on_parameters_ = true;
-      const std::vector<NodeScale> scales =
-          AssignScales(*graph, parameters_, precision.extra_scale_bits);
-      if (const absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
-        if (failure_.ok()) return depth;
-        continue;
+      for (const std::vector<NodeScale>& scales : ListScales(*graph, precision)) {
+        if (const absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
+          if (failure_.ok()) return depth;
+          break;
+        }
+        KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
+        if (best) return BuildPlan(*graph, best->schedule, best->analysis);
       }
-      KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
-      if (best) return BuildPlan(*graph, best->schedule, best->analysis);
     }
     return failure_;
+  }
+
+  // In order of limb count, which does not always grow with the extra bits.
+  std::vector<std::vector<NodeScale>> ListScales(const Graph& graph,
+                                                 const Precision& precision) const {
+    std::vector<std::vector<NodeScale>> assignments;
+    assignments.reserve(precision.extra_scale_bits.size());
+    for (const int bits : precision.extra_scale_bits) {
+      assignments.push_back(AssignScales(graph, parameters_, bits));
+    }
+    std::stable_sort(assignments.begin(), assignments.end(),
+                     [](const auto& left, const auto& right) {
+                       return GetMaxLimbCount(left) < GetMaxLimbCount(right);
+                     });
+    return assignments;
   }
 
   // Returns no value if the schedule misses `max_error`.

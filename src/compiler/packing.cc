@@ -71,7 +71,7 @@ std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::P
 double RoundOutput(const v1::PlanOutput& output, double value) {
   const double grid = output.rounding_grid();
   const double multiple = std::round(value / grid);
-  // Dividing by an exact power of ten gives the double nearest to the decimal. Adding 0 removes the
+  // Dividing by an exact integer gives the double nearest to the decimal. Adding 0 removes the
   // sign of a negative zero.
   return (grid < 1 ? multiple / std::round(1 / grid) : multiple * grid) + 0.0;
 }

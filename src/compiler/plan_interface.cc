@@ -116,10 +116,13 @@ std::optional<double> SelectRoundingGrid(const ErrorBound& error, double max_err
   const double total = error.GetTotal();
   if (!(total < max_error)) return std::nullopt;
   const double noise = std::max(total - error.parts[kApproximation], 1e-20);
-  const double preferred = std::ceil(std::log10(kGridToNoiseRatio * noise));
-  const double largest = std::floor(std::log10(1.999 * (max_error - total)));
-  const double grid = std::pow(10.0, std::min(preferred, largest));
-  return grid >= noise / 2 ? std::optional(grid) : std::nullopt;
+  const double limit = 1.999 * (max_error - total);
+  const double power = std::pow(10.0, std::min(std::ceil(std::log10(kGridToNoiseRatio * noise)),
+                                               std::floor(std::log10(limit))));
+  for (const double grid : {power, 2 * power, 5 * power}) {
+    if (grid >= noise && grid <= limit) return grid;
+  }
+  return std::nullopt;
 }
 
 absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& folded,

@@ -9,7 +9,7 @@
 
 namespace keylease::compiler {
 
-// Returns the power of ten to which an output with `error` is rounded, or no value if `max_error`
+// Returns the grid to which an output with `error` is rounded, or no value if `max_error`
 // leaves no room for a grid that is coarser than the noise.
 std::optional<double> SelectRoundingGrid(const ErrorBound& error, double max_error);
 

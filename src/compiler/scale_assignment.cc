@@ -1,7 +1,5 @@
 #include "compiler/scale_assignment.h"
 
-#include <set>
-
 #include "compiler/chebyshev.h"
 
 namespace keylease::compiler {
@@ -16,6 +14,9 @@ constexpr double kModulusMargin = 2.5;
 constexpr double kMultiplierTolerance = 0x1p12;
 // A value with several users stays within this factor of its natural scale.
 constexpr double kSharedScaleFactor = 4;
+constexpr int kMaxRequestRaises = 6;
+// Covers the change of primes between iterations.
+constexpr double kRequestMargin = 1.001;
 constexpr double kMinMagnitude = 0x1p-60;
 
 // Continues the chain with its last prime, so that a refusal can state the limbs that it needs.
@@ -34,6 +35,14 @@ double RoundToMultiple(double value, double step) {
   return std::max(1.0, std::round(value / step)) * step;
 }
 
+// The attempts to bring the terms of one sum to one scale.
+struct Matching {
+  double min_request = 0;
+  int raise_count = 0;
+  // Whether the sum has an extra rescale instead, which makes room for large multipliers.
+  bool has_failed = false;
+};
+
 class ScaleAssigner {
  public:
   ScaleAssigner(const Graph& graph, const ckks::Parameters& parameters, int extra_bits)
@@ -42,6 +51,7 @@ class ScaleAssigner {
         parameters_(parameters),
         extra_bits_(extra_bits),
         scales_(nodes_.size()),
+        matchings_(nodes_.size()),
         is_shared_(nodes_.size()),
         is_flexible_(nodes_.size()) {
     std::vector<std::optional<size_t>> user_sources(nodes_.size());
@@ -59,30 +69,26 @@ class ScaleAssigner {
   }
 
   // Scales depend on the primes, and so on the limb counts, which grow when a scale needs another
-  // rescale or limb. The counts never shrink, so the iteration ends.
+  // rescale or limb. The counts never shrink and requests are raised a bounded number of times, so
+  // the iteration ends.
   std::vector<NodeScale> Run() && {
+    AssignLimbCounts();
     do {
       has_changed_ = false;
-      AssignLimbCounts();
+      for (NodeScale& entry : scales_) entry.scale = 0;
       for (const NodeId output : outputs_) AssignScale(output);
       for (NodeId id = 0; id < nodes_.size(); ++id) AssignScale(id);
-    } while (has_changed_ && !ExceedsChain());
-    AssignLimbCounts(/*keeps_scales=*/true);
+      AssignLimbCounts();
+    } while (has_changed_ && GetMaxLimbCount(scales_) <= parameters_.GetMaxLimbCount());
     return std::move(scales_);
   }
 
  private:
-  bool ExceedsChain() const {
-    return std::any_of(scales_.begin(), scales_.end(), [&](const NodeScale& entry) {
-      return entry.limb_count > parameters_.GetMaxLimbCount();
-    });
-  }
-
-  void AssignLimbCounts(bool keeps_scales = false) {
+  void AssignLimbCounts() {
     for (NodeId id = nodes_.size(); id-- > 0;) {
       NodeScale& entry = scales_[id];
       entry.limb_count = std::max(entry.limb_count, entry.min_limb_count);
-      if (!keeps_scales) entry.scale = 0;
+
       for (const NodeId operand : nodes_[id].GetOperands()) {
         scales_[operand].limb_count =
             std::max(scales_[operand].limb_count, entry.GetWorkingLimbCount());
@@ -206,7 +212,7 @@ class ScaleAssigner {
   }
 
   // Returns the scale that the term has without a multiplier, which is `requested` if possible.
-  double AssignTermScale(const Term& term, std::optional<double> requested) {
+  double AssignTermScale(const Term& term, std::optional<double> requested, double precision) {
     const double factor = std::abs(term.coefficient);
     if (!requested || factor == 0) {
       AssignScale(term.left);
@@ -217,31 +223,39 @@ class ScaleAssigner {
       AssignScale(term.left, std::sqrt(*requested * factor));
     } else {
       const bool is_swapped = IsFlexible(term.left) && !IsFlexible(*term.right);
-      const double first = AssignScale(is_swapped ? *term.right : term.left);
-      AssignScale(is_swapped ? term.left : *term.right, *requested * factor / first);
+      const NodeId first = is_swapped ? *term.right : term.left;
+      const NodeId second = is_swapped ? term.left : *term.right;
+      // A first factor with a large scale must not cost the second its precision.
+      const double minimum =
+          std::min(precision * factor * nodes_[first].magnitude, GetNaturalScale(second));
+      AssignScale(second, std::max(*requested * factor / AssignScale(first),
+                                   std::ldexp(minimum, -kFreeExtraBits)));
     }
     return GetTermScale(term, scales_) / factor;
   }
 
-  // Assigns the operands. Products, and the terms of a sum without a rescale, have no room for a
-  // large multiplier, so they are all requested at one scale. Returns each term's scale.
-  std::vector<double> AssignTermScales(NodeId id, double requested) {
+  // Products, and the terms of a sum without a rescale, have no room for a large multiplier.
+  bool MustMatch(NodeId id, const Term& term) const {
+    return term.right || scales_[id].rescale_count == 0;
+  }
+
+  // Assigns the operands, the inflexible ones first. Returns each term's scale.
+  std::vector<double> AssignTermScales(NodeId id, double requested, double precision) {
     const std::vector<Term>& terms = nodes_[id].terms;
     std::vector<double> term_scales(terms.size());
     bool is_first = true;
     for (const bool takes_flexible : {false, true}) {
       for (size_t index = 0; index < terms.size(); ++index) {
         const Term& term = terms[index];
-        const bool must_match = term.right || scales_[id].rescale_count == 0;
-        if (!must_match || term.coefficient == 0 || term_scales[index] != 0) continue;
+        if (!MustMatch(id, term) || term.coefficient == 0 || term_scales[index] != 0) continue;
         if (!takes_flexible && IsFlexible(term)) continue;
-        term_scales[index] = AssignTermScale(term, requested);
+        term_scales[index] = AssignTermScale(term, requested, precision);
         if (is_first) requested = RoundToMultiple(requested, term_scales[index]);
         is_first = false;
       }
     }
     for (size_t index = 0; index < terms.size(); ++index) {
-      term_scales[index] = AssignTermScale(terms[index], std::nullopt);
+      term_scales[index] = AssignTermScale(terms[index], std::nullopt, precision);
     }
     return term_scales;
   }
@@ -260,36 +274,78 @@ class ScaleAssigner {
     return tolerance >= 0;
   }
 
+  // The scale to request for the terms that must match.
+  double GetTermRequest(NodeId id, double desired, double precision) const {
+    const GraphNode& node = nodes_[id];
+    const double request = std::max(desired, matchings_[id].min_request);
+    if (!node.HasProduct()) return request;
+    // A second rescale is usually due to a large factor. A flexible one can still match exactly.
+    const bool uses_all_rescales =
+        !matchings_[id].has_failed &&
+        std::any_of(node.terms.begin(), node.terms.end(), [&](const Term& term) {
+          return term.right && term.left != term.right && IsFlexible(term);
+        });
+    const double divisor =
+        uses_all_rescales ? GetDivisor(scales_[id]) : GetPrime(parameters_, scales_[id].limb_count);
+    return std::max(
+        {request, desired * divisor, std::ldexp(precision * GetUnitScale(id), -kFreeExtraBits)});
+  }
+
+  // The scales at or near `ideal`, nearest first, that suit some term exactly: the multiples of its
+  // own scale, and of its operands' for the case of integer coefficients.
+  std::vector<double> ListCandidates(NodeId id, const std::vector<double>& term_scales,
+                                     double ideal) const {
+    std::vector<double> candidates;
+    for (size_t index = 0; index < term_scales.size(); ++index) {
+      const Term& term = nodes_[id].terms[index];
+      if (GetTermMagnitude(term) == 0) continue;
+      candidates.push_back(RoundToMultiple(ideal, term_scales[index]));
+      candidates.push_back(RoundToMultiple(ideal, GetTermScale(term, scales_)));
+    }
+    if (scales_[id].rescale_count > 0 || candidates.empty()) candidates.push_back(ideal);
+    std::sort(candidates.begin(), candidates.end(), [&](double left, double right) {
+      return std::pair(std::abs(left - ideal), left) < std::pair(std::abs(right - ideal), right);
+    });
+    candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
+    return candidates;
+  }
+
+  // If a term could not come down to `request`, asks all terms for its scale in the next iteration.
+  bool TryRaiseRequest(NodeId id, const std::vector<double>& term_scales, double request) {
+    double largest = 0;
+    for (size_t index = 0; index < term_scales.size(); ++index) {
+      const Term& term = nodes_[id].terms[index];
+      if (MustMatch(id, term) && GetTermMagnitude(term) > 0)
+        largest = std::max(largest, term_scales[index]);
+    }
+    Matching& matching = matchings_[id];
+    if (largest <= request * kRequestMargin || matching.raise_count == kMaxRequestRaises)
+      return false;
+    matching = {largest * kRequestMargin, matching.raise_count + 1};
+    has_changed_ = true;
+    return true;
+  }
+
   double SelectCombineScale(NodeId id, double desired, double precision) {
     NodeScale& entry = scales_[id];
-    const GraphNode& node = nodes_[id];
-    double minimum = desired;
-    if (node.HasProduct()) {
-      minimum = std::max(desired * GetPrime(parameters_, entry.limb_count),
-                         std::ldexp(precision * GetUnitScale(id), -kFreeExtraBits));
-    }
-    const std::vector<double> term_scales = AssignTermScales(id, minimum);
-    // A term's own scale matches that term exactly, and its operands' an integer coefficient.
-    std::vector<double> steps;
-    for (size_t index = 0; index < term_scales.size(); ++index) {
-      if (GetTermMagnitude(node.terms[index]) == 0) continue;
-      steps.push_back(term_scales[index]);
-      steps.push_back(GetTermScale(node.terms[index], scales_));
-    }
+    const double request = GetTermRequest(id, desired, precision);
+    const std::vector<double> term_scales = AssignTermScales(id, request, precision);
     for (;; AddRescale(entry)) {
-      const double ideal = std::max(minimum, desired * GetDivisor(entry));
-      std::set<std::pair<double, double>> candidates;
-      if (entry.rescale_count > 0 || steps.empty()) candidates.emplace(0, ideal);
-      for (const double step : steps) {
-        const double scale = RoundToMultiple(ideal, step);
-        candidates.emplace(std::abs(scale - ideal), scale);
+      const double ideal = std::max(request, desired * GetDivisor(entry));
+      bool is_excessive = false;
+      for (const double scale : ListCandidates(id, term_scales, ideal)) {
+        if (!TryMultipliers(id, term_scales, scale, kMultiplierTolerance / precision)) continue;
+        is_excessive = IsExcessive(entry, scale, desired);
+        if (!is_excessive) return scale;
+        break;
       }
-      for (const auto& [distance, scale] : candidates) {
-        if (IsExcessive(entry, scale, desired)) break;
-        if (TryMultipliers(id, term_scales, scale, kMultiplierTolerance / precision)) return scale;
-      }
-      // The caller refuses the limb count.
+      // The caller refuses such a limb count.
       if (entry.rescale_count > ckks::kMaxLimbCount) return ideal;
+      if (is_excessive) continue;
+      if (!matchings_[id].has_failed && TryRaiseRequest(id, term_scales, request)) {
+        return std::max(ideal, matchings_[id].min_request);
+      }
+      matchings_[id] = {.has_failed = true};
     }
   }
 
@@ -298,6 +354,7 @@ class ScaleAssigner {
   const ckks::Parameters& parameters_;
   const int extra_bits_;
   std::vector<NodeScale> scales_;
+  std::vector<Matching> matchings_;
   // Whether several circuit nodes, or one and the outputs, use the value.
   std::vector<bool> is_shared_;
   std::vector<bool> is_flexible_;
@@ -309,6 +366,12 @@ class ScaleAssigner {
 std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
                                     int extra_bits) {
   return ScaleAssigner(graph, parameters, extra_bits).Run();
+}
+
+size_t GetMaxLimbCount(const std::vector<NodeScale>& scales) {
+  size_t limb_count = 0;
+  for (const NodeScale& entry : scales) limb_count = std::max(limb_count, entry.limb_count);
+  return limb_count;
 }
 
 double GetTermScale(const Term& term, const std::vector<NodeScale>& scales) {

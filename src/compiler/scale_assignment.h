@@ -32,6 +32,8 @@ struct NodeScale {
 std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
                                     int extra_bits);
 
+size_t GetMaxLimbCount(const std::vector<NodeScale>& scales);
+
 // The product of the operands' scales.
 double GetTermScale(const Term& term, const std::vector<NodeScale>& scales);
 

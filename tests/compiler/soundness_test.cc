@@ -161,6 +161,15 @@ TEST(Soundness, DemandingCircuitsOfRealSizeHold) {
                 full);
 }
 
+TEST(Soundness, HighPrecisionCostsFewLimbs) {
+  const ckks::Parameters medium = GetParameters("medium");
+  // Results up to 22,026 within 0.001, and a sum of 1,000 probabilities within 0.01.
+  VerifyCircuit(MakeChain(4, -10, 10, {MakeNode("exp")}), medium);
+  VerifyCircuit(MakeChain(4, -1, 1, {MakeDenseNode(1, 4, 5), kSigmoid, MakeNode("sum_records")},
+                          {{"max_records", 1000}, {"max_error", 0.01}}),
+                GetParameters("model-8192"));
+}
+
 class RandomCircuits : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomCircuits, StayWithinTheirBoundsAndRequirements) {

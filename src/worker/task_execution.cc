@@ -139,8 +139,9 @@ absl::Status TaskExecution::Advance() {
                                            inputs_.intermediates.batch_values);
   }
   if (schedule_.is_streamed) {
-    chunk_index_ = is_last_chunk ? 0 : chunk_index_ + 1;
-    if (is_last_chunk) ++step_index_;
+    if (++chunk_index_ == schedule_.steps[step_index_].end_chunk) {
+      chunk_index_ = schedule_.steps[++step_index_].first_chunk;
+    }
   } else {
     step_index_ = is_last_step ? 0 : step_index_ + 1;
     if (is_last_step) ++chunk_index_;

@@ -64,7 +64,8 @@ class ScheduleBuilder {
     const uint64_t budget = options_.task_workspace_bytes;
     for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
                                     Strategy::kSplitHoistedOperations}) {
-      if (ApplyStrategy(strategy) <= budget) return std::move(schedule_);
+      const uint64_t needed_bytes = ApplyStrategy(strategy);
+      if (needed_bytes <= budget) return FinishSchedule(budget - needed_bytes);
     }
     const uint64_t needed_bytes = schedule_.scratch_bytes + schedule_.output_bytes;
     if (needed_bytes > options_.max_task_workspace_bytes) {
@@ -78,10 +79,32 @@ class ScheduleBuilder {
     // Taking the whole workspace makes the task run alone.
     schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
     schedule_.scratch_bytes = budget - schedule_.output_bytes;
-    return std::move(schedule_);
+    return FinishSchedule(0);
   }
 
  private:
+  // A streamed task uses `spare_bytes` for more chunks per pass, and so fetches its keys less
+  // often.
+  TaskSchedule FinishSchedule(uint64_t spare_bytes) {
+    const uint32_t chunk_count = schedule_.chunk_count;
+    if (!schedule_.is_streamed || chunk_count == 0) return std::move(schedule_);
+    const uint32_t pass_chunk_count =
+        std::min<uint64_t>(chunk_count, 1 + spare_bytes / std::max<uint64_t>(live_bytes_, 1));
+    schedule_.scratch_bytes += (pass_chunk_count - 1) * live_bytes_;
+    const std::vector<Step> steps = std::exchange(schedule_.steps, {});
+    const auto batch_steps = steps.begin() + schedule_.chunk_step_count;
+    for (uint32_t first_chunk = 0; first_chunk < chunk_count; first_chunk += pass_chunk_count) {
+      for (auto step = steps.begin(); step != batch_steps; ++step) {
+        Step& copy = schedule_.steps.emplace_back(*step);
+        copy.first_chunk = first_chunk;
+        copy.end_chunk = std::min(chunk_count, first_chunk + pass_chunk_count);
+      }
+    }
+    schedule_.chunk_step_count = schedule_.steps.size();
+    schedule_.steps.insert(schedule_.steps.end(), batch_steps, steps.end());
+    return std::move(schedule_);
+  }
+
   absl::Status SelectKeys() {
     const bool has_slices = task_.lease_mode() == v1::LEASE_MODE_SLICES;
     if (task_.lease_mode() != v1::LEASE_MODE_STREAMED) {
@@ -123,10 +146,10 @@ class ScheduleBuilder {
     return absl::OkStatus();
   }
 
-  // Returns the workspace that the task then needs.
+  // Returns the workspace that the task then needs for one chunk at a time.
   uint64_t ApplyStrategy(Strategy strategy) {
     GroupStages(strategy);
-    const uint64_t live_bytes = MarkDeadValues();
+    live_bytes_ = MarkDeadValues();
     uint64_t step_bytes = 0;
     uint64_t cached_bytes = 0;
     schedule_.cached_constant_stages.clear();
@@ -147,9 +170,7 @@ class ScheduleBuilder {
                      SumMemoryBytes(plan_.stages(step.stages.back()).output_values());
       step_bytes = std::max(step_bytes, peak_bytes + added_bytes + CountHelperBytes(step));
     }
-    const uint64_t idle_chunk_count =
-        schedule_.is_streamed && schedule_.chunk_count > 0 ? schedule_.chunk_count - 1 : 0;
-    schedule_.scratch_bytes = step_bytes + idle_chunk_count * live_bytes + CountInputBytes();
+    schedule_.scratch_bytes = step_bytes + CountInputBytes();
     return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
   }
 
@@ -238,15 +259,20 @@ class ScheduleBuilder {
   // The serialized inputs, and the sums over chunks and parts.
   uint64_t CountInputBytes() const {
     uint64_t byte_count = kTransferCopyCount * task_.input().size();
+    // Values are parsed and serialized one at a time, and only that one exists twice.
+    uint64_t copy_bytes = 0;
     std::vector<bool> is_counted(plan_.values_size());
     for (const v1::IntermediateSource& source : task_.intermediates()) {
       for (const uint32_t value : source.values()) {
-        if (!is_counted[value]) byte_count += kTransferCopyCount * GetSerializedBytes(value);
+        if (!is_counted[value]) byte_count += GetSerializedBytes(value);
         is_counted[value] = true;
+        copy_bytes = std::max(copy_bytes, GetSerializedBytes(value));
       }
     }
-    // Kept values exist twice while they are serialized.
-    for (const uint32_t value : task_.kept_values()) byte_count += GetSerializedBytes(value);
+    for (const uint32_t value : task_.kept_values()) {
+      copy_bytes = std::max(copy_bytes, GetSerializedBytes(value));
+    }
+    byte_count += copy_bytes;
     for (const v1::PlanValue& value : plan_.values()) {
       if (value.is_summed_over_batch()) byte_count += 2 * value.memory_bytes();
     }
@@ -269,6 +295,7 @@ class ScheduleBuilder {
   const WorkerOptions& options_;
   // By position in the task's stages.
   std::vector<std::vector<KeyRequirement>> stage_keys_;
+  uint64_t live_bytes_ = 0;
   TaskSchedule schedule_;
 };
 

@@ -18,6 +18,9 @@ struct Step {
   std::vector<KeyRequirement> keys;
   // The values that no later step of the task reads.
   std::vector<uint32_t> dead_values;
+  // In a streamed task, the step runs on the chunks [first_chunk, end_chunk).
+  uint32_t first_chunk = 0;
+  uint32_t end_chunk = 0;
 };
 
 struct TaskSchedule {
@@ -27,9 +30,9 @@ struct TaskSchedule {
   // Zero if all steps are per batch.
   uint32_t chunk_count = 0;
 
-  // A streamed task leases each step's keys separately, and runs that step on all chunks before it
-  // releases them. Any other task leases `keys` once, and finishes each chunk before the next, so
-  // that only one chunk's values are in memory.
+  // A streamed task leases each step's keys separately, and runs that step on as many chunks as the
+  // workspace holds; `steps` repeats the per-chunk steps for each such pass. Any other task leases
+  // `keys` once, and finishes each chunk before the next.
   bool is_streamed = false;
   // In order of first use.
   std::vector<KeyRequirement> keys;

@@ -1,1 +1,2 @@
-keylease_add_test(cluster keylease_test_support keylease_client keylease_store)
+keylease_add_test(cluster keylease_test_support keylease_client keylease_store
+  keylease_compiler_support)

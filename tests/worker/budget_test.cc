@@ -13,6 +13,8 @@ namespace {
 
 using BudgetTest = WorkerTest;
 
+class WorkspaceTest : public WorkerTest, public testing::WithParamInterface<v1::LeaseMode> {};
+
 TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
   TestWorker& worker = StartWorker();
   const uint64_t whole_key_bytes = tenant_.GetWholeKeyBytes();
@@ -67,8 +69,8 @@ TEST_F(BudgetTest, RefusesAnOperationThatCannotFit) {
               testing::HasSubstr("--workspace-budget"));
 }
 
-// Covers each fallback, from cached constants to split operations, against the allocator's count.
-TEST_F(BudgetTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
+// Covers each fallback, from cached constants to one chunk per pass, against the allocator's count.
+TEST_P(WorkspaceTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
   const TestJob job = tenant_.CreateJob(kRecordCount);
   int succeeded_count = 0;
   for (uint64_t budget = 2'000'000;; budget = budget * 4 / 5) {
@@ -76,7 +78,9 @@ TEST_F(BudgetTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
     TestWorker& worker = StartWorker({.workspace_bytes = budget});
     ckks::ResetPeakMemoryUsage();
     const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
-    const v1::TaskResult result = worker.RunTask(tenant_.CreateTask(job));
+    v1::Task task = tenant_.CreateTask(job);
+    task.set_lease_mode(GetParam());
+    const v1::TaskResult result = worker.RunTask(task);
     if (result.trace().has_error()) {
       ExpectFailure(result, ErrorCode::kExceedsBudget);
       break;
@@ -90,6 +94,9 @@ TEST_F(BudgetTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
   }
   EXPECT_GE(succeeded_count, 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(LeaseModes, WorkspaceTest,
+                         testing::Values(v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED));
 
 TEST_F(BudgetTest, FinishesManyCompetingTasksWithCancellations) {
   const Budgets budgets{tenant_.GetSliceBytes() * 3 / 2, 4'000'000, 2};

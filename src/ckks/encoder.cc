@@ -85,7 +85,8 @@ absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Va
   for (const double coefficient : coefficients) {
     magnitude_bits = std::max(magnitude_bits, std::bit_cast<uint64_t>(std::abs(coefficient)));
   }
-  const double magnitude = std::bit_cast<double>(magnitude_bits) + 0.5;
+  const double magnitude =
+      std::bit_cast<double>(magnitude_bits) + 0.5 + (options.errors.empty() ? 0 : -INT8_MIN);
   const double modulus_bits = parameters.GetModulusBits(options.limb_count);
   if (!(std::log2(magnitude) + 1 < modulus_bits)) {
     return MakeArgumentError(
@@ -96,7 +97,11 @@ absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Va
   if (form == Form::kCompact) EnforceSymmetry(coefficients);
   const size_t transform_size = GetTransformSize(period_length);
   const size_t limb_size = form == Form::kCompact ? transform_size / 2 : transform_size;
-  const auto digits = SplitIntoDigits(coefficients, magnitude, transform_size);
+  auto digits = SplitIntoDigits(coefficients, magnitude, transform_size);
+  CheckPrecondition(options.errors.empty() || options.errors.size() == limb_size,
+                    "there is one error per coefficient");
+  std::transform(options.errors.begin(), options.errors.end(), digits.back().begin(),
+                 digits.back().begin(), std::plus<int64_t>());
   Plaintext plaintext{Polynomial(limb_size, options.limb_count, options.basis), options.scale};
   const Block scratch(transform_size * sizeof(uint64_t));
   for (size_t index = 0; index < plaintext.polynomial.GetTotalLimbCount(); ++index) {

@@ -26,6 +26,9 @@ struct EncodingOptions {
   double scale = 0;
   size_t limb_count = 0;
   Basis basis = Basis::kQ;
+  // Empty, or one integer to add to each rounded coefficient: the error of an encryption, which
+  // then needs no NTT of its own.
+  std::span<const int8_t> errors;
 };
 
 // Returns INVALID_ARGUMENT unless `scale` is positive and finite.

@@ -1,5 +1,7 @@
 #include "ckks/key_format.h"
 
+#include <sys/mman.h>
+
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/key_layout.h"
@@ -36,24 +38,48 @@ absl::Status ValidateHeaderFields(const Parameters& parameters, const v1::KeyHea
   return absl::OkStatus();
 }
 
-// Calls visit(limb_index, kernels, half_index, offset) for each stored limb of a digit. `offset`
-// counts from the start of the first segment.
+// Returns zeros, in huge pages where they fit: faulting in small pages takes a third of the time
+// that generating a key of `full` takes.
+std::string AllocateKeyBytes(size_t byte_count) {
+  constexpr size_t kHugePageBytes = 2 << 20;
+  std::string bytes;
+  bytes.reserve(byte_count);
+  void* aligned = bytes.data();
+  size_t remaining = byte_count;
+  if (std::align(kHugePageBytes, kHugePageBytes, aligned, remaining) != nullptr) {
+    madvise(aligned, remaining - remaining % kHugePageBytes, MADV_HUGEPAGE);
+  }
+  bytes.resize(byte_count);
+  return bytes;
+}
+
+// The offset of a limb of the half b, from the start of the first segment.
+size_t GetLimbOffset(const Parameters& parameters, const v1::KeyHeader& header, size_t digit_index,
+                     size_t limb_index) {
+  const size_t limb_count = header.slice().limb_count();
+  CheckPrecondition(digit_index < limb_count && limb_index <= limb_count,
+                    "the key has the digit and the limb");
+  const KeyEncoding encoding = GetKeyEncoding(header);
+  const auto [segment_number, entry_index] = LocateKeyEntry(digit_index, limb_index, limb_count);
+  size_t offset = GetWireKeyBytes(parameters, segment_number - 1, encoding);
+  for (size_t earlier = 0; earlier < entry_index; ++earlier) {
+    offset += CountStoredHalves(encoding) *
+              parameters.GetPackedLimbBytes(GetKeyEntry(segment_number, earlier).limb_index,
+                                            segment_number);
+  }
+  return offset;
+}
+
+// Calls visit(limb_index, kernels, half_index, offset) for each stored limb of a digit.
 template <typename Visit>
 void VisitDigitLimbs(const Context& context, const v1::KeyHeader& header, size_t digit_index,
                      Visit visit) {
   const Parameters& parameters = context.GetParameters();
   const size_t limb_count = header.slice().limb_count();
-  CheckPrecondition(digit_index < limb_count, "digit_index is below the key's limb count");
-  const KeyEncoding encoding = GetKeyEncoding(header);
-  const size_t half_count = CountStoredHalves(encoding);
   for (size_t limb_index = 0; limb_index <= limb_count; ++limb_index) {
-    const auto [segment_number, entry_index] = LocateKeyEntry(digit_index, limb_index, limb_count);
-    size_t offset = GetWireKeyBytes(parameters, segment_number - 1, encoding);
-    for (size_t earlier = 0; earlier < entry_index; ++earlier) {
-      offset += half_count * parameters.GetPackedLimbBytes(
-                                 GetKeyEntry(segment_number, earlier).limb_index, segment_number);
-    }
-    for (size_t half_index = 0; half_index < half_count; ++half_index) {
+    size_t offset = GetLimbOffset(parameters, header, digit_index, limb_index);
+    for (size_t half_index = 0; half_index < CountStoredHalves(GetKeyEncoding(header));
+         ++half_index) {
       visit(limb_index, context.GetKernels(limb_index, limb_count), half_index, offset);
       offset += parameters.GetPackedLimbBytes(limb_index, limb_count);
     }
@@ -210,9 +236,9 @@ KeyWriter::KeyWriter(std::shared_ptr<const Context> context, v1::KeyHeader heade
     : context_(std::move(context)),
       header_(std::move(header)),
       header_size_(header_.ByteSizeLong()),
-      bytes_(header_size_ + GetWireKeyBytes(context_->GetParameters(), header_.slice().limb_count(),
-                                            GetKeyEncoding(header_)),
-             '\0') {}
+      bytes_(AllocateKeyBytes(header_size_ + GetWireKeyBytes(context_->GetParameters(),
+                                                             header_.slice().limb_count(),
+                                                             GetKeyEncoding(header_)))) {}
 
 void KeyWriter::SetDigit(size_t digit_index, const KeyDigit& digit) {
   const size_t limb_count = header_.slice().limb_count();
@@ -227,6 +253,14 @@ void KeyWriter::SetDigit(size_t digit_index, const KeyDigit& digit) {
         kernels.Pack(half.GetMatchingLimb(limb_index, limb_count), half.GetLimbSize(),
                      segments + offset);
       });
+}
+
+void KeyWriter::SetLimb(size_t digit_index, size_t limb_index, std::span<const uint64_t> b) {
+  CheckPrecondition(!header_.seed().empty() && b.size() == context_->GetRingDegree(),
+                    "the key is seeded and the limb has N residues");
+  const size_t offset = GetLimbOffset(context_->GetParameters(), header_, digit_index, limb_index);
+  context_->GetKernels(limb_index, header_.slice().limb_count())
+      .Pack(b.data(), b.size(), reinterpret_cast<uint8_t*>(bytes_.data() + header_size_ + offset));
 }
 
 SerializedKey KeyWriter::Finish() && {
@@ -275,6 +309,24 @@ absl::StatusOr<KeyDigit> ReadKeyDigit(const Context& context, const v1::KeyHeade
       });
   KL_RETURN_IF_ERROR(status);
   return digit;
+}
+
+absl::Status ReadKeyLimb(const Context& context, const v1::KeyHeader& header,
+                         std::string_view segments, size_t digit_index, size_t limb_index,
+                         std::span<uint64_t> b) {
+  CheckPrecondition(b.size() == context.GetRingDegree(), "the limb has N residues");
+  const size_t limb_count = header.slice().limb_count();
+  const LimbKernels& kernels = context.GetKernels(limb_index, limb_count);
+  const size_t offset = GetLimbOffset(context.GetParameters(), header, digit_index, limb_index);
+  if (offset + kernels.GetPackedBytes(b.size()) > segments.size()) {
+    return MakeArgumentError("the {} is truncated at {} bytes", DescribeKeySlice(header.slice()),
+                             segments.size());
+  }
+  if (kernels.Unpack(reinterpret_cast<const uint8_t*>(segments.data() + offset), b.size(),
+                     b.data()))
+    return absl::OkStatus();
+  return MakeKeyResidueError(header,
+                             LocateKeyEntry(digit_index, limb_index, limb_count).segment_number);
 }
 
 }  // namespace keylease::ckks

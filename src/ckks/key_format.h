@@ -94,6 +94,9 @@ class KeyWriter {
   // `digit` must cover the slice's limb count over QP. With a seed, `digit.a` is not read.
   void SetDigit(size_t digit_index, const KeyDigit& digit);
 
+  // The same for one limb of a seeded key. `limb_index` == `limb_count` selects the special prime.
+  void SetLimb(size_t digit_index, size_t limb_index, std::span<const uint64_t> b);
+
   // Requires that digits 0 to limb_count - 1 are set.
   SerializedKey Finish() &&;
 
@@ -110,5 +113,11 @@ class KeyWriter {
 // what it uploads. Checks lengths and residues, but no digest.
 absl::StatusOr<KeyDigit> ReadKeyDigit(const Context& context, const v1::KeyHeader& header,
                                       std::string_view segments, size_t digit_index);
+
+// As ReadKeyDigit, for one limb of the half b, which must have N residues. Requires a header from
+// ParseKeyHeader.
+absl::Status ReadKeyLimb(const Context& context, const v1::KeyHeader& header,
+                         std::string_view segments, size_t digit_index, size_t limb_index,
+                         std::span<uint64_t> b);
 
 }  // namespace keylease::ckks

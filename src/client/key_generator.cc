@@ -3,15 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
+#include "ckks/kernels/limb_kernels.h"
+#include "client/limb_encryptor.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 #include "compiler/plan.h"
 
 namespace keylease::client {
 namespace {
-
-using ckks::Basis;
 
 absl::Status CheckArguments(const SecretKey& secret, const v1::GenerationIdentity& identity,
                             const v1::KeySlice& slice, const SecretKey* target) {
@@ -31,63 +32,77 @@ absl::Status CheckArguments(const SecretKey& secret, const v1::GenerationIdentit
   return absl::OkStatus();
 }
 
-// Returns s(X^galois_element), computed on the coefficients.
-SecretCoefficients SubstitutePower(const std::vector<int64_t>& coefficients,
-                                   uint64_t galois_element) {
-  const size_t ring_degree = coefficients.size();
-  SecretCoefficients result{std::vector<int64_t>(ring_degree)};
-  for (size_t index = 0; index < ring_degree; ++index) {
-    const size_t exponent = index * galois_element;
-    result.values[exponent & (ring_degree - 1)] =
-        (exponent & ring_degree) == 0 ? coefficients[index] : -coefficients[index];
-  }
-  return result;
-}
-
 // Returns the secret s' from which the key switches.
 SecretPolynomial ComputeSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
   const ckks::Context& context = *secret.GetContext();
   const uint32_t galois_element = std::max(slice.galois_element(), ckks::kIdentityGaloisElement);
-  SecretPolynomial source(ckks::TransformCoefficients(
-      context, SubstitutePower(secret.GetCoefficients(), galois_element).values, slice.limb_count(),
-      Basis::kQP));
+  SecretPolynomial source = secret.SubstitutePower(galois_element, slice.limb_count());
   if (slice.role() == v1::KEY_ROLE_RELINEARIZATION) {
     ckks::MultiplyPolynomial(context, secret.GetPolynomial(), source.value);
   }
   return source;
 }
 
-// As ComputeSourceSecret, but negated and through the evaluator's own automorphism, so that the
-// check does not repeat a mistake of the generator.
-SecretPolynomial ComputeNegatedSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
-  const ckks::Context& context = *secret.GetContext();
-  SecretPolynomial source(
-      slice.galois_element() == 0
-          ? secret.GetPolynomial().Clone()
-          : ckks::ApplyAutomorphism(context, secret.GetPolynomial(), slice.galois_element()));
-  if (slice.role() == v1::KEY_ROLE_RELINEARIZATION) {
-    ckks::MultiplyPolynomial(context, secret.GetPolynomial(), source.value);
-  }
-  ckks::NegatePolynomial(context, source.value);
-  return source;
+// As ComputeSourceSecret, but through the evaluator's own automorphism, so that the check does not
+// repeat a mistake of the generator.
+SecretPolynomial ComputeExpectedSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
+  if (slice.galois_element() == 0) return ComputeSourceSecret(secret, slice);
+  return SecretPolynomial(ckks::ApplyAutomorphism(*secret.GetContext(), secret.GetPolynomial(),
+                                                  slice.galois_element()));
 }
 
-// Whether all limbs of `residual` are one polynomial that SampleErrors could have drawn.
-bool IsErrorPolynomial(const ckks::Context& context, const ckks::Polynomial& residual) {
-  const SecretCoefficients errors(ckks::GetCenteredCoefficients(context, residual, 0));
-  int64_t max_magnitude = 0;
-  for (const int64_t error : errors.values)
-    max_magnitude = std::max(max_magnitude, std::abs(error));
-  if (max_magnitude == 0 || max_magnitude > kMaxErrorMagnitude) return false;
-  const SecretPolynomial expected(
-      ckks::TransformCoefficients(context, errors.values, residual.GetLimbCount(), Basis::kQP));
-  for (size_t limb_index = 0; limb_index < residual.GetTotalLimbCount(); ++limb_index) {
-    const std::span<const uint64_t> limb = residual.GetLimb(limb_index);
-    if (!std::equal(limb.begin(), limb.end(), expected.value.GetLimb(limb_index).begin())) {
-      return false;
+// The limbs of one key: digit j is (e_j - a_j s + P s' in limb j, a_j).
+class KeyLimbs {
+ public:
+  KeyLimbs(const SecretKey& destination, SecretPolynomial source, const v1::KeyHeader& header)
+      : context_(*destination.GetContext()),
+        limb_count_(header.slice().limb_count()),
+        source_(std::move(source)),
+        encryptor_(context_, destination.GetNegatedPolynomial(), header.seed(), limb_count_) {}
+
+  // The result is valid until the next call.
+  std::span<uint64_t> Compute(size_t digit_index, size_t limb_index,
+                              const SecretCoefficients& errors) {
+    const std::span<uint64_t> limb = encryptor_.EncryptZero(digit_index, limb_index, errors);
+    if (limb_index == digit_index) {
+      const ckks::LimbKernels& kernels = context_.GetKernels(limb_index, limb_count_);
+      const uint64_t factor =
+          context_.GetParameters().GetSpecialPrime() % kernels.GetModulus().GetValue();
+      kernels.Combine(limb.data(), 1, source_.value.GetLimb(limb_index).data(), factor, limb.size(),
+                      limb.data());
     }
+    return limb;
   }
-  return true;
+
+  // Returns the errors with which limb 0 of the digit is `limb`, if SampleErrors could draw them.
+  std::optional<SecretCoefficients> RecoverErrors(size_t digit_index,
+                                                  std::span<const uint64_t> limb) {
+    const ckks::LimbKernels& kernels = context_.GetKernels(0, limb_count_);
+    SecretCoefficients errors(limb.size());
+    uint64_t* const residual = Compute(digit_index, 0, errors).data();
+    kernels.Subtract(limb.data(), residual, limb.size(), residual);
+    auto* const coefficients = reinterpret_cast<int64_t*>(residual);
+    kernels.InverseNtt(residual, coefficients);
+    int64_t max_magnitude = 0;
+    for (size_t index = 0; index < limb.size(); ++index) {
+      max_magnitude = std::max(max_magnitude, std::abs(coefficients[index]));
+      errors.values[index] = static_cast<int8_t>(coefficients[index]);
+    }
+    if (max_magnitude == 0 || max_magnitude > kMaxErrorMagnitude) return std::nullopt;
+    return errors;
+  }
+
+ private:
+  const ckks::Context& context_;
+  const size_t limb_count_;
+  const SecretPolynomial source_;
+  LimbEncryptor encryptor_;
+};
+
+absl::Status MakeMismatchError(const v1::KeySlice& slice, size_t digit_index) {
+  return MakeError(ErrorCode::kKeyMismatch,
+                   fmt::format("digit {} of the {} does not match the secret key", digit_index,
+                               ckks::DescribeKeySlice(slice)));
 }
 
 }  // namespace
@@ -97,21 +112,22 @@ absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
                                                 const v1::KeySlice& slice,
                                                 const SecretKey* target) {
   KL_RETURN_IF_ERROR(CheckArguments(secret, identity, slice, target));
-  const std::string seed = GenerateRandomBytes(ckks::kSeedSize);
   v1::KeyHeader header;
   *header.mutable_identity() = identity;
   *header.mutable_slice() = slice;
-  header.set_seed(seed);
+  header.set_seed(GenerateRandomBytes(ckks::kSeedSize));
   if (target != nullptr) header.set_target_secret_key_id(target->GetId());
-  KL_ASSIGN_OR_RETURN(ckks::KeyWriter writer,
-                      ckks::KeyWriter::Create(secret.GetContext(), std::move(header)));
-  const SecretPolynomial source = ComputeSourceSecret(secret, slice);
-  const SecretKey& destination = target != nullptr ? *target : secret;
-  for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
-    ckks::KeyDigit digit{
-        .b = destination.EncryptZero(seed, digit_index, slice.limb_count(), Basis::kQP)};
-    ckks::AddGadgetTerm(*secret.GetContext(), source.value, digit_index, digit.b);
-    writer.SetDigit(digit_index, digit);
+  KL_ASSIGN_OR_RETURN(ckks::KeyWriter writer, ckks::KeyWriter::Create(secret.GetContext(), header));
+  KeyLimbs limbs(target != nullptr ? *target : secret, ComputeSourceSecret(secret, slice), header);
+  std::vector<SecretCoefficients> errors;
+  while (errors.size() < slice.limb_count())
+    errors.push_back(SampleErrors(secret.GetContext()->GetRingDegree()));
+  // In this order, one prime's NTT tables and limb of the secret serve all digits.
+  for (size_t limb_index = 0; limb_index <= slice.limb_count(); ++limb_index) {
+    for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
+      writer.SetLimb(digit_index, limb_index,
+                     limbs.Compute(digit_index, limb_index, errors[digit_index]));
+    }
   }
   return std::move(writer).Finish();
 }
@@ -124,19 +140,25 @@ absl::Status CheckKey(const SecretKey& secret, const v1::GenerationIdentity& ide
   KL_ASSIGN_OR_RETURN(const v1::KeyHeader header,
                       ckks::ParseKeyHeader(context.GetParameters(), identity, key.entry,
                                            bytes.substr(0, key.entry.header_size())));
-  const SecretPolynomial negated_source = ComputeNegatedSourceSecret(secret, header.slice());
-  const SecretKey& destination = target != nullptr ? *target : secret;
-  for (size_t digit_index = 0; digit_index < header.slice().limb_count(); ++digit_index) {
-    KL_ASSIGN_OR_RETURN(
-        ckks::KeyDigit digit,
-        ckks::ReadKeyDigit(context, header, bytes.substr(key.entry.header_size()), digit_index));
-    SecretPolynomial residual(std::move(digit.b));
-    ckks::AddProduct(context, digit.a, destination.GetPolynomial(), residual.value);
-    ckks::AddGadgetTerm(context, negated_source.value, digit_index, residual.value);
-    if (!IsErrorPolynomial(context, residual.value)) {
-      return MakeError(ErrorCode::kKeyMismatch,
-                       fmt::format("digit {} of the {} does not match the secret key", digit_index,
-                                   ckks::DescribeKeySlice(header.slice())));
+  const v1::KeySlice& slice = header.slice();
+  if (header.seed().empty()) return MakeMismatchError(slice, 0);
+  KeyLimbs limbs(target != nullptr ? *target : secret, ComputeExpectedSourceSecret(secret, slice),
+                 header);
+  std::vector<uint64_t> stored(context.GetRingDegree());
+  // Limb 0 determines a digit's errors, and they determine its other limbs.
+  std::vector<SecretCoefficients> errors;
+  for (size_t limb_index = 0; limb_index <= slice.limb_count(); ++limb_index) {
+    for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
+      KL_RETURN_IF_ERROR(ckks::ReadKeyLimb(context, header, bytes.substr(key.entry.header_size()),
+                                           digit_index, limb_index, stored));
+      if (limb_index == 0) {
+        std::optional<SecretCoefficients> recovered = limbs.RecoverErrors(digit_index, stored);
+        if (!recovered) return MakeMismatchError(slice, digit_index);
+        errors.push_back(*std::move(recovered));
+      } else if (!std::equal(stored.begin(), stored.end(),
+                             limbs.Compute(digit_index, limb_index, errors[digit_index]).begin())) {
+        return MakeMismatchError(slice, digit_index);
+      }
     }
   }
   return absl::OkStatus();

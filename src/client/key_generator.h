@@ -17,7 +17,7 @@ absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
                                                 const v1::KeySlice& slice,
                                                 const SecretKey* target = nullptr);
 
-// Returns KEY_MISMATCH unless every digit and limb of the serialized key encrypts what its header
+// Returns KEY_MISMATCH unless every digit and limb of the seeded key encrypts what its header
 // says, with an error that is neither zero nor beyond the sampler's range. The service cannot check
 // this, so the client does before each upload.
 absl::Status CheckKey(const SecretKey& secret, const v1::GenerationIdentity& identity,

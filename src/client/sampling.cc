@@ -4,6 +4,7 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <stdexcept>
@@ -16,8 +17,8 @@ namespace {
 
 constexpr std::string_view kSecretLabel = "keylease ternary secret v1";
 
-unsigned char* GetBytes(SecretCoefficients& coefficients) {
-  return reinterpret_cast<unsigned char*>(coefficients.values.data());
+unsigned char* GetBytes(SecretVector<uint64_t>& words) {
+  return reinterpret_cast<unsigned char*>(words.values.data());
 }
 
 // Unlike std::popcount without the POPCNT instruction, this reads no table and vectorizes.
@@ -33,14 +34,16 @@ uint64_t CountBits(uint64_t word) {
 }  // namespace
 
 SecretCoefficients SampleErrors(size_t coefficient_count) {
-  SecretCoefficients errors{std::vector<int64_t>(coefficient_count)};
-  if (RAND_priv_bytes(GetBytes(errors), coefficient_count * sizeof(int64_t)) != 1) {
+  SecretVector<uint64_t> words(coefficient_count);
+  if (RAND_priv_bytes(GetBytes(words), coefficient_count * sizeof(uint64_t)) != 1) {
     throw std::runtime_error("OpenSSL cannot generate random bytes");
   }
   constexpr uint64_t kMask = (uint64_t{1} << (2 * kMaxErrorMagnitude)) - 1;
-  for (int64_t& value : errors.values) {
-    value = static_cast<int64_t>(CountBits(value & kMask)) - kMaxErrorMagnitude;
-  }
+  SecretCoefficients errors(coefficient_count);
+  std::transform(words.values.begin(), words.values.end(), errors.values.begin(),
+                 [](uint64_t word) {
+                   return static_cast<int8_t>(CountBits(word & kMask) - kMaxErrorMagnitude);
+                 });
   return errors;
 }
 
@@ -52,23 +55,20 @@ SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view 
   const std::array<unsigned char, 16> counter{};
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
                                                                           &EVP_CIPHER_CTX_free);
-  SecretCoefficients secret{std::vector<int64_t>(coefficient_count)};
-  int byte_count = coefficient_count * sizeof(int64_t);
+  SecretVector<uint64_t> words(coefficient_count);
+  int byte_count = coefficient_count * sizeof(uint64_t);
   if (!HMAC(EVP_sha256(), seed.bytes.data(), seed.bytes.size(),
             reinterpret_cast<const unsigned char*>(label.data()), label.size(), key.data(),
             nullptr) ||
       !cipher ||
       !EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ctr(), nullptr, key.data(), counter.data()) ||
-      !EVP_EncryptUpdate(cipher.get(), GetBytes(secret), &byte_count, GetBytes(secret),
-                         byte_count)) {
+      !EVP_EncryptUpdate(cipher.get(), GetBytes(words), &byte_count, GetBytes(words), byte_count)) {
     throw std::runtime_error("OpenSSL cannot derive a key stream with HMAC and AES-256-CTR");
   }
   // floor(3 * word / 2^64) is uniform to within 2^-64 and needs no rejection.
-  for (int64_t& value : secret.values) {
-    value =
-        static_cast<int64_t>((static_cast<__uint128_t>(static_cast<uint64_t>(value)) * 3) >> 64) -
-        1;
-  }
+  SecretCoefficients secret(coefficient_count);
+  std::transform(words.values.begin(), words.values.end(), secret.values.begin(),
+                 [](__uint128_t word) { return static_cast<int8_t>((word * 3 >> 64) - 1); });
   return secret;
 }
 

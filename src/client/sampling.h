@@ -14,15 +14,17 @@ namespace keylease::client {
 // An error is the sum of twice this many random bits, minus this, as in SEAL. The variance is 10.5.
 inline constexpr int64_t kMaxErrorMagnitude = 21;
 
-// Coefficients that are overwritten on destruction.
-struct SecretCoefficients {
-  explicit SecretCoefficients(std::vector<int64_t> initial_values)
-      : values(std::move(initial_values)) {}
-  SecretCoefficients(SecretCoefficients&&) = default;
-  ~SecretCoefficients() { OPENSSL_cleanse(values.data(), values.size() * sizeof(int64_t)); }
+// Numbers that are overwritten on destruction.
+template <typename Number>
+struct SecretVector {
+  explicit SecretVector(size_t size) : values(size) {}
+  SecretVector(SecretVector&&) noexcept = default;
+  ~SecretVector() { OPENSSL_cleanse(values.data(), values.size() * sizeof(Number)); }
 
-  std::vector<int64_t> values;
+  std::vector<Number> values;
 };
+
+using SecretCoefficients = SecretVector<int8_t>;
 
 // Centered binomial errors from OpenSSL's private generator, which reseeds after a fork.
 SecretCoefficients SampleErrors(size_t coefficient_count);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ckks/encoder.h"
+#include "client/limb_encryptor.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 
@@ -13,9 +14,8 @@ SecretKey::SecretKey(std::shared_ptr<const ckks::Context> context, const SecretS
       secret_key_id_(seed.secret_key_id),
       coefficients_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
                                         context_->GetRingDegree())),
-      polynomial_(ckks::TransformCoefficients(*context_, coefficients_.values,
-                                              context_->GetParameters().GetMaxLimbCount(),
-                                              ckks::Basis::kQP)),
+      polynomial_(SubstitutePower(ckks::kIdentityGaloisElement,
+                                  context_->GetParameters().GetMaxLimbCount())),
       negated_polynomial_(polynomial_.value.Clone()) {
   ckks::NegatePolynomial(*context_, negated_polynomial_.value);
 }
@@ -30,23 +30,31 @@ v1::GenerationIdentity SecretKey::MakeIdentity(const std::string& tenant,
   return identity;
 }
 
-ckks::Polynomial SecretKey::EncryptZero(std::string_view seed, size_t digit_index,
-                                        size_t limb_count, ckks::Basis basis) const {
-  const SecretCoefficients errors = SampleErrors(context_->GetRingDegree());
-  ckks::Polynomial result =
-      ckks::TransformCoefficients(*context_, errors.values, limb_count, basis);
-  ckks::AddProduct(*context_, ckks::ExpandSeed(*context_, seed, digit_index, limb_count, basis),
-                   negated_polynomial_.value, result);
-  return result;
+SecretPolynomial SecretKey::SubstitutePower(uint32_t galois_element, size_t limb_count) const {
+  const size_t degree = context_->GetRingDegree();
+  SecretVector<int64_t> result(degree);
+  for (size_t index = 0; index < degree; ++index) {
+    const size_t exponent = index * galois_element;
+    result.values[exponent & (degree - 1)] =
+        coefficients_.values[index] * ((exponent & degree) == 0 ? 1 : -1);
+  }
+  return SecretPolynomial(
+      ckks::TransformCoefficients(*context_, result.values, limb_count, ckks::Basis::kQP));
 }
 
 absl::StatusOr<std::string> SecretKey::Encrypt(std::span<const std::complex<double>> slots,
                                                size_t limb_count, double scale) const {
-  KL_ASSIGN_OR_RETURN(const ckks::Plaintext plaintext,
-                      ckks::Encode(*context_, slots, {.scale = scale, .limb_count = limb_count}));
+  const SecretCoefficients errors = SampleErrors(context_->GetRingDegree());
+  KL_ASSIGN_OR_RETURN(
+      ckks::Plaintext plaintext,
+      ckks::Encode(*context_, slots,
+                   {.scale = scale, .limb_count = limb_count, .errors = errors.values}));
   const std::string seed = GenerateRandomBytes(ckks::kSeedSize);
-  ckks::Polynomial c0 = EncryptZero(seed, 0, limb_count, ckks::Basis::kQ);
-  ckks::AddPolynomial(*context_, plaintext.polynomial, c0);
+  LimbEncryptor encryptor(*context_, negated_polynomial_.value, seed, limb_count);
+  ckks::Polynomial& c0 = plaintext.polynomial;
+  for (size_t limb_index = 0; limb_index < limb_count; ++limb_index) {
+    encryptor.ApplyMask(0, limb_index, c0.GetLimb(limb_index));
+  }
   return ckks::SerializeSeededCiphertext(*context_, c0, seed, scale);
 }
 

@@ -31,14 +31,11 @@ class SecretKey final : public SlotCipher {
   const std::string& GetId() const { return secret_key_id_; }
   v1::GenerationIdentity MakeIdentity(const std::string& tenant, uint64_t generation) const;
 
-  const std::vector<int64_t>& GetCoefficients() const { return coefficients_.values; }
-  // Over QP, on all limbs.
+  // s and -s over QP, on all limbs.
   const ckks::Polynomial& GetPolynomial() const { return polynomial_.value; }
-
-  // Returns b = e - a s for a fresh error e and a = ExpandSeed(seed, digit_index, ...). Never call
-  // it twice with one seed and digit index.
-  ckks::Polynomial EncryptZero(std::string_view seed, size_t digit_index, size_t limb_count,
-                               ckks::Basis basis) const;
+  const ckks::Polynomial& GetNegatedPolynomial() const { return negated_polynomial_.value; }
+  // Returns s(X^galois_element) over QP, computed from the coefficients.
+  SecretPolynomial SubstitutePower(uint32_t galois_element, size_t limb_count) const;
 
   // The ciphertext is seeded.
   absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,

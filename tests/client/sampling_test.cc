@@ -12,13 +12,13 @@ constexpr size_t kSampleCount = 1 << 20;
 // A correct sampler exceeds this many standard deviations once in 10^11 comparisons.
 constexpr double kMaxDeviationCount = 7;
 
-void ExpectFrequency(const std::vector<int64_t>& values, int64_t value, double probability) {
+void ExpectFrequency(const std::vector<int8_t>& values, int64_t value, double probability) {
   EXPECT_NEAR(std::count(values.begin(), values.end(), value), values.size() * probability,
               kMaxDeviationCount * std::sqrt(values.size() * probability * (1 - probability)))
       << "value " << value;
 }
 
-double ComputeCorrelation(std::span<const int64_t> left, std::span<const int64_t> right) {
+double ComputeCorrelation(std::span<const int8_t> left, std::span<const int8_t> right) {
   double product = 0;
   double energy = 0;
   for (size_t index = 0; index < right.size(); ++index) {
@@ -28,7 +28,7 @@ double ComputeCorrelation(std::span<const int64_t> left, std::span<const int64_t
   return product / energy;
 }
 
-void ExpectUncorrelated(std::span<const int64_t> left, std::span<const int64_t> right) {
+void ExpectUncorrelated(std::span<const int8_t> left, std::span<const int8_t> right) {
   EXPECT_NEAR(ComputeCorrelation(left, right), 0, kMaxDeviationCount / std::sqrt(right.size()));
 }
 
@@ -40,7 +40,7 @@ TEST(SamplingTest, ErrorsFollowTheCenteredBinomialDistribution) {
     ExpectFrequency(errors.values, value, std::exp(log_probability));
   }
   double energy = 0;
-  for (const int64_t value : errors.values) {
+  for (const int8_t value : errors.values) {
     ASSERT_LE(std::abs(value), kMaxErrorMagnitude);
     energy += value * value;
   }
@@ -68,7 +68,7 @@ TEST(SamplingTest, SecretsAreUniformAndIndependentAcrossSeedsAndParameters) {
 // the openssl command.
 TEST(SamplingTest, DerivationIsStable) {
   EXPECT_EQ(DeriveTernarySecret(SecretSeed(), "digest", 16).values,
-            (std::vector<int64_t>{1, 1, 0, 1, 1, -1, 0, 1, 1, 1, 0, -1, 1, -1, -1, 1}));
+            (std::vector<int8_t>{1, 1, 0, 1, 1, -1, 0, 1, 1, 1, 0, -1, 1, -1, -1, 1}));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "ckks/evaluator.h"
 #include "client/key_generator.h"
 #include "tests/client/test_support.h"
@@ -79,6 +81,19 @@ TEST_P(SecretKeyTest, FreshNoiseHasTheModelledVariance) {
     energy += std::norm((actual[index] - slots_[index]) * kScale);
   }
   EXPECT_NEAR(energy / slots_.size() / parameters_.GetRingDegree(), 10.5 + 1.0 / 12, 3.5);
+}
+
+// At this scale a double cannot hold the sum of a coefficient and its error.
+TEST_P(SecretKeyTest, ErrorsSurviveALargeScale) {
+  const auto ciphertext = ckks::ParseCiphertext(*context_, *secret_.Encrypt(slots_, 3, 0x1p100));
+  ckks::Polynomial errors = ciphertext->polynomials[0].Clone();
+  ckks::AddProduct(*context_, ciphertext->polynomials[1], secret_.GetPolynomial(), errors);
+  ckks::SubtractPolynomial(*context_, ckks::Encode(*context_, slots_, {0x1p100, 3})->polynomial,
+                           errors);
+  const std::vector<int64_t> values = ckks::GetCenteredCoefficients(*context_, errors, 2);
+  EXPECT_EQ(values, ckks::GetCenteredCoefficients(*context_, errors, 0));
+  EXPECT_NEAR(std::inner_product(values.begin(), values.end(), values.begin(), 0.0) / values.size(),
+              10.5, 3.5);
 }
 
 TEST_P(SecretKeyTest, EachEncryptionHasItsOwnMask) {

@@ -1,0 +1,44 @@
+// RLWE encryption, one limb at a time.
+//
+// A polynomial of `full` is 4 MB, so each pass over one goes to main memory. All steps on one limb
+// stay in the cache instead; see journal/key-generation.md.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "ckks/polynomial.h"
+#include "ckks/seed_expander.h"
+#include "client/sampling.h"
+
+namespace keylease::client {
+
+// Works on polynomials of `limb_count` data limbs, in which `limb_index` == `limb_count` selects
+// the special prime. The mask a of a digit is ckks::ExpandSeed(seed, digit_index). Not thread-safe.
+class LimbEncryptor {
+ public:
+  // The arguments must outlive the object.
+  LimbEncryptor(const ckks::Context& context, const ckks::Polynomial& negated_secret,
+                std::string_view seed, size_t limb_count);
+  LimbEncryptor(const LimbEncryptor&) = delete;
+  LimbEncryptor& operator=(const LimbEncryptor&) = delete;
+  ~LimbEncryptor();
+
+  // Subtracts a s from `limb`, which must already hold an error. Never publish one mask with two
+  // different errors.
+  void ApplyMask(size_t digit_index, size_t limb_index, std::span<uint64_t> limb);
+
+  // Returns one limb of `errors` - a s, valid until the next call.
+  std::span<uint64_t> EncryptZero(size_t digit_index, size_t limb_index,
+                                  const SecretCoefficients& errors);
+
+ private:
+  const ckks::Context& context_;
+  const ckks::Polynomial& negated_secret_;
+  const size_t limb_count_;
+  ckks::SeedExpander expander_;
+  // The result, the mask and the packed mask.
+  ckks::Polynomial scratch_;
+};
+
+}  // namespace keylease::client

@@ -1,4 +1,5 @@
-keylease_add_library(ckks keylease_common)
+pkg_check_modules(GCRYPT REQUIRED IMPORTED_TARGET GLOBAL libgcrypt)
+keylease_add_library(ckks keylease_common PkgConfig::GCRYPT)
 target_compile_options(keylease_ckks PRIVATE -O3 -ffp-contract=off)
 
 # Only these files may contain vector instructions beyond the baseline. context.cc selects one.

@@ -1,6 +1,6 @@
 #include "ckks/seed_expander.h"
 
-#include <openssl/evp.h>
+#include <gcrypt.h>
 
 #include <algorithm>
 
@@ -20,26 +20,31 @@ constexpr size_t kNonceBytes = 12;
 // The bytes generated between two bursts of prefetches.
 constexpr size_t kPrefetchBurstBytes = 2048;
 
-void CheckCipherResult(int result) {
-  CheckPrecondition(result == 1, "OpenSSL provides AES-128-CTR");
+void CheckCipherResult(gcry_error_t error) {
+  CheckPrecondition(error == 0, "Libgcrypt provides AES-128-CTR");
+}
+
+gcry_cipher_hd_t OpenCipher() {
+  static const bool is_initialized = gcry_check_version(nullptr) != nullptr;
+  CheckPrecondition(is_initialized, "Libgcrypt initializes");
+  gcry_cipher_hd_t cipher = nullptr;
+  CheckCipherResult(gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_CTR, 0));
+  return cipher;
 }
 
 }  // namespace
 
 SeedExpander::SeedExpander(const Context& context, std::string_view seed)
-    : context_(context), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+    : context_(context), cipher_(OpenCipher(), gcry_cipher_close) {
   CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
+  CheckCipherResult(gcry_cipher_setkey(cipher_.get(), seed.data(), kCipherKeyBytes));
   seed.copy(reinterpret_cast<char*>(nonce_.data()), kNonceBytes, kCipherKeyBytes);
-  static EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-128-CTR", nullptr);
-  CheckCipherResult(EVP_EncryptInit_ex2(
-      cipher_.get(), algorithm, reinterpret_cast<const uint8_t*>(seed.data()), nullptr, nullptr));
 }
 
 void SeedExpander::ReadStream(size_t byte_count, uint8_t* output) {
   static constexpr std::array<uint8_t, kMaxTileSize * sizeof(uint64_t)> kZeros{};
-  int output_size = 0;
   CheckCipherResult(
-      EVP_EncryptUpdate(cipher_.get(), output, &output_size, kZeros.data(), byte_count));
+      gcry_cipher_encrypt(cipher_.get(), output, byte_count, kZeros.data(), byte_count));
 }
 
 void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count,
@@ -48,8 +53,7 @@ void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb
   counter_block[0] ^= digit_index;
   counter_block[1] ^= limb_index == limb_count ? kSpecialLimbIndex : limb_index;
   counter_block[2] ^= tile_index;
-  CheckCipherResult(
-      EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, counter_block.data(), nullptr));
+  CheckCipherResult(gcry_cipher_setctr(cipher_.get(), counter_block.data(), counter_block.size()));
   const LimbKernels& kernels = context_.GetKernels(limb_index, limb_count);
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
   const size_t byte_count = kernels.GetPackedBytes(tile_size);

@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kRotationPollInterval{20};
 
 TaskTotals SumTasks(const v1::JobRecord& job) {
   TaskTotals totals{.task_count = static_cast<uint32_t>(job.tasks_size())};
+  totals.service_s = static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms()) * 1e-3;
   if (!job.tasks().empty()) totals.dispatch_s = job.tasks(0).dispatch_us() * 1e-6;
   for (const v1::TaskTrace& task : job.tasks()) {
     totals.dispatch_s = std::min<float>(totals.dispatch_s, task.dispatch_us() * 1e-6);

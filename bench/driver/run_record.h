@@ -25,7 +25,8 @@ enum class JobOutcome { kVerified, kWrong, kFailed, kRefused };
 // Sums over a job's tasks.
 struct TaskTotals {
   uint32_t task_count = 0;
-  // From acceptance to the first dispatch.
+  // From acceptance to the outcome, and to the first dispatch.
+  float service_s = 0;
   float dispatch_s = 0;
   float queue_s = 0;
   float fetch_s = 0;

@@ -59,6 +59,7 @@ Json DescribeTaskMeans(const Jobs& verified) {
            std::max<size_t>(1, verified.size());
   };
   return {{"task_count", compute_mean(&TaskTotals::task_count)},
+          {"service_s", compute_mean(&TaskTotals::service_s)},
           {"dispatch_s", compute_mean(&TaskTotals::dispatch_s)},
           {"queue_s", compute_mean(&TaskTotals::queue_s)},
           {"fetch_s", compute_mean(&TaskTotals::fetch_s)},

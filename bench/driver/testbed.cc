@@ -21,6 +21,18 @@ KeysetKind GetKeysetKind(compiler::Objective objective, size_t tenant_index) {
   return tenant_index < kWholeKeysetTenantCount ? KeysetKind::kWholeKeyAware : KeysetKind::kSlices;
 }
 
+absl::StatusOr<std::vector<std::vector<compiler::Circuit>>> ParseCircuits(
+    const std::vector<WorkloadTenant>& tenants) {
+  std::vector<std::vector<compiler::Circuit>> circuits(tenants.size());
+  KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) {
+    for (const WorkloadCircuit& circuit : tenants[index].circuits) {
+      KL_ASSIGN_OR_RETURN(circuits[index].emplace_back(), compiler::ParseCircuit(circuit.json));
+    }
+    return absl::OkStatus();
+  }));
+  return circuits;
+}
+
 // Replaces the tenants' names in the cluster with their names in the workload.
 void RenameTenants(const BenchTenants& tenants, const std::vector<WorkloadTenant>& workload,
                    RunRecord& record) {
@@ -52,13 +64,8 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(scenario.parameters()));
   auto testbed = std::make_unique<Testbed>(scenario, parameters, options);
   testbed->workload_ = std::move(tenants);
-  for (const WorkloadTenant& tenant : testbed->workload_) {
-    std::vector<compiler::Circuit>& circuits = testbed->circuits_.emplace_back();
-    for (const WorkloadCircuit& circuit : tenant.circuits) {
-      absl::StatusOr<compiler::Circuit> parsed = compiler::ParseCircuit(circuit.json);
-      if (!parsed.ok()) return AddContext(parsed.status(), "circuit " + QuoteText(circuit.name));
-      circuits.push_back(*std::move(parsed));
-    }
+  KL_ASSIGN_OR_RETURN(testbed->circuits_, ParseCircuits(testbed->workload_));
+  for (const std::vector<compiler::Circuit>& circuits : testbed->circuits_) {
     testbed->record_counts_.emplace_back(
         circuits.size(), trace.empty() ? std::set<uint32_t>{0} : std::set<uint32_t>{});
   }

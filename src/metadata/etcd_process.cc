@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <ctime>
 #include <thread>
 
 #include "common/file_io.h"
@@ -142,6 +143,13 @@ EtcdProcess::~EtcdProcess() {
 bool EtcdProcess::HasExited() {
   has_exited_ = has_exited_ || waitpid(pid_, nullptr, WNOHANG) != 0;
   return has_exited_;
+}
+
+double EtcdProcess::GetCpuSeconds() const {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
+  return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
 }  // namespace keylease::metadata

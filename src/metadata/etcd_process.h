@@ -47,6 +47,8 @@ class EtcdProcess {
   ~EtcdProcess();
 
   bool HasExited();
+  // User and system time, or zero once the process has ended.
+  double GetCpuSeconds() const;
 
  private:
   const pid_t pid_;

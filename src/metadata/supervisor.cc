@@ -82,6 +82,7 @@ v1::MemberState Supervisor::GetState(bool read_log) const {
 void Supervisor::FillStatus(v1::NodeStatus& status) const {
   const std::lock_guard lock(mutex_);
   status.set_serving(status_.ok());
+  status.set_cpu_seconds(status.cpu_seconds() + etcd_cpu_seconds_);
   status.set_leader(state_.has_quorum() && is_leader_);
   status.set_detail(std::string(status_.message()));
 }
@@ -122,6 +123,7 @@ void Supervisor::Run(const std::stop_token& stop_token) {
     }
     delay = status.ok() ? kServingPollInterval : kRecoveringPollInterval;
     status_ = std::move(status);
+    etcd_cpu_seconds_ = run_ ? run_->process->GetCpuSeconds() : 0;
   }
   StopEtcd("the node is stopping");
 }

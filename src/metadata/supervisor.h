@@ -105,6 +105,7 @@ class Supervisor {
   v1::MemberState state_;
   absl::Status status_ = absl::UnavailableError("starting");
   bool is_leader_ = false;
+  double etcd_cpu_seconds_ = 0;
 
   std::jthread thread_;
 };

@@ -36,14 +36,15 @@ std::string FormatCoreTimes(const Json& report) {
 }
 
 std::string FormatCircuitTable(const Json& report) {
-  std::vector<TableRow> rows = {
-      {"CIRCUIT", "JOBS", "P50", "P99", "TASKS", "DISPATCH", "QUEUE", "FETCH", "COMPUTE", "STORE"}};
+  std::vector<TableRow> rows = {{"CIRCUIT", "JOBS", "P50", "P99", "TASKS", "SERVICE", "DISPATCH",
+                                 "QUEUE", "FETCH", "COMPUTE", "STORE"}};
   for (const auto& entry : report["circuits"].items()) {
     const Json& circuit = entry.value();
     TableRow row = {entry.key(), circuit["job_count"].dump(), FormatLatency(circuit["p50_s"]),
                     FormatLatency(circuit["p99_s"]),
                     fmt::format("{:.1f}", circuit["mean"]["task_count"].get<double>())};
-    for (const char* field : {"dispatch_s", "queue_s", "fetch_s", "compute_s", "store_s"}) {
+    for (const char* field :
+         {"service_s", "dispatch_s", "queue_s", "fetch_s", "compute_s", "store_s"}) {
       row.push_back(FormatDuration(circuit["mean"][field]));
     }
     rows.push_back(std::move(row));

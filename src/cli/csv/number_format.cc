@@ -14,6 +14,7 @@ bool IsDigit(char character) { return character >= '0' && character <= '9'; }
 
 // Removes a leading sign from `text` and returns it as 1 or -1.
 double ConsumeSign(std::string_view& text) {
+  if (text.empty() || IsDigit(text[0])) return 1;
   for (const std::string_view sign : {std::string_view("-"), {"+"}, kTypographicMinus}) {
     if (text.starts_with(sign)) {
       text.remove_prefix(sign.size());

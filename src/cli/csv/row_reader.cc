@@ -33,6 +33,8 @@ absl::Status CheckFileType(const std::filesystem::path& path, std::string_view h
 
 // Removes spaces, tabs and no-break spaces at both ends.
 std::string_view TrimCell(std::string_view text) {
+  const auto is_graphic = [](char character) { return character > ' ' && character <= '~'; };
+  if (text.empty() || (is_graphic(text.front()) && is_graphic(text.back()))) return text;
   for (size_t previous_size = 0; std::exchange(previous_size, text.size()) != text.size();) {
     for (const std::string_view space : {" ", "\t", "\xC2\xA0"}) {
       if (text.starts_with(space)) text.remove_prefix(space.size());

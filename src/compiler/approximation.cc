@@ -30,8 +30,8 @@ double GetInterpolationDegree(Operation function, const Interval& domain, double
   return std::ceil((log_maximum + std::log(4 / (rho - 1) / tolerance)) / std::log(rho));
 }
 
-ChebyshevSeries Interpolate(Operation function, const Interval& domain, const ChebyshevGrid& grid,
-                            size_t degree) {
+ChebyshevSeries Interpolate(Operation function, const Interval& domain, size_t degree) {
+  const ChebyshevGrid grid(degree);
   ChebyshevSeries series(degree + 1);
   for (size_t index = 0; index <= degree; ++index) {
     const size_t point = index * ChebyshevGrid::kOversampling;
@@ -95,8 +95,8 @@ double MinimizeResiduals(const ChebyshevGrid& grid, std::vector<double> residual
 }
 
 // Removes leading terms while the distance to `series` is at most `tolerance`.
-Approximation TruncateSeries(const ChebyshevGrid& grid, ChebyshevSeries series, double negligible,
-                             double tolerance) {
+Approximation TruncateSeries(ChebyshevSeries series, double negligible, double tolerance) {
+  const ChebyshevGrid grid(series.size());
   std::vector<double> residuals(grid.GetPointCount());
   // The even terms of an odd function are rounding noise.
   for (size_t degree = 1; degree < series.size(); ++degree) {
@@ -136,14 +136,29 @@ std::optional<Approximation> ApproximateFunction(Operation function, const Inter
     return std::nullopt;
   }
   const auto degree = static_cast<size_t>(std::max(needed_degree, 2.0));
-  const ChebyshevGrid grid(degree);
-  Approximation approximation = TruncateSeries(grid, Interpolate(function, domain, grid, degree),
-                                               0x1p-46 * maximum, tolerance - fixed_error);
-  approximation.error += fixed_error;
+  ChebyshevSeries series = Interpolate(function, domain, degree);
+  // Most terms are so small that their magnitudes bound them well enough, and without a grid.
+  double tail = 0;
+  while (series.size() > 1 && tail + std::abs(series.back()) <= kInterpolationShare * tolerance) {
+    tail += std::abs(series.back());
+    series.pop_back();
+  }
+  Approximation approximation =
+      TruncateSeries(std::move(series), 0x1p-46 * maximum, tolerance - fixed_error - tail);
+  approximation.error += fixed_error + tail;
   if (approximation.series.size() > kMaxPolynomialDegree + 1 || approximation.error > tolerance) {
     return std::nullopt;
   }
   return approximation;
+}
+
+const std::optional<Approximation>& ApproximationCache::GetApproximation(Operation function,
+                                                                         const Interval& domain,
+                                                                         double tolerance) {
+  const auto [entry, is_new] =
+      entries_.try_emplace({function, domain.minimum, domain.maximum, tolerance});
+  if (is_new) entry->second = ApproximateFunction(function, domain, tolerance);
+  return entry->second;
 }
 
 }  // namespace keylease::compiler

@@ -1,7 +1,9 @@
 // Polynomial approximations of sigmoid, tanh and exp with a certified error.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <tuple>
 
 #include "compiler/chebyshev.h"
 #include "compiler/circuit.h"
@@ -19,5 +21,16 @@ struct Approximation {
 // takes a degree above kMaxPolynomialDegree or more than double precision.
 std::optional<Approximation> ApproximateFunction(Operation function, const Interval& domain,
                                                  double tolerance);
+
+// Keeps the results of ApproximateFunction, because one compilation may lower a circuit for several
+// layouts and parameter sets. Not thread-safe.
+class ApproximationCache {
+ public:
+  const std::optional<Approximation>& GetApproximation(Operation function, const Interval& domain,
+                                                       double tolerance);
+
+ private:
+  std::map<std::tuple<Operation, double, double, double>, std::optional<Approximation>> entries_;
+};
 
 }  // namespace keylease::compiler

@@ -26,11 +26,22 @@ struct Candidate {
   ErrorAnalysis analysis;
 };
 
+// What does not depend on the parameters.
+struct PreparedCircuit {
+  const Circuit& circuit;
+  const FoldedCircuit folded;
+  ApproximationCache approximations;
+};
+
 class Compilation {
  public:
-  Compilation(const Circuit& circuit, const FoldedCircuit& folded,
-              const ckks::Parameters& parameters, const CompileOptions& options)
-      : circuit_(circuit), folded_(folded), parameters_(parameters), options_(options) {}
+  Compilation(PreparedCircuit& prepared, const ckks::Parameters& parameters,
+              const CompileOptions& options)
+      : circuit_(prepared.circuit),
+        folded_(prepared.folded),
+        approximations_(prepared.approximations),
+        parameters_(parameters),
+        options_(options) {}
 
   // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
   absl::StatusOr<v1::Plan> Run() {
@@ -76,8 +87,9 @@ class Compilation {
     for (const Precision& precision :
          {Precision{0.9, {0, 3}},
           Precision{0.4, {0, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 30, 35, 41, 48}}}) {
-      const absl::StatusOr<Graph> graph = LowerCircuit(
-          folded_, records_per_chunk, precision.approximation_share * circuit_.max_error);
+      const absl::StatusOr<Graph> graph =
+          LowerCircuit(folded_, records_per_chunk,
+                       precision.approximation_share * circuit_.max_error, approximations_);
       if (!graph.ok()) return failure_.ok() ? graph.status() : failure_;
       depends_on_parameters_ = true;
       for (const std::vector<NodeScale>& scales : ListScales(*graph, precision)) {
@@ -216,6 +228,7 @@ class Compilation {
 
   const Circuit& circuit_;
   const FoldedCircuit& folded_;
+  ApproximationCache& approximations_;
   const ckks::Parameters& parameters_;
   const CompileOptions& options_;
   bool depends_on_parameters_ = false;
@@ -225,12 +238,11 @@ class Compilation {
   double failure_error_ = 0;
 };
 
-std::string SuggestParameters(const Circuit& circuit, const FoldedCircuit& folded,
-                              const ckks::Parameters& failed) {
+std::string SuggestParameters(PreparedCircuit& prepared, const ckks::Parameters& failed) {
   for (const std::string_view name : {"small", "medium", "full"}) {
     const absl::StatusOr<ckks::Parameters> parameters = ckks::Parameters::FromName(name);
     if (!parameters.ok() || *parameters == failed) continue;
-    if (Compilation(circuit, folded, *parameters, {}).Run().ok()) {
+    if (Compilation(prepared, *parameters, {}).Run().ok()) {
       return fmt::format("parameter set {} would do", name);
     }
   }
@@ -242,14 +254,14 @@ std::string SuggestParameters(const Circuit& circuit, const FoldedCircuit& folde
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
                                  const CompileOptions& options) {
-  const FoldedCircuit folded = FoldCircuit(circuit);
-  Compilation compilation(circuit, folded, parameters, options);
+  PreparedCircuit prepared{circuit, FoldCircuit(circuit)};
+  Compilation compilation(prepared, parameters, options);
   absl::StatusOr<v1::Plan> plan = compilation.Run();
   if (plan.ok()) return plan;
   absl::Status status = plan.status();
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && compilation.DependsOnParameters()) {
     status = MakeCircuitError("{}; {}", std::string(status.message()),
-                              SuggestParameters(circuit, folded, parameters));
+                              SuggestParameters(prepared, parameters));
   }
   return AddContext(status, "circuit " + QuoteText(circuit.name));
 }

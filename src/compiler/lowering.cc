@@ -60,8 +60,12 @@ std::vector<double> PadConstants(std::vector<double> values) {
 
 class Lowering {
  public:
-  Lowering(const FoldedCircuit& folded, size_t records_per_chunk, double tolerance)
-      : folded_(folded), circuit_(folded.circuit), tolerance_(tolerance) {
+  Lowering(const FoldedCircuit& folded, size_t records_per_chunk, double tolerance,
+           ApproximationCache& approximations)
+      : folded_(folded),
+        circuit_(folded.circuit),
+        tolerance_(tolerance),
+        approximations_(approximations) {
     graph_.records_per_chunk = records_per_chunk;
     graph_.max_chunk_count = (circuit_.max_records + records_per_chunk - 1) / records_per_chunk;
   }
@@ -200,8 +204,9 @@ class Lowering {
       default:
         approximation_count_ += node.operation != Operation::kPolynomial;
         KL_RETURN_IF_ERROR(CheckLimits());
-        KL_ASSIGN_OR_RETURN(const NodeId result,
-                            LowerFunction(circuit_, source_, operand, tolerance_, graph_));
+        KL_ASSIGN_OR_RETURN(
+            const NodeId result,
+            LowerFunction(circuit_, source_, operand, tolerance_, approximations_, graph_));
         return Expression::FromNode(result);
     }
   }
@@ -398,6 +403,7 @@ class Lowering {
   const FoldedCircuit& folded_;
   const Circuit& circuit_;
   const double tolerance_;
+  ApproximationCache& approximations_;
   Graph graph_;
   size_t source_ = 0;
   // Per circuit node.
@@ -411,11 +417,13 @@ class Lowering {
 }  // namespace
 
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
-                                   double approximation_budget) {
+                                   double approximation_budget,
+                                   ApproximationCache& approximations) {
   // A large tolerance would only widen the ranges of later nodes.
   double tolerance = std::min(approximation_budget, 0.05);
   for (int adjustment = 0;; ++adjustment) {
-    KL_ASSIGN_OR_RETURN(Graph graph, Lowering(folded, records_per_chunk, tolerance).Run());
+    KL_ASSIGN_OR_RETURN(Graph graph,
+                        Lowering(folded, records_per_chunk, tolerance, approximations).Run());
     double error = 0;
     for (const NodeId output : graph.outputs) {
       error = std::max(error, graph.ideal_errors[output].parts[kApproximation]);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "absl/status/statusor.h"
+#include "compiler/approximation.h"
 #include "compiler/folding.h"
 #include "compiler/graph.h"
 
@@ -10,6 +11,6 @@ namespace keylease::compiler {
 // Selects the approximations so that they add at most `approximation_budget` to any output, if it
 // can. `records_per_chunk` times any node's padded length must not exceed the slot count.
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
-                                   double approximation_budget);
+                                   double approximation_budget, ApproximationCache& approximations);
 
 }  // namespace keylease::compiler

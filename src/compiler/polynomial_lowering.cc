@@ -3,7 +3,6 @@
 #include <bit>
 #include <map>
 
-#include "compiler/approximation.h"
 #include "compiler/json_fields.h"
 #include "compiler/linear_map.h"
 
@@ -170,7 +169,8 @@ NormalizedPolynomial NormalizePolynomial(std::vector<double> coefficients, const
 
 absl::StatusOr<NormalizedPolynomial> SelectPolynomial(const CircuitNode& node,
                                                       const GraphNode& argument, double margin,
-                                                      double tolerance, bool is_real) {
+                                                      double tolerance, bool is_real,
+                                                      ApproximationCache& approximations) {
   const Interval domain = GetDomain(argument, node.length, margin);
   if (node.operation == Operation::kPolynomial) {
     return NormalizePolynomial(node.coefficients, domain,
@@ -181,11 +181,12 @@ absl::StatusOr<NormalizedPolynomial> SelectPolynomial(const CircuitNode& node,
         "its argument is complex; use the sum or the product of a value and its conjugate");
   }
   std::optional<Approximation> approximation =
-      ApproximateFunction(node.operation, domain, tolerance);
+      approximations.GetApproximation(node.operation, domain, tolerance);
   if (!approximation) {
     return MakeCircuitError(
         "its argument spans [{:.6g}, {:.6g}], where no polynomial of degree at most {} is within "
-        "{:.3g} under any parameter set; narrow the inputs' ranges or raise max_error",
+        "{:.3g} in double precision, under any parameter set; narrow the inputs' ranges or raise "
+        "max_error",
         domain.minimum, domain.maximum, kMaxPolynomialDegree, tolerance);
   }
   NormalizedPolynomial result{std::move(approximation->series), true, domain};
@@ -237,7 +238,8 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
 }  // namespace
 
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
-                                     double tolerance, Graph& graph) {
+                                     double tolerance, ApproximationCache& approximations,
+                                     Graph& graph) {
   const CircuitNode& node = circuit.nodes[source];
   const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
   const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
@@ -245,7 +247,7 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, Node
   KL_ASSIGN_OR_RETURN(
       NormalizedPolynomial polynomial,
       SelectPolynomial(node, graph.nodes[argument], graph.ideal_errors[argument].GetTotal(),
-                       tolerance, is_real));
+                       tolerance, is_real, approximations));
   TrimZeros(polynomial.coefficients);
   if (!(SumMagnitudes(polynomial.coefficients) <= kMaxNumber)) {
     return MakeCircuitError("its terms exceed {} on [{:.6g}, {:.6g}]; narrow the inputs' ranges",

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "absl/status/statusor.h"
-#include "compiler/circuit.h"
+#include "compiler/approximation.h"
 #include "compiler/graph.h"
 
 namespace keylease::compiler {
@@ -10,6 +10,7 @@ namespace keylease::compiler {
 // Adds the nodes that apply circuit node `source` to `argument`, and returns the last. The domain
 // covers every position of `argument`, padding too. `tolerance` bounds an approximation's error.
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
-                                     double tolerance, Graph& graph);
+                                     double tolerance, ApproximationCache& approximations,
+                                     Graph& graph);
 
 }  // namespace keylease::compiler

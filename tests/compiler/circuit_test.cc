@@ -1,4 +1,9 @@
 // The parser and the cleartext reference.
+#include <fmt/format.h>
+
+#include <fstream>
+#include <set>
+
 #include "compiler/reference.h"
 #include "tests/compiler/compiler_fixture.h"
 
@@ -67,6 +72,18 @@ TEST(ParseCircuit, RefusesToMixRecordsAndBatches) {
                 "one row per batch");
   ExpectInvalid(MakeChainJson(3, 0, 1, {sum}, {{"max_records", 5}, {"outputs", {"x", "n0"}}}),
                 "must be of one kind");
+}
+
+TEST(ParseCircuit, KnowsExactlyTheOperationsOfThePublishedSchema) {
+  const Json schema =
+      Json::parse(std::ifstream(KEYLEASE_SOURCE_DIRECTORY "/schema/circuit.schema.json"));
+  std::set<std::string> operations;
+  for (const Json& form : schema["$defs"]["node"]["oneOf"]) {
+    operations.merge(form["properties"]["op"]["enum"].get<std::set<std::string>>());
+  }
+  const absl::Status status = ParseCircuit(MakeChainJson(1, 0, 1, {MakeNode("unknown")})).status();
+  EXPECT_THAT(std::string(status.message()),
+              testing::EndsWith(fmt::format("one of {}", fmt::join(operations, ", "))));
 }
 
 TEST(EvaluateCircuit, FollowsTheDefinitionOfEachOperation) {

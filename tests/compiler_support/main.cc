@@ -134,7 +134,8 @@ int RunMeasurement(int argument_count, char** arguments) {
   CLI::App application("Measures the compiler");
   application.add_option("measurement", measurement)
       ->required()
-      ->check(CLI::IsMember({"objectives", "variants", "compile-time", "random"}));
+      ->check(
+          CLI::IsMember({"objectives", "variants", "compile-time", "random", "print-circuits"}));
   application.add_option("--parameters", parameter_name);
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
@@ -144,6 +145,9 @@ int RunMeasurement(int argument_count, char** arguments) {
   if (measurement == "objectives") CompareObjectives(parameters, seed, count);
   if (measurement == "variants") CompareVariants(parameters, count);
   if (measurement == "compile-time") TimeCompilation(parameters, count);
+  for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {
+    fmt::print("{}\n", GenerateRandomCircuit(seed + index, 4));
+  }
   return measurement == "random" && !CheckRandomCircuits(seed, count) ? 1 : 0;
 }
 

@@ -27,7 +27,9 @@ class CircuitGenerator {
   CircuitGenerator(uint64_t seed, size_t max_length) : random_(seed), max_length_(max_length) {}
 
   Json Generate() {
-    Json circuit = {{"name", "random"}, {"max_error", std::pow(10.0, -1.0 * DrawCount(1, 5))}};
+    Json circuit = {
+        {"name", "random"},
+        {"max_error", has_extreme_numbers_ ? DrawPowerOfTen(-12, 12) : DrawPowerOfTen(-5, -1)}};
     const size_t length = DrawLength();
     for (size_t count = DrawCount(1, 3); count > 0; --count) {
       circuit["inputs"].push_back(DrawInput(DrawChance(0.7) ? length : DrawLength()));
@@ -54,6 +56,10 @@ class CircuitGenerator {
   }
   bool DrawChance(double probability) { return std::bernoulli_distribution(probability)(random_); }
 
+  double DrawPowerOfTen(int minimum, int maximum) {
+    return std::pow(10.0, std::uniform_int_distribution(minimum, maximum)(random_));
+  }
+
   size_t DrawLength() {
     const size_t limit = std::min(max_length_, size_t{1} << DrawCount(0, 7));
     if (DrawChance(0.03)) return max_length_ - DrawCount(0, 1);
@@ -64,6 +70,7 @@ class CircuitGenerator {
   double DrawNumber() {
     const double number = std::uniform_real_distribution(-1.5, 1.5)(random_);
     const size_t kind = DrawCount(0, 39);
+    if (has_extreme_numbers_ && kind > 35) return number * DrawPowerOfTen(-40, 9);
     if (kind < 4) return std::round(2 * number);
     return number * (kind == 4 ? 1e-17 : kind == 5 ? 1e-4 : kind == 6 ? 30 : 1);
   }
@@ -81,7 +88,9 @@ class CircuitGenerator {
   Json DrawInput(size_t length) {
     const Value value{fmt::format("x{}", values_.size()), length, DrawChance(0.15)};
     values_.push_back(value);
-    const double factor = DrawChance(0.8) ? 1 : std::pow(10.0, DrawCount(0, 6) - 3.0);
+    const double factor = DrawChance(0.8)        ? 1
+                          : has_extreme_numbers_ ? DrawPowerOfTen(-30, 9)
+                                                 : DrawPowerOfTen(-3, 3);
     const double offset = DrawChance(0.2) ? 3 * factor : 0;
     std::vector<double> minimum = DrawNumbers(length, factor);
     std::vector<double> maximum = DrawNumbers(length, factor);
@@ -202,6 +211,7 @@ class CircuitGenerator {
 
   std::mt19937_64 random_;
   const size_t max_length_;
+  const bool has_extreme_numbers_ = DrawChance(0.15);
   std::vector<Value> values_;
   Json nodes_ = Json::array();
 };

@@ -1,0 +1,11 @@
+# libFuzzer targets; scripts/fuzz.sh builds and runs them. Other builds only compile them.
+foreach(parser circuit ciphertext key)
+  if(KEYLEASE_SANITIZER MATCHES "fuzzer-no-link")
+    add_executable(${parser}_fuzzer ${parser}_fuzzer.cc)
+    target_link_options(${parser}_fuzzer PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${parser}_fuzzer OBJECT ${parser}_fuzzer.cc)
+  endif()
+  keylease_set_target_options(${parser}_fuzzer)
+  target_link_libraries(${parser}_fuzzer PRIVATE keylease_compiler_support)
+endforeach()

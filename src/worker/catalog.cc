@@ -80,7 +80,7 @@ void Catalog::Load(const v1::GenerationIdentity& identity, const v1::ObjectRefer
   const auto program = std::make_shared<Program>();
   StatusJoin join(
       [this, identity, program, done = std::move(done)](const absl::Status& status) mutable {
-        environment_.loop.Post(
+        environment_.strand.Post(
             [done = std::move(done), result = status.ok() ? ValidateProgram(identity, *program)
                                                           : status] { done(result); });
       });

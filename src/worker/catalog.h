@@ -36,7 +36,7 @@ class Catalog {
  public:
   explicit Catalog(const Environment& environment);
 
-  // Calls `done` later, on the loop. Fails unless the manifest belongs to `identity` and has the
+  // Calls `done` later, on the strand. Fails unless the manifest belongs to `identity` and has the
   // plan's parameters. If `plan` has no name, only the manifest is loaded.
   void Load(const v1::GenerationIdentity& identity, const v1::ObjectReference& manifest,
             const v1::ObjectReference& plan, std::function<void(absl::StatusOr<Program>)> done);

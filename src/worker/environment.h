@@ -1,11 +1,11 @@
 // What the components of a worker share.
 #pragma once
 
-#include "common/event_loop.h"
 #include "keylease/v1/worker.pb.h"
 #include "placement/lease_cache.h"
 #include "store/store_client.h"
 #include "worker/peer_client.h"
+#include "worker/strand.h"
 #include "worker/thread_pool.h"
 #include "worker/worker_options.h"
 
@@ -16,11 +16,11 @@ using LeaseId = placement::LeaseCache::LeaseId;
 // The rank of prefetches, which every task precedes.
 inline constexpr uint64_t kLastRank = UINT64_MAX;
 
-// All control state belongs to the event loop: a component that takes an Environment is for use on
-// the loop only, unless it says otherwise. Other threads post their results to the loop.
+// All control state belongs to the strand: a component that takes an Environment is for use on
+// the strand only, unless it says otherwise. Other threads post their results to the strand.
 struct Environment {
   const WorkerOptions& options;
-  EventLoop& loop;
+  Strand& strand;
   store::StoreClient& stores;
   PeerClient& peers;
   // These threads never wait for I/O.

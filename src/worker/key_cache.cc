@@ -55,7 +55,7 @@ bool KeyCache::CanReserve(const std::vector<KeyRequirement>& keys) const {
 std::optional<LeaseId> KeyCache::ReserveFor(const std::vector<KeyRequirement>& keys,
                                             LeaseCache::Purpose purpose) {
   const auto reservation =
-      accounts_.Reserve(MakeRequests(keys), 0, purpose, EventLoop::Clock::now());
+      accounts_.Reserve(MakeRequests(keys), 0, purpose, std::chrono::steady_clock::now());
   if (!reservation) return std::nullopt;
   for (const LeaseCache::Eviction& eviction : reservation->evictions) {
     ApplyEviction(eviction.id, eviction.depth);
@@ -156,7 +156,7 @@ void KeyCache::StartTransfers() {
       const absl::Status status = RunKeyTransfer(environment_.stores, environment_.peers,
                                                  environment_.key_threads.GetStopToken(), transfer);
       transfer_budget_.Release(buffer_bytes);
-      environment_.loop.Post([this, transfer = std::move(transfer), status, lease_id] {
+      environment_.strand.Post([this, transfer = std::move(transfer), status, lease_id] {
         FinishTransfer(transfer, status, lease_id);
       });
     });

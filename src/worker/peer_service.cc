@@ -28,13 +28,13 @@ absl::StatusOr<transport::SharedBytes> PeerService::ReadPayload(const std::strin
 
 absl::StatusOr<transport::SharedBytes> PeerService::ReadKey(const v1::ReadKeyRequest& request) {
   PendingResult<std::optional<KeyCache::PinnedKey>> pending;
-  environment_.loop.Post([this, request, done = pending.GetCallback()] {
+  environment_.strand.Post([this, request, done = pending.GetCallback()] {
     done(keys_.PinForPeer(request.key_digest(), request.last_piece()));
   });
   KL_ASSIGN_OR_RETURN(const std::optional<KeyCache::PinnedKey> pinned, pending.Wait({}));
   if (!pinned) return nullptr;
   const absl::Cleanup unpin = [this, lease_id = pinned->lease_id] {
-    environment_.loop.Post([this, lease_id] { keys_.Release(lease_id); });
+    environment_.strand.Post([this, lease_id] { keys_.Release(lease_id); });
   };
 
   const ckks::ResidentKey& key = *pinned->key;

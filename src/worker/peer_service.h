@@ -15,7 +15,7 @@ class PeerService {
         values_(values),
         transfer_budget_(environment.options.transfer_bytes) {}
 
-  // Runs on the connection's thread and waits for the loop, so the server must stop before the
+  // Runs on the connection's thread and waits for the strand, so the server must stop before the
   // loop.
   void HandleRequest(transport::FrameConnection& connection, const transport::Frame& frame);
 

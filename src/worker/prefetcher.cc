@@ -62,7 +62,7 @@ void Prefetcher::EncodeNextStage(uint64_t id) {
                 .IgnoreError();
           }
         }
-        environment_.loop.Post([this, id, lease_id = lease.id] {
+        environment_.strand.Post([this, id, lease_id = lease.id] {
           caches_.workspace.Release(lease_id);
           EncodeNextStage(id);
         });

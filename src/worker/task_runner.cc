@@ -9,7 +9,7 @@ namespace keylease::worker {
 
 using Phase = TaskTracer::Phase;
 
-// Members belong to the loop unless a comment says otherwise.
+// Members belong to the strand unless a comment says otherwise.
 struct TaskRunner::Task {
   std::pair<uint64_t, uint64_t> GetQueueKey() const { return {request.rank(), request.task_id()}; }
 
@@ -40,8 +40,8 @@ struct TaskRunner::Task {
   size_t pending_read_count = 0;
   bool is_storing = false;
 
-  // The loop fills an element of `step_keys` before it counts that step as ready. A compute thread
-  // reads both.
+  // The strand fills an element of `step_keys` before it counts that step as ready. A compute
+  // thread reads both.
   std::vector<StepKeys> step_keys;
   std::atomic<size_t> ready_step_count = 0;
 
@@ -139,7 +139,7 @@ bool TaskRunner::TryLeaseNextKeys(const TaskPointer& task) {
 
 void TaskRunner::FetchInputs(const TaskPointer& task) {
   const auto post_status = [this, task](const absl::Status& status) {
-    environment_.loop.Post([this, task, status] { FinishInput(task, status); });
+    environment_.strand.Post([this, task, status] { FinishInput(task, status); });
   };
   if (task->request.has_input()) {
     ++task->pending_read_count;
@@ -155,7 +155,7 @@ void TaskRunner::FetchInputs(const TaskPointer& task) {
       Intermediates& intermediates = task->inputs.intermediates;
       const absl::Status status =
           intermediate_reader_.Read(task->request, task->program, task->is_ended, intermediates);
-      environment_.loop.Post([task, missing = intermediates.missing_task_ids] {
+      environment_.strand.Post([task, missing = intermediates.missing_task_ids] {
         task->result.mutable_missing_task_ids()->Assign(missing.begin(), missing.end());
       });
       post_status(status);
@@ -212,7 +212,7 @@ void TaskRunner::Compute(const TaskPointer& task) {
     const size_t step_index = task->next_step_index;
     status = task->execution->RunStep(task->step_keys[step_index]);
     task->next_step_index = task->execution->GetStepIndex();
-    // The loop releases the keys of a streamed step at once.
+    // The strand releases the keys of a streamed step at once.
     if (task->schedule.is_streamed && task->next_step_index != step_index) break;
   }
   TaskOutputs outputs;
@@ -223,13 +223,13 @@ void TaskRunner::Compute(const TaskPointer& task) {
   }
   task->compute_time += TaskTracer::Clock::now() - start_time;
   if (is_preempted) return threads.Post(task->request.rank(), [this, task] { Compute(task); });
-  environment_.loop.Post([this, task, status] { FinishCompute(task, status); });
+  environment_.strand.Post([this, task, status] { FinishCompute(task, status); });
   if (!outputs.result.empty()) StoreResult(task, std::move(outputs.result));
 }
 
 void TaskRunner::StoreResult(const TaskPointer& task, std::string result) {
   auto post_outcome = [this, task](absl::StatusOr<v1::ObjectReference> stored) {
-    environment_.loop.Post([this, task, stored = std::move(stored)] {
+    environment_.strand.Post([this, task, stored = std::move(stored)] {
       task->is_storing = false;
       if (stored.ok()) *task->result.mutable_result() = *stored;
       FinishTask(task, stored.status());
@@ -284,8 +284,8 @@ void TaskRunner::EndTask(const TaskPointer& task) {
   ReleaseMemory(*task);
 }
 
-// Each lease lasts until no other thread can use its memory. Those threads then report to the loop,
-// which calls this again.
+// Each lease lasts until no other thread can use its memory. Those threads then report to the
+// strand, which calls this again.
 void TaskRunner::ReleaseMemory(Task& task) {
   if (task.is_computing) return;
   task.execution = nullptr;

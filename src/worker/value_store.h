@@ -20,7 +20,7 @@ using KeptValues = std::map<uint32_t, SerializedValue>;
 // block their own consumers, and a sum over more parts than fit in memory still completes. The
 // files are a cache: they are not synchronized, and a restart deletes them.
 //
-// Read is thread-safe. The other methods are for the loop.
+// Read is thread-safe. The other methods are for the strand.
 class ValueStore {
  public:
   ValueStore(Workspace& workspace, std::filesystem::path spill_directory);
@@ -52,7 +52,7 @@ class ValueStore {
 
   Workspace& workspace_;
   const std::filesystem::path spill_directory_;
-  // The loop is the only writer, so it reads without the lock.
+  // The strand is the only writer, so it reads without the lock.
   mutable std::mutex mutex_;
   std::map<uint64_t, TaskValues> tasks_;
 };

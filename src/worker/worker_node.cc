@@ -8,6 +8,7 @@
 
 #include "ckks/memory_pool.h"
 #include "common/coordinator_link.h"
+#include "common/interruptible_sleep.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "common/transport/shared_port_server.h"
@@ -53,7 +54,7 @@ class WorkerNode final : public Node {
   ~WorkerNode() override {
     link_.Stop();
     server_ = nullptr;
-    loop_.Stop();
+    strand_.Stop();
     compute_threads_.Stop();
     key_threads_.Stop();
     value_threads_.Stop();
@@ -70,8 +71,9 @@ class WorkerNode final : public Node {
     KL_ASSIGN_OR_RETURN(server_, transport::SharedPortServer::Start(
                                      config, tls, *this, {}, std::move(listener),
                                      {credentials, {Role::kWorker}, handle_request}));
-    loop_.PostPeriodically(kMetricsInterval, [this] { UpdateMetrics(); });
-    loop_.Start();
+    metrics_thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (SleepUnlessStopped(kMetricsInterval, stop)) UpdateMetrics();
+    });
     link_.Start();
     return absl::OkStatus();
   }
@@ -91,20 +93,23 @@ class WorkerNode final : public Node {
 
   Link::Handlers MakeLinkHandlers() {
     return {
-        .on_attach = [this] { loop_.Post([this, stream = ++stream_count_] { Attach(stream); }); },
+        .on_attach = [this] { strand_.Post([this, stream = ++stream_count_] { Attach(stream); }); },
         .on_message =
             [this](v1::CoordinatorToWorker& message) {
-              if (message.ByteSizeLong() == 0) return;
-              loop_.Post([this, owned = std::move(message)]() mutable { HandleMessage(owned); });
+              // Not on the strand, which may be running on a thread of the store client.
+              const auto& groups = message.store_groups();
+              if (!groups.empty()) stores_->SetGroups({groups.begin(), groups.end()});
+              if (!message.has_command() && message.floors().empty()) return;
+              strand_.Post([this, owned = std::move(message)]() mutable { HandleMessage(owned); });
             },
         .on_detach =
             [this] {
               ++stream_count_;
-              loop_.Post([this] { Detach(); });
+              strand_.Post([this] { Detach(); });
             }};
   }
 
-  // Sends nothing if the stream that the loop knows has ended, even if another has replaced it.
+  // Sends nothing if the stream that the strand knows has ended, even if another has replaced it.
   template <typename Append>
   void Send(Append append) {
     link_.Send([&](v1::WorkerToCoordinator& message) {
@@ -137,9 +142,6 @@ class WorkerNode final : public Node {
   }
 
   void HandleMessage(v1::CoordinatorToWorker& message) {
-    if (!message.store_groups().empty()) {
-      stores_->SetGroups({message.store_groups().begin(), message.store_groups().end()});
-    }
     if (!message.floors().empty()) ApplyFloors(message);
     v1::WorkerCommand& command = *message.mutable_command();
     caches_.keys.SetEvictionPolicy(command.eviction_policy());
@@ -186,6 +188,7 @@ class WorkerNode final : public Node {
   }
 
   void UpdateMetrics() const {
+    const std::lock_guard lock(usage_mutex_);
     const auto set_memory = [](const char* kind, uint64_t byte_count) {
       GetGauge("worker_memory_bytes", "Budgets and their use", {{"kind", kind}})
           .Set(static_cast<double>(byte_count));
@@ -209,7 +212,7 @@ class WorkerNode final : public Node {
   const WorkerOptions options_;
   const uint64_t incarnation_ = GenerateIncarnation();
 
-  // The loop is the only writer, so it reads without the lock.
+  // The strand is the only writer, so it reads without the lock.
   mutable std::mutex usage_mutex_;
   v1::WorkerUsage usage_;
   // Incremented when a stream to a coordinator starts or ends.
@@ -222,8 +225,8 @@ class WorkerNode final : public Node {
   ThreadPool key_threads_{"key-transfer", kKeyThreadCount};
   ThreadPool value_threads_{"value-transfer", kValueThreadCount};
   v1::WorkerReport report_;
-  EventLoop loop_{[this] { FinishBatch(); }};
-  const Environment environment_{options_,         loop_,        *stores_,       peers_,
+  Strand strand_{[this] { FinishBatch(); }};
+  const Environment environment_{options_,         strand_,      *stores_,       peers_,
                                  compute_threads_, key_threads_, value_threads_, report_};
   Caches caches_;
   TaskRunner tasks_{environment_, caches_, description_.address()};
@@ -231,6 +234,7 @@ class WorkerNode final : public Node {
   PeerService peer_service_{environment_, caches_.keys, caches_.values};
   Link link_;
   std::unique_ptr<transport::SharedPortServer> server_;
+  std::jthread metrics_thread_;
 };
 
 }  // namespace

@@ -71,7 +71,7 @@ Workspace::Lease Workspace::Reserve(const LoadedPlan& plan, std::span<const uint
   const LeaseCache::Reservation reservation =
       accounts_
           .Reserve(ConstantRequests(plan, stages).GetRequests(), scratch_bytes,
-                   LeaseCache::Purpose::kUse, EventLoop::Clock::now())
+                   LeaseCache::Purpose::kUse, std::chrono::steady_clock::now())
           .value();
   for (const LeaseCache::Eviction& eviction : reservation.evictions) {
     const auto evicted = entries_.extract(eviction.id);

@@ -14,6 +14,10 @@ namespace keylease::worker {
 
 // All that is needed to charge, fetch and verify one key. Immutable.
 struct KeyDescriptor {
+  uint64_t GetResidentBytes(uint32_t limb_count) const {
+    return limb_count == 0 ? 0 : prefix_bytes[limb_count - 1];
+  }
+
   std::shared_ptr<const ckks::Context> context;
   v1::GenerationIdentity identity;
   v1::ManifestEntry entry;
@@ -29,7 +33,7 @@ struct KeyDescriptor {
 
 struct KeyRequirement {
   const std::string& GetDigest() const { return key->entry.key_digest(); }
-  uint64_t GetResidentBytes() const { return key->prefix_bytes[limb_count - 1]; }
+  uint64_t GetResidentBytes() const { return key->GetResidentBytes(limb_count); }
 
   std::shared_ptr<const KeyDescriptor> key;
   uint32_t limb_count = 0;

@@ -147,6 +147,11 @@ void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
                  "A core's compute time over the plans' estimates")
       ->capture_default_str()
       ->check(CLI::Range(0.01, 100.0).description(""));
+  app.add_option_function<double>(
+         "--round-trip",
+         [&costs = options.costs](double round_trip_s) { costs.AddRoundTrip(round_trip_s); },
+         "Seconds between two nodes and back; default: one machine")
+      ->check(CLI::Range(0.0, 1.0).description(""));
   app.add_option("--seed", options.seed, "Of circuits and arrivals");
 }
 

@@ -15,8 +15,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kMaxTraceCount = 32;
-// The weight of one measurement in a working set's compute time.
-constexpr double kComputeSampleWeight = 0.1;
+// A working set's compute time is an average over about this many tasks.
+constexpr uint32_t kMaxSampleCount = 10;
 // Once a part has been present at this many crashes, no other such part shares its worker. A part
 // that merely ran beside a poisonous one therefore never reaches the limit.
 constexpr uint32_t kSuspectCrashCount = 2;
@@ -55,17 +55,11 @@ bool IsIsolated(const Part& part) {
          part.transient_error_count % 3 == 2;
 }
 
-// Adds the task's trace to its job, and its compute time to the estimates.
+// Adds the task's trace to its job and its worker.
 void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
   Job& job = *attempt.job;
   attempt.worker->compute_us += reported_trace.compute_us();
   ++attempt.worker->finished_task_count;
-  if (!reported_trace.has_error() && attempt.compute_s > 0) {
-    const double ratio = reported_trace.compute_us() / 1e6 / attempt.compute_s;
-    // The limits keep one preempted or mismeasured task from distorting the estimate.
-    const double factor = 1 + kComputeSampleWeight * (std::clamp(ratio, 0.1, 4.0) - 1);
-    for (const uint32_t group : attempt.groups) job.plan->working_sets[group]->chunk_s *= factor;
-  }
   if (job.completion.traces.size() >= kMaxTraceCount) return;
   v1::TaskTrace& trace = job.completion.traces.emplace_back(reported_trace);
   trace.set_worker(attempt.worker->name);
@@ -183,6 +177,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
     worker.running_s += attempt.compute_s;
   }
   ++worker.open_task_count;
+  worker.open_s += attempt.compute_s;
   ++worker.attempt_count;
   ++dispatched_task_count_;
 }
@@ -218,6 +213,7 @@ void JobRunner::HandleResult(Worker& worker, const v1::TaskResult& result) {
   EndCompute(result.task_id(), found->second);
   RecordTrace(found->second, result.trace());
   if (result.trace().error().code().empty()) {
+    UpdateEstimates(found->second, result.trace());
     HandleSuccess(result.task_id(), result);
   } else {
     HandleFailure(result.task_id(), result);
@@ -270,6 +266,7 @@ void JobRunner::Hedge(uint64_t task_id) {
 }
 
 TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
+  now_ = now;
   for (const auto& [delay, part_id] : std::exchange(new_delays_, {})) {
     delayed_parts_.emplace(now + delay, part_id);
   }
@@ -297,6 +294,9 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
                                            .chunk_count = chunk_count});
   for (uint32_t group = first_group; group < end_group; ++group) {
     WorkingSet& working_set = *job.plan->working_sets[group];
+    if (working_set.sample_count == 0) {
+      working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.costs().GetComputeFactor();
+    }
     const double work_s = working_set.chunk_s * chunk_count;
     working_set.task_demand.Add(1, now);
     working_set.work_demand.Add(work_s, now);
@@ -331,13 +331,14 @@ void JobRunner::Unqueue(const Job& job, const ReadyTask& ready) {
 void JobRunner::EndCompute(uint64_t task_id, Attempt& attempt) {
   if (attempt.state != Attempt::State::kComputing) return;
   attempt.state = Attempt::State::kStoring;
+  attempt.compute_end_time = now_;
   Worker& worker = *attempt.worker;
   if (attempt.is_load) {
     pool_.EndLoad(task_id);
   } else {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
   }
-  --worker.open_task_count;
+  worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
   pool_.NotifyWorkerFreed(worker);
 }
 
@@ -413,6 +414,30 @@ void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
       RestartPart(*source->second.job, source->second.part_index, Duration::zero());
     }
   }
+}
+
+void JobRunner::UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& trace) {
+  // A load shares its core with transfers, and encodes constants.
+  if (attempt.is_load || attempt.compute_s <= 0) return;
+  const Job& job = *attempt.job;
+  const double measured_s = trace.compute_us() / 1e6;
+  double planned_s = 0;
+  double estimated_s = 0;
+  for (const uint32_t group : attempt.groups) {
+    planned_s += job.plan->groups[group].chunk_s * job.parts[attempt.part_index].chunk_count;
+    estimated_s +=
+        job.plan->working_sets[group]->chunk_s * job.parts[attempt.part_index].chunk_count;
+  }
+  // The limits keep one preempted or mismeasured task from distorting the estimate.
+  const double ratio = std::clamp(measured_s / estimated_s, 0.1, 8.0);
+  for (const uint32_t group : attempt.groups) {
+    WorkingSet& working_set = *job.plan->working_sets[group];
+    working_set.sample_count = std::min(working_set.sample_count + 1, kMaxSampleCount);
+    working_set.chunk_s *= 1 + (ratio - 1) / working_set.sample_count;
+  }
+  pool_.costs().RecordCompute(planned_s, ratio * estimated_s);
+  pool_.costs().RecordDispatchDelay(ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -
+                                    measured_s - trace.queue_us() / 1e6);
 }
 
 void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {

@@ -25,6 +25,7 @@ struct Attempt {
   Worker* worker = nullptr;
   State state = State::kComputing;
   TimePoint dispatch_time;
+  TimePoint compute_end_time;
   double compute_s = 0;
   // Whether the worker lacked keys, so that it counts as a load and not as a running task.
   bool is_load = false;
@@ -95,6 +96,7 @@ class JobRunner {
   void EraseAttempt(uint64_t task_id, bool is_finished);
   void HandleSuccess(uint64_t task_id, const v1::TaskResult& result);
   void HandleFailure(uint64_t task_id, const v1::TaskResult& result);
+  void UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& trace);
   void ReleaseConsumedValues(Job& job, Part& part);
   void FinishPart(Job& job, Part& part);
   // Returns the part to its initial state without queueing it.
@@ -110,6 +112,8 @@ class JobRunner {
   uint64_t next_job_number_ = 1;
   std::map<uint64_t, Attempt> attempts_;
   std::set<ReadyTask> isolated_tasks_;
+  // Of the last ResumeDelayedParts. Under load it is a close bound on the time of an event.
+  TimePoint now_;
   // Events carry no time, so a delay starts at the next ResumeDelayedParts.
   std::vector<std::pair<Duration, PartId>> new_delays_;
   std::multimap<TimePoint, PartId> delayed_parts_;

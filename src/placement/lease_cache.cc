@@ -11,6 +11,9 @@ namespace {
 
 // A use counts 1/e as much after this time.
 constexpr double kReuseDecaySeconds = 10;
+// Uses come in bursts, and a prefetch precedes one, so the last use briefly counts as many.
+constexpr double kBurstDecaySeconds = 0.5;
+constexpr double kBurstUseCount = 100;
 constexpr double kNoReuse = std::numeric_limits<double>::lowest();
 
 // Returns log(exp(left) + exp(right)).
@@ -57,7 +60,7 @@ std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Reque
     if (purpose == Purpose::kUse) RecordUse(entry, request.prefix_bytes.size(), now);
     lease.entry_depths.emplace_back(&entry, request.prefix_bytes.size());
   }
-  Reservation reservation{.lease_id = next_lease_id_++, .evictions = EvictToBudget()};
+  Reservation reservation{.lease_id = next_lease_id_++, .evictions = EvictToBudget(now)};
   leases_.emplace(reservation.lease_id, std::move(lease));
   peak_bytes_ = std::max(peak_bytes_, charged_bytes_);
   return reservation;
@@ -127,7 +130,8 @@ LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
 void LeaseCache::RecordUse(Entry& entry, size_t depth, TimePoint now) {
   entry.last_use = ++use_count_;
   entry.is_demoted = false;
-  const double use_score = ToSeconds(now.time_since_epoch()) / kReuseDecaySeconds;
+  const double now_s = ToSeconds(now.time_since_epoch());
+  const double use_score = now_s / kReuseDecaySeconds;
   // Adjacent segments mostly have one history, so the logarithm is computed once for each run.
   double previous_score = std::nan("");
   double updated_score = 0;
@@ -137,27 +141,32 @@ void LeaseCache::RecordUse(Entry& entry, size_t depth, TimePoint now) {
       updated_score = AddLogarithms(previous_score, use_score);
     }
     segment.reuse_score = updated_score;
+    segment.last_use_s = now_s;
   }
 }
 
 // The time to fetch a segment again is proportional to its size, so the loss per evicted byte is
 // the rate of use alone.
-double LeaseCache::GetRetentionScore(const Entry& entry) const {
+double LeaseCache::GetRetentionScore(const Entry& entry, double now_s) const {
   if (entry.is_demoted) return kNoReuse;
   if (policy_ == v1::EVICTION_POLICY_LRU) return static_cast<double>(entry.last_use);
-  return policy_ == v1::EVICTION_POLICY_REUSE ? entry.segments[entry.leased_depth].reuse_score
-                                              : entry.segments.back().reuse_score;
+  const Segment& segment = policy_ == v1::EVICTION_POLICY_REUSE ? entry.segments[entry.leased_depth]
+                                                                : entry.segments.back();
+  return AddLogarithms(
+      segment.reuse_score - now_s / kReuseDecaySeconds,
+      std::log(kBurstUseCount) - (now_s - segment.last_use_s) / kBurstDecaySeconds);
 }
 
-std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget() {
+std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget(TimePoint now) {
   std::vector<Eviction> evictions;
   if (charged_bytes_ <= budget_bytes_) return evictions;
+  const double now_s = ToSeconds(now.time_since_epoch());
   // `last_use` makes the order independent of the hash table's.
   using Candidate = std::tuple<double, uint64_t, const std::string*>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
   for (const auto& [id, entry] : entries_) {
     if (entry.segments.size() > entry.leased_depth) {
-      candidates.emplace(GetRetentionScore(entry), entry.last_use, &id);
+      candidates.emplace(GetRetentionScore(entry, now_s), entry.last_use, &id);
     }
   }
   const bool trims_segments = policy_ == v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
@@ -169,7 +178,8 @@ std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget() {
     const bool remains_evictable = depth > entry.leased_depth;
     if (evictions.empty() || evictions.back().id != *stored_id) evictions.push_back({*stored_id});
     evictions.back().depth = Trim(evictions.back().id, depth);
-    if (remains_evictable) candidates.emplace(GetRetentionScore(entry), entry.last_use, stored_id);
+    if (remains_evictable)
+      candidates.emplace(GetRetentionScore(entry, now_s), entry.last_use, stored_id);
   }
   return evictions;
 }

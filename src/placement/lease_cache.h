@@ -91,6 +91,7 @@ class LeaseCache {
     // Logarithm of the sum of exp(time / decay time) over the uses that reached this segment.
     // Differences between segments therefore do not change as time passes.
     double reuse_score = 0;
+    double last_use_s = 0;
   };
 
   struct Entry {
@@ -108,8 +109,8 @@ class LeaseCache {
   static uint64_t GetPrefixBytes(const Entry& entry, size_t depth);
   Entry& PinEntry(const Request& request);
   void RecordUse(Entry& entry, size_t depth, TimePoint now);
-  double GetRetentionScore(const Entry& entry) const;
-  std::vector<Eviction> EvictToBudget();
+  double GetRetentionScore(const Entry& entry, double now_s) const;
+  std::vector<Eviction> EvictToBudget(TimePoint now);
 
   uint64_t budget_bytes_;
   v1::EvictionPolicy policy_ = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;

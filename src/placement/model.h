@@ -73,8 +73,9 @@ struct WorkingSet {
   uint64_t min_budget_bytes = 0;
   std::vector<StageConstants> constants;
 
-  // Compute time for one chunk: the plan's estimate at first, then a moving average.
+  // Compute time for one chunk: the corrected estimate at first, then a moving average.
   double chunk_s = 0;
+  uint32_t sample_count = 0;
   // Tasks, and their compute time, that jobs have asked for.
   DecayingSum task_demand{kDemandDecaySeconds};
   DecayingSum work_demand{kDemandDecaySeconds};
@@ -126,7 +127,7 @@ struct Worker {
     return found == keys.end() ? 0 : found->second.limb_count;
   }
   // Estimated time until a new task would start.
-  double GetBacklogSeconds() const { return (running_s + loading_s) / thread_count; }
+  double GetBacklogSeconds() const { return (open_s + loading_s) / thread_count; }
 
   // Increases with the time of attachment.
   uint64_t id = 0;
@@ -135,6 +136,7 @@ struct Worker {
   uint64_t incarnation = 0;
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
+  uint64_t max_task_workspace_bytes = 0;
   uint32_t thread_count = 1;
   bool is_draining = false;
   // Set while it is suspected of being paused, hung or cut off from the stores.
@@ -157,8 +159,9 @@ struct Worker {
   uint64_t loading_lease_bytes = 0;
   // Loads by other workers that were directed to this one.
   uint32_t upload_count = 0;
-  // Tasks that have not finished computing, with or without their keys.
+  // Tasks that have not finished computing, with or without their keys, and their compute time.
   uint32_t open_task_count = 0;
+  double open_s = 0;
   // The same, plus the tasks that store a result or keep values.
   uint32_t attempt_count = 0;
 

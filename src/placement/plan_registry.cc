@@ -25,7 +25,9 @@ absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, Ti
           .manifest_reference = binding.manifest_reference,
           .source = binding.plan,
           .key_sizes = sizes,
-          .groups = GroupStages(*binding.plan, *sizes, pool_.max_key_budget_bytes(), tuning_),
+          .groups = GroupStages(*binding.plan, *sizes,
+                                {pool_.max_key_budget_bytes(), pool_.max_task_workspace_bytes()},
+                                tuning_),
           .last_use_time = now};
   const ManifestIndex manifest = IndexManifest(binding.manifest);
   while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, manifest);
@@ -76,7 +78,6 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan, const ManifestIndex& manifest)
   WorkingSet& working_set = *plan.working_sets.emplace_back(std::make_unique<WorkingSet>());
   working_set.plan = &plan;
   working_set.group_index = group_index;
-  working_set.chunk_s = group.chunk_s;
 
   // A lease that exceeds every budget falls back to the next smaller kind.
   KeyDepths keys;

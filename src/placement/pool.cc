@@ -9,7 +9,7 @@ namespace {
 // Operation identifiers have the epoch above this many bits.
 constexpr int kOperationCounterBits = 40;
 // With this many loads reading from the stores, even a busy peer is the better source.
-constexpr uint32_t kBusyStoreLoadCount = 6;
+constexpr uint32_t kBusyStoreLoadCount = 16;
 // Peers compared per key. A popular key can have hundreds of holders.
 constexpr size_t kMaxPeerCandidateCount = 16;
 
@@ -31,18 +31,20 @@ uint64_t GetConstantId(const std::string& plan_digest, uint32_t stage) {
 }
 
 Pool::Pool(const Tuning& tuning, uint64_t epoch)
-    : tuning_(tuning), next_operation_id_((epoch << kOperationCounterBits) + 1) {}
+    : tuning_(tuning), costs_(tuning), next_operation_id_((epoch << kOperationCounterBits) + 1) {}
 
 Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
   std::unique_ptr<Worker>& worker = workers_by_name_[hello.name()];
-  worker = std::make_unique<Worker>(Worker{.id = ++membership_version_,
-                                           .name = hello.name(),
-                                           .address = hello.address(),
-                                           .incarnation = hello.incarnation(),
-                                           .key_budget_bytes = hello.key_budget_bytes(),
-                                           .workspace_budget_bytes = hello.workspace_budget_bytes(),
-                                           .thread_count = std::max(1U, hello.thread_count()),
-                                           .usage = hello.usage()});
+  worker =
+      std::make_unique<Worker>(Worker{.id = ++membership_version_,
+                                      .name = hello.name(),
+                                      .address = hello.address(),
+                                      .incarnation = hello.incarnation(),
+                                      .key_budget_bytes = hello.key_budget_bytes(),
+                                      .workspace_budget_bytes = hello.workspace_budget_bytes(),
+                                      .max_task_workspace_bytes = hello.max_task_workspace_bytes(),
+                                      .thread_count = std::max(1U, hello.thread_count()),
+                                      .usage = hello.usage()});
   workers_.push_back(worker.get());
   UpdateTotals();
   ApplyResidency(*worker, hello.keys(), hello.constants());
@@ -139,8 +141,12 @@ uint64_t Pool::GetMissingBytes(const Worker& worker, const WorkingSet& working_s
   return working_set.key_bytes - (found == worker.copies.end() ? 0 : found->second.resident_bytes);
 }
 
-double Pool::GetFetchSeconds(uint64_t key_bytes) const {
-  return static_cast<double>(key_bytes) * tuning_.fetch_s_per_gb / 1e9;
+void Pool::MeasureTransfers(double elapsed_s, TimePoint now) {
+  absl::flat_hash_set<const Worker*> receivers;
+  for (const auto& [operation_id, load] : loads_) {
+    if (GetMissingBytes(*load.worker, *load.working_set) > 0) receivers.insert(load.worker);
+  }
+  costs_.RecordTransferTime(elapsed_s * receivers.size(), now);
 }
 
 void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_set,
@@ -236,6 +242,10 @@ void Pool::ApplyResidency(
 
 void Pool::SetResidentKey(Worker& worker, Key& key, ResidentKey resident) {
   const uint32_t previous_limb_count = worker.GetResidentLimbCount(&key);
+  if (worker.load_count > 0 && resident.limb_count > previous_limb_count) {
+    costs_.RecordTransferredBytes(resident.bytes -
+                                  (previous_limb_count > 0 ? worker.keys.at(&key).bytes : 0));
+  }
   SetMembership(key.holders, worker, previous_limb_count > 0, resident.limb_count > 0);
   if (resident.limb_count > 0) {
     worker.keys[&key] = resident;
@@ -296,8 +306,11 @@ Worker* Pool::ChoosePeer(const Worker& worker, const KeyNeed& need) const {
 void Pool::UpdateTotals() {
   thread_count_ = 0;
   max_key_budget_bytes_ = 0;
+  max_task_workspace_bytes_ = 0;
   for (const Worker* worker : workers_) {
     thread_count_ += worker->thread_count;
+    max_task_workspace_bytes_ =
+        std::max(max_task_workspace_bytes_, worker->max_task_workspace_bytes);
     max_key_budget_bytes_ = std::max(max_key_budget_bytes_, worker->key_budget_bytes);
   }
 }

@@ -10,6 +10,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/node_hash_map.h"
+#include "placement/cost_estimator.h"
 #include "placement/model.h"
 #include "placement/scheduler.h"
 #include "placement/tuning.h"
@@ -45,6 +46,7 @@ class Pool {
   const std::vector<Worker*>& workers() const { return workers_; }
   uint32_t thread_count() const { return thread_count_; }
   uint64_t max_key_budget_bytes() const { return max_key_budget_bytes_; }
+  uint64_t max_task_workspace_bytes() const { return max_task_workspace_bytes_; }
   // Changes whenever a worker is added or removed.
   uint64_t membership_version() const { return membership_version_; }
 
@@ -68,13 +70,17 @@ class Pool {
   // Whether `worker` is available and its budget suffices, or is the largest there is.
   bool CanRun(const Worker& worker, const WorkingSet& working_set) const;
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
-  double GetFetchSeconds(uint64_t key_bytes) const;
+  double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
+  CostEstimator& costs() { return costs_; }
+  // Adds the `elapsed_s` before `now` to the estimate of transfer time.
+  void MeasureTransfers(double elapsed_s, TimePoint now);
 
   // Returns an identifier for a task or a prefetch.
   uint64_t AllocateOperationId() { return next_operation_id_++; }
   // Records that an operation will fetch what `worker` lacks of `working_set`, and chooses peers.
   void BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_set,
                  KeySources& sources);
+  bool HasLoads() const { return !loads_.empty(); }
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
   void StartPrefetch(Worker& worker, WorkingSet& working_set);
@@ -106,6 +112,7 @@ class Pool {
   void UpdateTotals();
 
   const Tuning& tuning_;
+  CostEstimator costs_;
   std::map<std::string, std::unique_ptr<Worker>> workers_by_name_;
   std::vector<Worker*> workers_;
   absl::node_hash_map<std::string, Key> keys_;
@@ -119,6 +126,7 @@ class Pool {
   std::map<uint64_t, AddressedCommand> commands_;
   uint32_t thread_count_ = 0;
   uint64_t max_key_budget_bytes_ = 0;
+  uint64_t max_task_workspace_bytes_ = 0;
   uint64_t membership_version_ = 0;
   uint64_t next_working_set_id_ = 1;
   uint64_t next_operation_id_;

@@ -150,7 +150,9 @@ class CellScheduler final : public Scheduler {
       DispatchIsolatedTasks(now);
       DispatchTasks(is_tick, now);
       if (is_tick) {
-        policy_->Rebalance(ToSeconds(std::min<Duration>(now - tick_time_, 2 * kTickInterval)), now);
+        const double elapsed_s = ToSeconds(std::min<Duration>(now - tick_time_, 2 * kTickInterval));
+        pool_.MeasureTransfers(elapsed_s, now);
+        policy_->Rebalance(elapsed_s, now);
         tick_time_ = now;
       }
     }
@@ -187,7 +189,7 @@ class CellScheduler final : public Scheduler {
   }
 
   bool HasPendingWork() const {
-    return !pool_.backlog().empty() || !runner_.attempts().empty() ||
+    return !pool_.backlog().empty() || pool_.HasLoads() || !runner_.attempts().empty() ||
            !runner_.isolated_tasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
   }
 
@@ -248,6 +250,7 @@ class CellScheduler final : public Scheduler {
         const WorkingSet& current_set = *current->working_sets[index];
         WorkingSet& next_set = *(*next)->working_sets[index];
         next_set.chunk_s = current_set.chunk_s;
+        next_set.sample_count = current_set.sample_count;
         next_set.task_demand = current_set.task_demand;
         next_set.work_demand = current_set.work_demand;
         const double demand = next_set.work_demand.GetRate(now) / threads_per_worker;

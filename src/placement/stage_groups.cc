@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 
 namespace keylease::placement {
 namespace {
@@ -11,21 +12,23 @@ namespace {
 constexpr double kMinParallelSeconds = 0.01;
 // Beyond this fraction of the key budget, a group ends even where several values cross the cut.
 constexpr double kLargeGroupBudgetFraction = 0.4;
+// Keys that both sides of a cut read are held twice. This limits them, as a fraction of the plan's.
+constexpr double kMaxSharedFraction = 0.1;
 
 double GetChunkSeconds(const v1::Stage& stage) { return stage.cost_us() / 1e6; }
 
 class GroupBuilder {
  public:
-  GroupBuilder(const v1::Plan& plan, const KeySizes& sizes, uint64_t key_budget_bytes,
+  GroupBuilder(const v1::Plan& plan, const KeySizes& sizes, const WorkerBudgets& budgets,
                const Tuning& tuning)
-      : plan_(plan), sizes_(sizes), key_budget_bytes_(key_budget_bytes), tuning_(tuning) {
+      : plan_(plan), sizes_(sizes), budgets_(budgets), tuning_(tuning) {
     KeyDepths keys;
     for (int index = 0; index < plan.stages_size(); ++index) {
       AddStageKeys(plan.stages(index), keys);
       for (const uint32_t value : plan.stages(index).input_values()) last_consumers_[value] = index;
     }
     plan_key_bytes_ = sizes.GetTotalBytes(keys);
-    splits_by_keys_ = plan_key_bytes_ > key_budget_bytes
+    splits_by_keys_ = plan_key_bytes_ > budgets.key_bytes
                           ? tuning.oversized == OversizedJobMode::kSplit
                           : tuning.stage_splitting;
   }
@@ -57,34 +60,51 @@ class GroupBuilder {
       if (producer->second != group_index && !is_listed) {
         group.inputs.push_back({value, producer->second});
       }
-      if (last_consumers_.at(value) == index) --live_value_count_;
+      if (last_consumers_.at(value) == index) live_values_.erase(value);
     }
     for (const uint32_t value : stage.output_values()) {
       producer_groups_[value] = group_index;
-      live_value_count_ += last_consumers_.contains(value) ? 1 : 0;
+      if (last_consumers_.contains(value)) live_values_.insert(value);
     }
   }
 
   bool StartsGroup(int index) const {
     const v1::Stage& stage = plan_.stages(index);
     if (groups_.empty() || groups_.back().is_per_batch != stage.is_per_batch()) return true;
-    return (splits_by_keys_ && SeparatesManyKeys(stage)) ||
-           (tuning_.parallel_stages && EndsParallelBranch(index));
+    return FitsWorkspace(stage) && ((splits_by_keys_ && SeparatesManyKeys(index)) ||
+                                    (tuning_.parallel_stages && EndsParallelBranch(index)));
   }
 
-  bool SeparatesManyKeys(const v1::Stage& stage) const {
+  // A task holds the values that cross its two cuts, for every chunk of its part.
+  bool FitsWorkspace(const v1::Stage& stage) const {
+    uint64_t chunk_bytes = 0;
+    for (const uint32_t value : live_values_) chunk_bytes += plan_.values(value).memory_bytes();
+    return budgets_.task_workspace_bytes == 0 || 2 * chunk_bytes * plan_.chunks_per_part() +
+                                                         stage.workspace_bytes() +
+                                                         stage.constant_bytes() <=
+                                                     budgets_.task_workspace_bytes;
+  }
+
+  bool SeparatesManyKeys(int index) const {
+    const v1::Stage& stage = plan_.stages(index);
     KeyDepths keys = groups_.back().keys;
     const uint64_t group_bytes = sizes_.GetTotalBytes(keys);
     AddStageKeys(stage, keys);
     const uint64_t bytes_with_stage = sizes_.GetTotalBytes(keys);
     if (group_bytes == 0 || bytes_with_stage == group_bytes) return false;
-    if (bytes_with_stage > key_budget_bytes_) return true;
-    const double target_bytes = tuning_.group_budget_fraction * key_budget_bytes_;
-    const uint64_t later_bytes = plan_key_bytes_ - sizes_.GetTotalBytes(assigned_keys_);
-    if (stage.split_cost_us() > 0 || group_bytes < target_bytes || later_bytes < target_bytes) {
+    if (bytes_with_stage > budgets_.key_bytes) return true;
+    const double target_bytes = tuning_.group_budget_fraction * budgets_.key_bytes;
+    if (stage.split_cost_us() > 0 || group_bytes < target_bytes ||
+        (live_values_.size() > 1 && group_bytes < kLargeGroupBudgetFraction * budgets_.key_bytes)) {
       return false;
     }
-    return live_value_count_ <= 1 || group_bytes >= kLargeGroupBudgetFraction * key_budget_bytes_;
+    KeyDepths later_keys;
+    for (int later = index; later < plan_.stages_size(); ++later) {
+      AddStageKeys(plan_.stages(later), later_keys);
+    }
+    const uint64_t added_bytes = plan_key_bytes_ - sizes_.GetTotalBytes(assigned_keys_);
+    const uint64_t shared_bytes = sizes_.GetTotalBytes(later_keys) - added_bytes;
+    return added_bytes >= target_bytes && shared_bytes <= kMaxSharedFraction * plan_key_bytes_;
   }
 
   // Whether the stage starts a long branch that is independent of the current group, or joins the
@@ -125,7 +145,7 @@ class GroupBuilder {
 
   const v1::Plan& plan_;
   const KeySizes& sizes_;
-  const uint64_t key_budget_bytes_;
+  const WorkerBudgets budgets_;
   const Tuning& tuning_;
   uint64_t plan_key_bytes_ = 0;
   bool splits_by_keys_ = false;
@@ -135,14 +155,14 @@ class GroupBuilder {
   KeyDepths assigned_keys_;
   absl::flat_hash_map<uint32_t, uint32_t> producer_groups_;
   // Values that the stages so far have produced for the remaining ones.
-  int live_value_count_ = 0;
+  absl::flat_hash_set<uint32_t> live_values_;
 };
 
 }  // namespace
 
 std::vector<StageGroup> GroupStages(const v1::Plan& plan, const KeySizes& sizes,
-                                    uint64_t key_budget_bytes, const Tuning& tuning) {
-  return GroupBuilder(plan, sizes, key_budget_bytes, tuning).BuildGroups();
+                                    const WorkerBudgets& budgets, const Tuning& tuning) {
+  return GroupBuilder(plan, sizes, budgets, tuning).BuildGroups();
 }
 
 }  // namespace keylease::placement

@@ -26,10 +26,16 @@ struct StageGroup {
   double chunk_s = 0;
 };
 
+struct WorkerBudgets {
+  uint64_t key_bytes = 0;
+  // The most workspace that one task can have. Zero for no limit.
+  uint64_t task_workspace_bytes = 0;
+};
+
 // Returns the groups in an order of execution, per-batch groups last. The last group has the
 // plan's last stage. A cut costs a round trip and often a ciphertext transfer, so there is one
 // only where it separates many key bytes or lets long stages run in parallel.
 std::vector<StageGroup> GroupStages(const v1::Plan& plan, const KeySizes& sizes,
-                                    uint64_t key_budget_bytes, const Tuning& tuning);
+                                    const WorkerBudgets& budgets, const Tuning& tuning);
 
 }  // namespace keylease::placement

@@ -80,7 +80,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"hedge_delay_s", MakeSetter(tuning.hedge_delay_s)},
       {"max_backlog_s", MakeSetter(tuning.max_backlog_s)},
       {"hash_load_factor", MakeSetter(tuning.hash_load_factor)},
-      {"hash_min_task_count", MakeSetter(tuning.hash_min_task_count)},
+      {"hash_min_backlog_s", MakeSetter(tuning.hash_min_backlog_s)},
       {"pinned_worker_factor", MakeSetter(tuning.pinned_worker_factor)},
   };
 }

@@ -55,26 +55,26 @@ struct Tuning {
   // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
   OversizedJobMode oversized = OversizedJobMode::kSplit;
 
-  // Core-seconds that a worker needs to receive, verify and expand 10^9 resident key bytes.
-  double fetch_s_per_gb = 1.5;
-  // Estimated compute time that late binding keeps outstanding per thread, to hide the latency of
-  // commands, reports and input reads.
-  double lookahead_s = 0.02;
+  // The first estimate of the time to receive, verify and expand 10^9 resident key bytes.
+  double fetch_s_per_gb = 2;
+  // Compute time that late binding keeps outstanding per thread, in addition to what hides the
+  // measured delays of commands, reports and input reads.
+  double lookahead_s = 0.015;
   // With stage splitting, the key bytes that end a stage group, as a fraction of the key budget.
   double group_budget_fraction = 0.06;
   // The period over which the misses that an eviction causes are counted.
   double eviction_horizon_s = 2;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
-  double replication_threshold = 0.5;
+  double replication_threshold = 1.5;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.
   double max_backlog_s = 60;
 
-  // `bounded-hash`: a worker is full at this multiple of the mean task count per thread...
+  // `bounded-hash`: a worker is full at this multiple of the mean backlog...
   double hash_load_factor = 1.25;
-  // ...but never below this many tasks per thread.
-  double hash_min_task_count = 16;
+  // ...but never below this backlog.
+  double hash_min_backlog_s = 0.1;
   // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
   // has at least this many.
   double pinned_worker_factor = 2;

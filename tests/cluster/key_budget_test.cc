@@ -116,7 +116,7 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
   constexpr uint64_t kKeyBudgetBytes = 4 * kMebibyte;
   deployment::LocalClusterOptions options{.worker_count = 3,
                                           .key_budget_bytes = kKeyBudgetBytes,
-                                          .workspace_budget_bytes = 64 * kMebibyte};
+                                          .workspace_budget_bytes = 32 * kMebibyte};
   (*options.settings.mutable_tuning())["oversized"] = GetParam();
   StartCluster(options);
   TestTenant tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");

@@ -64,7 +64,7 @@ TEST(LeaseCacheTest, ChoosesTheVictimByPolicy) {
     cache.SetEvictionPolicy(policy);
     for (int count = 0; count < 5; ++count) UseEntry(cache, "frequent", 4);
     UseEntry(cache, "recent", 4, 1);
-    UseEntry(cache, "new", 1, 2);
+    UseEntry(cache, "new", 1, 10);
     EXPECT_EQ(cache.GetDepth(expected_victim), 0);
     EXPECT_EQ(cache.charged_bytes(), 22);
   }

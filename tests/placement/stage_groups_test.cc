@@ -13,7 +13,7 @@ StageLists ListGroupStages(const v1::Plan& plan, double budget_key_count,
                            const Tuning& tuning = {}) {
   StageLists lists;
   for (const StageGroup& group :
-       GroupStages(plan, GetTestKeySizes(), GetWholeKeyBytes(budget_key_count), tuning)) {
+       GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(budget_key_count)}, tuning)) {
     lists.push_back(group.stages);
   }
   return lists;
@@ -44,6 +44,13 @@ TEST(StageGroupsTest, SeparatesLongIndependentBranchesAndTheirJoin) {
                                   {.key_count = 0, .dependencies = {0, 1}}});
   EXPECT_EQ(ListGroupStages(*plan, 100), (StageLists{{0}, {1}, {2}}));
   EXPECT_EQ(ListGroupStages(*plan, 100, {.parallel_stages = false}), (StageLists{{0, 1, 2}}));
+}
+
+TEST(StageGroupsTest, DoesNotCutIfTheCrossingValuesExceedTheWorkspace) {
+  v1::Plan plan = *MakeTestPlan({{.key_count = 20}, {.key_count = 20}});
+  plan.mutable_values(1)->set_memory_bytes(600);
+  EXPECT_EQ(GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(30), 1200}, {}).size(), 2);
+  EXPECT_EQ(GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(30), 1000}, {}).size(), 1);
 }
 
 TEST(StageGroupsTest, SeparatesPerBatchStages) {

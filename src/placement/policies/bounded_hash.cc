@@ -1,6 +1,7 @@
 // Baseline: consistent hashing by tenant with bounded load (Mirrokni, Thorup and Zadimoghaddam,
 // 2018). Each tenant orders the workers by rendezvous hashing, which unlike a ring does not send
-// every overflow to the same neighbour, and takes the first that is below the bound.
+// every overflow to the same neighbour, and takes the first that is below the bound. Load is
+// estimated time, because task counts would hide a hundredfold range of costs.
 #include <algorithm>
 #include <functional>
 
@@ -14,13 +15,13 @@ class BoundedHashPolicy final : public Policy {
   BoundedHashPolicy(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint /*now*/) override {
-    double task_count = 1;
-    for (const Worker* worker : pool_.workers()) task_count += worker->open_task_count;
-    const double bound = std::max(tuning_.hash_min_task_count,
-                                  tuning_.hash_load_factor * task_count / pool_.thread_count());
+    double backlog_s = 0;
+    for (const Worker* worker : pool_.workers()) backlog_s += worker->GetBacklogSeconds();
+    const double bound_s = std::max(tuning_.hash_min_backlog_s,
+                                    tuning_.hash_load_factor * backlog_s / pool_.workers().size());
     const std::vector<Worker*>& workers = GetWorkerOrder(working_set.plan->identity.tenant());
     for (Worker* worker : workers) {
-      if (pool_.CanRun(*worker, working_set) && GetTasksPerThread(*worker) < bound &&
+      if (pool_.CanRun(*worker, working_set) && worker->GetBacklogSeconds() < bound_s &&
           HasQueueSpace(*worker)) {
         return worker;
       }

@@ -1,4 +1,4 @@
-// Baseline: the worker with the fewest tasks, whatever keys it holds. It needs no state and
+// Baseline: the worker with the shortest backlog, whatever keys it holds. It needs no state and
 // balances load perfectly, so it suits a pool in which every worker can hold every keyset.
 #include "placement/policies/policy.h"
 
@@ -24,7 +24,8 @@ Worker* FindLeastLoadedWorker(const Pool& pool, std::span<Worker* const> workers
   Worker* best_worker = nullptr;
   for (Worker* worker : workers) {
     if (pool.CanRun(*worker, working_set) && HasQueueSpace(*worker) &&
-        (best_worker == nullptr || GetTasksPerThread(*worker) < GetTasksPerThread(*best_worker))) {
+        (best_worker == nullptr ||
+         worker->GetBacklogSeconds() < best_worker->GetBacklogSeconds())) {
       best_worker = worker;
     }
   }

@@ -32,18 +32,13 @@ std::unique_ptr<Policy> CreateBoundedHashPolicy(Pool& pool, const Tuning& tuning
 std::unique_ptr<Policy> CreatePinnedPolicy(Pool& pool, const Tuning& tuning);
 std::unique_ptr<Policy> CreateLeastLoadedPolicy(Pool& pool, const Tuning& tuning);
 
-// The load measure of the policies that bind a task to a worker when it arrives.
-inline double GetTasksPerThread(const Worker& worker) {
-  return static_cast<double>(worker.open_task_count) / worker.thread_count;
-}
-
-// Bounds a worker's own queue under those policies.
+// Bounds a worker's own queue under the policies that bind a task to a worker when it arrives.
 inline bool HasQueueSpace(const Worker& worker) {
-  constexpr double kMaxTasksPerThread = 256;
-  return GetTasksPerThread(worker) < kMaxTasksPerThread;
+  constexpr uint32_t kMaxTasksPerThread = 256;
+  return worker.open_task_count < kMaxTasksPerThread * worker.thread_count;
 }
 
-// Returns the one of `workers` with the fewest tasks per thread that can take a task of
+// Returns the one of `workers` with the shortest backlog that can take a task of
 // `working_set`, or nullptr.
 Worker* FindLeastLoadedWorker(const Pool& pool, std::span<Worker* const> workers,
                               const WorkingSet& working_set);

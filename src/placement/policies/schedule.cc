@@ -11,7 +11,7 @@ namespace keylease::placement {
 namespace {
 
 constexpr uint32_t kMinTasksPerThread = 2;
-constexpr uint32_t kMaxTasksPerThread = 8;
+constexpr uint32_t kMaxTasksPerThread = 32;
 constexpr uint32_t kMaxLoadsPerThread = 3;
 // Loads pin their keys for long, and a task that cannot lease blocks those behind it.
 constexpr double kMaxLoadingBudgetFraction = 0.7;
@@ -106,7 +106,7 @@ class SchedulePolicy final : public Policy {
     if (!tuning_.late_binding) return HasQueueSpace(worker);
     return worker.running_task_count < kMinTasksPerThread * worker.thread_count ||
            (worker.running_task_count < kMaxTasksPerThread * worker.thread_count &&
-            worker.running_s < tuning_.lookahead_s * worker.thread_count);
+            worker.running_s < pool_.costs().GetLookaheadSeconds() * worker.thread_count);
   }
 
   Worker* ChooseHolder(const WorkingSet& working_set) const {

@@ -5,13 +5,20 @@ namespace keylease::placement {
 
 // journal/simulator.md says how the defaults were measured and how well they predict a cluster.
 struct CostModel {
+  // Adds a network to the delays, which are those of one machine by default.
+  void AddRoundTrip(double round_trip_s) {
+    message_delay_s += round_trip_s / 2;
+    read_delay_s += 3 * round_trip_s;
+    write_delay_s += 3 * round_trip_s;
+    job_delay_s += 12 * round_trip_s;
+  }
   // Measured compute time over the plans' estimate.
   double compute_factor = 1;
   // Core time on a worker.
-  double task_overhead_s = 300e-6;
+  double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;
   double encode_s_per_byte = 4e-9;
-  double key_receive_s_per_resident_byte = 1.5e-9;
+  double key_receive_s_per_resident_byte = 2e-9;
   double key_send_s_per_resident_byte = 1e-9;
   // Resident key bytes that all stores together deliver per second.
   double store_key_bytes_per_s = 8e9;

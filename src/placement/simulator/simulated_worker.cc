@@ -251,6 +251,7 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
   }
   environment_.events.AddAfter(costs.read_delay_s, [=, this]() mutable {
     if (!IsOpen(*operation)) return;
+    operation->ready_time = environment_.events.now();
     if (!failure.missing_task_ids().empty()) {
       failure.set_task_id(operation->task.task_id());
       *failure.mutable_trace()->mutable_error() =
@@ -340,6 +341,10 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   v1::TaskResult result;
   result.set_task_id(task.task_id());
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
+  result.mutable_trace()->set_queue_us(
+      std::max(0.0, ToSeconds(environment_.events.now() - operation->ready_time) -
+                        operation->compute_s) *
+      1e6);
   if (operation->is_prefetch) {
     GetReport().add_finished_prefetch_ids(task.task_id());
   } else if (task.result_name().empty()) {

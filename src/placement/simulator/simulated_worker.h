@@ -90,6 +90,8 @@ class SimulatedWorker {
     bool is_computing = false;
     int next_stage = 0;
     double compute_s = 0;
+    // From the arrival of its inputs.
+    TimePoint ready_time;
   };
 
   using OperationPointer = std::shared_ptr<Operation>;

@@ -32,10 +32,13 @@ void CorruptFiles(const std::filesystem::path& directory);
 uint64_t GetAllocatedBytes(const std::filesystem::path& directory);
 
 // Without anti-entropy and scrubbing, so that a test controls what each replica has.
-inline constexpr StoreOptions kNoBackgroundRepair{.anti_entropy_delay = std::chrono::hours(1),
-                                                  .scrub_interval = std::chrono::hours(1)};
+inline constexpr StoreOptions kNoBackgroundRepair{
+    .anti_entropy_delay = std::chrono::hours(1),
+    .anti_entropy_interval = std::chrono::milliseconds(50),
+    .scrub_interval = std::chrono::hours(1)};
 inline constexpr StoreOptions kFastBackgroundRepair{
     .anti_entropy_delay = std::chrono::milliseconds(0),
+    .anti_entropy_interval = std::chrono::milliseconds(50),
     .scrub_interval = std::chrono::milliseconds(100)};
 
 class TestGroup {

@@ -8,6 +8,7 @@
 #include <bit>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "common/status.h"
 
 namespace keylease::transport {
@@ -17,6 +18,12 @@ static_assert(std::endian::native == std::endian::little);
 
 // A payload of at most this size is copied next to its header.
 constexpr size_t kMaxCopiedPayloadSize = size_t{8} << 10;
+// A sender encrypts at most this much itself. Frames that follow within the interval are left to
+// the connection's thread, which sends many with one system call.
+constexpr size_t kMaxDirectPayloadSize = size_t{128} << 10;
+constexpr std::chrono::microseconds kDirectWriteInterval{500};
+// The deadline is read again this often, because SetDeadline wakes no thread.
+constexpr int kMaxWaitMs = 4000;
 // A string is zero-filled in steps of this size, so that decryption finds it in the cache.
 constexpr size_t kFillStep = size_t{64} << 10;
 
@@ -46,9 +53,23 @@ void FrameConnection::Send(uint64_t call_id, std::string_view header, SharedByte
     block.prefix.append(*payload);
   }
   unsent_bytes_ += sizeof(sizes) + header.size() + payload_size;
+  if (!is_waiting_) return;
+  lock.unlock();
+  if (payload_size <= kMaxDirectPayloadSize && TryWriteDirectly()) return;
+  lock.lock();
   const bool must_wake = std::exchange(is_waiting_, false);
   lock.unlock();
   if (must_wake) eventfd_write(wake_event_.Get(), 1);
+}
+
+bool FrameConnection::TryWriteDirectly() {
+  const std::unique_lock lock(session_mutex_, std::try_to_lock);
+  if (!lock || running_session_ == nullptr || Clock::now() < next_direct_write_time_) return false;
+  // After an error the connection's thread finds the same one.
+  const bool is_written = WriteOutput(*running_session_).ok() && output_blocks_.empty() &&
+                          !running_session_->HasUnsentCiphertext();
+  next_direct_write_time_ = Clock::now() + kDirectWriteInterval;
+  return is_written;
 }
 
 void FrameConnection::Close() {
@@ -62,6 +83,7 @@ absl::Status FrameConnection::Handshake(TlsSession& session) {
   if (!wake_event_.IsOpen()) {
     return MakeError(ErrorCode::kUnavailable, "the limit on open file descriptors is reached");
   }
+  const std::lock_guard lock(session_mutex_);
   while (true) {
     const absl::StatusOr<bool> is_complete = session.ContinueHandshake();
     // After a failure this sends the alert that tells the peer why.
@@ -74,6 +96,9 @@ absl::Status FrameConnection::Handshake(TlsSession& session) {
 
 absl::Status FrameConnection::Run(TlsSession& session, size_t max_unsent_bytes,
                                   const FrameHandler& handle_frame) {
+  const std::lock_guard lock(session_mutex_);
+  running_session_ = &session;
+  const absl::Cleanup end_run = [this] { running_session_ = nullptr; };
   while (true) {
     bool is_input_drained = false;
     while (!is_input_drained && unsent_bytes_ <= max_unsent_bytes) {
@@ -105,11 +130,13 @@ absl::Status FrameConnection::WaitForEvent(TlsSession& session, bool may_read, b
   }
   const std::chrono::milliseconds remaining =
       std::chrono::ceil<std::chrono::milliseconds>(deadline_.load() - Clock::now());
-  const auto timeout_ms = std::clamp<int64_t>(remaining.count(), 0, may_block ? INT32_MAX : 0);
+  const auto timeout_ms = std::clamp<int64_t>(remaining.count(), 0, may_block ? kMaxWaitMs : 0);
   const auto events =
       static_cast<short>((may_read ? POLLIN : 0) | (session.HasUnsentCiphertext() ? POLLOUT : 0));
   std::array<pollfd, 2> descriptors{{{session.GetSocket(), events}, {wake_event_.Get(), POLLIN}}};
+  session_mutex_.unlock();
   poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout_ms));
+  session_mutex_.lock();
   if (may_block) {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;

@@ -43,8 +43,7 @@ class FrameConnection {
   // Sends the frame unless the connection has ended. The caller bounds what is outstanding.
   void Send(uint64_t call_id, std::string_view header, SharedBytes payload);
 
-  // Makes Handshake or Run fail at `deadline`. An earlier deadline than the current one takes
-  // effect at the next Send or received frame.
+  // Makes Handshake or Run fail at `deadline`, which should be at least 4 s away.
   void SetDeadline(Clock::time_point deadline) { deadline_ = deadline; }
 
   // Makes Handshake or Run fail.
@@ -68,6 +67,9 @@ class FrameConnection {
     uint32_t payload_size;
   };
 
+  // Writes on the calling thread if the connection's thread is idle, which saves waking it. Returns
+  // whether everything was written.
+  bool TryWriteDirectly();
   // Returns whether there were any. Requires `mutex_`.
   bool TakeQueuedBlocks();
   // Waits for the socket, a Send or the deadline, and receives ciphertext if `may_read`.
@@ -87,7 +89,12 @@ class FrameConnection {
   // Whether the connection's thread needs `wake_event_` to notice a Send.
   bool is_waiting_ = false;
 
-  // Only for the connection's thread.
+  // Guards the members below. The connection's thread holds it except while it waits, and takes it
+  // before `mutex_`.
+  std::mutex session_mutex_;
+  // Set during Run.
+  TlsSession* running_session_ = nullptr;
+  Clock::time_point next_direct_write_time_;
   std::deque<OutputBlock> output_blocks_;
   size_t output_offset_ = 0;
   FrameSizes input_sizes_{};

@@ -72,6 +72,8 @@ absl::Status IndexBatch::Commit() {
     batch_.Put(index_.tables_[ObjectIndex::kTombstones], end, begin);
   }
   uint64_t last_sequence = index_.GetLogHead().sequence();
+  // Only cursors can be lost without harm.
+  const bool must_sync = log_entry_.ByteSizeLong() > 0 || !changed_objects_.empty();
   if (log_entry_.ByteSizeLong() > 0) {
     log_entry_.set_incarnation(index_.incarnation_);
     batch_.Put(index_.tables_[ObjectIndex::kLog], ObjectIndex::EncodeNumber(++last_sequence),
@@ -80,7 +82,7 @@ absl::Status IndexBatch::Commit() {
   if (batch_.Count() == 0) return absl::OkStatus();
 
   rocksdb::WriteOptions options;
-  options.sync = true;
+  options.sync = must_sync;
   options.memtable_insert_hint_per_batch = true;
   KL_RETURN_IF_ERROR(index_.CheckStatus(index_.database_->Write(options, &batch_)));
   index_.recent_changes_.AddChanges(log_entry_);

@@ -11,7 +11,6 @@ namespace keylease::store {
 namespace {
 
 constexpr std::chrono::milliseconds kCatchUpInterval{25};
-constexpr std::chrono::milliseconds kAntiEntropyInterval{200};
 constexpr uint64_t kMaxInFlightBytes = uint64_t{32} << 20;
 
 // Bounds the bytes of the asynchronous calls in progress, and collects their first error.
@@ -61,7 +60,7 @@ PeerFollower::PeerFollower(Context& context, Peer& peer)
           LogEvent(LogLevel::kWarning, "anti_entropy_failed", {{"error", status}});
         }
         last_error_ = status;
-        return is_caught_up_ ? kAntiEntropyInterval : kCatchUpInterval;
+        return is_caught_up_ ? context_.options.anti_entropy_interval : kCatchUpInterval;
       })) {}
 
 absl::Status PeerFollower::GetLastError() const {
@@ -91,7 +90,7 @@ absl::Status PeerFollower::RunRound() {
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {
   const Clock::time_point now = Clock::now();
-  observed_heads_.emplace_back(now + context_.anti_entropy_delay, head);
+  observed_heads_.emplace_back(now + context_.options.anti_entropy_delay, head);
   std::optional<v1::LogPosition> delayed_head;
   for (; !observed_heads_.empty() && observed_heads_.front().first <= now;
        observed_heads_.pop_front()) {

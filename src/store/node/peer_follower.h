@@ -23,7 +23,7 @@ class PeerFollower {
     Repairer& repairer;
     size_t slot;
     uint64_t incarnation;
-    Clock::duration anti_entropy_delay;
+    StoreOptions options;
     // Held while objects are copied, so that both followers do not fetch the same ones.
     std::mutex copy_mutex;
   };

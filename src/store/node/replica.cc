@@ -32,8 +32,7 @@ Replica::Replica(const ReplicaConfig& config, uint64_t incarnation,
       store_(std::move(store)),
       peers_{MakePeer(config, 1), MakePeer(config, 2)},
       repairer_(*store_, {&peers_[0], &peers_[1]}, config.options),
-      follower_context_{*store_, repairer_, config.slot, incarnation,
-                        config.options.anti_entropy_delay},
+      follower_context_{*store_, repairer_, config.slot, incarnation, config.options},
       followers_{PeerFollower(follower_context_, peers_[0]),
                  PeerFollower(follower_context_, peers_[1])} {}
 

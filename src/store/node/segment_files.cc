@@ -16,6 +16,8 @@ constexpr uint64_t kBlockSize = 4096;
 constexpr uint64_t kSegmentSize = uint64_t{64} << 20;
 // Such content gets its own file, synchronized by the caller's thread so that commits stay short.
 constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
+// A buffer is zero-filled and read in steps of this size, so that the read finds it in the cache.
+constexpr size_t kReadStep = size_t{256} << 10;
 constexpr size_t kInheritedSegmentsPerPass = 256;
 
 uint64_t AlignToBlock(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize * kBlockSize; }
@@ -107,9 +109,11 @@ absl::StatusOr<std::string> SegmentFiles::Read(const Extent& extent) const {
   if (error_number == EMFILE || error_number == ENFILE) {
     return MakeFileError("open", path, error_number);
   }
-  std::string bytes(extent.size, '\0');
+  std::string bytes;
+  bytes.reserve(extent.size);
   if (file.IsOpen()) {
-    error_number = TransferAll(bytes.size(), [&](size_t done_size) {
+    error_number = TransferAll(extent.size, [&](size_t done_size) {
+      bytes.resize(std::min(extent.size, done_size + kReadStep));
       return pread(file.Get(), bytes.data() + done_size, bytes.size() - done_size,
                    static_cast<off_t>(extent.offset + done_size));
     });

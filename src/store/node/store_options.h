@@ -10,7 +10,9 @@ struct StoreOptions {
   // A serving replica applies its peers' changes this late, so that it does not fetch the objects
   // that their writers are still sending, or that are deleted again at once.
   std::chrono::milliseconds anti_entropy_delay{5000};
-  uint64_t scrub_bytes_per_second = uint64_t{16} << 20;
+  // How often it asks its peers for changes. A restarted peer waits up to this long to be noticed.
+  std::chrono::milliseconds anti_entropy_interval{500};
+  uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   // The pause between two passes over all objects.
   std::chrono::milliseconds scrub_interval{30'000};
 };

@@ -42,7 +42,7 @@ class SegmentLayout final : public Layout {
 
   std::string Get(const std::string& name) override {
     const v1::ObjectEntry entry = store_->GetIndex().FindName("inputs/" + name)->entry.value();
-    return store_->ReadContent(entry, 0, entry.size()).value();
+    return store_->ReadContent(entry).value();
   }
 
   void DeleteObjects(uint64_t begin, uint64_t end) override {

@@ -13,6 +13,7 @@ namespace keylease::store {
 
 using transport::Clock;
 using transport::SharedBytes;
+using transport::StreamedPayload;
 
 inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;

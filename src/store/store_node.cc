@@ -117,8 +117,8 @@ class StoreNode final : public Node {
   void HandleFrame(const std::shared_ptr<transport::FrameConnection>& connection,
                    const transport::Frame& frame) const {
     auto respond = [connection, call_id = frame.call_id](const v1::StoreResponse& response,
-                                                         SharedBytes payload) {
-      connection->Send(call_id, response.SerializeAsString(), std::move(payload));
+                                                         StreamedPayload payload) {
+      connection->SendStreamed(call_id, response.SerializeAsString(), std::move(payload));
     };
     v1::StoreRequest request;
     if (!request.ParseFromString(frame.header)) return connection->Close();
@@ -130,7 +130,7 @@ class StoreNode final : public Node {
         ToErrorProto(MakeError(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
                                std::string(replica.status().message())));
     response.mutable_incarnations()->Resize(kReplicaCount, 0);
-    respond(response, nullptr);
+    respond(response, {});
   }
 
   const ReplicaConfig config_;

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -27,9 +29,20 @@ constexpr int kMaxWaitMs = 4000;
 // A string is zero-filled in steps of this size, so that decryption finds it in the cache.
 constexpr size_t kFillStep = size_t{64} << 10;
 
+// malloc maps a large buffer anew, and huge pages avoid most of the page faults that follow.
+void ReserveBuffer(std::string& text, size_t size) {
+  constexpr size_t kMinHugePageBufferSize = size_t{16} << 20;
+  constexpr size_t kHugePageSize = size_t{2} << 20;
+  text.reserve(size);
+  void* begin = text.data();
+  if (size >= kMinHugePageBufferSize && std::align(kHugePageSize, 0, begin, size) != nullptr) {
+    madvise(begin, size - size % kHugePageSize, MADV_HUGEPAGE);
+  }
+}
+
 // Returns the part of `text`, whose final size is `size`, that starts at `offset`.
 std::span<char> GrowForInput(std::string& text, size_t offset, size_t size) {
-  if (offset == 0) text.reserve(size);
+  if (text.capacity() < size) ReserveBuffer(text, size);
   if (offset == text.size()) text.resize(std::min(size, offset + kFillStep));
   return std::span(text).subspan(offset);
 }
@@ -39,19 +52,29 @@ std::span<char> GrowForInput(std::string& text, size_t offset, size_t size) {
 FrameConnection::FrameConnection() : wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {}
 
 void FrameConnection::Send(uint64_t call_id, std::string_view header, SharedBytes payload) {
-  const size_t payload_size = payload ? payload->size() : 0;
+  QueueFrame(call_id, header, {.payload = std::move(payload)});
+}
+
+void FrameConnection::SendStreamed(uint64_t call_id, std::string_view header,
+                                   StreamedPayload payload) {
+  QueueFrame(call_id, header, {.streamed_payload = std::move(payload)});
+}
+
+void FrameConnection::QueueFrame(uint64_t call_id, std::string_view header, OutputBlock block) {
+  const size_t payload_size = block.GetPayloadSize();
   const FrameSizes sizes{call_id, static_cast<uint32_t>(header.size()),
                          static_cast<uint32_t>(payload_size)};
   std::unique_lock lock(mutex_);
   if (is_closed_) return;
-  if (queued_blocks_.empty() || queued_blocks_.back().payload) queued_blocks_.emplace_back();
-  OutputBlock& block = queued_blocks_.back();
-  block.prefix.append(reinterpret_cast<const char*>(&sizes), sizeof(sizes)).append(header);
-  if (payload_size > kMaxCopiedPayloadSize) {
-    block.payload = std::move(payload);
-  } else if (payload) {
-    block.prefix.append(*payload);
+  if (!queued_blocks_.empty() && queued_blocks_.back().GetPayloadSize() == 0) {
+    block.prefix = std::move(queued_blocks_.back().prefix);
+    queued_blocks_.pop_back();
   }
+  block.prefix.append(reinterpret_cast<const char*>(&sizes), sizeof(sizes)).append(header);
+  if (block.payload && payload_size <= kMaxCopiedPayloadSize) {
+    block.prefix.append(*std::exchange(block.payload, nullptr));
+  }
+  queued_blocks_.push_back(std::move(block));
   unsent_bytes_ += sizeof(sizes) + header.size() + payload_size;
   if (!is_waiting_) return;
   lock.unlock();
@@ -155,21 +178,30 @@ absl::Status FrameConnection::WriteOutput(TlsSession& session) {
   }
   while (!output_blocks_.empty()) {
     const OutputBlock& block = output_blocks_.front();
-    const std::string_view prefix = block.prefix;
-    const std::string_view payload = block.payload ? *block.payload : std::string_view();
-    KL_ASSIGN_OR_RETURN(const size_t size,
-                        session.Encrypt(output_offset_ < prefix.size()
-                                            ? prefix.substr(output_offset_)
-                                            : payload.substr(output_offset_ - prefix.size())));
-    if (size == 0) break;
-    unsent_bytes_ -= size;
-    output_offset_ += size;
-    if (output_offset_ == prefix.size() + payload.size()) {
+    const size_t capacity = session.GetPlaintextCapacity();
+    if (capacity == 0) break;
+    const std::string_view plaintext = GetNextOutput(block, capacity);
+    KL_RETURN_IF_ERROR(session.Encrypt(plaintext));
+    unsent_bytes_ -= plaintext.size();
+    output_offset_ += plaintext.size();
+    if (output_offset_ == block.prefix.size() + block.GetPayloadSize()) {
       output_blocks_.pop_front();
       output_offset_ = 0;
     }
   }
   return session.SendCiphertext();
+}
+
+std::string_view FrameConnection::GetNextOutput(const OutputBlock& block, size_t capacity) {
+  if (output_offset_ < block.prefix.size()) {
+    return std::string_view(block.prefix).substr(output_offset_, capacity);
+  }
+  const size_t offset = output_offset_ - block.prefix.size();
+  if (block.payload) return std::string_view(*block.payload).substr(offset, capacity);
+  const size_t size = std::min(capacity, block.streamed_payload.size - offset);
+  if (streamed_piece_.size() < size) streamed_piece_.resize(size);
+  block.streamed_payload.read_piece(offset, std::span(streamed_piece_).first(size));
+  return std::string_view(streamed_piece_).substr(0, size);
 }
 
 absl::StatusOr<bool> FrameConnection::ReadFrame(TlsSession& session) {

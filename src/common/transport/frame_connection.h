@@ -3,7 +3,6 @@
 // It exists because gRPC spends several times more CPU per payload byte (journal/data-path.md).
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -11,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 
 #include "common/transport/tls_session.h"
@@ -33,6 +33,13 @@ struct Frame {
   std::string payload;
 };
 
+// A payload that is produced in pieces while it is sent, so that it is never in memory as a whole.
+struct StreamedPayload {
+  size_t size = 0;
+  // Fills `piece` with the bytes from `offset`.
+  std::function<void(size_t offset, std::span<char> piece)> read_piece;
+};
+
 // One thread drives the connection with Handshake and then Run. The other methods are thread-safe.
 class FrameConnection {
  public:
@@ -42,6 +49,7 @@ class FrameConnection {
 
   // Sends the frame unless the connection has ended. The caller bounds what is outstanding.
   void Send(uint64_t call_id, std::string_view header, SharedBytes payload);
+  void SendStreamed(uint64_t call_id, std::string_view header, StreamedPayload payload);
 
   // Makes Handshake or Run fail at `deadline`, which should be at least 4 s away.
   void SetDeadline(Clock::time_point deadline) { deadline_ = deadline; }
@@ -58,8 +66,12 @@ class FrameConnection {
  private:
   // Small frames are appended to one `prefix`, so that they share TLS records.
   struct OutputBlock {
+    size_t GetPayloadSize() const { return payload ? payload->size() : streamed_payload.size; }
+
     std::string prefix;
+    // At most one of these is set.
     SharedBytes payload;
+    StreamedPayload streamed_payload;
   };
   struct FrameSizes {
     uint64_t call_id;
@@ -67,6 +79,8 @@ class FrameConnection {
     uint32_t payload_size;
   };
 
+  // `block` holds the payload and no prefix.
+  void QueueFrame(uint64_t call_id, std::string_view header, OutputBlock block);
   // Writes on the calling thread if the connection's thread is idle, which saves waking it. Returns
   // whether everything was written.
   bool TryWriteDirectly();
@@ -75,6 +89,8 @@ class FrameConnection {
   // Waits for the socket, a Send or the deadline, and receives ciphertext if `may_read`.
   absl::Status WaitForEvent(TlsSession& session, bool may_read, bool may_block);
   absl::Status WriteOutput(TlsSession& session);
+  // Returns at most `capacity` bytes to encrypt, from `output_offset_` of `block`.
+  std::string_view GetNextOutput(const OutputBlock& block, size_t capacity);
   // Returns whether a frame is complete in `input_`.
   absl::StatusOr<bool> ReadFrame(TlsSession& session);
 
@@ -97,6 +113,7 @@ class FrameConnection {
   Clock::time_point next_direct_write_time_;
   std::deque<OutputBlock> output_blocks_;
   size_t output_offset_ = 0;
+  std::string streamed_piece_;
   FrameSizes input_sizes_{};
   size_t input_offset_ = 0;
   Frame input_;

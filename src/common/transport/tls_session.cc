@@ -106,16 +106,17 @@ std::optional<Identity> TlsSession::GetPeerIdentity() const {
   return std::nullopt;
 }
 
-absl::StatusOr<size_t> TlsSession::Encrypt(std::string_view plaintext) {
-  // Only whole records that fit are written, so OpenSSL never holds a partial write.
-  const size_t record_count =
-      BIO_ctrl_get_write_guarantee(SSL_get_wbio(ssl_.get())) / (kRecordSize + kRecordOverhead);
-  const size_t size = std::min(plaintext.size(), record_count * kRecordSize);
-  size_t written_size = 0;
-  if (size > 0 && SSL_write_ex(ssl_.get(), plaintext.data(), size, &written_size) != 1) {
-    return MakeError(ErrorCode::kUnavailable, "TLS encryption failed: " + TakeErrorReason());
+size_t TlsSession::GetPlaintextCapacity() const {
+  // Only whole records count, so OpenSSL never holds a partial write.
+  const size_t free_size = BIO_ctrl_get_write_guarantee(SSL_get_wbio(ssl_.get()));
+  return free_size / (kRecordSize + kRecordOverhead) * kRecordSize;
+}
+
+absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0) {
+    return absl::OkStatus();
   }
-  return written_size;
+  return MakeError(ErrorCode::kUnavailable, "TLS encryption failed: " + TakeErrorReason());
 }
 
 absl::StatusOr<size_t> TlsSession::Decrypt(std::span<char> plaintext) {

@@ -48,8 +48,10 @@ class TlsSession {
   // Requires a complete handshake.
   std::optional<Identity> GetPeerIdentity() const;
 
-  // These two return the number of bytes processed, which is zero if the buffer is full or empty.
-  absl::StatusOr<size_t> Encrypt(std::string_view plaintext);
+  size_t GetPlaintextCapacity() const;
+  // Requires 1 to GetPlaintextCapacity() bytes.
+  absl::Status Encrypt(std::string_view plaintext);
+  // Returns the number of bytes decrypted, which is zero if more ciphertext is needed.
   absl::StatusOr<size_t> Decrypt(std::span<char> plaintext);
 
   // These two move ciphertext between the buffers and the socket.

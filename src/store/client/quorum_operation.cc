@@ -7,9 +7,6 @@
 namespace keylease::store {
 namespace {
 
-// Another replica is asked after this delay plus the time of the transfer at the expected rate.
-constexpr std::chrono::milliseconds kHedgeDelay{25};
-constexpr size_t kExpectedBytesPerMillisecond = 64 << 10;
 constexpr size_t kMinBytesPerMillisecond = 4 << 10;
 constexpr std::chrono::milliseconds kMaxRetryDelay{250};
 // Bounds the memory that a paused replica holds. Anti-entropy delivers what it is not sent.
@@ -24,11 +21,10 @@ void QuorumOperation::Start(ReplicaGroup& group, Clock::duration timeout,
   group_ = &group;
   on_finish_ = std::move(on_finish);
   request_.header.set_group(group.GetDescription().index());
-  const size_t byte_count = request_.header.put().size() + request_.header.read().length();
+  retry_delay_ = group.GetHedgeDelay(request_.header).GetDelay(GetByteCount());
   const Clock::time_point now = Clock::now();
-  retry_delay_ = kHedgeDelay + std::chrono::milliseconds(byte_count / kExpectedBytesPerMillisecond);
-  retry_time_ = now + retry_delay_;
-  deadline_ = now + timeout + std::chrono::milliseconds(byte_count / kMinBytesPerMillisecond);
+  deadline_ = now + timeout + std::chrono::milliseconds(GetByteCount() / kMinBytesPerMillisecond);
+  retry_time_ = std::min(now + retry_delay_, deadline_);
   ranked_slots_ = group.RankReplicas(request_.affinity);
   const bool asks_all = request_.is_broadcast &&
                         group.GetBacklogBytes(ranked_slots_.back()) < kMaxBroadcastBacklogBytes;
@@ -58,7 +54,7 @@ void QuorumOperation::SendTo(size_t slot) {
                                            [self = shared_from_this(), slot](Reply reply) {
                                              self->ReceiveReply(slot, std::move(reply));
                                            });
-  replicas_[slot] = {.is_in_flight = status.ok(), .last_error = status};
+  replicas_[slot] = {.is_in_flight = status.ok(), .last_error = status, .send_time = Clock::now()};
 }
 
 void QuorumOperation::AskFurtherReplicas(size_t count) {
@@ -95,6 +91,10 @@ void QuorumOperation::ReceiveReply(size_t slot, Reply reply) {
   absl::Status error = reply.status;
   if (error.ok() && !reply.response.is_serving()) {
     error = MakeError(ErrorCode::kUnavailable, "the replica is catching up");
+  }
+  if (error.ok()) {
+    group_->GetHedgeDelay(request_.header)
+        .RecordLatency(GetByteCount(), Clock::now() - replicas_[slot].send_time);
   }
   replicas_[slot] = {.last_error = error};
   if (HasErrorCode(error, ErrorCode::kInvalidArgument)) return Finish(lock, MakeFailure(error));

@@ -53,9 +53,13 @@ class QuorumOperation : public std::enable_shared_from_this<QuorumOperation> {
     bool is_in_flight = false;
     // For the message of a timeout.
     absl::Status last_error;
+    Clock::time_point send_time;
   };
 
   // These require `mutex_`.
+  size_t GetByteCount() const {
+    return request_.header.put().size() + request_.header.read().length();
+  }
   void SendTo(size_t slot);
   // Sends to at most `count` reachable replicas that have not been asked.
   void AskFurtherReplicas(size_t count);

@@ -1,6 +1,7 @@
 #include "store/client/replica_group.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace keylease::store {
 namespace {
@@ -8,8 +9,28 @@ namespace {
 constexpr std::chrono::milliseconds kProbeInterval{500};
 // A replica is slow if its oldest call is this much older than twice the median replica's.
 constexpr std::chrono::milliseconds kSlowReplicaMargin{20};
+constexpr double kDelayPerAverageLatency = 4;
+constexpr double kMaxDelayFactor = 16;
+constexpr double kLatestLatencyWeight = 0.125;
+
+std::chrono::duration<double> GetIdleHedgeDelay(size_t byte_count) {
+  constexpr double kExpectedBytesPerSecond = 64e6;
+  return std::chrono::milliseconds(25) +
+         std::chrono::duration<double>(static_cast<double>(byte_count) / kExpectedBytesPerSecond);
+}
 
 }  // namespace
+
+Clock::duration HedgeDelay::GetDelay(size_t byte_count) const {
+  const double factor = std::clamp(kDelayPerAverageLatency * average_ratio_, 1.0, kMaxDelayFactor);
+  return std::chrono::duration_cast<Clock::duration>(factor * GetIdleHedgeDelay(byte_count));
+}
+
+void HedgeDelay::RecordLatency(size_t byte_count, Clock::duration latency) {
+  const double ratio = std::min(latency / GetIdleHedgeDelay(byte_count), kMaxDelayFactor);
+  // A concurrent update may be lost, which an average tolerates.
+  average_ratio_ = std::lerp(average_ratio_.load(), ratio, kLatestLatencyWeight);
+}
 
 ReplicaGroup::ReplicaGroup(const std::shared_ptr<transport::TlsCredentials>& credentials,
                            const v1::StoreGroup& description)

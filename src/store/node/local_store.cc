@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kMaxInlineSize = 2048;
 constexpr int64_t kUncheckedAllowance = int64_t{8} << 20;
 constexpr int64_t kEntryOverhead = 4096;
-constexpr uint64_t kVerifyBlockSize = uint64_t{1} << 20;
+constexpr uint64_t kVerifyBlockSize = uint64_t{256} << 10;
+// Bounds the size of a log entry.
+constexpr ptrdiff_t kMaxCommitChangeCount = 4096;
 constexpr std::chrono::milliseconds kReclaimInterval{500};
 // Lets reads in progress end, and lets most segments empty completely before holes are punched.
 constexpr std::chrono::seconds kReclaimDelay{1};
@@ -79,26 +81,37 @@ void LocalStore::SetPeerCursorAsync(size_t slot, v1::LogPosition position, Statu
                  std::move(done)});
 }
 
-absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
-                                                    uint64_t length) const {
+absl::StatusOr<StreamedPayload> LocalStore::OpenContent(const v1::ObjectEntry& entry,
+                                                        uint64_t offset, uint64_t length) const {
   if (entry.segment() != 0) {
-    return segments_->Read({entry.segment(), entry.offset() + offset, length});
+    return segments_->OpenExtent({entry.segment(), entry.offset() + offset, length});
   }
-  if (entry.inline_content().size() == entry.size()) {
-    return entry.inline_content().substr(offset, length);
+  if (entry.inline_content().size() != entry.size()) {
+    return MakeError(ErrorCode::kDataLoss, "this replica has no copy of the content");
   }
-  return MakeError(ErrorCode::kDataLoss, "this replica has no copy of the content");
+  return StreamedPayload{length, [bytes = entry.inline_content().substr(offset, length)](
+                                     size_t piece_offset, std::span<char> piece) {
+                           bytes.copy(piece.data(), piece.size(), piece_offset);
+                         }};
+}
+
+absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry) const {
+  KL_ASSIGN_OR_RETURN(const StreamedPayload content, OpenContent(entry, 0, entry.size()));
+  std::string bytes(content.size, '\0');
+  content.read_piece(0, bytes);
+  return bytes;
 }
 
 absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {
   if (entry.segment() != 0) {
     segments_->EvictFromCache({entry.segment(), entry.offset(), entry.size()});
   }
+  KL_ASSIGN_OR_RETURN(const StreamedPayload content, OpenContent(entry, 0, entry.size()));
   Hasher hasher;
-  for (uint64_t offset = 0; offset < entry.size(); offset += kVerifyBlockSize) {
-    KL_ASSIGN_OR_RETURN(
-        const std::string block,
-        ReadContent(entry, offset, std::min(kVerifyBlockSize, entry.size() - offset)));
+  std::string block;
+  for (uint64_t offset = 0; offset < entry.size(); offset += block.size()) {
+    block.resize(std::min(kVerifyBlockSize, entry.size() - offset));
+    content.read_piece(offset, block);
     hasher.Update(block);
   }
   if (hasher.Finish() == entry.digest()) return absl::OkStatus();
@@ -135,7 +148,10 @@ void LocalStore::RunCommits(const std::stop_token& stop) {
       GetCounter("store_changes_total", "Writes and deletions in group commits");
   std::unique_lock lock(mutex_);
   while (changes_added_.wait(lock, stop, [this] { return !changes_.empty(); })) {
-    std::vector<Change> changes = std::exchange(changes_, {});
+    const auto end = changes_.begin() + std::min(std::ssize(changes_), kMaxCommitChangeCount);
+    std::vector<Change> changes(std::make_move_iterator(changes_.begin()),
+                                std::make_move_iterator(end));
+    changes_.erase(changes_.begin(), end);
     lock.unlock();
     const Clock::time_point start_time = Clock::now();
     CommitChanges(changes);

@@ -33,9 +33,10 @@ class LocalStore {
   void DeleteRangeAsync(v1::NameRange range, StatusCallback done);
   void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
 
-  // Returns unverified bytes of the object with `entry`, or DATA_LOSS.
-  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
-                                          uint64_t length) const;
+  // These two return unverified bytes of the object with `entry`, or DATA_LOSS.
+  absl::StatusOr<StreamedPayload> OpenContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                              uint64_t length) const;
+  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry) const;
   // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
 

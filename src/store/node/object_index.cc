@@ -25,6 +25,10 @@ rocksdb::DBOptions MakeDatabaseOptions() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
+  // If write-ahead logs are lost, all tables return to one state, so no cursor is ahead of the
+  // data.
+  options.atomic_flush = true;
+  options.track_and_verify_wals_in_manifest = true;
   options.allow_fallocate = false;
   options.allow_concurrent_memtable_write = false;
   options.max_open_files = 256;

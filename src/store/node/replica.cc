@@ -50,11 +50,11 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view pa
       GetCounter("store_written_bytes_total", "Content bytes received in writes");
   const bool is_serving = IsServing();
   absl::Status status = ValidateRequest(request, payload.size());
-  if (!status.ok()) return respond(MakeResponse(status, false), nullptr);
+  if (!status.ok()) return respond(MakeResponse(status, false), {});
 
   if (request.has_put() || request.has_delete_range()) {
     auto done = [this, is_serving, respond = std::move(respond)](const absl::Status& result) {
-      respond(MakeResponse(result, is_serving), nullptr);
+      respond(MakeResponse(result, is_serving), {});
     };
     written_bytes.Increment(static_cast<double>(payload.size()));
     return request.has_put() ? store_->PutAsync(request.put(), payload,
@@ -62,9 +62,9 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view pa
                              : store_->DeleteRangeAsync(request.delete_range(), std::move(done));
   }
   if (request.has_read()) {
-    absl::StatusOr<std::string> bytes = ReadObject(request.read());
+    absl::StatusOr<StreamedPayload> bytes = ReadObject(request.read());
     const v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
-    return respond(response, std::make_shared<std::string>(std::move(bytes).value_or("")));
+    return respond(response, std::move(bytes).value_or(StreamedPayload()));
   }
   if (request.has_scan() || request.has_read_log()) {
     absl::StatusOr<v1::StorePage> page = request.has_scan()
@@ -72,12 +72,12 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view pa
                                              : store_->GetIndex().ReadLog(request.read_log());
     v1::StoreResponse response = MakeResponse(page.status(), is_serving);
     if (page.ok()) *response.mutable_page() = *std::move(page);
-    return respond(response, nullptr);
+    return respond(response, {});
   }
   if (request.has_repair()) repairer_.RequestRepair(request.repair());
   v1::StoreResponse response = MakeResponse(status, is_serving);
   *response.mutable_log_head() = store_->GetIndex().GetLogHead();
-  respond(response, nullptr);
+  respond(response, {});
 }
 
 absl::Status Replica::CheckServing() const {
@@ -126,7 +126,7 @@ absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t pa
   return ValidateObjectName(object.name());
 }
 
-absl::StatusOr<std::string> Replica::ReadObject(const v1::ReadObjectRequest& request) {
+absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request) {
   static prometheus::Counter& read_bytes =
       GetCounter("store_read_bytes_total", "Content bytes sent in reads");
   KL_ASSIGN_OR_RETURN(const NameState state, store_->GetIndex().FindName(request.name()));
@@ -136,8 +136,8 @@ absl::StatusOr<std::string> Replica::ReadObject(const v1::ReadObjectRequest& req
   }
   KL_RETURN_IF_ERROR(
       ValidateByteRange(request.name(), state.entry->size(), request.offset(), request.length()));
-  absl::StatusOr<std::string> bytes =
-      store_->ReadContent(*state.entry, request.offset(), request.length());
+  absl::StatusOr<StreamedPayload> bytes =
+      store_->OpenContent(*state.entry, request.offset(), request.length());
   if (!bytes.ok()) repairer_.RequestRepair(request.name());
   read_bytes.Increment(static_cast<double>(request.length()));
   return bytes;
@@ -156,7 +156,7 @@ absl::StatusOr<v1::StorePage> Replica::ScanObjects(const v1::ScanRequest& reques
     object = DescribeObject(name, entry);
     if (request.include_content() && entry.size() <= kMaxListedContentSize) {
       // The client verifies the content, and asks for the repair of what is missing or corrupt.
-      object.set_content(store_->ReadContent(entry, 0, entry.size()).value_or(""));
+      object.set_content(store_->ReadContent(entry).value_or(""));
     }
   }
   return page;

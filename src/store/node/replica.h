@@ -23,7 +23,7 @@ struct ReplicaConfig {
 // marks its responses so that they count toward no quorum. Thread-safe.
 class Replica {
  public:
-  using Responder = std::function<void(const v1::StoreResponse&, SharedBytes payload)>;
+  using Responder = std::function<void(const v1::StoreResponse&, StreamedPayload payload)>;
 
   // Fails with DATA_LOSS if the data directory is corrupt.
   static absl::StatusOr<std::shared_ptr<Replica>> Open(const ReplicaConfig& config);
@@ -41,7 +41,7 @@ class Replica {
   bool IsServing() const { return followers_[0].IsCaughtUp() && followers_[1].IsCaughtUp(); }
   v1::StoreResponse MakeResponse(const absl::Status& status, bool is_serving) const;
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
-  absl::StatusOr<std::string> ReadObject(const v1::ReadObjectRequest& request);
+  absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request);
   absl::StatusOr<v1::StorePage> ScanObjects(const v1::ScanRequest& request);
 
   const uint32_t group_;

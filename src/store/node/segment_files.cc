@@ -16,8 +16,8 @@ constexpr uint64_t kBlockSize = 4096;
 constexpr uint64_t kSegmentSize = uint64_t{64} << 20;
 // Such content gets its own file, synchronized by the caller's thread so that commits stay short.
 constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
-// A buffer is zero-filled and read in steps of this size, so that the read finds it in the cache.
-constexpr size_t kReadStep = size_t{256} << 10;
+// The writeback of such content starts at once, on the caller's thread.
+constexpr uint64_t kMinEarlyWritebackSize = uint64_t{256} << 10;
 constexpr size_t kInheritedSegmentsPerPass = 256;
 
 uint64_t AlignToBlock(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize * kBlockSize; }
@@ -97,30 +97,32 @@ absl::StatusOr<AppendedContent> SegmentFiles::Append(std::string_view name,
   absl::Status status;
   if (error_number != 0) status = MakeFileError("write", segment.path_, error_number);
   if (status.ok() && content.size() >= kMinDedicatedSize) status = segment.Sync();
+  if (status.ok() && content.size() >= kMinEarlyWritebackSize) {
+    sync_file_range(segment.file_.Get(), static_cast<off_t>(appended.extent.offset),
+                    static_cast<off_t>(content.size()), SYNC_FILE_RANGE_WRITE);
+  }
   if (status.ok()) return appended;
   Release({appended.extent});
   return status;
 }
 
-absl::StatusOr<std::string> SegmentFiles::Read(const Extent& extent) const {
+absl::StatusOr<StreamedPayload> SegmentFiles::OpenExtent(const Extent& extent) const {
   const std::filesystem::path path = GetPath(extent.segment);
-  const FileDescriptor file = OpenFile(path, O_RDONLY);
-  int error_number = file.IsOpen() ? 0 : errno;
-  if (error_number == EMFILE || error_number == ENFILE) {
-    return MakeFileError("open", path, error_number);
+  const auto file = std::make_shared<FileDescriptor>(OpenFile(path, O_RDONLY));
+  if (!file->IsOpen()) {
+    const int error_number = errno;
+    const absl::Status status = MakeFileError("open", path, error_number);
+    if (error_number == EMFILE || error_number == ENFILE) return status;
+    return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
   }
-  std::string bytes;
-  bytes.reserve(extent.size);
-  if (file.IsOpen()) {
-    error_number = TransferAll(extent.size, [&](size_t done_size) {
-      bytes.resize(std::min(extent.size, done_size + kReadStep));
-      return pread(file.Get(), bytes.data() + done_size, bytes.size() - done_size,
-                   static_cast<off_t>(extent.offset + done_size));
-    });
-  }
-  if (error_number == 0) return bytes;
-  return MakeError(ErrorCode::kDataLoss,
-                   std::string(MakeFileError("read", path, error_number).message()));
+  return StreamedPayload{
+      extent.size, [file, begin = extent.offset](size_t offset, std::span<char> piece) {
+        const int error_number = TransferAll(piece.size(), [&](size_t done_size) {
+          return pread(file->Get(), piece.data() + done_size, piece.size() - done_size,
+                       static_cast<off_t>(begin + offset + done_size));
+        });
+        if (error_number != 0) std::fill(piece.begin(), piece.end(), '\0');
+      }};
 }
 
 void SegmentFiles::EvictFromCache(const Extent& extent) const {

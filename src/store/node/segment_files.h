@@ -56,9 +56,10 @@ class SegmentFiles {
   // Names with the same first component share segments, as they tend to be deleted together.
   absl::StatusOr<AppendedContent> Append(std::string_view name, std::string_view content);
 
-  // Fails with DATA_LOSS if the bytes cannot be read.
-  absl::StatusOr<std::string> Read(const Extent& extent) const;
-  // Makes the next Read of `extent` use the disk.
+  // Fails with DATA_LOSS if the file is missing. What cannot be read later is zero-filled, so that
+  // it fails verification.
+  absl::StatusOr<StreamedPayload> OpenExtent(const Extent& extent) const;
+  // Makes the next read of `extent` use the disk.
   void EvictFromCache(const Extent& extent) const;
 
   // Schedules the return of extents that the index does not refer to.

@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <thread>
+
+#include "common/await.h"
+#include "common/transport/frame_channel.h"
+#include "common/transport/frame_server.h"
+#include "common/transport/socket.h"
+#include "tests/common/test_authority.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::transport {
+namespace {
+
+using testing::HasSubstr;
+
+// The server returns each request's header and payload. The header "streamed" selects SendStreamed.
+class FrameTransportTest : public testing::Test {
+ protected:
+  FrameTransportTest() { StartServer(); }
+
+  std::shared_ptr<TlsCredentials> IssueCredentials(Role role) const {
+    return TlsCredentials::Load(authority_.IssueFiles(role, "node")).value();
+  }
+
+  void StartServer() {
+    const auto echo = [](const std::shared_ptr<FrameConnection>& connection, Frame request) {
+      const auto payload = std::make_shared<std::string>(std::move(request.payload));
+      if (request.header != "streamed") {
+        return connection->Send(request.call_id, request.header, payload);
+      }
+      connection->SendStreamed(request.call_id, request.header,
+                               {payload->size(), [payload](size_t offset, std::span<char> piece) {
+                                  payload->copy(piece.data(), piece.size(), offset);
+                                }});
+    };
+    server_ = std::make_unique<FrameServer>(
+        ListenOnAddress(address_).value(),
+        FrameServer::Options{IssueCredentials(Role::kStore), {Role::kWorker}, echo});
+  }
+
+  static absl::StatusOr<Frame> Call(FrameChannel& channel, std::string_view header,
+                                    const std::string& payload = "") {
+    return AwaitResult<absl::StatusOr<Frame>>([&](auto done) {
+      const absl::Status status =
+          channel.Call(header, std::make_shared<std::string>(payload), payload.size(), done);
+      if (!status.ok()) done(status);
+    });
+  }
+
+  const test::TestAuthority authority_;
+  const std::string address_ = test::PickLoopbackAddress();
+  std::unique_ptr<FrameServer> server_;
+  FrameChannel channel_{IssueCredentials(Role::kWorker), address_, Role::kStore};
+};
+
+TEST_F(FrameTransportTest, MatchesConcurrentResponsesOfEverySize) {
+  const std::string bytes = GenerateRandomBytes(17 << 20);
+  const auto call_with_every_size = [&](const std::string& header, size_t offset) {
+    for (const size_t size : {0, 1, 8192, 8193, 16384, 245'760, 262'145, 3'000'000, 16 << 20}) {
+      const std::string payload = bytes.substr(offset, size);
+      const Frame response = Call(channel_, header, payload).value();
+      EXPECT_EQ(response.header, header);
+      EXPECT_TRUE(response.payload == payload) << size;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (size_t offset = 0; offset < 6; ++offset) {
+    threads.emplace_back(call_with_every_size, offset % 2 == 0 ? "streamed" : "", offset);
+  }
+}
+
+TEST_F(FrameTransportTest, AnswersABurstThatExceedsEveryBuffer) {
+  constexpr int kCallCount = 5000;
+  const auto payload = std::make_shared<std::string>(GenerateRandomBytes(20'000));
+  std::latch remaining(kCallCount);
+  for (int index = 0; index < kCallCount; ++index) {
+    const std::string header = std::to_string(index);
+    ASSERT_TRUE(channel_.Call(header, payload, payload->size(),
+                              [&, header](const absl::StatusOr<Frame>& response) {
+                                EXPECT_TRUE(response.ok() && response->header == header);
+                                remaining.count_down();
+                              }).ok());
+  }
+  remaining.wait();
+}
+
+TEST_F(FrameTransportTest, ClosesAConnectionWhoseHeaderExceedsTheLimit) {
+  EXPECT_FALSE(Call(channel_, std::string(kMaxHeaderSize + 1, 'h')).ok());
+}
+
+TEST_F(FrameTransportTest, RefusesAClientOfAnotherRole) {
+  FrameChannel channel(IssueCredentials(Role::kTenant), address_, Role::kStore);
+  EXPECT_FALSE(Call(channel, "request").ok());
+}
+
+TEST_F(FrameTransportTest, RefusesAServerOfAnotherRole) {
+  FrameChannel channel(IssueCredentials(Role::kWorker), address_, Role::kGateway);
+  EXPECT_THAT(Call(channel, "request").status().ToString(), HasSubstr("certificate verify failed"));
+}
+
+TEST_F(FrameTransportTest, ReconnectsToARestartedServer) {
+  ASSERT_TRUE(Call(channel_, "first").ok());
+  server_ = nullptr;
+  EXPECT_THAT(Call(channel_, "second").status().ToString(), HasSubstr(address_));
+  StartServer();
+  EXPECT_TRUE(test::WaitUntil([&] { return Call(channel_, "third").ok(); }));
+}
+
+}  // namespace
+}  // namespace keylease::transport

@@ -17,6 +17,12 @@ constexpr uint64_t kCallMemoryBytes = uint64_t{2} << 30;
 constexpr size_t kPlanCacheBytes = size_t{512} << 20;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 
+absl::StatusOr<LoadedPlan> ParseLoadedPlan(std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::ParsePlan(bytes));
+  KL_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(plan.parameters()));
+  return LoadedPlan{std::move(plan), std::move(parameters)};
+}
+
 size_t CountComputeThreads() {
   cpu_set_t cpus;
   sched_getaffinity(0, sizeof(cpus), &cpus);
@@ -29,7 +35,7 @@ Backend::Backend(const v1::NodeConfig& config, const TlsContext& tls,
                  std::unique_ptr<store::StoreClient> stores)
     : settings_(config.settings()),
       quota_(kCallMemoryBytes),
-      plans_(kPlanCacheBytes, compiler::ParsePlan),
+      plans_(kPlanCacheBytes, ParseLoadedPlan),
       manifests_(kManifestCacheBytes,
                  std::bind_front(ParseVersioned<v1::Manifest>, std::string_view("manifest"))),
       loops_(CountComputeThreads()),

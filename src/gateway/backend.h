@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "ckks/parameters.h"
 #include "common/event_loop.h"
 #include "gateway/cell_router.h"
 #include "gateway/memory_quota.h"
@@ -15,6 +16,12 @@
 #include "store/message_cache.h"
 
 namespace keylease::gateway {
+
+// A plan with its parameters, whose validation is too slow to repeat for each job.
+struct LoadedPlan {
+  v1::Plan plan;
+  ckks::Parameters parameters;
+};
 
 // Thread-safe.
 class Backend {
@@ -29,7 +36,7 @@ class Backend {
   PlanIndex& GetPlanIndex() { return plan_index_; }
 
   void LoadPlan(const v1::ObjectReference& reference,
-                store::MessageCache<v1::Plan>::Callback done) {
+                store::MessageCache<LoadedPlan>::Callback done) {
     plans_.Get(*stores_, reference, std::move(done));
   }
   // Blocks. A manifest that a newer generation has just replaced gives UNAVAILABLE.
@@ -50,7 +57,7 @@ class Backend {
   const v1::ClusterSettings settings_;
   MemoryQuota quota_;
   PlanIndex plan_index_;
-  store::MessageCache<v1::Plan> plans_;
+  store::MessageCache<LoadedPlan> plans_;
   store::MessageCache<v1::Manifest> manifests_;
   std::vector<EventLoop> loops_;
   std::atomic<size_t> next_loop_index_ = 0;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "ckks/context.h"
 #include "common/digest.h"
 #include "common/format_version.h"
 #include "common/identifiers.h"
@@ -17,7 +16,7 @@ constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
 
 struct Admission {
   std::string input_prefix;
-  std::shared_ptr<const v1::Plan> plan;
+  std::shared_ptr<const LoadedPlan> loaded;
 };
 
 // Each finishes the call itself, unless it returns an error.
@@ -55,7 +54,7 @@ void RequestAdmission(const Call& call, const v1::JobHeader& header, AdmissionHa
         call.backend.LoadPlan(
             reply->admission().plan(),
             call.backend.BindToPool([call, on_admitted, prefix = reply->admission().input_prefix()](
-                                        const store::MessageCache<v1::Plan>::Result& plan) {
+                                        const store::MessageCache<LoadedPlan>::Result& plan) {
               const absl::Status status =
                   plan.ok() ? on_admitted({prefix, plan->message}) : plan.status();
               if (!status.ok()) call.finish(status);
@@ -67,18 +66,24 @@ std::string GetPartName(const Admission& admission, uint32_t part_index) {
   return fmt::format("{}{}", admission.input_prefix, part_index);
 }
 
+// gRPC passes its own mutable message as const and does not read it again. Moving the payload saves
+// a copy, and frees it once it is stored instead of when the job has ended.
+template <typename Request>
+std::string TakePayload(const Request& request) {
+  return std::move(*const_cast<Request&>(request).mutable_payload());
+}
+
 // `on_stored` finishes the call.
 absl::Status StorePart(const Call& call, const Admission& admission, const v1::JobHeader& header,
-                       const std::string& payload,
+                       std::string payload,
                        std::function<void(const v1::ObjectReference&)> on_stored) {
   KL_ASSIGN_OR_RETURN(const auto part, ParseVersioned<v1::JobPart>("job part", payload));
-  KL_ASSIGN_OR_RETURN(const auto context, ckks::Context::FromProto(admission.plan->parameters()));
-  KL_RETURN_IF_ERROR(
-      compiler::ValidateJobPart(context->GetParameters(), *admission.plan, header, part));
+  KL_RETURN_IF_ERROR(compiler::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan,
+                                               header, part));
   const std::string name = GetPartName(admission, part.part_index());
   store::StoreClient& stores = call.backend.GetStores();
   stores.PutAsync(
-      stores.ChooseGroup(name), name, payload,
+      stores.ChooseGroup(name), name, std::move(payload),
       [call, on_stored = std::move(on_stored)](const absl::StatusOr<v1::ObjectReference>& object) {
         if (object.ok()) return on_stored(*object);
         // The admission was collected meanwhile. A retry gets a new one, or the finished job.
@@ -119,7 +124,7 @@ void AcceptJob(const Call& call, const v1::SubmitJobRequest& request,
 absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& request,
                                v1::JobResponse& response, const Admission& admission) {
   const size_t expected_count =
-      compiler::GetPartCount(*admission.plan, request.header().record_count());
+      compiler::GetPartCount(admission.loaded->plan, request.header().record_count());
   const size_t part_count = request.receipts_size() + (request.payload().empty() ? 0 : 1);
   if (part_count != expected_count || (!request.payload().empty() && part_count > 1)) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -128,7 +133,7 @@ absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& req
                                  request.header().record_count(), expected_count));
   }
   if (!request.payload().empty()) {
-    return StorePart(call, admission, request.header(), request.payload(),
+    return StorePart(call, admission, request.header(), TakePayload(request),
                      [call, &request, &response](const v1::ObjectReference& input) {
                        AcceptJob(call, request, {input}, response);
                      });
@@ -151,7 +156,7 @@ absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& req
           call.finish(absl::OkStatus());
           return absl::OkStatus();
         }
-        return StorePart(call, admission, request.header(), request.payload(),
+        return StorePart(call, admission, request.header(), TakePayload(request),
                          [call, &response](const v1::ObjectReference& input) {
                            *response.mutable_receipt() = input;
                            call.finish(absl::OkStatus());

@@ -10,7 +10,9 @@ run_clang_tidy() {
   xargs -0 -n 1 -P "$(scripts/count_build_jobs.sh)" clang-tidy -p "$1" --quiet \
     --extra-arg=-fno-caret-diagnostics
 }
-git ls-files -z '*.cc' ':!python' | run_clang_tidy "$build_directory"
+# The adapters for SEAL and OpenFHE parse only where those libraries are installed.
+git ls-files -z '*.cc' ':!python' ':!bench/engine/peers/*_library.cc' |
+  run_clang_tidy "$build_directory"
 git ls-files -z 'python/*.cc' | run_clang_tidy build-wheel
 
 tools=build/python-venv/bin

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 #include <array>
-#include <chrono>
 #include <cstring>
 #include <functional>
 #include <random>
 #include <set>
 
 #include "bench/engine/keylease_library.h"
+#include "bench/engine/timing.h"
 #include "ckks/encoder.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "common/status.h"
@@ -23,8 +23,6 @@ using Json = nlohmann::ordered_json;
 constexpr int kWindow = 32;
 constexpr size_t kLowLimbCount = 3;
 constexpr double kMaxError = 1e-3;
-// A turn repeats a short operation for this long and yields the median.
-constexpr double kMinTurnSeconds = 0.01;
 
 // An operation that is ready to be timed. `run` returns a ciphertext that decrypts to `expected`,
 // or anything if that is empty.
@@ -32,23 +30,6 @@ struct Trial {
   std::function<Handle()> run;
   SlotValues expected;
 };
-
-double GetMedian(std::vector<double> samples) {
-  std::sort(samples.begin(), samples.end());
-  return samples[samples.size() / 2];
-}
-
-template <typename Operation>
-double TimeTurn(const Operation& operation) {
-  std::vector<double> samples;
-  for (double total = 0; total < kMinTurnSeconds; total += samples.back()) {
-    const auto start = std::chrono::steady_clock::now();
-    operation();
-    samples.push_back(
-        std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
-  }
-  return GetMedian(std::move(samples));
-}
 
 // Builds each trial for any library, from one set of random inputs.
 class TrialFactory {

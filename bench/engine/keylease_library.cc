@@ -16,10 +16,6 @@ namespace {
 using ckks::Ciphertext;
 using ckks::Plaintext;
 
-void ThrowIfError(const absl::Status& status) {
-  if (!status.ok()) throw std::runtime_error(status.ToString());
-}
-
 class KeyleaseLibrary final : public Library {
  public:
   KeyleaseLibrary(std::shared_ptr<const ckks::Context> context, ckks::KeyStorage key_storage)
@@ -125,11 +121,8 @@ class KeyleaseLibrary final : public Library {
   }
 
   ckks::BoundKey MakeKey(const v1::KeySlice& slice) const {
-    const ckks::SerializedKey key = client::GenerateKey(secret_, identity_, slice).value();
-    return ckks::ResidentKey::Load(context_, identity_, key.entry, key.bytes, key_storage_)
-        .value()
-        ->Bind(identity_, key.entry.key_digest(), slice)
-        .value();
+    return LoadKey(context_, identity_, client::GenerateKey(secret_, identity_, slice).value(),
+                   key_storage_);
   }
 
   Handle Rescale(Ciphertext ciphertext) const {
@@ -153,6 +146,19 @@ class KeyleaseLibrary final : public Library {
 std::unique_ptr<Library> CreateKeyleaseLibrary(std::shared_ptr<const ckks::Context> context,
                                                ckks::KeyStorage key_storage) {
   return std::make_unique<KeyleaseLibrary>(std::move(context), key_storage);
+}
+
+ckks::BoundKey LoadKey(std::shared_ptr<const ckks::Context> context,
+                       const v1::GenerationIdentity& identity, const ckks::SerializedKey& key,
+                       ckks::KeyStorage key_storage) {
+  return ckks::ResidentKey::Load(std::move(context), identity, key.entry, key.bytes, key_storage)
+      .value()
+      ->Bind(identity, key.entry.key_digest(), key.entry.slice())
+      .value();
+}
+
+void ThrowIfError(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(status.ToString());
 }
 
 int GetScaleBits(const ckks::Parameters& parameters) {

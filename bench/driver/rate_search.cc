@@ -1,5 +1,6 @@
 #include "bench/driver/rate_search.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/status.h"
@@ -9,6 +10,7 @@ namespace {
 
 // Below one job a second, a run has too few jobs for a 99th percentile.
 constexpr double kMinRate = 60;
+constexpr double kMaxFactor = 3;
 
 }  // namespace
 
@@ -16,15 +18,17 @@ absl::StatusOr<double> FindMaxRate(double initial_rate, double resolution, const
   // Zero until a probe has passed or failed.
   double passing_rate = 0;
   double failing_rate = 0;
-  for (double rate = initial_rate;;) {
+  // The factor starts small, so that a good first guess needs few probes.
+  double factor = 1 + resolution;
+  for (double rate = initial_rate;; factor = std::min(kMaxFactor, std::pow(factor, 2.5))) {
     KL_ASSIGN_OR_RETURN(const bool has_passed, probe(rate, ProbeLength::kShort));
     (has_passed ? passing_rate : failing_rate) = rate;
     if (failing_rate == 0) {
-      rate *= 3;
+      rate *= factor;
     } else if (passing_rate == 0) {
-      rate /= 3;
+      rate /= factor;
       if (rate < kMinRate) return 0;
-    } else if (failing_rate > passing_rate * (1 + resolution)) {
+    } else if (failing_rate > passing_rate * (1 + 1.01 * resolution)) {
       rate = std::sqrt(passing_rate * failing_rate);
     } else {
       break;

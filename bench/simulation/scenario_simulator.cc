@@ -18,7 +18,7 @@ namespace {
 using placement::SimulatedEvent;
 using Circuits = std::vector<compiler::Circuit>;
 
-constexpr double kRateResolution = 0.02;
+constexpr double kRateResolution = 0.03;
 constexpr uint32_t kMaxWorkerCount = 4096;
 constexpr double kTailFraction = 0.01;
 

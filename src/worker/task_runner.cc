@@ -86,14 +86,23 @@ void TaskRunner::QueueTask(const TaskPointer& task, absl::StatusOr<Program> prog
 }
 
 void TaskRunner::AdmitTasks() {
-  while (true) {
-    const bool is_streaming = !streaming_.empty();
-    TaskQueue& queue = is_streaming ? streaming_ : waiting_;
-    if (queue.empty()) return;
-    const TaskPointer task = queue.begin()->second;
-    if (!(is_streaming ? TryLeaseNextKeys(task) : TryAdmit(task))) return;
-    MaybeCompute(task);
+  while (const TaskPointer task = GrantNextLease()) MaybeCompute(task);
+}
+
+TaskRunner::TaskPointer TaskRunner::GrantNextLease() {
+  if (!HasWaitingTask()) return nullptr;
+  const bool is_streamed_first =
+      waiting_.empty() ||
+      (!streaming_.empty() && streaming_.begin()->first < waiting_.begin()->first);
+  TaskPointer first = (is_streamed_first ? streaming_ : waiting_).begin()->second;
+  if (is_streamed_first ? TryLeaseNextKeys(first) : TryAdmit(first)) return first;
+  if (is_streamed_first) return nullptr;
+  // `first` may need the workspace of a streamed task, which therefore has to advance.
+  for (const auto& entry : streaming_) {
+    TaskPointer streamed = entry.second;
+    if (streamed->key_leases.empty()) return TryLeaseNextKeys(streamed) ? streamed : nullptr;
   }
+  return nullptr;
 }
 
 bool TaskRunner::TryAdmit(const TaskPointer& task) {

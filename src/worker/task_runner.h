@@ -28,10 +28,11 @@ struct Caches {
 
 // A task loads its plan, reserves its memory, fetches, computes and stores its result.
 //
-// There is no deadlock: a task reserves its keys and workspace together, and whatever holds memory
-// finishes without reserving more. The exception is a streamed task, which waits for the keys of
-// its next step; it then holds no keys that it cannot use, and precedes all tasks that hold
-// nothing. There is no starvation: memory is granted strictly in order of rank.
+// Memory is granted in order of rank, so no task starves. There is no deadlock: a task reserves its
+// keys and workspace together, and whatever holds memory finishes without reserving more. The
+// exception is a streamed task, which holds workspace while it waits for the keys of its next step.
+// It holds no keys that it cannot use, and may take one step's keys ahead of a task that is
+// blocked.
 class TaskRunner {
  public:
   TaskRunner(const Environment& environment, Caches& caches, const std::string& own_address);
@@ -54,6 +55,8 @@ class TaskRunner {
   using TaskQueue = std::map<std::pair<uint64_t, uint64_t>, TaskPointer>;
 
   void QueueTask(const TaskPointer& task, absl::StatusOr<Program> program);
+  // Returns the task that got memory, or null.
+  TaskPointer GrantNextLease();
   bool TryAdmit(const TaskPointer& task);
   bool TryLeaseNextKeys(const TaskPointer& task);
   void FetchInputs(const TaskPointer& task);

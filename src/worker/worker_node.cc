@@ -1,6 +1,7 @@
 #include "worker/worker_node.h"
 
 #include <malloc.h>
+#include <sched.h>
 
 #include <atomic>
 #include <mutex>
@@ -30,6 +31,15 @@ void ConfigureAllocators(const WorkerOptions& options) {
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 32 << 20);
+}
+
+// Threads that start later inherit the policy. Where the system refuses it, only speed differs.
+void EnableBatchScheduling() {
+  const sched_param parameters{};
+  std::error_code ignored;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
+    sched_setscheduler(std::stoi(thread.path().filename()), SCHED_BATCH, &parameters);
+  }
 }
 
 uint64_t GenerateIncarnation() {
@@ -242,6 +252,7 @@ class WorkerNode final : public Node {
 absl::StatusOr<std::unique_ptr<Node>> StartWorker(const v1::NodeConfig& config) {
   KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
   ConfigureAllocators(options);
+  if (options.batch_scheduling) EnableBatchScheduling();
   KL_ASSIGN_OR_RETURN(auto stores, store::CreateStoreClient(config.tls()));
   return StartWorkerWithStores(config, std::move(stores));
 }

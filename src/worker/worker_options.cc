@@ -32,10 +32,16 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
       absl::SimpleAtoi(value, &options.min_parallel_ring_degree)) {
     return absl::OkStatus();
   }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME "
-                               "and worker.min_parallel_ring_degree=INTEGER",
-                               name, value));
+  if (name == "worker.batch_scheduling" && (value == "on" || value == "off")) {
+    options.batch_scheduling = value == "on";
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
+                  "worker.min_parallel_ring_degree=INTEGER and "
+                  "worker.batch_scheduling=on|off",
+                  name, value));
 }
 
 }  // namespace

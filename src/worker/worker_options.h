@@ -35,6 +35,8 @@ struct WorkerOptions {
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
   // work; see journal/worker-execution.md.
   size_t min_parallel_ring_degree = 8192;
+  // "worker.batch_scheduling".
+  bool batch_scheduling = false;
 };
 
 }  // namespace keylease::worker

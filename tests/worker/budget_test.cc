@@ -5,6 +5,7 @@
 #include <random>
 
 #include "ckks/memory_pool.h"
+#include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 #include "worker/worker_options.h"
 
@@ -56,6 +57,23 @@ TEST_F(BudgetTest, StreamsThroughABudgetOfOneSlice) {
   EXPECT_LE(worker.GetStatus().peak_key_bytes(), budget);
 }
 
+TEST_F(BudgetTest, ATaskOfLowerRankOvertakesAStreamedOne) {
+  TestWorker& worker = StartWorker({.key_bytes = tenant_.GetSliceBytes() * 3 / 4});
+  const TestTenant short_tenant(*stores_, "south", MakeRotationCircuit(1));
+  const TestJob short_job = short_tenant.CreateJob(1);
+  const v1::Task short_task = short_tenant.CreateTask(short_job);
+  const TestJob streamed_job = tenant_.CreateJob(kRecordCount);
+  const v1::Task streamed_task = tenant_.CreateTask(streamed_job);
+  ASSERT_LT(short_task.rank(), streamed_task.rank());
+
+  stores_->PauseReads(tenant_.GetManifest().keys(0).object());
+  worker.StartTask(streamed_task);
+  ASSERT_TRUE(WaitUntil([this] { return stores_->HasPausedRead(); }));
+  short_tenant.ExpectCorrect(short_job, {worker.RunTask(short_task)});
+  stores_->ResumeReads();
+  tenant_.ExpectCorrect(streamed_job, {worker.WaitForResult(streamed_task)});
+}
+
 TEST_F(BudgetTest, RefusesAnOperationThatCannotFit) {
   const TestJob job = tenant_.CreateJob(1);
   const v1::TaskResult without_keys = StartWorker({.key_bytes = tenant_.GetLargestSliceBytes() - 1})
@@ -99,7 +117,7 @@ INSTANTIATE_TEST_SUITE_P(LeaseModes, WorkspaceTest,
                          testing::Values(v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED));
 
 TEST_F(BudgetTest, FinishesManyCompetingTasksWithCancellations) {
-  const Budgets budgets{tenant_.GetSliceBytes() * 3 / 2, 4'000'000, 2};
+  const Budgets budgets{tenant_.GetSliceBytes() * 3 / 2, 2'000'000, 2};
   TestWorker& worker = StartWorker(budgets);
   std::deque<TestTenant> tenants;
   for (const char* name : {"a", "b", "c", "d"}) {

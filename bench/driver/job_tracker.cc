@@ -196,7 +196,10 @@ void JobTracker::DeleteJobs() {
   lock.unlock();
   const absl::Status status =
       client::RunInParallel(deletions.size(), kConcurrentCallCount, [&](size_t index) {
-        return tenants_[deletions[index].first]->client().jobs().Delete(deletions[index].second);
+        const absl::Status deletion =
+            tenants_[deletions[index].first]->client().jobs().Delete(deletions[index].second);
+        // The service has no record of a job that it refused.
+        return HasErrorCode(deletion, ErrorCode::kNotFound) ? absl::OkStatus() : deletion;
       });
   if (!status.ok()) RecordError("DELETION_FAILED", status);
 }

@@ -14,6 +14,7 @@ namespace {
 // Several, because the submitting thread copies and serializes each request.
 constexpr size_t kDispatcherCount = 4;
 constexpr double kSupervisionIntervalSeconds = 0.1;
+constexpr double kIdleTimeoutSeconds = 30;
 constexpr double kMinStallTimeoutSeconds = 60;
 
 class LoadRun {
@@ -47,6 +48,7 @@ class LoadRun {
     }
     tracker_.Finish(record);
     KL_RETURN_IF_ERROR(status);
+    if (record.stopped_early) WaitUntilIdle();
     return record;
   }
 
@@ -72,6 +74,15 @@ class LoadRun {
       if (record.stopped_early) break;
     }
     return absl::OkStatus();
+  }
+
+  // A submission that was aborted may be accepted after its deletion, and would load the next run.
+  void WaitUntilIdle() const {
+    for (const RunClock clock; clock.GetSeconds() < kIdleTimeoutSeconds;) {
+      RunClock().SleepUntil(kSupervisionIntervalSeconds);
+      const absl::StatusOr<v1::GetCellResponse> cell = cluster_.client().GetCell();
+      if (!cell.ok() || cell->open_job_count() == 0) return;
+    }
   }
 
   void Dispatch() {

@@ -158,13 +158,16 @@ absl::StatusOr<v1::JobRecord> JobService::Cancel(const std::string& job_id) cons
 
 absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
   for (const std::string& job_id : job_ids) KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  absl::Status not_found;
   for (size_t begin = 0; begin < job_ids.size(); begin += kMaxJobsPerDeletion) {
     const size_t end = std::min(job_ids.size(), begin + kMaxJobsPerDeletion);
     v1::DeleteJobsRequest request;
     request.mutable_job_ids()->Add(job_ids.begin() + begin, job_ids.begin() + end);
-    KL_RETURN_IF_ERROR(gateways_.Call(&Calls::DeleteJobs, std::move(request)).status());
+    const absl::Status status = gateways_.Call(&Calls::DeleteJobs, std::move(request)).status();
+    if (!status.ok() && !HasErrorCode(status, ErrorCode::kNotFound)) return status;
+    not_found.Update(status);
   }
-  return absl::OkStatus();
+  return not_found;
 }
 
 absl::StatusOr<std::vector<v1::JobRecord>> JobService::List() const {

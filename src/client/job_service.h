@@ -65,7 +65,8 @@ class JobService {
   absl::StatusOr<v1::JobRecord> GetStatus(const std::string& job_id) const;
   // Returns the job with its outcome, which is the earlier one if it had finished.
   absl::StatusOr<v1::JobRecord> Cancel(const std::string& job_id) const;
-  // Deletes any number of jobs and their results, cancelling unfinished ones.
+  // Deletes any number of jobs and their results, cancelling unfinished ones. An unknown identifier
+  // gives NOT_FOUND, after the other jobs are deleted.
   absl::Status Delete(const std::vector<std::string>& job_ids) const;
   // In order of creation, without traces.
   absl::StatusOr<std::vector<v1::JobRecord>> List() const;

@@ -1,0 +1,56 @@
+# The benchmark driver
+
+## Problem
+
+The driver decides every headline figure. It must offer thousands of jobs a second from the machine
+that also runs the cluster, verify each one, and not flatter the service when it falls behind.
+
+## Decisions
+
+**Inputs.** The job identifier is outside the ciphertexts, so the driver encrypts four batches per
+tenant and circuit and submits them under new identifiers. Encrypting every job in advance would take
+gigabytes for each minute of a run. A result names its job, and the client checks that, so a service that
+returned an earlier job's result object would fail the run.
+
+**Latency starts at the scheduled arrival**, not at submission, so a slow driver makes the service look
+worse and never better. `driver_lag_p99_s` shows that part: 6 ms at 10,000 jobs a minute, 8 ms at
+30,000 and 25 ms at 150,000, on a shared 32-core machine with a load average of 50 to 80. The driver took
+1.1 to 1.8 core-ms per job at 30,000 and above, about a third in gRPC, a quarter in the kernel and 7% in
+our own code, verification included. 150,000 a minute is the highest rate that I saw it offer; the
+cluster on that machine could not keep up with it.
+
+**The key budget is in unpacked keys.** "84 whole keys" could mean the size that the engine holds, which
+is bit-packed. That would shrink the budget each time the engine improves. It stays 12 GB at `full`, and
+the baselines gain from packing as much as `schedule` does.
+
+**The baseline's keyset.** The deep network alone has 60 offsets, so a tenant's four plans with the least
+compute can need more than 60 rotation keys. The options were to exceed 60, which enlarges the baseline's
+working set in our favor, or to choose. Circuits get their preferred keys in order of traffic share, the
+rest get the keys that they need, and any free entries go to further preferred keys.
+
+**Several policies on one set-up.** A tenant has one keyset, and compiling key-aware plans against the
+baseline's keys would handicap `schedule`. So each kind of plan has its own tenants with the same
+circuits, and the cluster restarts between policies with its stores intact.
+
+**The search.** A full run is 75 s, so a bisection of full runs takes about ten minutes per policy. Short
+probes bracket the rate and only the answer runs at full length. A probe stops as soon as 1% of its
+planned jobs are late, because it can no longer pass and its backlog would take longer to drain than the
+probe itself.
+
+**Pinning.** With fewer cores than workers, pinning several workers to one core would add imbalance that
+no policy can see. The driver then pins nothing and says so. `--no-pinning` does the same on a machine
+that other programs use.
+
+**Partitions are pauses.** A real partition between processes on one machine needs root and network
+namespaces. A paused coordinator looks the same to its peers, which is what decides latency. It does not
+test what a cut-off leader does meanwhile; the fault tests cover that.
+
+## Mistakes
+
+- The first reports left out etcd, which is a child of the metadata role: 0.07 core-ms per job for
+  `metadata` at 30,000 jobs a minute became 1.7 once it was counted.
+- Deleting a refused job gives `NOT_FOUND`, and that stopped the deletion of the jobs after it. After an
+  overloaded probe they would have run on into the next one. `regenerate` showed the error.
+- At low load a job took about 80 ms although its tasks took 15. I suspected the driver. The coordinator's
+  metrics showed 15 ms per etcd transaction and 16 ms per store commit on this disk, and a job waits for
+  several in series. The report now has `service_s`, from acceptance to outcome, to separate the two.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <grpc/grpc.h>
+#include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/security/tls_certificate_provider.h>
 #include <grpcpp/security/tls_credentials_options.h>
 
@@ -29,6 +30,21 @@ void UseProvider(
   options.watch_identity_key_cert_pairs();
 }
 
+// All channels share one completion queue for callbacks. gRPC 1.51 frees it with the last channel,
+// and aborts if that happens in a callback, as when a call's context outlives its stub. So one
+// channel, which has no credentials and fails its call without any I/O, uses the queue for good.
+void RetainCallbackQueue() {
+  struct RetainedCall {
+    grpc::GenericStub stub{grpc::CreateChannel("", nullptr)};
+    grpc::ClientContext context;
+    grpc::ByteBuffer request{nullptr, 0};
+    grpc::ByteBuffer response;
+  };
+  static auto* const kCall = new RetainedCall;
+  kCall->stub.UnaryCall(&kCall->context, "/", {}, &kCall->request, &kCall->response,
+                        [](const grpc::Status& /*status*/) {});
+}
+
 void InitializeGrpc() {
   // The default resolver waits 3 s for an unreachable DNS server even if /etc/hosts has the name.
   setenv("GRPC_DNS_RESOLVER", "native", 0);
@@ -41,6 +57,7 @@ void InitializeGrpc() {
   // This reference is never released: gRPC's shutdown waits up to 10 s for its backup poller after
   // any write that blocked, which would delay the destruction of the last channel.
   grpc_init();
+  RetainCallbackQueue();
 }
 
 }  // namespace

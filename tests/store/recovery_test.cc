@@ -85,7 +85,11 @@ TEST_F(RecoveryTest, EmptyDiskIsRebuiltFromBothPeers) {
 TEST_F(RecoveryTest, OldDiskDeniesNothingWhileTheOtherCopyIsDown) {
   SaveDisk(1);
   PutAtFirstTwoReplicas("result");
-  const v1::ObjectReference reference = client_.Stat(0, "result").value();
+  // Stat would repair slot 2, which must lack the object.
+  v1::ObjectReference reference;
+  reference.set_name("result");
+  reference.set_size(content_.size());
+  reference.set_digest(ComputeDigest(content_));
   group_.StopNode(0);
   RestoreDisk(1);
   ASSERT_EQ(group_.StartNode(1), absl::OkStatus());

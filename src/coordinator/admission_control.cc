@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kRetryHint{1};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
 // Bounds etcd while archival cannot keep up, as when a store group is down.
 constexpr size_t kMaxRecentJobCount = 250'000;
+constexpr size_t kMaxCoveredPlanCount = 100'000;
 
 absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader& header) {
   if (!tenant.has_current()) {
@@ -112,7 +113,7 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   }
   const v1::Plan& plan = *definition->plan.message;
   KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, header.record_count()));
-  KL_RETURN_IF_ERROR(compiler::CheckKeysCoverPlan(plan, *definition->manifest.message));
+  KL_RETURN_IF_ERROR(CheckKeyCoverage(*definition));
   if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
     static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
     refused_count.Increment();
@@ -120,6 +121,16 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   }
   ++admission_counts_[tenant.name()];
   return &(admissions_[key] = {header, *definition, tickets_.IssueTicket(), expiry});
+}
+
+absl::Status AdmissionControl::CheckKeyCoverage(const JobDefinition& definition) {
+  std::string digests = definition.plan.reference.digest() + definition.manifest.reference.digest();
+  if (covered_digests_.contains(digests)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(
+      compiler::CheckKeysCoverPlan(*definition.plan.message, *definition.manifest.message));
+  if (covered_digests_.size() >= kMaxCoveredPlanCount) covered_digests_.clear();
+  covered_digests_.insert(std::move(digests));
+  return absl::OkStatus();
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "coordinator/job_manager.h"
 
@@ -33,6 +34,7 @@ class AdmissionControl {
   absl::StatusOr<const Admission*> GrantAdmission(const v1::TenantRecord& tenant,
                                                   const v1::JobHeader& header,
                                                   const absl::StatusOr<JobDefinition>& definition);
+  absl::Status CheckKeyCoverage(const JobDefinition& definition);
   absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header,
                              const v1::Plan& plan);
   absl::StatusOr<JobPointer> StartAdmittedJob(const v1::TenantRecord& tenant,
@@ -51,6 +53,8 @@ class AdmissionControl {
   Admissions admissions_;
   // By tenant.
   std::unordered_map<std::string, size_t> admission_counts_;
+  // The digest of a plan, followed by that of a manifest which is known to cover it.
+  std::unordered_set<std::string> covered_digests_;
 };
 
 }  // namespace keylease::coordinator

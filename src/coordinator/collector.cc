@@ -1,11 +1,10 @@
 #include "coordinator/collector.h"
 
-#include <algorithm>
-#include <vector>
-
 #include "common/logging.h"
 #include "common/object_names.h"
-#include "common/status.h"
+#include "common/status_join.h"
+#include "coordinator/job_archival.h"
+#include "coordinator/range_deletion.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -35,84 +34,53 @@ void Collector::CollectInputs() {
   if (floor == collected_floor_ || std::exchange(is_collecting_inputs_, true)) return;
   context_.RunWhenDurable([this, floor] {
     const std::string prefix = GetCellInputPrefix(context_.GetCellName());
-    context_.DeleteRangeInAllGroups(prefix, prefix + floor,
-                                    context_.BindToLoop([this, floor](const absl::Status& status) {
-                                      is_collecting_inputs_ = false;
-                                      if (status.ok()) collected_floor_ = floor;
-                                    }));
+    DeleteRangeInAllGroups(context_.GetStores(), prefix, prefix + floor,
+                           context_.BindToLoop([this, floor](const absl::Status& status) {
+                             is_collecting_inputs_ = false;
+                             if (status.ok()) collected_floor_ = floor;
+                           }));
   });
 }
 
 void Collector::ArchiveDueJobs() {
-  std::vector<JobPointer> due_jobs;
+  const auto batch = std::make_shared<std::vector<Archival>>();
   const auto now = EventLoop::Clock::now();
   for (; !queue_.empty() && queue_.front().due_time <= now && archiving_count_ < kMaxArchivingCount;
        queue_.pop_front()) {
-    due_jobs.push_back(std::move(queue_.front().job));
+    const JobPointer& job = queue_.front().job;
+    const uint32_t home_group = registry_.GetTenants().at(GetJobKey(*job).first).home_group();
+    Archival& archival = batch->emplace_back(Archival{job, *job, job->deleted(), home_group});
+    if (job->ticket() < collected_floor_) archival.snapshot.clear_inputs();
     ++archiving_count_;
   }
-  for (const JobPointer& job : due_jobs) ArchiveJob(job);
+  if (batch->empty()) return;
+  // A `deleted` mark in a snapshot may still be on its way to etcd.
+  context_.RunWhenDurable(
+      [this, batch] { store_loop_.Post([this, batch] { WriteBatch(batch); }); });
 }
 
-void Collector::ArchiveJob(const JobPointer& job) {
-  // The copy fixes which state is archived. A `deleted` mark in it may still be on its way to etcd.
-  context_.RunWhenDurable([this, job, record = *job]() mutable {
-    StatusJoin join(context_.BindToLoop(
-        [this, job, was_deleted = record.deleted()](const absl::Status& status) {
-          --archiving_count_;
-          if (!status.ok()) {
-            LogEvent(LogLevel::kDebug, "archival_postponed",
-                     {{"job_id", job->header().job_id()}, {"error", status}});
-          }
-          if (!status.ok() || job->deleted() != was_deleted) return ScheduleArchival(job);
-          table_.RemoveArchived(GetJobKey(*job));
-        }));
-    DeleteGarbage(record, join);
-    WriteRecord(std::move(record), join);
-  });
-}
-
-void Collector::DeleteGarbage(const v1::JobRecord& job, StatusJoin& join) {
-  const auto delete_objects = [&](const auto& references) {
-    for (const v1::ObjectReference& reference : references) {
-      context_.GetStores().DeleteAsync(reference.group(), reference.name(), join.AddOperation());
-    }
-  };
-  if (job.ticket() >= collected_floor_) delete_objects(job.inputs());
-  if (job.deleted()) delete_objects(job.results());
-  if (!job.has_losing_attempts()) return;
-
-  // Deleting the ranges around the results also refuses the attempts that are still running.
-  std::vector<std::string> kept_names;
-  for (const v1::ObjectReference& result : job.results()) kept_names.push_back(result.name());
-  std::sort(kept_names.begin(), kept_names.end());
-  const std::string prefix =
-      GetResultPrefix(job.header().identity().tenant(), job.header().job_id());
-  std::string begin = prefix;
-  for (const std::string& name : kept_names) {
-    context_.DeleteRangeInAllGroups(begin, name, join.AddOperation());
-    begin = store::GetNameSuccessor(name);
+void Collector::WriteBatch(const std::shared_ptr<std::vector<Archival>>& batch) {
+  StatusJoin join(context_.BindToLoop([this, batch](const absl::Status& first_error) {
+    if (!first_error.ok())
+      LogEvent(LogLevel::kWarning, "archival_postponed", {{"error", first_error}});
+    for (const Archival& archival : *batch) FinishArchival(archival);
+  }));
+  for (Archival& archival : *batch) {
+    ArchiveJob(context_.GetStores(), archival.home_group, std::move(archival.snapshot),
+               [&archival, finish = join.AddOperation()](const absl::Status& status) {
+                 archival.is_written = status.ok();
+                 finish(status);
+               });
   }
-  context_.DeleteRangeInAllGroups(begin, GetPrefixEnd(prefix), join.AddOperation());
 }
 
-void Collector::WriteRecord(v1::JobRecord job, StatusJoin& join) {
-  const std::string& tenant = job.header().identity().tenant();
-  const uint32_t group = registry_.GetTenants().at(tenant).home_group();
-  std::string name = GetJobRecordPrefix(tenant) + job.header().job_id();
-  if (job.deleted()) {
-    // The tombstone keeps the identifier in use.
-    return context_.GetStores().DeleteAsync(group, std::move(name), join.AddOperation());
+void Collector::FinishArchival(const Archival& archival) {
+  --archiving_count_;
+  if (archival.is_written && archival.job->deleted() == archival.was_deleted) {
+    table_.RemoveArchived(GetJobKey(*archival.job));
+  } else {
+    ScheduleArchival(archival.job);
   }
-  job.clear_inputs();
-  job.clear_has_losing_attempts();
-  context_.GetStores().PutAsync(
-      group, std::move(name), job.SerializeAsString(),
-      [finish = join.AddOperation()](const absl::StatusOr<v1::ObjectReference>& reference) {
-        // Another release may have serialized the same record differently.
-        const bool exists = HasErrorCode(reference.status(), ErrorCode::kAlreadyExists);
-        finish(exists ? absl::OkStatus() : reference.status());
-      });
 }
 
 }  // namespace keylease::coordinator

@@ -3,9 +3,10 @@
 
 #include <chrono>
 #include <deque>
+#include <memory>
 #include <string>
+#include <vector>
 
-#include "common/status_join.h"
 #include "coordinator/job_table.h"
 #include "coordinator/registry.h"
 #include "coordinator/term_context.h"
@@ -27,12 +28,19 @@ class Collector {
     EventLoop::Clock::time_point due_time;
     JobPointer job;
   };
+  struct Archival {
+    JobPointer job;
+    // The state that is archived. Only `store_loop_` uses it.
+    v1::JobRecord snapshot;
+    bool was_deleted;
+    uint32_t home_group;
+    bool is_written = false;
+  };
 
   void CollectInputs();
   void ArchiveDueJobs();
-  void ArchiveJob(const JobPointer& job);
-  void DeleteGarbage(const v1::JobRecord& job, StatusJoin& join);
-  void WriteRecord(v1::JobRecord job, StatusJoin& join);
+  void WriteBatch(const std::shared_ptr<std::vector<Archival>>& batch);
+  void FinishArchival(const Archival& archival);
 
   TermContext& context_;
   Registry& registry_;
@@ -43,6 +51,8 @@ class Collector {
   // The inputs of all lower tickets have been deleted.
   std::string collected_floor_;
   bool is_collecting_inputs_ = false;
+  // Runs WriteBatch, whose hashing and TLS took half of the event loop's time.
+  EventLoop store_loop_;
 };
 
 }  // namespace keylease::coordinator

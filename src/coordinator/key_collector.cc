@@ -4,6 +4,7 @@
 
 #include "common/identifiers.h"
 #include "common/object_names.h"
+#include "coordinator/range_deletion.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -44,7 +45,8 @@ void KeyCollector::DeleteGeneration(v1::TenantRecord& tenant, const std::string&
     registry_.CommitTenant(tenant);
   };
   context_.RunWhenDurable([this, prefix, on_deleted] {
-    context_.DeleteRangeInAllGroups(prefix, GetPrefixEnd(prefix), context_.BindToLoop(on_deleted));
+    DeleteRangeInAllGroups(context_.GetStores(), prefix, GetPrefixEnd(prefix),
+                           context_.BindToLoop(on_deleted));
   });
 }
 

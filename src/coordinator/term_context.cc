@@ -1,7 +1,6 @@
 #include "coordinator/term_context.h"
 
 #include "common/status.h"
-#include "common/status_join.h"
 
 namespace keylease::coordinator {
 
@@ -31,14 +30,6 @@ void TermContext::FailWhenDurable(Reply reply, const absl::Status& status) {
     reply(MakeErrorResponse(status));
   } else {
     ReplyWhenDurable(std::move(reply), MakeErrorResponse(status));
-  }
-}
-
-void TermContext::DeleteRangeInAllGroups(const std::string& begin, const std::string& end,
-                                         store::StoreClient::StatusCallback done) {
-  StatusJoin join(std::move(done));
-  for (const uint32_t group : stores_.GetGroupIndexes()) {
-    stores_.DeleteRangeAsync(group, begin, end, join.AddOperation());
   }
 }
 

@@ -53,10 +53,6 @@ class TermContext {
   void ReplyWhenDurable(Reply reply, v1::TenantResponse response);
   void FailWhenDurable(Reply reply, const absl::Status& status);
 
-  // Deletes the names in [begin, end) from every store group. `done` may run on any thread.
-  void DeleteRangeInAllGroups(const std::string& begin, const std::string& end,
-                              store::StoreClient::StatusCallback done);
-
  private:
   const std::string cell_name_;
   metadata::CellSession& session_;

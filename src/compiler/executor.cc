@@ -35,6 +35,7 @@ struct RotationOperands {
   std::map<uint32_t, size_t> sum_indices;
 };
 
+// The values of one chunk.
 class Execution {
  public:
   Execution(const ckks::Evaluator& evaluator, const v1::Plan& plan, const ValueMap& inputs,
@@ -46,25 +47,47 @@ class Execution {
         resources_(resources),
         remaining_uses_(plan.values_size()) {}
 
-  absl::StatusOr<ValueMap> Run(std::span<const uint32_t> stages) {
-    KL_ASSIGN_OR_RETURN(const std::vector<const Instruction*> instructions, Prepare(stages));
+  static absl::StatusOr<std::vector<ValueMap>> Run(std::span<Execution> chunks,
+                                                   std::span<const uint32_t> stages) {
+    std::vector<const Instruction*> instructions;
+    for (Execution& chunk : chunks) {
+      KL_ASSIGN_OR_RETURN(instructions, chunk.Prepare(stages));
+    }
     for (size_t begin = 0, end = 0; begin < instructions.size(); begin = end) {
       for (end = begin + 1; end < instructions.size(); ++end) {
         if (!IsContinuation(*instructions[end - 1], *instructions[end])) break;
       }
-      KL_RETURN_IF_ERROR(resources_.CheckCancellation());
+      KL_RETURN_IF_ERROR(chunks.front().resources_.CheckCancellation());
       const auto group = std::span(instructions).subspan(begin, end - begin);
-      KL_RETURN_IF_ERROR(group[0]->has_sum_rotations() ? SumRotations(group) : Execute(*group[0]));
-      for (const Instruction* instruction : group) {
-        for (const uint32_t operand : instruction->operands()) {
-          if (--remaining_uses_[operand] == 0) values_.erase(operand);
-        }
-      }
+      KL_RETURN_IF_ERROR(ExecuteGroup(chunks, group));
+      for (Execution& chunk : chunks) chunk.ReleaseOperands(group);
     }
-    return std::move(values_);
+    std::vector<ValueMap> results;
+    for (Execution& chunk : chunks) results.push_back(std::move(chunk.values_));
+    return results;
   }
 
  private:
+  // An instruction and its continuations.
+  using Group = std::span<const Instruction* const>;
+
+  static absl::Status ExecuteGroup(std::span<Execution> chunks, Group group) {
+    const Instruction& instruction = *group.front();
+    if (instruction.has_sum_rotations()) return SumRotations(chunks, group);
+    if (instruction.key_switch().role() == v1::KEY_ROLE_ROTATION)
+      return Rotate(chunks, instruction);
+    for (Execution& chunk : chunks) KL_RETURN_IF_ERROR(chunk.Execute(instruction));
+    return absl::OkStatus();
+  }
+
+  void ReleaseOperands(Group group) {
+    for (const Instruction* instruction : group) {
+      for (const uint32_t operand : instruction->operands()) {
+        if (--remaining_uses_[operand] == 0) values_.erase(operand);
+      }
+    }
+  }
+
   // Checks the arguments, and counts the uses of each value. A use outside `stages` never ends.
   absl::StatusOr<std::vector<const Instruction*>> Prepare(std::span<const uint32_t> stages) {
     if (stages.empty() || stages.back() >= static_cast<uint32_t>(plan_.stages_size()) ||
@@ -227,8 +250,6 @@ class Execution {
     switch (slice.role()) {
       case v1::KEY_ROLE_RELINEARIZATION:
         return evaluator_.Relinearize(input, key);
-      case v1::KEY_ROLE_ROTATION:
-        return evaluator_.Rotate(input, key);
       case v1::KEY_ROLE_CONJUGATION:
         return evaluator_.Conjugate(input, key);
       default:
@@ -263,21 +284,53 @@ class Execution {
     return absl::OkStatus();
   }
 
-  // Runs an instruction and its continuations on one decomposition.
-  absl::Status SumRotations(std::span<const Instruction* const> group) {
-    const auto& addends = group.front()->operands();
-    const auto& results = group.back()->results();
-    const size_t limb_count = plan_.values(results[0]).limb_count();
+  // Returns each chunk's sums of `terms` over one of its values.
+  static absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumTerms(
+      std::span<Execution> chunks, uint32_t value, size_t limb_count,
+      std::span<const ckks::RotationTerm> terms) {
+    std::vector<Ciphertext> storage(chunks.size());
+    std::vector<const Ciphertext*> inputs(chunks.size());
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      inputs[index] = &chunks[index].ViewValue(value, limb_count, storage[index]);
+    }
+    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms);
+  }
+
+  static absl::Status Rotate(std::span<Execution> chunks, const Instruction& instruction) {
+    const v1::KeySlice& slice = instruction.key_switch();
+    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, chunks.front().GetKey(slice));
+    const ckks::RotationTerm term{.key = &key};
+    KL_ASSIGN_OR_RETURN(auto sums,
+                        SumTerms(chunks, instruction.operands(0), slice.limb_count(), {&term, 1}));
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      chunks[index].StoreValue(instruction.results(0), std::move(sums[index].front()));
+    }
+    return absl::OkStatus();
+  }
+
+  // Runs the group on one decomposition per chunk.
+  static absl::Status SumRotations(std::span<Execution> chunks, Group group) {
+    Execution& first = chunks.front();
+    const size_t limb_count = first.plan_.values(group.back()->results(0)).limb_count();
     RotationOperands operands;
     for (const Instruction* instruction : group) {
       for (const auto& term : instruction->sum_rotations().terms()) {
-        KL_RETURN_IF_ERROR(AddRotationTerm(term, limb_count, operands));
+        KL_RETURN_IF_ERROR(first.AddRotationTerm(term, limb_count, operands));
       }
     }
-    Ciphertext storage;
-    KL_ASSIGN_OR_RETURN(
-        std::vector<Ciphertext> sums,
-        evaluator_.SumRotations(ViewValue(addends[0], limb_count, storage), operands.terms));
+    KL_ASSIGN_OR_RETURN(auto sums,
+                        SumTerms(chunks, group.front()->operands(0), limb_count, operands.terms));
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      KL_RETURN_IF_ERROR(chunks[index].StoreSums(group, operands, std::move(sums[index])));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StoreSums(Group group, const RotationOperands& operands,
+                         std::vector<Ciphertext> sums) {
+    const auto& addends = group.front()->operands();
+    const auto& results = group.back()->results();
+    const size_t limb_count = plan_.values(results[0]).limb_count();
     for (int index = 0; index < results.size(); ++index) {
       Ciphertext result;
       if (const auto sum = operands.sum_indices.find(index); sum == operands.sum_indices.end()) {
@@ -319,7 +372,23 @@ absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
 absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,
                                        std::span<const uint32_t> stages, const ValueMap& inputs,
                                        uint32_t chunk_record_count, ExecutionResources& resources) {
-  return Execution(evaluator, plan, inputs, chunk_record_count, resources).Run(stages);
+  const ChunkInputs chunk{&inputs, chunk_record_count};
+  KL_ASSIGN_OR_RETURN(std::vector<ValueMap> results,
+                      ExecuteStagesOnChunks(evaluator, plan, stages, {&chunk, 1}, resources));
+  return std::move(results.front());
+}
+
+absl::StatusOr<std::vector<ValueMap>> ExecuteStagesOnChunks(const ckks::Evaluator& evaluator,
+                                                            const v1::Plan& plan,
+                                                            std::span<const uint32_t> stages,
+                                                            std::span<const ChunkInputs> chunks,
+                                                            ExecutionResources& resources) {
+  std::vector<Execution> executions;
+  executions.reserve(chunks.size());
+  for (const ChunkInputs& chunk : chunks) {
+    executions.emplace_back(evaluator, plan, *chunk.values, chunk.record_count, resources);
+  }
+  return Execution::Run(executions, stages);
 }
 
 absl::Status AccumulateBatchValues(const ckks::Evaluator& evaluator, const v1::Plan& plan,

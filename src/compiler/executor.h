@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "ckks/evaluator.h"
@@ -43,6 +44,19 @@ absl::StatusOr<ckks::Plaintext> EncodeConstant(const ckks::Context& context,
 absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,
                                        std::span<const uint32_t> stages, const ValueMap& inputs,
                                        uint32_t chunk_record_count, ExecutionResources& resources);
+
+struct ChunkInputs {
+  const ValueMap* values = nullptr;
+  uint32_t record_count = 0;
+};
+
+// ExecuteStages for one or more chunks, with identical results. The chunks advance together, so
+// that each rotation reads its keys and constants from memory once for all of them.
+absl::StatusOr<std::vector<ValueMap>> ExecuteStagesOnChunks(const ckks::Evaluator& evaluator,
+                                                            const v1::Plan& plan,
+                                                            std::span<const uint32_t> stages,
+                                                            std::span<const ChunkInputs> chunks,
+                                                            ExecutionResources& resources);
 
 // Moves each value with `is_summed_over_batch` out of `values` and adds it to `sums`. Serves for
 // the chunks of a part, and again for the parts of a job.

@@ -79,38 +79,63 @@ void TaskExecution::InitializeValue(v1::EncryptedValue& value) const {
   value.set_plan_digest(task_.header().plan_digest());
 }
 
-absl::Status TaskExecution::RunStep(const StepKeys& keys) {
+uint32_t TaskExecution::GetStepChunkCount() const {
+  return schedule_.steps[step_index_].is_per_batch
+             ? 1
+             : std::min(schedule_.shared_chunk_count, schedule_.chunk_count - chunk_index_);
+}
+
+absl::StatusOr<std::vector<compiler::ChunkInputs>> TaskExecution::PrepareStep() {
   const Step& step = schedule_.steps[step_index_];
-  compiler::ValueMap& values =
-      step.is_per_batch ? inputs_.intermediates.batch_values : chunk_values_[chunk_index_];
-  uint32_t record_count = 1;
-  if (!step.is_per_batch) {
-    KL_RETURN_IF_ERROR(ParseStepInputs(step, values));
-    record_count = compiler::GetChunkRecordCount(
-        plan_, task_.header().record_count(),
-        uint64_t{task_.part_index()} * plan_.chunks_per_part() + chunk_index_);
+  std::vector<compiler::ChunkInputs> chunks(GetStepChunkCount());
+  if (step.is_per_batch) {
+    chunks.front() = {&inputs_.intermediates.batch_values, 1};
+    return chunks;
   }
+  const uint64_t part_start = uint64_t{task_.part_index()} * plan_.chunks_per_part();
+  for (uint32_t offset = 0; offset < chunks.size(); ++offset) {
+    const uint32_t index = chunk_index_ + offset;
+    KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
+    chunks[offset] = {
+        &chunk_values_[index],
+        compiler::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + index)};
+  }
+  return chunks;
+}
+
+absl::StatusOr<std::vector<compiler::ValueMap>> TaskExecution::ExecuteStep(
+    const StepKeys& keys, std::span<const compiler::ChunkInputs> chunks) {
   step_keys_ = &keys;
-  KL_ASSIGN_OR_RETURN(
-      compiler::ValueMap yielded,
-      compiler::ExecuteStages(evaluator_, plan_, step.stages, values, record_count, *this));
-  if (!step.is_per_batch) {
-    KL_RETURN_IF_ERROR(compiler::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
+  is_step_shared_ = chunks.size() > GetStepChunkCount();
+  return compiler::ExecuteStagesOnChunks(evaluator_, plan_, schedule_.steps[step_index_].stages,
+                                         chunks, *this);
+}
+
+absl::Status TaskExecution::FinishStep(std::span<compiler::ValueMap> results) {
+  const Step& step = schedule_.steps[step_index_];
+  for (size_t offset = 0; offset < results.size(); ++offset) {
+    compiler::ValueMap& yielded = results[offset];
+    if (!step.is_per_batch) {
+      KL_RETURN_IF_ERROR(compiler::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
+    }
+    ExportValues(yielded);
+    compiler::ValueMap& values = step.is_per_batch ? inputs_.intermediates.batch_values
+                                                   : chunk_values_[chunk_index_ + offset];
+    values.merge(yielded);
+    for (const uint32_t index : step.dead_values) values.erase(index);
   }
-  ExportValues(yielded);
-  values.merge(yielded);
-  for (const uint32_t index : step.dead_values) values.erase(index);
   return Advance();
 }
 
-absl::Status TaskExecution::ParseStepInputs(const Step& step, compiler::ValueMap& values) const {
+absl::Status TaskExecution::ParseStepInputs(const Step& step, uint32_t chunk_index) {
+  compiler::ValueMap& values = chunk_values_[chunk_index];
   for (const uint32_t stage : step.stages) {
     for (const uint32_t index : plan_.stages(stage).input_values()) {
       const auto serialized = serialized_values_.find(index);
       if (serialized == serialized_values_.end() || values.contains(index)) continue;
       KL_ASSIGN_OR_RETURN(values[index],
                           ckks::ParseCiphertext(evaluator_.GetContext(),
-                                                serialized->second->ciphertexts(chunk_index_)));
+                                                serialized->second->ciphertexts(chunk_index)));
     }
   }
   return absl::OkStatus();
@@ -130,7 +155,7 @@ absl::Status TaskExecution::Advance() {
     ++step_index_;
     return absl::OkStatus();
   }
-  const bool is_last_chunk = chunk_index_ + 1 == schedule_.chunk_count;
+  const bool is_last_chunk = chunk_index_ + GetStepChunkCount() == schedule_.chunk_count;
   const bool is_last_step = step_index_ + 1 == schedule_.chunk_step_count;
   if (is_last_chunk && is_last_step) {
     ++step_index_;
@@ -144,7 +169,7 @@ absl::Status TaskExecution::Advance() {
     }
   } else {
     step_index_ = is_last_step ? 0 : step_index_ + 1;
-    if (is_last_step) ++chunk_index_;
+    if (is_last_step) chunk_index_ += schedule_.shared_chunk_count;
   }
   return absl::OkStatus();
 }
@@ -185,8 +210,9 @@ absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstan
 }
 
 absl::Status TaskExecution::CheckCancellation() {
-  return is_cancelled_ ? MakeError(ErrorCode::kCancelled, "the task was cancelled")
-                       : absl::OkStatus();
+  return is_cancelled_ && !is_step_shared_
+             ? MakeError(ErrorCode::kCancelled, "the task was cancelled")
+             : absl::OkStatus();
 }
 
 }  // namespace keylease::worker

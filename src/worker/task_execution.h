@@ -37,13 +37,18 @@ class TaskExecution : private compiler::ExecutionResources {
   // Validates the input part against the plan and the job's header.
   absl::Status SetInputs(TaskInputs inputs);
 
-  bool IsFinished() const { return step_index_ == schedule_.steps.size(); }
-  // The step that RunStep runs next. A step recurs for each chunk.
+  // The step that runs next. A step recurs for each chunk.
   size_t GetStepIndex() const { return step_index_; }
-  // Runs the next step on one chunk.
-  absl::Status RunStep(const StepKeys& keys);
 
-  // Requires IsFinished.
+  // A step is three calls. The second may also take the chunks of other tasks that are at an equal
+  // step with the same plan and keyset; a cancellation then does not interrupt it.
+  absl::StatusOr<std::vector<compiler::ChunkInputs>> PrepareStep();
+  absl::StatusOr<std::vector<compiler::ValueMap>> ExecuteStep(
+      const StepKeys& keys, std::span<const compiler::ChunkInputs> chunks);
+  // Takes the results for this task's chunks.
+  absl::Status FinishStep(std::span<compiler::ValueMap> results);
+
+  // Requires that all steps have run.
   TaskOutputs TakeOutputs();
 
  private:
@@ -53,8 +58,9 @@ class TaskExecution : private compiler::ExecutionResources {
 
   absl::Status CreateOutputs();
   void InitializeValue(v1::EncryptedValue& value) const;
-  absl::Status ParseStepInputs(const Step& step, compiler::ValueMap& values) const;
+  absl::Status ParseStepInputs(const Step& step, uint32_t chunk_index);
   void ExportValues(const compiler::ValueMap& values);
+  uint32_t GetStepChunkCount() const;
   absl::Status Advance();
 
   const v1::Task& task_;
@@ -72,6 +78,7 @@ class TaskExecution : private compiler::ExecutionResources {
   size_t step_index_ = 0;
   uint32_t chunk_index_ = 0;
   const StepKeys* step_keys_ = nullptr;
+  bool is_step_shared_ = false;
   std::vector<compiler::ValueMap> chunk_values_;
   // The sums over this part's chunks.
   compiler::ValueMap part_sums_;

@@ -9,8 +9,8 @@ namespace keylease::worker {
 
 using Phase = TaskTracer::Phase;
 
-// Members belong to the strand unless a comment says otherwise.
-struct TaskRunner::Task {
+// The added members belong to the strand.
+struct TaskRunner::Task : Computation {
   std::pair<uint64_t, uint64_t> GetQueueKey() const { return {request.rank(), request.task_id()}; }
 
   // The keys of the first step that has no lease, or of all steps.
@@ -18,13 +18,6 @@ struct TaskRunner::Task {
     return schedule.is_streamed ? schedule.steps[leased_step_count].keys : schedule.keys;
   }
 
-  // Constant once the task is queued.
-  v1::Task request;
-  Program program;
-  TaskSchedule schedule;
-
-  // Set when the task leaves `tasks_`. Any thread reads it.
-  std::atomic<bool> is_ended = false;
   TaskTracer tracer;
   v1::TaskResult result;
 
@@ -36,28 +29,18 @@ struct TaskRunner::Task {
   std::optional<LeaseId> output_lease;
 
   // Each read fills its own member of `inputs`, on another thread.
-  TaskInputs inputs;
   size_t pending_read_count = 0;
-  bool is_storing = false;
-
-  // The strand fills an element of `step_keys` before it counts that step as ready. A compute
-  // thread reads both.
-  std::vector<StepKeys> step_keys;
-  std::atomic<size_t> ready_step_count = 0;
-
-  // While this is set, a compute thread owns `inputs` and the members below.
+  // Whether the task is in the compute queue.
   bool is_computing = false;
-  std::unique_ptr<TaskExecution> execution;
-  size_t next_step_index = 0;
-  KeptValues kept_values;
-  TaskTracer::Clock::duration compute_time{};
+  bool is_storing = false;
 };
 
 TaskRunner::TaskRunner(const Environment& environment, Caches& caches,
                        const std::string& own_address)
     : environment_(environment),
       caches_(caches),
-      intermediate_reader_(environment, caches.values, own_address) {}
+      intermediate_reader_(environment, caches.values, own_address),
+      compute_queue_(environment.options, environment.compute_threads) {}
 
 void TaskRunner::StartTask(v1::Task request) {
   const auto task = std::make_shared<Task>();
@@ -197,43 +180,13 @@ void TaskRunner::MaybeCompute(const TaskPointer& task) {
   if (task->is_computing || task->next_step_index >= task->ready_step_count) return;
   task->is_computing = true;
   task->tracer.EnterPhase(Phase::kQueue);
-  environment_.compute_threads.Post(task->request.rank(), [this, task] { Compute(task); });
+  compute_queue_.Submit(task, [this, task] { HandlePause(task); });
 }
 
-void TaskRunner::Compute(const TaskPointer& task) {
-  const TaskTracer::Clock::time_point start_time = TaskTracer::Clock::now();
-  ThreadPool& threads = environment_.compute_threads;
-  absl::Status status;
-  if (!task->execution && !task->is_ended) {
-    ckks::ParallelFor parallel_for;
-    const ckks::Parameters& parameters = task->program.keyset->GetContext()->GetParameters();
-    if (environment_.options.GetTaskThreadCount(parameters) > 1) {
-      parallel_for = std::bind_front(&ThreadPool::RunInParallel, &threads);
-    }
-    task->execution = std::make_unique<TaskExecution>(task->request, task->program, task->schedule,
-                                                      task->is_ended, std::move(parallel_for));
-    status = task->execution->SetInputs(std::move(task->inputs));
-  }
-  bool is_preempted = false;
-  while (status.ok() && !task->is_ended && task->next_step_index < task->ready_step_count) {
-    is_preempted = threads.HasWorkBefore(task->request.rank());
-    if (is_preempted || threads.GetStopToken().stop_requested()) break;
-    const size_t step_index = task->next_step_index;
-    status = task->execution->RunStep(task->step_keys[step_index]);
-    task->next_step_index = task->execution->GetStepIndex();
-    // The strand releases the keys of a streamed step at once.
-    if (task->schedule.is_streamed && task->next_step_index != step_index) break;
-  }
-  TaskOutputs outputs;
-  if (status.ok() && task->next_step_index == task->schedule.steps.size()) {
-    outputs = task->execution->TakeOutputs();
-    task->kept_values = std::move(outputs.kept_values);
-    task->execution = nullptr;
-  }
-  task->compute_time += TaskTracer::Clock::now() - start_time;
-  if (is_preempted) return threads.Post(task->request.rank(), [this, task] { Compute(task); });
-  environment_.strand.Post([this, task, status] { FinishCompute(task, status); });
-  if (!outputs.result.empty()) StoreResult(task, std::move(outputs.result));
+void TaskRunner::HandlePause(const TaskPointer& task) {
+  std::string result = std::exchange(task->outputs.result, {});
+  environment_.strand.Post([this, task] { FinishCompute(task); });
+  if (!result.empty()) StoreResult(task, std::move(result));
 }
 
 void TaskRunner::StoreResult(const TaskPointer& task, std::string result) {
@@ -249,9 +202,10 @@ void TaskRunner::StoreResult(const TaskPointer& task, std::string result) {
                                std::move(result), std::move(post_outcome));
 }
 
-void TaskRunner::FinishCompute(const TaskPointer& task, const absl::Status& status) {
+void TaskRunner::FinishCompute(const TaskPointer& task) {
+  const absl::Status& status = task->status;
   task->is_computing = false;
-  const bool is_computed = status.ok() && task->next_step_index == task->schedule.steps.size();
+  const bool is_computed = task->IsComputed();
   task->is_storing = is_computed && !task->request.result_name().empty();
   if (task->is_ended || !status.ok()) return FinishTask(task, status);
   if (task->is_storing) {
@@ -261,7 +215,8 @@ void TaskRunner::FinishCompute(const TaskPointer& task, const absl::Status& stat
   }
   if (is_computed) {
     caches_.values.Keep(task->request.task_id(), task->request.header().identity(),
-                        std::move(task->kept_values), *std::exchange(task->output_lease, {}));
+                        std::move(task->outputs.kept_values),
+                        *std::exchange(task->output_lease, {}));
     return FinishTask(task, status);
   }
   while (task->schedule.is_streamed &&
@@ -303,7 +258,7 @@ void TaskRunner::ReleaseMemory(Task& task) {
   task.inputs = {};
   if (task.scratch_lease) caches_.workspace.Release(*std::exchange(task.scratch_lease, {}));
   if (task.is_storing) return;
-  task.kept_values.clear();
+  task.outputs = {};
   if (task.output_lease) caches_.workspace.Release(*std::exchange(task.output_lease, {}));
 }
 

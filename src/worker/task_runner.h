@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "worker/compute_queue.h"
 #include "worker/intermediate_reader.h"
 #include "worker/key_cache.h"
-#include "worker/task_execution.h"
 
 namespace keylease::worker {
 
@@ -63,9 +63,9 @@ class TaskRunner {
   void FinishInput(const TaskPointer& task, const absl::Status& status);
   void MaybeCompute(const TaskPointer& task);
   // These two run on a compute thread.
-  void Compute(const TaskPointer& task);
+  void HandlePause(const TaskPointer& task);
   void StoreResult(const TaskPointer& task, std::string result);
-  void FinishCompute(const TaskPointer& task, const absl::Status& status);
+  void FinishCompute(const TaskPointer& task);
   void FinishTask(const TaskPointer& task, const absl::Status& status);
   void EndTask(const TaskPointer& task);
   void ReleaseMemory(Task& task);
@@ -73,6 +73,7 @@ class TaskRunner {
   const Environment& environment_;
   Caches& caches_;
   const IntermediateReader intermediate_reader_;
+  ComputeQueue compute_queue_;
   absl::flat_hash_map<uint64_t, TaskPointer> tasks_;
   // Tasks that have reserved nothing yet.
   TaskQueue waiting_;

@@ -83,11 +83,25 @@ class ScheduleBuilder {
   }
 
  private:
-  // A streamed task uses `spare_bytes` for more chunks per pass, and so fetches its keys less
-  // often.
+  // Uses `spare_bytes` to run more chunks together.
   TaskSchedule FinishSchedule(uint64_t spare_bytes) {
+    if (schedule_.chunk_count > 0) {
+      schedule_.is_streamed ? RepeatStepsPerPass(spare_bytes) : ShareSteps(spare_bytes);
+    }
+    return std::move(schedule_);
+  }
+
+  // Most of the spare memory is left to other tasks and to constants.
+  void ShareSteps(uint64_t spare_bytes) {
+    schedule_.shared_chunk_count =
+        std::min<uint64_t>(std::min(schedule_.chunk_count, options_.max_shared_chunk_count),
+                           1 + spare_bytes / 4 / std::max<uint64_t>(step_bytes_, 1));
+    schedule_.scratch_bytes += (schedule_.shared_chunk_count - 1) * step_bytes_;
+  }
+
+  // Each pass fetches the keys again, so it takes as many chunks as fit.
+  void RepeatStepsPerPass(uint64_t spare_bytes) {
     const uint32_t chunk_count = schedule_.chunk_count;
-    if (!schedule_.is_streamed || chunk_count == 0) return std::move(schedule_);
     const uint32_t pass_chunk_count =
         std::min<uint64_t>(chunk_count, 1 + spare_bytes / std::max<uint64_t>(live_bytes_, 1));
     schedule_.scratch_bytes += (pass_chunk_count - 1) * live_bytes_;
@@ -102,7 +116,6 @@ class ScheduleBuilder {
     }
     schedule_.chunk_step_count = schedule_.steps.size();
     schedule_.steps.insert(schedule_.steps.end(), batch_steps, steps.end());
-    return std::move(schedule_);
   }
 
   absl::Status SelectKeys() {
@@ -150,7 +163,7 @@ class ScheduleBuilder {
   uint64_t ApplyStrategy(Strategy strategy) {
     GroupStages(strategy);
     live_bytes_ = MarkDeadValues();
-    uint64_t step_bytes = 0;
+    step_bytes_ = 0;
     uint64_t cached_bytes = 0;
     schedule_.cached_constant_stages.clear();
     for (const Step& step : schedule_.steps) {
@@ -168,9 +181,9 @@ class ScheduleBuilder {
       }
       added_bytes += SumMemoryBytes(plan_.stages(step.stages.front()).input_values()) +
                      SumMemoryBytes(plan_.stages(step.stages.back()).output_values());
-      step_bytes = std::max(step_bytes, peak_bytes + added_bytes + CountHelperBytes(step));
+      step_bytes_ = std::max(step_bytes_, peak_bytes + added_bytes + CountHelperBytes(step));
     }
-    schedule_.scratch_bytes = step_bytes + CountInputBytes();
+    schedule_.scratch_bytes = step_bytes_ + CountInputBytes();
     return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
   }
 
@@ -295,7 +308,9 @@ class ScheduleBuilder {
   const WorkerOptions& options_;
   // By position in the task's stages.
   std::vector<std::vector<KeyRequirement>> stage_keys_;
+  // Of one chunk: between two steps, and during a step.
   uint64_t live_bytes_ = 0;
+  uint64_t step_bytes_ = 0;
   TaskSchedule schedule_;
 };
 

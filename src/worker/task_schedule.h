@@ -32,8 +32,9 @@ struct TaskSchedule {
 
   // A streamed task leases each step's keys separately, and runs that step on as many chunks as the
   // workspace holds; `steps` repeats the per-chunk steps for each such pass. Any other task leases
-  // `keys` once, and finishes each chunk before the next.
+  // `keys` once, and runs all steps on `shared_chunk_count` chunks at a time.
   bool is_streamed = false;
+  uint32_t shared_chunk_count = 1;
   // In order of first use.
   std::vector<KeyRequirement> keys;
 

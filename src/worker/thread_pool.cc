@@ -45,11 +45,6 @@ void ThreadPool::Post(uint64_t rank, std::function<void()> function) {
   changed_.notify_one();
 }
 
-bool ThreadPool::HasWorkBefore(uint64_t rank) const {
-  const std::lock_guard lock(mutex_);
-  return !queue_.empty() && queue_.begin()->first < rank;
-}
-
 void ThreadPool::RunInParallel(size_t count, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<ParallelLoop>(count, body);
   size_t helper_count = 0;

@@ -23,9 +23,6 @@ class ThreadPool {
   // The lowest rank runs first, and equal ranks run in the order of posting.
   void Post(uint64_t rank, std::function<void()> function);
 
-  // Whether a function of a lower rank is waiting for a thread.
-  bool HasWorkBefore(uint64_t rank) const;
-
   // Calls body(index) for each index in [0, count), on the calling thread and on the threads that
   // are idle now. Returns when all calls have returned.
   void RunInParallel(size_t count, const std::function<void(size_t)>& body);
@@ -42,7 +39,7 @@ class ThreadPool {
   std::stop_source stop_source_;
 
   // Guards the next two members.
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::multimap<uint64_t, std::function<void()>> queue_;
   size_t idle_count_ = 0;
 

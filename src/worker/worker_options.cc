@@ -32,6 +32,11 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
       absl::SimpleAtoi(value, &options.min_parallel_ring_degree)) {
     return absl::OkStatus();
   }
+  if (name == "worker.max_shared_chunks" &&
+      absl::SimpleAtoi(value, &options.max_shared_chunk_count) &&
+      options.max_shared_chunk_count > 0) {
+    return absl::OkStatus();
+  }
   if (name == "worker.batch_scheduling" && (value == "on" || value == "off")) {
     options.batch_scheduling = value == "on";
     return absl::OkStatus();
@@ -39,7 +44,7 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
-                  "worker.min_parallel_ring_degree=INTEGER and "
+                  "worker.min_parallel_ring_degree=INTEGER, worker.max_shared_chunks=INTEGER and "
                   "worker.batch_scheduling=on|off",
                   name, value));
 }

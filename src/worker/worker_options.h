@@ -35,6 +35,9 @@ struct WorkerOptions {
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
   // work; see journal/worker-execution.md.
   size_t min_parallel_ring_degree = 8192;
+  // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
+  // their keys.
+  uint32_t max_shared_chunk_count = 4;
   // "worker.batch_scheduling".
   bool batch_scheduling = false;
 };

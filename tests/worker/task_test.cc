@@ -60,6 +60,26 @@ TEST_F(TaskTest, ComputesEachPartAndTracesIt) {
   EXPECT_EQ(worker.GetStatus().fetched_key_bytes(), tenant_.GetWireSliceBytes());
 }
 
+// The tasks wait for one key, so that they become runnable together.
+TEST_F(TaskTest, TasksThatShareStepsSucceedAndFailSeparately) {
+  TestWorker& worker = StartWorker();
+  stores_->PauseReads(tenant_.GetManifest().keys(0).object());
+  std::vector<TestJob> jobs;
+  std::vector<v1::Task> tasks;
+  for (const size_t record_count : {1, 2, 3, 13, 5, 6, 16, 8}) {
+    tasks.push_back(tenant_.CreateTask(jobs.emplace_back(tenant_.CreateJob(record_count))));
+  }
+  *tasks[1].mutable_input() = summing_tenant_.CreateJob(2).inputs[0];
+  for (const v1::Task& task : tasks) worker.StartTask(task);
+  worker.ApplyFloor("unused", 1);
+  stores_->ResumeReads();
+  worker.CancelTask(tasks[0]);
+  ExpectFailure(worker.WaitForResult(tasks[1]), ErrorCode::kMixedGenerations);
+  for (size_t index = 2; index < tasks.size(); ++index) {
+    tenant_.ExpectCorrect(jobs[index], {worker.WaitForResult(tasks[index])});
+  }
+}
+
 TEST_F(TaskTest, SplitsAJobAtEveryStageOnOneOrTwoWorkers) {
   TestWorker& first = StartWorker();
   TestWorker& second = StartWorker();

@@ -55,7 +55,6 @@ TEST(ThreadPoolTest, RunsTheLowestRankFirst) {
       finished.count_down();
     });
   }
-  EXPECT_TRUE(pool.HasWorkBefore(11));
   queued.count_down();
   finished.wait();
   EXPECT_THAT(ranks, ElementsAre(10, 20, 30));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "placement/failure_history.h"
 #include "placement/model.h"
 #include "placement/scheduler.h"
 
@@ -36,14 +37,7 @@ struct Part {
   bool is_delayed = false;
   // Its tasks that run, store a result or keep values.
   std::vector<uint64_t> task_ids;
-
-  uint32_t restart_count = 0;
-  // Workers that were lost while they ran it.
-  uint32_t crash_count = 0;
-  // Errors that a retry is expected to cure, and errors that it might cure.
-  uint32_t transient_error_count = 0;
-  uint32_t doubtful_error_count = 0;
-  uint64_t last_failed_worker_id = 0;
+  FailureHistory failures;
 };
 
 struct Job {

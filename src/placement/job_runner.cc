@@ -1,9 +1,6 @@
 #include "placement/job_runner.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <cmath>
 
 #include "common/status.h"
 #include "compiler/plan.h"
@@ -12,48 +9,9 @@
 namespace keylease::placement {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr size_t kMaxTraceCount = 32;
 // A working set's compute time is an average over about this many tasks.
 constexpr uint32_t kMaxSampleCount = 10;
-// Once a part has been present at this many crashes, no other such part shares its worker. A part
-// that merely ran beside a poisonous one therefore never reaches the limit.
-constexpr uint32_t kSuspectCrashCount = 2;
-constexpr uint32_t kMaxCrashCount = 4;
-constexpr uint32_t kMaxDoubtfulErrorCount = 4;
-constexpr uint32_t kMaxRestartCount = 1000;
-constexpr milliseconds kFirstRetryDelay(10);
-constexpr uint32_t kMaxRetryDoublingCount = 7;
-
-enum class ErrorClass { kTransient, kDoubtful, kPermanent };
-
-ErrorClass ClassifyError(const absl::Status& status) {
-  switch (GetErrorCode(status)) {
-    case ErrorCode::kOverloaded:
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kDeadlineExceeded:
-    case ErrorCode::kCancelled:
-    case ErrorCode::kDiskFull:
-    case ErrorCode::kIoError:
-      return ErrorClass::kTransient;
-    // These may come from the job's data, or from one worker's damaged copy or smaller budget.
-    case ErrorCode::kKeyMismatch:
-    case ErrorCode::kDataLoss:
-    case ErrorCode::kNotFound:
-    case ErrorCode::kExceedsBudget:
-    case ErrorCode::kFailedPrecondition:
-    case ErrorCode::kInternal:
-      return ErrorClass::kDoubtful;
-    default:
-      return ErrorClass::kPermanent;
-  }
-}
-
-bool IsIsolated(const Part& part) {
-  return part.crash_count >= kSuspectCrashCount || part.doubtful_error_count > 0 ||
-         part.transient_error_count % 3 == 2;
-}
 
 // Adds the task's trace to its job and its worker.
 void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
@@ -183,14 +141,15 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
 }
 
 bool JobRunner::FailedOnWorker(const ReadyTask& ready, const Worker& worker) const {
-  return jobs_.at(ready.job_number).parts[ready.part_index].last_failed_worker_id == worker.id;
+  return jobs_.at(ready.job_number).parts[ready.part_index].failures.last_failed_worker_id() ==
+         worker.id;
 }
 
 std::set<uint64_t> JobRunner::ListWorkersWithSuspects() const {
   std::set<uint64_t> worker_ids;
   for (const auto& [task_id, attempt] : attempts_) {
     if (attempt.state != Attempt::State::kKeepingValues &&
-        attempt.job->parts[attempt.part_index].crash_count >= kSuspectCrashCount) {
+        attempt.job->parts[attempt.part_index].failures.IsSuspect()) {
       worker_ids.insert(attempt.worker->id);
     }
   }
@@ -235,12 +194,9 @@ void JobRunner::HandleWorkerLoss(const Worker& worker) {
   for (const uint64_t task_id : task_ids) EraseAttempt(task_id, /*is_finished=*/false);
   for (const auto& [job_number, part_index] : loss.parts) {
     Job* job = FindJob(job_number);
-    if (job != nullptr && ++job->parts[part_index].crash_count >= kMaxCrashCount) {
-      CompleteJob(*job, MakeError(ErrorCode::kAttemptsExhausted,
-                                  fmt::format("{} workers stopped while they ran part {} of the "
-                                              "job, most recently {}; report this to the operator",
-                                              kMaxCrashCount, part_index, worker.name)));
-    }
+    if (job == nullptr) continue;
+    const absl::Status status = job->parts[part_index].failures.RecordCrash(worker.name);
+    if (!status.ok()) CompleteJob(*job, status);
   }
   for (const auto& [job_number, part_index] : lost_parts) {
     if (Job* job = FindJob(job_number)) {
@@ -254,15 +210,18 @@ void JobRunner::HandleWorkerReturn(const Worker& worker) {
   const auto loss = worker_losses_.extract(worker.name);
   if (loss.empty() || loss.mapped().incarnation != worker.incarnation) return;
   for (const auto& [job_number, part_index] : loss.mapped().parts) {
-    if (Job* job = FindJob(job_number)) --job->parts[part_index].crash_count;
+    if (Job* job = FindJob(job_number)) job->parts[part_index].failures.RetractCrash();
   }
 }
 
 void JobRunner::Hedge(uint64_t task_id) {
   const auto found = attempts_.find(task_id);
   if (found == attempts_.end() || found->second.is_superseded) return;
+  Job& job = *found->second.job;
+  const uint32_t part_index = found->second.part_index;
+  if (!job.parts[part_index].failures.TryHedge(now_ - found->second.dispatch_time)) return;
   ++hedged_task_count_;
-  RestartPart(*found->second.job, found->second.part_index, Duration::zero());
+  RestartPart(job, part_index, Duration::zero());
 }
 
 TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
@@ -314,7 +273,7 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
     }
     part.runs[group].state = GroupRun::State::kQueued;
     const ReadyTask ready = job.DescribeReadyTask(part_index, group);
-    if (IsIsolated(part)) {
+    if (part.failures.NeedsIsolation()) {
       isolated_tasks_.insert(ready);
     } else {
       pool_.Enqueue(*job.plan->working_sets[group], ready);
@@ -391,22 +350,13 @@ void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
   job.completion.has_losing_attempts |= attempt.writes_result;
   EraseAttempt(task_id, /*is_finished=*/true);
   if (attempt.is_superseded) return;
-  const absl::Status status = FromErrorProto(result.trace().error());
-  const bool lost_inputs = !result.missing_task_ids().empty();
-  const ErrorClass error_class = lost_inputs ? ErrorClass::kTransient : ClassifyError(status);
-  ++(error_class == ErrorClass::kTransient ? part.transient_error_count
-                                           : part.doubtful_error_count);
-  if (error_class == ErrorClass::kPermanent ||
-      part.doubtful_error_count >= kMaxDoubtfulErrorCount) {
-    CompleteJob(job, status);
-    return;
-  }
-  part.last_failed_worker_id = attempt.worker->id;
+  const absl::StatusOr<Duration> delay =
+      part.failures.RecordError(FromErrorProto(result.trace().error()),
+                                !result.missing_task_ids().empty(), attempt.worker->id);
+  if (!delay.ok()) return CompleteJob(job, delay.status());
   ++retried_task_count_;
-  const uint32_t doubling_count =
-      std::min(part.transient_error_count + part.doubtful_error_count - 1, kMaxRetryDoublingCount);
   const uint64_t job_number = job.number;
-  RestartPart(job, attempt.part_index, kFirstRetryDelay * (1 << doubling_count));
+  RestartPart(job, attempt.part_index, *delay);
   // A per-batch task also reads the values of other parts.
   for (const uint64_t missing_id : result.missing_task_ids()) {
     const auto source = attempts_.find(missing_id);
@@ -436,8 +386,11 @@ void JobRunner::UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& tra
     working_set.chunk_s *= 1 + (ratio - 1) / working_set.sample_count;
   }
   pool_.costs().RecordCompute(planned_s, ratio * estimated_s);
-  pool_.costs().RecordDispatchDelay(ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -
-                                    measured_s - trace.queue_us() / 1e6);
+  // The remainder also has the time of other tasks in the same batch. A command and a report
+  // together take no longer than the read of an input.
+  const double remainder_s = ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -
+                             measured_s - trace.queue_us() / 1e6;
+  pool_.costs().RecordDispatchDelay(std::min(remainder_s, 2 * trace.fetch_us() / 1e6));
 }
 
 void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
@@ -487,13 +440,8 @@ void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer
 
 void JobRunner::RestartPart(Job& job, uint32_t part_index, Duration delay) {
   Part& part = job.parts[part_index];
-  if (++part.restart_count >= kMaxRestartCount) {
-    CompleteJob(job,
-                MakeError(ErrorCode::kAttemptsExhausted,
-                          fmt::format("part {} of the job failed {} times; check the cluster's "
-                                      "status and submit the job again",
-                                      part_index, kMaxRestartCount)));
-    return;
+  if (const absl::Status status = part.failures.RecordRestart(); !status.ok()) {
+    return CompleteJob(job, status);
   }
   StopPart(job, part_index, /*keeps_result_writer=*/true);
   if (std::exchange(part.is_finished, false)) {

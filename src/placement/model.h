@@ -18,6 +18,9 @@
 
 namespace keylease::placement {
 
+// A worker runs up to this many waiting tasks of one working set in one pass over the keys.
+inline constexpr uint32_t kMaxBatchTaskCount = 4;
+
 struct BoundPlan;
 struct Worker;
 struct WorkingSet;

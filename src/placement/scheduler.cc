@@ -26,8 +26,6 @@ using std::chrono::milliseconds;
 constexpr milliseconds kTickInterval(10);
 constexpr milliseconds kStallCheckInterval(50);
 constexpr std::chrono::minutes kPlanLifetime(10);
-// After a failover the workers attach one by one. Placing keys on the first would duplicate what
-// the others hold, so tasks wait until the attachments pause, but no longer than the limit.
 constexpr milliseconds kAttachPause(100);
 constexpr milliseconds kMaxAttachPeriod(1000);
 // A next generation is prefetched for the working sets with at least this many tasks per second.
@@ -56,6 +54,24 @@ const PolicyDescription* FindPolicy(std::string_view name) {
   return nullptr;
 }
 
+// After a failover the workers attach one by one. Placing keys on the first would duplicate what
+// the others hold, so tasks wait until the attachments pause, but no longer than a limit.
+struct AttachPeriod {
+  bool CheckEnded(TimePoint now) {
+    if (std::exchange(has_new_worker, false)) {
+      start_time = std::min(start_time, now);
+      end_time = std::min(now + kAttachPause, start_time + kMaxAttachPeriod);
+    }
+    has_ended |= now >= end_time;
+    return has_ended;
+  }
+
+  bool has_new_worker = false;
+  bool has_ended = false;
+  TimePoint start_time = TimePoint::max();
+  TimePoint end_time;
+};
+
 class CellScheduler final : public Scheduler {
  public:
   CellScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
@@ -71,7 +87,7 @@ class CellScheduler final : public Scheduler {
   void AttachWorker(const v1::WorkerHello& hello) override {
     DetachWorker(hello.name());
     runner_.HandleWorkerReturn(pool_.AddWorker(hello));
-    has_new_worker_ = true;
+    attach_period_.has_new_worker = true;
   }
 
   void DetachWorker(const std::string& name) override {
@@ -80,6 +96,7 @@ class CellScheduler final : public Scheduler {
     runner_.HandleWorkerLoss(*worker);
     stall_detector_.ForgetWorker(*worker);
     pool_.RemoveWorker(*worker);
+    if (pool_.workers().empty()) attach_period_ = {};
   }
 
   void SetWorkerDraining(const std::string& name, bool is_draining) override {
@@ -104,6 +121,7 @@ class CellScheduler final : public Scheduler {
                               uint64_t record_count) const override {
     KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, record_count));
     KL_RETURN_IF_ERROR(CheckLargestSliceFits(plan));
+    KL_RETURN_IF_ERROR(CheckWorkspaceFits(plan));
     return ledger_.CheckAdmission(tenant, pool_.thread_count());
   }
 
@@ -143,7 +161,7 @@ class CellScheduler final : public Scheduler {
 
   SchedulerOutput Advance(TimePoint now) override {
     TimePoint wake_time = runner_.ResumeDelayedParts(now);
-    if (!pool_.workers().empty() && HasPoolSettled(now)) {
+    if (!pool_.workers().empty() && attach_period_.CheckEnded(now)) {
       const bool is_tick = now >= tick_time_ + kTickInterval;
       if (is_tick) RunPeriodicChecks(now);
       StartNewWork(now);
@@ -157,7 +175,8 @@ class CellScheduler final : public Scheduler {
       }
     }
     if (!pool_.workers().empty() && HasPendingWork()) {
-      wake_time = std::min(wake_time, (is_pool_settled_ ? tick_time_ : now) + kTickInterval);
+      wake_time =
+          std::min(wake_time, (attach_period_.has_ended ? tick_time_ : now) + kTickInterval);
     }
     return {pool_.TakeCommands(), runner_.TakeCompletions(), wake_time};
   }
@@ -188,20 +207,23 @@ class CellScheduler final : public Scheduler {
                     FormatByteSize(pool_.max_key_budget_bytes())));
   }
 
+  absl::Status CheckWorkspaceFits(const v1::Plan& plan) const {
+    const uint64_t budget_bytes = pool_.max_task_workspace_bytes();
+    for (const v1::Stage& stage : plan.stages()) {
+      if (budget_bytes == 0 || stage.workspace_bytes() <= budget_bytes) continue;
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("node {} of circuit {} needs {} of workspace, and a worker has at most {}; "
+                      "use a smaller parameter set or ask for larger workers",
+                      QuoteText(stage.name()), QuoteText(plan.circuit_name()),
+                      FormatByteSize(stage.workspace_bytes()), FormatByteSize(budget_bytes)));
+    }
+    return absl::OkStatus();
+  }
+
   bool HasPendingWork() const {
     return !pool_.backlog().empty() || pool_.HasLoads() || !runner_.attempts().empty() ||
            !runner_.isolated_tasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
-  }
-
-  bool HasPoolSettled(TimePoint now) {
-    if (is_pool_settled_) return true;
-    if (std::exchange(has_new_worker_, false)) {
-      first_attach_time_ = std::min(first_attach_time_, now);
-      last_attach_time_ = now;
-    }
-    is_pool_settled_ =
-        now >= std::min(last_attach_time_ + kAttachPause, first_attach_time_ + kMaxAttachPeriod);
-    return is_pool_settled_;
   }
 
   void RunPeriodicChecks(TimePoint now) {
@@ -333,10 +355,7 @@ class CellScheduler final : public Scheduler {
   // The plans of the jobs that this Advance started, whose later groups are to be prefetched.
   std::vector<BoundPlan*> started_plans_;
 
-  bool has_new_worker_ = false;
-  bool is_pool_settled_ = false;
-  TimePoint first_attach_time_ = TimePoint::max();
-  TimePoint last_attach_time_;
+  AttachPeriod attach_period_;
   TimePoint tick_time_;
   TimePoint stall_check_time_;
   TimePoint plan_expiry_time_;

@@ -8,7 +8,7 @@ namespace keylease::placement {
 namespace {
 
 // Work is late once it has taken this multiple of its estimate.
-constexpr double kLatenessFactor = 4;
+constexpr double kLatenessFactor = 3;
 // Storing a result waits for two disks, whose delays say nothing about the worker.
 constexpr double kStoreDelayFactor = 4;
 // A task this many times later than a stall would need is hedged even on a worker that progresses.
@@ -49,8 +49,9 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
     if (attempt.state == Attempt::State::kKeepingValues) continue;
     Worker& worker = *attempt.worker;
     const double delay_factor = attempt.state == Attempt::State::kStoring ? kStoreDelayFactor : 1;
-    const double limit_s = tuning_.hedge_delay_s * delay_factor +
-                           kLatenessFactor * (longest_s[&worker] + worker.loading_s);
+    const double batch_s = std::min(worker.open_s, kMaxBatchTaskCount * longest_s[&worker]);
+    const double limit_s =
+        tuning_.hedge_delay_s * delay_factor + kLatenessFactor * (batch_s + worker.loading_s);
     const TimePoint progress_time = histories_[worker.id].progress_time;
     if (ToSeconds(now - std::max(attempt.dispatch_time, progress_time)) > limit_s) {
       TryStall(worker, now);

@@ -59,6 +59,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"stage_splitting", MakeSetter(tuning.stage_splitting)},
       {"parallel_stages", MakeSetter(tuning.parallel_stages)},
       {"fetch_overlap", MakeSetter(tuning.fetch_overlap)},
+      {"batching", MakeSetter(tuning.batching)},
       {"fair_queueing", MakeSetter(tuning.fair_queueing)},
       {"short_tasks_first", MakeSetter(tuning.short_tasks_first)},
       {"hedging", MakeSetter(tuning.hedging)},

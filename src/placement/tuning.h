@@ -42,6 +42,8 @@ struct Tuning {
   bool parallel_stages = true;
   // A stage computes while the keys of later stages are still arriving.
   bool fetch_overlap = true;
+  // Waiting tasks of one working set go to a worker together, which then reads each key once.
+  bool batching = true;
   // A tenant's backlog delays only its own tasks.
   bool fair_queueing = true;
   // A short task overtakes a long one that arrived shortly before it.
@@ -74,10 +76,10 @@ struct Tuning {
   // `bounded-hash`: a worker is full at this multiple of the mean backlog...
   double hash_load_factor = 1.25;
   // ...but never below this backlog.
-  double hash_min_backlog_s = 0.1;
+  double hash_min_backlog_s = 0.05;
   // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
   // has at least this many.
-  double pinned_worker_factor = 2;
+  double pinned_worker_factor = 1;
 };
 
 // Returns the defaults of the baseline policies, which know nothing of schedules but share fair

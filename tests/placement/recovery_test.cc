@@ -1,5 +1,4 @@
 // Retries, lost intermediates, hedging and the limits on attempts.
-#include <fmt/format.h>
 
 #include "tests/placement/scheduler_fixture.h"
 
@@ -136,6 +135,16 @@ TEST_F(RecoveryTest, TheFirstResultOfAHedgedTaskWins) {
     EXPECT_TRUE(completions_[0].has_losing_attempts);
     EXPECT_THAT(commands_[loser.worker].cancelled_task_ids(), Contains(loser.task.task_id()));
   }
+}
+
+TEST_F(RecoveryTest, ATaskThatIsFarSlowerThanItsEstimateStillFinishes) {
+  const SimulatedTenant tenant = MakeTestTenant(
+      "batch", {MakeTestPlan({{.cost_s = 0.01}, {.cost_s = 0, .is_per_batch = true}})});
+  const SimulationOptions options{.worker_count = 2,
+                                  .key_budget_bytes = GetWholeKeyBytes(10),
+                                  .costs = {.compute_factor = 1000},
+                                  .drain_s = 600};
+  EXPECT_LT(Simulate({tenant}, {SimulatedEvent()}, options).value().latencies_s[0], 60);
 }
 
 TEST_F(RecoveryTest, DoesNotHedgeWhenSwitchedOff) {

@@ -94,6 +94,16 @@ TEST_F(SchedulerTest, MergesTheStagesWhoseKeysOneWorkerHolds) {
   EXPECT_THAT(TakeOnlyTask().task.stages(), ElementsAre(0, 1));
 }
 
+TEST_F(SchedulerTest, BindsLateAndSendsWaitingTasksInBatches) {
+  const SimulatedTenant slow = MakeTestTenant("slow", {MakeTestPlan({{.cost_s = 1}})});
+  for (const auto& [batching, expected_count] : {std::pair("off", 2), {"on", 4}}) {
+    CreateScheduler({.tuning = {{"batching", batching}}});
+    AttachWorker("a", 100, slow, 0, 1);
+    AddJob(slow, "job", 100);
+    EXPECT_THAT(AdvanceBy(0.2), SizeIs(expected_count));
+  }
+}
+
 TEST_F(SchedulerTest, PrefetchesALaterStageOnAnotherWorker) {
   AttachWorker("a");
   AttachWorker("b");

@@ -33,6 +33,7 @@ class SchedulePolicy final : public Policy {
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
+    if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = ChooseLoader(working_set, now).worker;
       if (worker != nullptr) DemoteVictims(*worker, working_set, now);
@@ -78,6 +79,11 @@ class SchedulePolicy final : public Policy {
   struct Placement {
     Worker* worker = nullptr;
     double cost_s = std::numeric_limits<double>::infinity();
+  };
+
+  struct Batch {
+    uint64_t worker_id = 0;
+    uint32_t task_count = 0;
   };
 
   struct CachedForecast {
@@ -130,6 +136,24 @@ class SchedulePolicy final : public Policy {
       if (cost_s < best.cost_s) best = {worker, cost_s};
     }
     return best.worker;
+  }
+
+  // Returns the worker that has just been given the previous task of the queue, unless `holder` has
+  // an idle thread.
+  Worker* ExtendBatch(const WorkingSet& working_set, Worker* holder, TimePoint now) {
+    if (std::exchange(batch_time_, now) != now) batches_.clear();
+    Batch& batch = batches_[working_set.id];
+    const std::vector<Worker*>& holders = working_set.holders;
+    const auto previous = std::find_if(holders.begin(), holders.end(), [&](const Worker* worker) {
+      return worker->id == batch.worker_id && worker->IsAvailable();
+    });
+    if (previous != holders.end() && batch.task_count < kMaxBatchTaskCount &&
+        (holder == nullptr || !holder->IsIdle())) {
+      ++batch.task_count;
+      return *previous;
+    }
+    batch = holder == nullptr ? Batch() : Batch{holder->id, 1};
+    return holder;
   }
 
   double GetEncodeSeconds(const Worker& worker, const WorkingSet& working_set) const {
@@ -264,6 +288,9 @@ class SchedulePolicy final : public Policy {
   absl::flat_hash_map<uint64_t, CachedForecast> forecasts_;
   uint64_t membership_version_ = 0;
   size_t scan_offset_ = 0;
+  // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
+  absl::flat_hash_map<uint64_t, Batch> batches_;
+  TimePoint batch_time_;
   // Moving averages over the dispatched tasks.
   double mean_rank_ = 0;
   double mean_start_s_ = 0;

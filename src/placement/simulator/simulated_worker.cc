@@ -341,6 +341,7 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   v1::TaskResult result;
   result.set_task_id(task.task_id());
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
+  result.mutable_trace()->set_fetch_us(environment_.costs.read_delay_s * 1e6);
   result.mutable_trace()->set_queue_us(
       std::max(0.0, ToSeconds(environment_.events.now() - operation->ready_time) -
                         operation->compute_s) *

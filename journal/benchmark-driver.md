@@ -43,7 +43,7 @@ that other programs use.
 
 **Partitions are pauses.** A real partition between processes on one machine needs root and network
 namespaces. A paused coordinator looks the same to its peers, which is what decides latency. It does not
-test what a cut-off leader does meanwhile; the fault tests cover that.
+test what a cut-off leader does meanwhile.
 
 ## Mistakes
 

@@ -58,12 +58,19 @@ void JobTracker::Submit(const Event& event, std::function<void()> on_accepted) {
               .on_accepted = std::move(on_accepted)};
   job.charged_bytes = job.batch->byte_count;
   std::unique_lock lock(mutex_);
-  job_closed_.wait(lock, [this] { return open_bytes_ < kMaxOpenBytes; });
+  const bool is_dropped =
+      event.tenant_index < target_.first_tenant_index && open_bytes_ > kMaxOpenBytes / 2;
+  job_closed_.wait(lock, [&] { return is_dropped || open_bytes_ < kMaxOpenBytes; });
   open_bytes_ += job.charged_bytes;
   job.sample.submit_s = clock_.GetSeconds();
   const JobHandle handle = open_jobs_.insert(open_jobs_.end(), std::move(job));
   lock.unlock();
-  SendJob(handle);
+  if (!is_dropped) return SendJob(handle);
+  CloseJob(handle, JobOutcome::kRefused,
+           MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the driver dropped a noisy tenant's job, because the open jobs "
+                                 "hold more than {} bytes",
+                                 kMaxOpenBytes / 2)));
 }
 
 void JobTracker::SendJob(JobHandle job) {

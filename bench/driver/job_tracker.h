@@ -30,8 +30,9 @@ class JobTracker {
   absl::Status Connect();
 
   // Starts the job, whose latency counts from `event.time_s`. Blocks only while the open jobs hold
-  // more than 4 GiB. A job that a new generation invalidates is resubmitted. `on_accepted` is
-  // optional, and runs at the latest when the job ends.
+  // more than 4 GiB. So that a noisy tenant cannot block the others, its jobs are dropped above 2
+  // GiB. A job that a new generation invalidates is resubmitted. `on_accepted` is optional, and
+  // runs at the latest when the job ends.
   void Submit(const Event& event, std::function<void()> on_accepted = {});
 
   size_t CountClosedJobs() const;

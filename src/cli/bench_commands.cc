@@ -1,5 +1,6 @@
 // `keylease bench run|replay|scenarios`.
-#include <fmt/format.h>
+#include <algorithm>
+#include <cmath>
 
 #include "bench/driver/benchmark.h"
 #include "bench/workload/scenario.h"
@@ -29,9 +30,10 @@ struct BenchOptions {
 
 struct NoOptions {};
 
-// The limit is 10 s at `full` and shrinks with the ring degree, to no less than 0.6 s.
+// The limit is 10 s at `full` and shrinks with the ring degree, in tenths of a second, to no less
+// than 0.6 s.
 double GetDefaultLatencyLimit(const ckks::Parameters& parameters) {
-  return std::max(0.6, 10.0 * parameters.GetRingDegree() / 32768);
+  return std::max(0.6, std::floor(100.0 * parameters.GetRingDegree() / 32768) / 10);
 }
 
 absl::StatusOr<v1::Scenario> ResolveScenario(const BenchOptions& options) {

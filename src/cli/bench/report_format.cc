@@ -24,7 +24,8 @@ std::string FormatCounts(const Json& report) {
   for (const std::string name : {"submitted", "verified", "wrong", "failed", "refused"}) {
     counts.push_back(fmt::format("{} {}", report[name + "_count"].get<uint64_t>(), name));
   }
-  return fmt::format("{}", fmt::join(counts, ", "));
+  return fmt::format("{}{}", fmt::join(counts, ", "),
+                     report["stopped_early"] ? " (stopped early, cancelling the open jobs)" : "");
 }
 
 std::string FormatCoreTimes(const Json& report) {

@@ -5,7 +5,7 @@ BUILD_DIRECTORY ?= build
 JOBS ?= $(shell scripts/count_build_jobs.sh)
 CMAKE_OPTIONS ?=
 
-.PHONY: all demo test build-tests lint sanitize package clean
+.PHONY: all demo test build-tests fault-check broken-builds lint sanitize package clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -23,6 +23,13 @@ build-tests:
 # A live-cluster test runs a dozen processes, so each test gets four cores.
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($$(nproc) + 3) / 4 ))
+
+# See docs/guarantees.md.
+fault-check: build-tests
+	PYTHONPATH=tests/faults python3 -m fault_check run --programs $(BUILD_DIRECTORY)/bin
+
+broken-builds: build-tests
+	PYTHONPATH=tests/faults python3 -m fault_check break
 
 lint: build-tests
 	scripts/lint.sh $(BUILD_DIRECTORY)

@@ -11,7 +11,7 @@ build_packages=(
 )
 test_packages=(
   clang clang-format clang-tidy git iproute2 libbenchmark-dev libclang-rt-14-dev libgmock-dev
-  libgtest-dev librapidcheck-dev nftables python3-dev python3-venv
+  libgtest-dev librapidcheck-dev nftables patch python3-dev python3-venv
 )
 
 packages=("${build_packages[@]}")

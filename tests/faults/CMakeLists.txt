@@ -1,0 +1,18 @@
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+add_subdirectory(client)
+
+# Preloaded into a node, so it must not need a sanitizer's runtime.
+add_library(keylease_clock_skew MODULE clock_skew.cc)
+set_target_properties(keylease_clock_skew PROPERTIES
+  COMPILE_OPTIONS "" LINK_OPTIONS "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+keylease_set_target_options(keylease_clock_skew)
+
+add_custom_target(fault_check_programs)
+add_dependencies(fault_check_programs keylease keyleased keylease_fault_client keylease_clock_skew)
+
+# A sanitizer's shadow memory is part of the resident set, and too large to search.
+add_test(NAME faults.ShortRunKeepsEveryPromise
+  COMMAND Python3::Interpreter -m fault_check run --profile short
+          --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} $<$<BOOL:${KEYLEASE_SANITIZER}>:--sanitized>
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(faults.ShortRunKeepsEveryPromise PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800)

@@ -1,0 +1,39 @@
+// The circuits of the fault check, with cleartext arithmetic that shares no code with the compiler.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <random>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace keylease::faults {
+
+using Random = std::mt19937_64;
+
+inline constexpr double kMaxError = 0.001;
+
+// Returns an integer in [min, max].
+size_t DrawInteger(Random& random, size_t min, size_t max);
+// Returns numbers in [-1, 1].
+std::vector<double> DrawValues(Random& random, size_t count);
+
+// Every input has `input_length` elements in [-1, 1].
+struct Circuit {
+  std::string name;
+  std::string json;
+  std::vector<std::string> input_names;
+  size_t input_length = 0;
+  // Maps one record, with its inputs concatenated, to its output row.
+  std::function<std::vector<double>(std::span<const double>)> evaluate_record;
+};
+
+Circuit GenerateRiskScore(Random& random);
+Circuit GenerateMatrixProduct(Random& random);
+Circuit GenerateRollingSum(Random& random, size_t length);
+Circuit GenerateDeepNetwork(Random& random, size_t width);
+// The element-wise product of two inputs.
+Circuit MakeElementProduct();
+
+}  // namespace keylease::faults

@@ -1,0 +1,193 @@
+#include "tests/faults/client/key_patterns.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "absl/strings/escaping.h"
+#include "ckks/resident_key.h"
+#include "client/client.h"
+#include "client/key_generator.h"
+#include "common/digest.h"
+#include "deployment/cluster_client.h"
+#include "store/quorum_client.h"
+#include "tests/faults/client/history.h"
+
+namespace keylease::faults {
+namespace {
+
+namespace fs = std::filesystem;
+
+// 64 ternary coefficients have about 100 bits of entropy, so a match is no coincidence.
+constexpr size_t kCoefficientCount = 64;
+constexpr size_t kResidueCount = 8;
+
+struct StoredSecret {
+  v1::GenerationIdentity identity;
+  client::SecretSeed seed;
+};
+
+// Includes the secrets of uploads that lost or were interrupted.
+std::vector<StoredSecret> LoadSecrets(const fs::path& home_directory,
+                                      const v1::GenerationIdentity& current_identity) {
+  std::vector<StoredSecret> secrets;
+  for (const auto& entry : fs::directory_iterator(home_directory / "secrets")) {
+    // The name is generation-NUMBER-IDENTIFIER.key.
+    const std::string name = entry.path().stem();
+    if (entry.path().extension() != ".key") continue;
+    v1::GenerationIdentity identity = current_identity;
+    identity.set_generation(std::stoull(name.substr(name.find('-') + 1)));
+    identity.set_secret_key_id(absl::HexStringToBytes(name.substr(name.rfind('-') + 1)));
+    secrets.push_back(
+        {identity, RequireValue(client::Keyring(home_directory).LoadGeneration(identity))});
+  }
+  return secrets;
+}
+
+v1::Manifest FetchManifest(const fs::path& home_directory) {
+  return RequireValue(RequireValue(client::Client::Open(home_directory))->keys().GetManifest());
+}
+
+// Concatenates the low `bit_count` bits of each value, least significant first.
+template <typename Values>
+std::string PackValues(const Values& values, size_t value_count, size_t bit_count) {
+  std::string bytes(value_count * bit_count / 8, '\0');
+  for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
+    const auto value = static_cast<uint64_t>(values[bit / bit_count]);
+    bytes[bit / 8] |= static_cast<char>((value >> bit % bit_count & 1) << bit % 8);
+  }
+  return bytes;
+}
+
+void AddSecretPatterns(const std::shared_ptr<const ckks::Context>& context,
+                       const StoredSecret& stored, std::vector<Pattern>& patterns) {
+  const auto add_form = [&](std::string_view form, std::string bytes) {
+    patterns.push_back({fmt::format("{} of {} generation {}", form, stored.identity.tenant(),
+                                    stored.identity.generation()),
+                        std::move(bytes)});
+  };
+  patterns.push_back({"secret_key_id", stored.seed.secret_key_id});
+  const std::string seed(stored.seed.bytes.begin(), stored.seed.bytes.end());
+  add_form("seed", seed);
+  add_form("hexadecimal seed", EncodeHex(seed));
+  for (size_t offset = 0; offset < 3; ++offset) {
+    add_form("Base64 seed", absl::Base64Escape(seed.substr(offset, 30)));
+  }
+  const client::SecretKey secret(context, stored.seed);
+  const ckks::Polynomial& polynomial = secret.GetPolynomial();
+  const std::vector<int64_t> coefficients = ckks::GetCenteredCoefficients(*context, polynomial, 0);
+  for (const size_t bit_count : {8, 32, 64}) {
+    add_form("coefficients", PackValues(coefficients, kCoefficientCount, bit_count));
+  }
+  for (size_t limb_index = 0; limb_index < polynomial.GetTotalLimbCount(); ++limb_index) {
+    const uint64_t prime = context->GetParameters().GetPrime(limb_index, polynomial.GetLimbCount());
+    const auto limb = polynomial.GetLimb(limb_index);
+    add_form("NTT form", PackValues(limb, kResidueCount, 64));
+    add_form("bit-packed NTT form", PackValues(limb, kResidueCount, std::bit_width(prime)));
+    if (limb_index > 0) continue;
+    std::vector<uint64_t> residues(kCoefficientCount);
+    for (size_t i = 0; i < residues.size(); ++i) residues[i] = (prime + coefficients[i]) % prime;
+    add_form("coefficient residues", PackValues(residues, kCoefficientCount, 64));
+  }
+}
+
+std::unique_ptr<store::StoreClient> OpenStores(const fs::path& cluster_directory) {
+  const auto cluster = RequireValue(deployment::ClusterClient::Open(cluster_directory));
+  // Stores accept only the servers' certificates.
+  const fs::path node_directory =
+      cluster->directory()
+          .GetConfigPath(cluster->directory().GetNodes(Role::kGateway).front().name())
+          .parent_path();
+  v1::TlsFiles files;
+  files.set_authority_certificate(node_directory / "authority.pem");
+  files.set_identity(node_directory / "identity.pem");
+  auto stores = RequireValue(store::CreateStoreClient(files));
+  const v1::CellRecord cell = RequireValue(cluster->GetCell()).cell();
+  stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+  return stores;
+}
+
+StoredSecret ChooseSubstituteSecret(const SubstitutionOptions& options,
+                                    const v1::GenerationIdentity& identity) {
+  if (options.mismatch == "tenant") {
+    StoredSecret secret = {identity, client::SecretSeed::Generate()};
+    secret.identity.set_tenant(std::string(identity.tenant().size(), 'x'));
+    secret.identity.set_secret_key_id(secret.seed.secret_key_id);
+    return secret;
+  }
+  const uint64_t generation = identity.generation() - (options.mismatch == "generation" ? 1 : 0);
+  for (const StoredSecret& secret : LoadSecrets(options.home_directory, identity)) {
+    if (secret.identity.generation() == generation) return secret;
+  }
+  throw std::runtime_error(fmt::format("the keyring has no generation {}", generation));
+}
+
+// Returns the limbs of a key as a worker holds them.
+std::vector<std::string> ListResidentLimbs(const std::shared_ptr<const ckks::Context>& context,
+                                           const v1::GenerationIdentity& identity,
+                                           const ckks::SerializedKey& key) {
+  const auto resident =
+      RequireValue(ckks::ResidentKey::Load(context, identity, key.entry, key.bytes));
+  const ckks::BoundKey bound =
+      RequireValue(resident->Bind(identity, key.entry.key_digest(), key.entry.slice()));
+  const size_t limb_count = key.entry.slice().limb_count();
+  std::vector<std::string> limbs;
+  for (size_t digit_index = 0; digit_index < limb_count; ++digit_index) {
+    for (size_t limb_index = 0; limb_index <= limb_count; ++limb_index) {
+      for (const size_t half_index : {0, 1}) {
+        limbs.emplace_back(reinterpret_cast<const char*>(
+                               bound.GetLimb(digit_index, limb_index, limb_count, half_index)),
+                           context->GetParameters().GetPackedLimbBytes(limb_index, limb_count));
+      }
+    }
+  }
+  return limbs;
+}
+
+}  // namespace
+
+std::vector<Pattern> ListSecretPatterns(const fs::path& homes_directory) {
+  std::vector<Pattern> patterns;
+  for (const auto& home : fs::directory_iterator(homes_directory)) {
+    const v1::Manifest manifest = FetchManifest(home.path());
+    const auto context = RequireValue(ckks::Context::FromProto(manifest.parameters()));
+    for (const StoredSecret& secret : LoadSecrets(home.path(), manifest.identity())) {
+      AddSecretPatterns(context, secret, patterns);
+    }
+  }
+  return patterns;
+}
+
+std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options) {
+  const v1::Manifest manifest = FetchManifest(options.home_directory);
+  const auto context = RequireValue(ckks::Context::FromProto(manifest.parameters()));
+  const auto stores = OpenStores(options.cluster_directory);
+  const StoredSecret stored_secret = ChooseSubstituteSecret(options, manifest.identity());
+  const client::SecretKey secret(context, stored_secret.seed);
+  std::vector<Pattern> patterns;
+  for (const v1::ManifestEntry& entry : manifest.keys()) {
+    v1::KeySlice slice = entry.slice();
+    if (slice.role() != v1::KEY_ROLE_ROTATION) continue;
+    if (options.mismatch == "step") {
+      const int64_t steps =
+          RequireValue(context->GetParameters().GetRotationSteps(slice.galois_element()));
+      slice.set_galois_element(context->GetParameters().GetGaloisElement(steps == 1 ? 2 : 1));
+    }
+    const ckks::SerializedKey key = {RequireValue(stores->Get(entry.object())), entry};
+    const ckks::SerializedKey substitute =
+        RequireValue(client::GenerateKey(secret, stored_secret.identity, slice));
+    // The header is substituted too if it has the same size.
+    const bool has_same_size = substitute.bytes.size() == key.bytes.size();
+    patterns.push_back(
+        {"stored", key.bytes.substr(has_same_size ? 0 : entry.header_size()),
+         substitute.bytes.substr(has_same_size ? 0 : substitute.entry.header_size())});
+    const auto limbs = ListResidentLimbs(context, manifest.identity(), key);
+    const auto substitute_limbs = ListResidentLimbs(context, stored_secret.identity, substitute);
+    for (size_t index = 0; index < limbs.size(); ++index) {
+      patterns.push_back({"resident", limbs[index], substitute_limbs[index]});
+    }
+  }
+  return patterns;
+}
+
+}  // namespace keylease::faults

@@ -1,0 +1,227 @@
+#include "tests/faults/client/load.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <future>
+
+#include "client/parallel.h"
+#include "common/interruptible_sleep.h"
+#include "deployment/tenants.h"
+
+namespace keylease::faults {
+namespace {
+
+constexpr size_t kTenantCount = 8;
+constexpr size_t kClientThreadCount = 32;
+constexpr double kZipfExponent = 1.1;
+constexpr double kArchivalTimeoutSeconds = 180;
+// In the order of MakeTrafficCircuits.
+constexpr std::array kCircuitWeights = {43, 24, 19, 10, 4};
+
+std::string GetTrafficTenantName(size_t index) { return fmt::format("tenant-{}", index); }
+
+std::vector<Circuit> MakeTrafficCircuits(Random& random, size_t slot_count) {
+  return {GenerateRiskScore(random), GenerateMatrixProduct(random),
+          GenerateRollingSum(random, slot_count), GenerateDeepNetwork(random, slot_count),
+          MakeElementProduct()};
+}
+
+bool DrawEvent(Random& random, double probability) {
+  return std::bernoulli_distribution(probability)(random);
+}
+
+void VisitIndexes(size_t index_count, const std::function<void(size_t)>& visit) {
+  RequireOk(client::RunInParallel(index_count, kClientThreadCount, [&](size_t index) {
+    visit(index);
+    return absl::OkStatus();
+  }));
+}
+
+std::chrono::milliseconds DrawDelay(Random& random, double mean_seconds) {
+  const double seconds = std::exponential_distribution(1 / mean_seconds)(random);
+  return std::chrono::milliseconds(std::lround(1000 * seconds));
+}
+
+}  // namespace
+
+Load::Load(LoadOptions options)
+    : options_(std::move(options)),
+      cluster_(RequireValue(deployment::ClusterClient::Open(options_.cluster_directory))),
+      history_(options_.output_directory / "history.jsonl") {
+  CreateTenants();
+  for (size_t index = 0; index < kClientThreadCount; ++index) {
+    traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunClient(stop); });
+  }
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunRegenerations(stop); });
+}
+
+void Load::CreateTenants() {
+  struct Definition {
+    std::string name;
+    std::string parameters_name;
+    std::vector<Circuit> circuits;
+  };
+  Random random = MakeRandom();
+  std::vector<Definition> definitions = {
+      {"draining", "model-256", MakeTrafficCircuits(random, 128)},
+      {"substituted", "model-2048", {GenerateMatrixProduct(random), MakeElementProduct()}},
+      {"oversized", "model-4096", {GenerateDeepNetwork(random, 256)}}};
+  for (size_t index = 0; index < kTenantCount; ++index) {
+    const size_t ring_degree = index % 2 == 0 ? 256 : 512;
+    definitions.push_back({GetTrafficTenantName(index), fmt::format("model-{}", ring_degree),
+                           MakeTrafficCircuits(random, ring_degree / 2)});
+  }
+  for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
+  VisitIndexes(definitions.size(), [&](size_t index) {
+    Definition& definition = definitions[index];
+    const auto home_directory = options_.output_directory / "homes" / definition.name;
+    RequireValue(deployment::CreateTenant(*cluster_, definition.name, home_directory));
+    tenants_.at(definition.name) = std::make_unique<RecordedTenant>(
+        home_directory, definition.parameters_name, std::move(definition.circuits), history_);
+  });
+}
+
+RecordedTenant& Load::DrawTenant(Random& random) {
+  std::discrete_distribution<size_t> distribution(
+      kTenantCount, 0.5, kTenantCount + 0.5,
+      [](double rank) { return std::pow(rank, -kZipfExponent); });
+  return GetTenant(GetTrafficTenantName(distribution(random)));
+}
+
+void Load::RunClient(const std::stop_token& stop) {
+  Random random = MakeRandom();
+  while (!stop.stop_requested()) {
+    const auto next_start = std::chrono::steady_clock::now() +
+                            DrawDelay(random, kClientThreadCount / options_.jobs_per_second);
+    RunJob(random);
+    if (DrawEvent(random, 0.03)) RetryRetainedBatch(random);
+    SleepUnlessStopped(next_start - std::chrono::steady_clock::now(), stop);
+  }
+}
+
+void Load::RunJob(Random& random) {
+  RecordedTenant& tenant = DrawTenant(random);
+  std::discrete_distribution<size_t> circuit_indexes(kCircuitWeights.begin(),
+                                                     kCircuitWeights.end());
+  const Circuit& circuit = tenant.GetCircuits()[circuit_indexes(random)];
+  const bool has_several_parts = circuit.name == "element_product" && DrawEvent(random, 0.01);
+  const Submission submission = tenant.Encrypt(circuit, random, {has_several_parts});
+  Job& job = *submission.job;
+
+  std::future<bool> concurrent_retry;
+  if (DrawEvent(random, 0.02)) {
+    concurrent_retry = std::async(std::launch::async, [&] { return tenant.Submit(submission); });
+  }
+  const bool is_accepted = tenant.Submit(submission, DrawEvent(random, 0.5) ? 2000 : 0);
+  if (!has_several_parts && DrawEvent(random, 0.05)) {
+    const std::lock_guard lock(mutex_);
+    retained_submissions_.push_back(submission);
+  }
+  if (!is_accepted) return;
+  ++accepted_count_;
+  if (DrawEvent(random, 0.04)) tenant.Cancel(job);
+  if (DrawEvent(random, 0.02)) tenant.Delete(job);
+  if (!job.is_settled || DrawEvent(random, 0.1)) tenant.WaitForOutcome(job);
+  if (RecordedTenant& other = DrawTenant(random); &other != &tenant && DrawEvent(random, 0.01)) {
+    other.ReadForeignJob(job);
+  }
+  if (DrawEvent(random, 0.1)) tenant.Delete(job);
+}
+
+void Load::RetryRetainedBatch(Random& random) {
+  std::unique_lock lock(mutex_);
+  if (retained_submissions_.empty()) return;
+  const Submission submission =
+      retained_submissions_[DrawInteger(random, 0, retained_submissions_.size() - 1)];
+  lock.unlock();
+  RecordedTenant& tenant = GetTenant(submission.job->header.identity().tenant());
+  if (tenant.Submit(submission)) tenant.WaitForOutcome(*submission.job);
+  if (DrawEvent(random, 0.2)) tenant.Delete(*submission.job);
+}
+
+void Load::RunRegenerations(const std::stop_token& stop) {
+  Random random = MakeRandom();
+  while (SleepUnlessStopped(DrawDelay(random, 6), stop)) {
+    RecordedTenant& tenant = DrawTenant(random);
+    std::jthread concurrent_regeneration;
+    if (DrawEvent(random, 0.2)) {
+      concurrent_regeneration = std::jthread([&] { tenant.GenerateKeys(/*immediate=*/true); });
+    }
+    RegenerateKeys(tenant.GetName(), DrawEvent(random, 0.5));
+  }
+}
+
+void Load::SubmitJobs(const std::string& tenant_name, const std::string& circuit_name,
+                      size_t job_count, BatchOptions options) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  VisitIndexes(job_count, [&](size_t) {
+    Random random = MakeRandom();
+    accepted_count_ +=
+        tenant.Submit(tenant.Encrypt(tenant.FindCircuit(circuit_name), random, options));
+  });
+}
+
+void Load::WaitForJobs(const std::string& tenant_name) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  const auto jobs = tenant.GetJobs();
+  VisitIndexes(jobs.size(), [&](size_t index) {
+    if (!jobs[index]->is_settled) tenant.WaitForOutcome(*jobs[index]);
+  });
+}
+
+void Load::RegenerateKeys(const std::string& tenant_name, bool immediate) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  Random random = MakeRandom();
+  const Circuit& circuit = tenant.FindCircuit("element_product");
+  const Submission stale_submission = tenant.Encrypt(circuit, random);
+  const std::optional<uint64_t> generation = tenant.GenerateKeys(immediate);
+  if (!generation) return;
+
+  std::vector<std::shared_ptr<Job>> old_jobs = tenant.GetJobs();
+  std::erase_if(old_jobs, [&](const auto& job) {
+    return job->is_settled || job->header.identity().generation() >= *generation;
+  });
+  VisitIndexes(old_jobs.size(), [&](size_t index) { tenant.Read(*old_jobs[index], "read"); });
+  tenant.Submit(stale_submission);
+  tenant.RefreshPlans();
+  Submission mixed_submission = tenant.Encrypt(circuit, random);
+  RecordedTenant::MixGenerations(stale_submission, mixed_submission);
+  tenant.Submit(mixed_submission);
+}
+
+void Load::WaitUntilArchived() {
+  Json event = History::BeginEvent("wait_until_archived", "");
+  const double deadline = GetMonotonicSeconds() + kArchivalTimeoutSeconds;
+  absl::StatusOr<v1::GetCellResponse> cell;
+  do {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    cell = cluster_->GetCell();
+  } while ((!cell.ok() || cell->recent_job_count() > 0) && GetMonotonicSeconds() < deadline);
+  History::EndEvent(event, cell.status());
+  if (cell.ok()) event["recent_job_count"] = cell->recent_job_count();
+  history_.AppendEvent(event);
+}
+
+void Load::AuditJobs() {
+  for (std::jthread& thread : traffic_threads_) thread.request_stop();
+  traffic_threads_.clear();
+  WaitUntilArchived();
+  VisitIndexes(retained_submissions_.size(), [&](size_t index) {
+    const Submission& submission = retained_submissions_[index];
+    GetTenant(submission.job->header.identity().tenant()).Submit(submission);
+  });
+  Random random = MakeRandom();
+  for (const auto& entry : tenants_) {
+    RecordedTenant& tenant = *entry.second;
+    tenant.RefreshPlans();
+    for (const Circuit& circuit : tenant.GetCircuits()) {
+      tenant.Submit(tenant.Encrypt(circuit, random));
+    }
+    const auto jobs = tenant.GetJobs();
+    VisitIndexes(jobs.size(), [&](size_t index) { tenant.WaitForOutcome(*jobs[index], "audit"); });
+    tenant.ListJobs();
+  }
+}
+
+}  // namespace keylease::faults

@@ -1,0 +1,70 @@
+// Background traffic, directed steps and the final audit, against any running cluster.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "deployment/cluster_client.h"
+#include "tests/faults/client/recorded_tenant.h"
+
+namespace keylease::faults {
+
+struct LoadOptions {
+  std::filesystem::path cluster_directory;
+  // Receives history.jsonl and the tenants' home directories, homes/NAME.
+  std::filesystem::path output_directory;
+  uint64_t seed = 1;
+  // An upper limit: a client thread has one job in flight.
+  double jobs_per_second = 100;
+};
+
+// Thread-safe. The tenants `tenant-N` carry the background traffic. Only directed steps use the
+// tenants `draining`, `substituted` and `oversized`.
+class Load {
+ public:
+  // Creates the tenants and starts the background traffic.
+  explicit Load(LoadOptions options);
+
+  // Returns once the jobs are accepted or refused.
+  void SubmitJobs(const std::string& tenant_name, const std::string& circuit_name, size_t job_count,
+                  BatchOptions options);
+  void WaitForJobs(const std::string& tenant_name);
+  // After the acknowledgment, reads the older jobs and submits a stale and a mixed batch.
+  void RegenerateKeys(const std::string& tenant_name, bool immediate);
+  RecordedTenant& GetTenant(const std::string& tenant_name) { return *tenants_.at(tenant_name); }
+  uint64_t GetAcceptedCount() const { return accepted_count_; }
+
+  // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
+  // and lists every job, and runs one new job of every circuit.
+  void AuditJobs();
+
+ private:
+  void CreateTenants();
+  Random MakeRandom() { return Random(options_.seed << 32 | ++random_count_); }
+  RecordedTenant& DrawTenant(Random& random);
+  void RunClient(const std::stop_token& stop);
+  void RunJob(Random& random);
+  void RetryRetainedBatch(Random& random);
+  void RunRegenerations(const std::stop_token& stop);
+  void WaitUntilArchived();
+
+  const LoadOptions options_;
+  const std::unique_ptr<deployment::ClusterClient> cluster_;
+  History history_;
+  std::map<std::string, std::unique_ptr<RecordedTenant>> tenants_;
+  std::atomic<uint64_t> random_count_ = 0;
+  std::atomic<uint64_t> accepted_count_ = 0;
+
+  std::mutex mutex_;
+  // A sample of the batches, for later retries. Guarded by mutex_.
+  std::vector<Submission> retained_submissions_;
+
+  std::vector<std::jthread> traffic_threads_;
+};
+
+}  // namespace keylease::faults

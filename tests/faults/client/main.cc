@@ -1,0 +1,118 @@
+// The part of the fault check that needs the client library. docs/guarantees.md describes the
+// check.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "tests/faults/client/key_patterns.h"
+#include "tests/faults/client/load.h"
+
+namespace keylease::faults {
+namespace {
+
+void PrintLine(const Json& line) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  std::cout << line.dump() << std::endl;
+}
+
+Json ExecuteStep(Load& load, const Json& request) {
+  const std::string step = request.at("step");
+  const std::string tenant = request.value("tenant", "");
+  if (step == "submit_jobs") {
+    load.SubmitJobs(tenant, request.at("circuit"), request.at("job_count"),
+                    {request.at("has_several_parts"), request.at("job_timeout_s")});
+  } else if (step == "wait_for_jobs") {
+    load.WaitForJobs(tenant);
+  } else if (step == "regenerate_keys") {
+    load.RegenerateKeys(tenant, request.at("immediate"));
+  } else if (step == "get_generation") {
+    const v1::GetTenantResponse state = load.GetTenant(tenant).GetServiceState();
+    return {{"generation", state.manifest().identity().generation()},
+            {"is_acknowledged", state.generation_acknowledged()}};
+  } else if (step == "get_accepted_count") {
+    return load.GetAcceptedCount();
+  } else {
+    throw std::invalid_argument("unknown step " + step);
+  }
+  return nullptr;
+}
+
+// Runs each line of standard input as a concurrent step, until the input ends.
+void ServeSteps(Load& load) {
+  std::vector<std::future<void>> steps;
+  for (std::string line; std::getline(std::cin, line);) {
+    std::erase_if(steps, [](const auto& step) {
+      return step.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    steps.push_back(std::async(std::launch::async, [&load, request = Json::parse(line)]() noexcept {
+      PrintLine({{"index", request.at("index")}, {"value", ExecuteStep(load, request)}});
+    }));
+  }
+}
+
+void RunLoad(const LoadOptions& options, uint32_t duration_s) {
+  std::filesystem::create_directories(options.output_directory / "homes");
+  Load load(options);
+  if (duration_s == 0) ServeSteps(load);
+  std::this_thread::sleep_for(std::chrono::seconds(duration_s));
+  load.AuditJobs();
+}
+
+// A location is a path, or "pid:NUMBER". Prints one line for each.
+void SearchLocations(std::vector<Pattern> patterns, const std::vector<std::string>& locations) {
+  constexpr std::string_view kProcessPrefix = "pid:";
+  const ByteSearch search(std::move(patterns));
+  for (const std::string& location : locations) {
+    const SearchReport report =
+        location.starts_with(kProcessPrefix)
+            ? search.SearchProcess(std::stoi(location.substr(kProcessPrefix.size())))
+            : search.SearchPath(location);
+    PrintLine({{"location", location},
+               {"searched_bytes", report.searched_bytes},
+               {"matches", report.match_counts_by_label}});
+  }
+}
+
+int RunProgram(int argument_count, char** arguments) {
+  CLI::App app("Load, audit and key searches of the Keylease fault check");
+  app.require_subcommand(1);
+
+  LoadOptions options;
+  uint32_t duration_s = 0;
+  CLI::App* load = app.add_subcommand("load", "Run the load and the audit, and write the history");
+  load->add_option("--cluster", options.cluster_directory)->required();
+  load->add_option("--output", options.output_directory)->required();
+  load->add_option("--seed", options.seed);
+  load->add_option("--rate", options.jobs_per_second, "Jobs per second")
+      ->check(CLI::PositiveNumber);
+  load->add_option("--duration", duration_s, "Seconds; by default, until standard input ends");
+  load->callback([&] { RunLoad(options, duration_s); });
+
+  std::vector<std::string> locations;
+  std::filesystem::path homes_directory;
+  CLI::App* search = app.add_subcommand("search-secrets", "Search for the tenants' secret keys");
+  search->add_option("--homes", homes_directory)->required();
+  search->callback([&] { SearchLocations(ListSecretPatterns(homes_directory), locations); });
+
+  SubstitutionOptions substitution;
+  CLI::App* substitute = app.add_subcommand("substitute-keys", "Overwrite a tenant's keys");
+  substitute->add_option("--cluster", substitution.cluster_directory)->required();
+  substitute->add_option("--home", substitution.home_directory)->required();
+  substitute->add_option("--mismatch", substitution.mismatch)
+      ->required()
+      ->check(CLI::IsMember({"step", "tenant", "generation"}));
+  substitute->callback([&] { SearchLocations(ListSubstitutionPatterns(substitution), locations); });
+
+  for (CLI::App* command : {search, substitute}) {
+    command->add_option("locations", locations, "Paths, or pid:NUMBER")->required();
+  }
+  CLI11_PARSE(app, argument_count, arguments);
+  return 0;
+}
+
+}  // namespace
+}  // namespace keylease::faults
+
+int main(int argument_count, char** arguments) {
+  return keylease::faults::RunProgram(argument_count, arguments);
+}

@@ -1,0 +1,315 @@
+#include "tests/faults/client/recorded_tenant.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "common/digest.h"
+
+namespace keylease::faults {
+namespace {
+
+using Calls = client::GatewayPool::Calls;
+
+// A request that has no final answer after this time stays unanswered in the history.
+constexpr double kAnswerTimeoutSeconds = 240;
+constexpr uint32_t kPollMilliseconds = 10'000;
+
+template <typename Attempt>
+void RepeatUntilFinal(Attempt attempt) {
+  const double deadline = GetMonotonicSeconds() + kAnswerTimeoutSeconds;
+  while (!attempt() && GetMonotonicSeconds() < deadline) {
+  }
+}
+
+// For calls that must succeed and are not part of the history.
+template <typename Call>
+auto RetryUntilValue(Call call) {
+  decltype(call()) result;
+  RepeatUntilFinal([&] {
+    result = call();
+    return result.ok() || !IsRetryable(result.status());
+  });
+  return RequireValue(std::move(result));
+}
+
+// Returns the row-major records of each input.
+std::vector<std::vector<double>> DrawInputs(const Job& job, size_t record_count) {
+  Random random(job.input_seed);
+  std::vector<std::vector<double>> inputs(job.circuit->input_names.size());
+  for (auto& input : inputs) input = DrawValues(random, record_count * job.circuit->input_length);
+  return inputs;
+}
+
+std::vector<double> ComputeExpectedValues(const Job& job) {
+  const size_t length = job.circuit->input_length;
+  const auto inputs = DrawInputs(job, job.header.record_count());
+  std::vector<double> values;
+  for (size_t index = 0; index < job.header.record_count(); ++index) {
+    std::vector<double> record;
+    for (const auto& input : inputs) {
+      std::copy_n(input.begin() + index * length, length, std::back_inserter(record));
+    }
+    const std::vector<double> row = job.circuit->evaluate_record(record);
+    values.insert(values.end(), row.begin(), row.end());
+  }
+  return values;
+}
+
+// Returns the largest double for a wrong value count or a value that is not finite.
+double MeasureError(const std::vector<double>& values, const std::vector<double>& expected_values) {
+  constexpr double kLargestError = std::numeric_limits<double>::max();
+  if (values.size() != expected_values.size()) return kLargestError;
+  double error = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!std::isfinite(values[index])) return kLargestError;
+    error = std::max(error, std::abs(values[index] - expected_values[index]));
+  }
+  return error;
+}
+
+absl::StatusOr<v1::JobResponse> WrapRecord(absl::StatusOr<v1::JobRecord> record) {
+  v1::JobResponse response;
+  KL_ASSIGN_OR_RETURN(*response.mutable_job(), std::move(record));
+  return response;
+}
+
+Json DescribeRecord(const v1::JobRecord& record) {
+  Json description = {{"state", client::GetJobStateName(record.state())},
+                      {"accepted_unix_ms", record.accepted_unix_ms()},
+                      {"record_generation", record.header().identity().generation()}};
+  if (record.has_error()) {
+    description["failure"] = record.error().code();
+    description["failure_message"] = record.error().message();
+  }
+  uint64_t peer_key_bytes = 0;
+  for (const v1::TaskTrace& task : record.tasks()) {
+    description["workers"].push_back(task.worker());
+    peer_key_bytes += task.peer_key_bytes();
+  }
+  if (peer_key_bytes > 0) description["peer_key_bytes"] = peer_key_bytes;
+  return description;
+}
+
+}  // namespace
+
+RecordedTenant::RecordedTenant(const std::filesystem::path& home_directory,
+                               const std::string& parameters_name, std::vector<Circuit> circuits,
+                               History& history)
+    : name_(home_directory.filename()),
+      parameters_(RequireValue(ckks::Parameters::FromName(parameters_name))),
+      circuits_(std::move(circuits)),
+      history_(history),
+      client_(RequireValue(client::Client::Open(home_directory, {.thread_count = 1}))) {
+  for (const Circuit& circuit : circuits_) {
+    RetryUntilValue([&] { return client_->RegisterCircuit(circuit.json); });
+  }
+  GenerateKeys(/*immediate=*/false);
+}
+
+const Circuit& RecordedTenant::FindCircuit(const std::string& circuit_name) const {
+  for (const Circuit& circuit : circuits_) {
+    if (circuit.name == circuit_name) return circuit;
+  }
+  throw std::invalid_argument("tenant " + name_ + " has no circuit " + circuit_name);
+}
+
+std::vector<std::shared_ptr<Job>> RecordedTenant::GetJobs() const {
+  const std::lock_guard lock(mutex_);
+  return jobs_;
+}
+
+client::BoundPlan RecordedTenant::GetPlan(const Circuit& circuit) {
+  std::unique_lock lock(mutex_);
+  if (plans_by_circuit_.contains(circuit.name)) return plans_by_circuit_.at(circuit.name);
+  lock.unlock();
+  Json event = History::BeginEvent("get_plan", name_);
+  client::BoundPlan plan;
+  RepeatUntilFinal([&] {
+    event = History::BeginEvent("get_plan", name_);
+    const auto answer = client_->GetPlan(circuit.name);
+    History::EndEvent(event, answer.status());
+    if (answer.ok()) {
+      plan = *answer;
+      event["generation"] = plan.identity.generation();
+    }
+    history_.AppendEvent(event);
+    return answer.ok();
+  });
+  if (!plan.plan) throw std::runtime_error("GetPlan keeps failing: " + event.dump());
+  lock.lock();
+  return plans_by_circuit_[circuit.name] = plan;
+}
+
+void RecordedTenant::RefreshPlans() {
+  const std::lock_guard lock(mutex_);
+  plans_by_circuit_.clear();
+}
+
+Submission RecordedTenant::Encrypt(const Circuit& circuit, Random& random, BatchOptions options) {
+  const client::BoundPlan plan = GetPlan(circuit);
+  const size_t chunk_size = plan.plan->records_per_chunk();
+  size_t record_count = DrawInteger(random, 1, chunk_size * DrawInteger(random, 1, 2));
+  if (options.has_several_parts) record_count += chunk_size * plan.plan->chunks_per_part();
+
+  const auto job = std::make_shared<Job>();
+  job->circuit = &circuit;
+  job->input_seed = random();
+  const auto inputs = DrawInputs(*job, record_count);
+  client::InputSources sources;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    sources[circuit.input_names[index]] =
+        client::MakeMatrixSource(inputs[index], circuit.input_length);
+  }
+  const auto batch =
+      RequireValue(client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}));
+  job->header = batch->GetHeader();
+  Submission submission = {job, RequireValue(client::MemoryBatch::Load(*batch))};
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(job);
+  return submission;
+}
+
+void RecordedTenant::MixGenerations(const Submission& old_submission, Submission& submission) {
+  v1::JobPart old_part;
+  v1::JobPart part;
+  old_part.ParseFromString(old_submission.batch.GetParts().front());
+  part.ParseFromString(submission.batch.GetParts().front());
+  v1::EncryptedValue& value = *part.mutable_values()->rbegin();
+  const v1::EncryptedValue& old_value = *old_part.values().rbegin();
+  *value.mutable_identity() = old_value.identity();
+  for (std::string& ciphertext : *value.mutable_ciphertexts()) {
+    ciphertext = old_value.ciphertexts(0);
+  }
+  submission.batch = client::MemoryBatch(submission.job->header, {part.SerializeAsString()});
+  submission.job->is_mixed = true;
+}
+
+Json RecordedTenant::BeginJobEvent(const std::string& operation, const Job& job) const {
+  Json event = History::BeginEvent(operation, name_);
+  event["job_id"] = job.header.job_id();
+  event["generation"] = job.header.identity().generation();
+  return event;
+}
+
+Json RecordedTenant::MeasureResult(const Job& job, const v1::JobResponse& response) {
+  client::ResultRows rows;
+  const absl::Status status =
+      client_->Decrypt({response.job(), {response.result()}}, client::MakeCollectingSink(rows));
+  Json result = {{"digest", EncodeHex(ComputeDigest(response.result())).substr(0, 16)}};
+  if (status.ok()) {
+    result["error"] = MeasureError(rows.values, ComputeExpectedValues(job));
+    result["bound"] =
+        RetryUntilValue([&] { return client_->GetJobPlan(job.header); }).plan->error_bound();
+  }
+  History::EndEvent(result, status);
+  return result;
+}
+
+bool RecordedTenant::RecordAnswer(Json event, Job& job,
+                                  const absl::StatusOr<v1::JobResponse>& response) {
+  History::EndEvent(event, response.status());
+  bool is_final = !response.ok() && !IsRetryable(response.status());
+  if (response.ok()) {
+    event.update(DescribeRecord(response->job()));
+    if (!response->result().empty()) event["result"] = MeasureResult(job, *response);
+    is_final = response->job().state() >= v1::JOB_STATE_SUCCEEDED;
+    if (is_final) job.is_settled = true;
+  }
+  history_.AppendEvent(event);
+  return is_final;
+}
+
+bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
+  const client::MemoryBatch& batch = submission.batch;
+  Job& job = *submission.job;
+  const auto send_batch = [&]() -> absl::StatusOr<v1::JobResponse> {
+    if (wait_ms == 0 || batch.GetPartCount() > 1) return WrapRecord(client_->jobs().Submit(batch));
+    v1::SubmitJobRequest request;
+    *request.mutable_header() = batch.GetHeader();
+    request.set_payload(batch.GetParts().front());
+    request.set_wait_ms(wait_ms);
+    request.set_include_result(true);
+    return client_->gateways().Call(&Calls::SubmitJob, std::move(request));
+  };
+  absl::StatusOr<v1::JobResponse> response;
+  RepeatUntilFinal([&] {
+    Json event = BeginJobEvent("submit", job);
+    event["circuit"] = job.circuit->name;
+    event["part_count"] = batch.GetPartCount();
+    if (job.is_mixed) event["is_mixed"] = true;
+    response = send_batch();
+    return RecordAnswer(std::move(event), job, response) || response.ok();
+  });
+  if (HasErrorCode(response.status(), ErrorCode::kStaleGeneration)) {
+    job.is_settled = true;
+    RefreshPlans();
+  }
+  return response.ok();
+}
+
+bool RecordedTenant::Read(Job& job, const std::string& purpose, uint32_t wait_ms) {
+  v1::GetJobRequest request;
+  request.set_job_id(job.header.job_id());
+  request.set_wait_ms(wait_ms);
+  request.set_include_result(true);
+  Json event = BeginJobEvent(purpose, job);
+  const auto response = client_->gateways().Call(&Calls::GetJob, request);
+  return RecordAnswer(std::move(event), job, response);
+}
+
+void RecordedTenant::WaitForOutcome(Job& job, const std::string& purpose) {
+  RepeatUntilFinal([&] { return Read(job, purpose, kPollMilliseconds); });
+}
+
+void RecordedTenant::Cancel(Job& job) {
+  Json event = BeginJobEvent("cancel", job);
+  const auto response = WrapRecord(client_->jobs().Cancel(job.header.job_id()));
+  RecordAnswer(std::move(event), job, response);
+}
+
+void RecordedTenant::Delete(Job& job) {
+  Json event = BeginJobEvent("delete", job);
+  const absl::Status status = client_->jobs().Delete({job.header.job_id()});
+  History::EndEvent(event, status);
+  history_.AppendEvent(event);
+  if (status.ok()) job.is_settled = true;
+}
+
+void RecordedTenant::ReadForeignJob(const Job& job) {
+  Json event = History::BeginEvent("read_foreign", name_);
+  event["foreign_job_id"] = job.header.job_id();
+  History::EndEvent(event, client_->jobs().GetStatus(job.header.job_id()).status());
+  history_.AppendEvent(event);
+}
+
+void RecordedTenant::ListJobs() {
+  Json event = History::BeginEvent("list", name_);
+  const auto records = client_->jobs().List();
+  History::EndEvent(event, records.status());
+  event["job_ids"] = Json::array();
+  for (const v1::JobRecord& record : records.value_or(std::vector<v1::JobRecord>())) {
+    event["job_ids"].push_back(record.header().job_id());
+  }
+  history_.AppendEvent(event);
+}
+
+std::optional<uint64_t> RecordedTenant::GenerateKeys(bool immediate) {
+  std::optional<uint64_t> generation;
+  RepeatUntilFinal([&] {
+    Json event = History::BeginEvent("generate_keys", name_);
+    event["immediate"] = immediate;
+    const auto report = client_->keys().Generate(parameters_, {.immediate = immediate});
+    History::EndEvent(event, report.status());
+    if (report.ok()) {
+      generation = report->manifest.identity().generation();
+      event["generation"] = *generation;
+      event["secret_key_id"] = EncodeHex(report->manifest.identity().secret_key_id());
+    }
+    history_.AppendEvent(event);
+    return report.ok() || !IsRetryable(report.status());
+  });
+  return generation;
+}
+
+}  // namespace keylease::faults

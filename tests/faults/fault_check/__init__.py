@@ -1,0 +1,1 @@
+"""The independent fault check. docs/guarantees.md describes it."""

@@ -1,0 +1,194 @@
+"""A cluster deployed from a topology file, with a supervisor in the role of systemd."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from fault_check.disk import Disk
+from fault_check.events import EventLog, wait_until
+from fault_check.network import Network, run_command
+
+NODE_COUNTS = {"metadata": 3, "store": 3, "coordinator": 2, "gateway": 2, "worker": 3}
+KEY_BUDGET_BYTES = 48 << 20
+WORKSPACE_BUDGET_BYTES = 64 << 20
+
+
+def list_nodes(*roles: str) -> list[str]:
+    """Returns the names of the nodes of `roles`, or of all nodes."""
+    return [f"{role}-{i}" for role in roles or NODE_COUNTS for i in range(NODE_COUNTS[role])]
+
+
+def get_role(name: str) -> str:
+    return name.partition("-")[0]
+
+
+class Cluster:
+    def __init__(self, programs: Path, output_directory: Path, log: EventLog) -> None:
+        self.programs = programs
+        self.directory = output_directory / "cluster"
+        self.log_directory = output_directory / "logs"
+        self.log = log
+        self.network = Network(list_nodes())
+        self.disks = {name: Disk(output_directory / "data" / name) for name in list_nodes()}
+        # A node may exit by itself only while its disk is full or damaged.
+        self.nodes_with_bad_disks: set[str] = set()
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._peak_resident_bytes: dict[str, int] = {}
+        self._lock = threading.RLock()
+
+        self.log_directory.mkdir()
+        self._configure_nodes(output_directory)
+        for name in list_nodes():
+            self.start_node(name)
+        self.run_operator_command("init")
+        idle_bytes = max(self._read_peak_resident_bytes(name) for name in list_nodes("worker"))
+        log.append_event(
+            "worker_limits",
+            idle_bytes=idle_bytes,
+            key_budget_bytes=KEY_BUDGET_BYTES,
+            workspace_budget_bytes=WORKSPACE_BUDGET_BYTES,
+        )
+        threading.Thread(target=self._supervise_nodes, daemon=True).start()
+
+    def _configure_nodes(self, output_directory: Path) -> None:
+        topology = {
+            "format_version": 1,
+            "data_root": str(output_directory / "data"),
+            "settings": {"allow_insecure_parameters": True},
+            "worker_defaults": {
+                "key_budget": str(KEY_BUDGET_BYTES),
+                "workspace_budget": str(WORKSPACE_BUDGET_BYTES),
+                "thread_count": 1,
+            },
+            "nodes": [
+                {"name": name, "role": get_role(name), "host": self.network.addresses[name]}
+                for name in list_nodes()
+            ],
+        }
+        path = output_directory / "topology.json"
+        path.write_text(json.dumps(topology))
+        self.run_operator_command("configure", "--topology", path)
+
+    def run_operator_command(self, command: str, *arguments: object) -> str:
+        program = self.programs / "keylease"
+        return run_command(program, "cluster", command, self.directory, *arguments)
+
+    def start_node(self, name: str, clock_skew_s: int = 0) -> None:
+        environment = dict(os.environ)
+        if clock_skew_s != 0:
+            environment["LD_PRELOAD"] = str(self.programs / "libkeylease_clock_skew.so")
+            environment["KEYLEASE_CLOCK_SKEW_S"] = str(clock_skew_s)
+            environment["ASAN_OPTIONS"] = "verify_asan_link_order=0"
+        command = [
+            *self.network.get_command_prefix(name),
+            *(str(self.programs / "keyleased"), get_role(name)),
+            *("--config", str(self.directory / "nodes" / name / "config.json")),
+        ]
+        with self._lock, (self.log_directory / f"{name}.log").open("ab") as log_file:
+            self._processes[name] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, env=environment
+            )
+
+    def kill_node(self, name: str) -> None:
+        """Kills only the node's main process, which must take its etcd down too."""
+        with self._lock:
+            self._record_worker_memory(name)
+            process = self._processes.pop(name)
+        process.kill()
+        process.wait()
+        wait_until(lambda: not self.network.list_process_ids(name), f"the end of {name}")
+
+    @contextlib.contextmanager
+    def kill_nodes(self, names: list[str]) -> Iterator[None]:
+        """Keeps the nodes down during the block, and then starts them."""
+        for name in names:
+            self.kill_node(name)
+        yield
+        for name in names:
+            self.start_node(name)
+
+    def restart_nodes(self, names: list[str]) -> None:
+        with self.kill_nodes(names):
+            pass
+
+    @contextlib.contextmanager
+    def pause_nodes(self, names: list[str]) -> Iterator[None]:
+        process_ids = [pid for name in names for pid in self.network.list_process_ids(name)]
+        self._send_signal(process_ids, signal.SIGSTOP)
+        yield
+        self._send_signal(process_ids, signal.SIGCONT)
+
+    @staticmethod
+    def _send_signal(process_ids: list[int], signal_number: int) -> None:
+        for pid in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def get_node_reports(self) -> list[dict[str, Any]]:
+        """Returns `cluster status`, and records the key bytes that the workers report."""
+        status = json.loads(self.run_operator_command("status", "--json"))
+        reports: list[dict[str, Any]] = status["nodes"]
+        peak_key_bytes = max(report.get("peak_key_bytes") or 0 for report in reports)
+        self.log.append_event("reported_key_bytes", byte_count=peak_key_bytes)
+        return reports
+
+    def list_unready_nodes(self) -> dict[str, str]:
+        """Returns the reason for each node that does not serve."""
+        return {
+            report["name"]: f"{report['state']} {report.get('detail', '')}"
+            for report in self.get_node_reports()
+            if report["state"] != "serving"
+        }
+
+    def wait_until_serving(self) -> None:
+        try:
+            wait_until(lambda: not self.list_unready_nodes(), "every node to serve")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {self.list_unready_nodes()}") from error
+
+    def find_leader(self, role: str) -> str:
+        leaders: list[str] = []
+
+        def has_one_leader() -> bool:
+            reports = self.get_node_reports()
+            leaders[:] = [r["name"] for r in reports if r["role"] == role and r.get("leader")]
+            return len(leaders) == 1
+
+        wait_until(has_one_leader, f"one {role} leader")
+        return leaders[0]
+
+    def _read_peak_resident_bytes(self, name: str) -> int:
+        status = Path(f"/proc/{self._processes[name].pid}/status").read_text()
+        match = re.search(r"VmHWM:\s+(\d+) kB", status)
+        return int(match[1]) << 10 if match else 0
+
+    def _record_worker_memory(self, name: str) -> None:
+        if get_role(name) != "worker" or self._processes[name].returncode is not None:
+            return
+        byte_count = self._read_peak_resident_bytes(name)
+        if byte_count > self._peak_resident_bytes.get(name, 0):
+            self._peak_resident_bytes[name] = byte_count
+            self.log.append_event("worker_memory", node=name, byte_count=byte_count)
+
+    def _supervise_nodes(self) -> None:
+        while True:
+            time.sleep(0.25)
+            with self._lock:
+                for name, process in list(self._processes.items()):
+                    self._record_worker_memory(name)
+                    if process.poll() is not None:
+                        self.log.append_event(
+                            "node_exit",
+                            node=name,
+                            status=process.returncode,
+                            has_bad_disk=name in self.nodes_with_bad_disks,
+                        )
+                        self.start_node(name)

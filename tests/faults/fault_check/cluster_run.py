@@ -1,0 +1,82 @@
+"""The faults of one cluster. This module runs as the first process of private namespaces."""
+
+import json
+import os
+import random
+import sys
+import traceback
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from fault_check.cluster import Cluster
+from fault_check.directed_cases import CASES, Testbed, search_secrets
+from fault_check.events import INJECTOR_LOG_NAME, EventLog
+from fault_check.load_client import LoadClient
+from fault_check.network import ISOLATION_COMMAND
+from fault_check.random_faults import FaultSchedule
+
+MISMATCHES = ["step", "tenant", "generation"]
+
+
+@dataclass(frozen=True)
+class Profile:
+    """The counts are minimums for each cluster. Directed cases add to the random faults."""
+
+    cluster_count: int = 1
+    job_count: int = 0
+    random_fault_count: int = 0
+    jobs_per_second: int = 60
+    # The accepted jobs between two faults.
+    progress_job_count: int = 40
+    mismatch_count: int = 1
+    case_names: list[str] = field(default_factory=lambda: list(CASES))
+    is_sanitized: bool = False
+
+
+def build_command(profile: Profile, programs: Path, output_directory: Path, seed: int) -> list[str]:
+    arguments = [json.dumps(asdict(profile)), str(programs), str(output_directory), str(seed)]
+    return [*ISOLATION_COMMAND, sys.executable, "-m", __name__, *arguments]
+
+
+def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) -> None:
+    cluster, load = testbed.cluster, testbed.load
+    load.wait_for_progress(profile.progress_job_count)
+    for name in profile.case_names:
+        cluster.log.append_event("case", name=name)
+        CASES[name](testbed)
+        cluster.wait_until_serving()
+        load.wait_for_progress(profile.progress_job_count)
+    schedule = FaultSchedule(cluster, generator)
+    while (
+        schedule.fault_count < profile.random_fault_count
+        or load.get_accepted_count() < profile.job_count
+    ):
+        schedule.run_round()
+        load.wait_for_progress(profile.progress_job_count)
+
+
+def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: int) -> None:
+    log = EventLog(output_directory / INJECTOR_LOG_NAME)
+    generator = random.Random(seed)
+    try:
+        cluster = Cluster(programs, output_directory, log)
+        load = LoadClient(cluster, output_directory, seed, profile.jobs_per_second)
+        mismatches = [MISMATCHES[(seed + i) % 3] for i in range(profile.mismatch_count)]
+        testbed = Testbed(cluster, load, mismatches, searches_memory=not profile.is_sanitized)
+        inject_faults(profile, testbed, generator)
+        log.append_event("audit")
+        load.audit_jobs()
+        cluster.wait_until_serving()
+        search_secrets(testbed)
+        log.append_event("completion")
+    except Exception:
+        log.append_event("abort", reason=traceback.format_exc())
+
+
+if __name__ == "__main__":
+    profile_json, programs_path, output_path, seed_text = sys.argv[1:]
+    run_cluster(
+        Profile(**json.loads(profile_json)), Path(programs_path), Path(output_path), int(seed_text)
+    )
+    # The end of this process ends all others in its namespace, and any thread that waits for one.
+    os._exit(0)

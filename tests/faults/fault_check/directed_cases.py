@@ -1,0 +1,215 @@
+"""Faults with an exact timing or target. They record events, and promises.py judges them."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from fault_check.cluster import Cluster, list_nodes
+from fault_check.load_client import STEP_TIMEOUT_S, LoadClient
+
+WORKERS = list_nodes("worker")
+STORES = list_nodes("store")
+IN_FLIGHT_JOB_COUNT = 300
+# An acknowledgment can precede the kill on a loaded machine. Every attempt is checked.
+MAX_ATTEMPT_COUNT = 10
+
+
+@dataclass(frozen=True)
+class Testbed:
+    cluster: Cluster
+    load: LoadClient
+    # What is wrong with substituted keys: "step", "tenant" or "generation".
+    mismatches: list[str]
+    searches_memory: bool
+
+    def record_fault(self, kind: str, node: str) -> None:
+        self.cluster.log.append_event("fault", kind=kind, node=node)
+
+
+def kill_coordinator_during_regeneration(testbed: Testbed, *, immediate: bool) -> bool:
+    """Returns whether the kill preceded the acknowledgment."""
+    cluster, load, tenant = testbed.cluster, testbed.load, "draining"
+    old_generation = load.run_step("get_generation", tenant=tenant)["generation"]
+    leader = cluster.find_leader("coordinator")
+    begin = time.monotonic()
+    with cluster.pause_nodes(WORKERS):
+        load.start_submissions(tenant, "risk_score", IN_FLIGHT_JOB_COUNT).result(STEP_TIMEOUT_S)
+        regeneration = load.start_step("regenerate_keys", tenant=tenant, immediate=immediate)
+        state = {"generation": old_generation}
+        while state["generation"] == old_generation and not regeneration.done():
+            state = load.run_step("get_generation", tenant=tenant)
+        is_midway = state["generation"] > old_generation and not state["is_acknowledged"]
+        testbed.record_fault("kill_during_regeneration", leader)
+        cluster.restart_nodes([leader])
+        if immediate:
+            # The acknowledgment must not depend on workers, and comes before any old job can end.
+            regeneration.result(STEP_TIMEOUT_S)
+    regeneration.result(STEP_TIMEOUT_S)
+    load.run_step("wait_for_jobs", tenant=tenant)
+    cluster.log.append_event(
+        "interrupted_regeneration",
+        begin=begin,
+        tenant=tenant,
+        generation=old_generation,
+        immediate=immediate,
+        job_count=IN_FLIGHT_JOB_COUNT,
+        is_midway=is_midway,
+    )
+    return is_midway
+
+
+def interrupt_regenerations(testbed: Testbed) -> None:
+    for immediate in (False, True):
+        for _ in range(MAX_ATTEMPT_COUNT):
+            is_midway = kill_coordinator_during_regeneration(testbed, immediate=immediate)
+            testbed.cluster.wait_until_serving()
+            testbed.load.wait_for_progress(50)
+            if is_midway:
+                break
+        else:
+            raise RuntimeError(f"no kill preceded the acknowledgment with immediate={immediate}")
+
+
+def lose_store_quorum(testbed: Testbed) -> None:
+    """Runs jobs while one store is up, and then empties that store."""
+    cluster, load = testbed.cluster, testbed.load
+    bad_stores = [name for name in STORES if name in cluster.nodes_with_bad_disks]
+    survivor = (bad_stores or STORES)[0]
+    with contextlib.ExitStack() as outage:
+        with cluster.pause_nodes(WORKERS):
+            begin = time.monotonic()
+            load.start_submissions("draining", "risk_score", 40).result(STEP_TIMEOUT_S)
+            testbed.record_fault("lose_store_quorum", survivor)
+            outage.enter_context(cluster.kill_nodes([n for n in STORES if n != survivor]))
+        outcomes = load.start_step("wait_for_jobs", tenant="draining")
+        time.sleep(3)
+        with cluster.kill_nodes([survivor]):
+            cluster.log.append_event("no_store_quorum", begin=begin)
+            cluster.disks[survivor].delete_files()
+    outcomes.result(STEP_TIMEOUT_S)
+
+
+def race_collection(testbed: Testbed) -> None:
+    """Pauses the leader amid uploads, until its successor has archived and collected."""
+    cluster, load = testbed.cluster, testbed.load
+    leader = cluster.find_leader("coordinator")
+    steps = [
+        load.start_submissions("tenant-0", "element_product", 2, has_several_parts=True),
+        load.start_submissions("tenant-0", "risk_score", 100),
+        load.start_step("regenerate_keys", tenant="tenant-2", immediate=False),
+    ]
+    load.wait_for_progress(30)
+    testbed.record_fault("pause_during_collection", leader)
+    with cluster.pause_nodes([leader]):
+        for step in steps:
+            step.result(STEP_TIMEOUT_S)
+        load.run_step("wait_for_jobs", tenant="tenant-0")
+        time.sleep(5)
+
+
+def substitute_keys(testbed: Testbed, mismatch: str, node: str, locations: list[str]) -> None:
+    kind = f"substitute_{node.partition('-')[0]}_key"
+    testbed.cluster.log.append_event(
+        "fault", kind=kind, node=node, mismatch=mismatch, tenant="substituted"
+    )
+    if testbed.load.substitute_keys("substituted", mismatch, locations) == 0:
+        raise RuntimeError(f"no key of the tenant `substituted` was found in {locations}")
+
+
+def renew_substituted_keys(testbed: Testbed) -> None:
+    testbed.load.run_step("regenerate_keys", tenant="substituted", immediate=True)
+
+
+def substitute_stored_keys(testbed: Testbed) -> None:
+    """With one good replica the jobs must succeed. With none they must fail."""
+    cluster = testbed.cluster
+    for mismatch in testbed.mismatches:
+        for stores, job_timeout_s in ((STORES[1:], 0), (STORES, 2)):
+            renew_substituted_keys(testbed)
+            with cluster.kill_nodes(WORKERS):
+                time.sleep(0.3)  # The third replica is written in the background.
+                for name in stores:
+                    segment_directory = cluster.disks[name].path / "segments"
+                    substitute_keys(testbed, mismatch, name, [str(segment_directory)])
+            begin = time.monotonic()
+            testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s)
+            if stores != STORES:
+                cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    renew_substituted_keys(testbed)
+
+
+@contextlib.contextmanager
+def drain_workers(cluster: Cluster, names: list[str]) -> Iterator[None]:
+    for name in names:
+        cluster.run_operator_command("drain", name)
+    yield
+    for name in names:
+        cluster.run_operator_command("undrain", name)
+
+
+def substitute_resident_keys(testbed: Testbed) -> None:
+    """Overwrites keys in one worker, which then runs jobs and is the other workers' only peer."""
+    if not testbed.searches_memory:
+        return
+    cluster, load = testbed.cluster, testbed.load
+    target, *others = WORKERS
+    for mismatch in testbed.mismatches:
+        with drain_workers(cluster, others):
+            renew_substituted_keys(testbed)
+            load.run_jobs("substituted", "matrix_product", 2)
+            with cluster.pause_nodes([target]):
+                process_id = cluster.network.list_process_ids(target)[0]
+                substitute_keys(testbed, mismatch, target, [f"pid:{process_id}"])
+            load.run_jobs("substituted", "matrix_product", 4)
+        begin = time.monotonic()
+        with drain_workers(cluster, [target]):
+            load.run_jobs("substituted", "matrix_product", 6)
+        cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    renew_substituted_keys(testbed)
+
+
+def exceed_key_budgets(testbed: Testbed) -> None:
+    """Adds jobs whose keys are several times a worker's budget to the background traffic."""
+    begin = time.monotonic()
+    testbed.load.run_jobs("oversized", "deep_network", 4)
+    testbed.cluster.log.append_event("required_success", begin=begin, tenant="oversized")
+
+
+def kill_cluster(testbed: Testbed) -> None:
+    testbed.record_fault("kill_cluster", "all")
+    testbed.cluster.restart_nodes(list_nodes())
+
+
+def search_secrets(testbed: Testbed) -> None:
+    """Searches every node's disk, log and memory, etcd's included."""
+    cluster = testbed.cluster
+    locations = {str(cluster.log_directory): "logs", str(cluster.directory): "configuration"}
+    for name in list_nodes():
+        locations[str(cluster.disks[name].path)] = f"disk of {name}"
+        for process_id in cluster.network.list_process_ids(name) if testbed.searches_memory else []:
+            locations[f"pid:{process_id}"] = f"memory of {name}"
+    for report in testbed.load.search_secrets(list(locations)):
+        report["location"] = locations[report["location"]]
+        cluster.log.append_event("secret_search", **report)
+
+
+def regenerate_and_search(testbed: Testbed) -> None:
+    """Searches right after an upload, before the servers' buffers are reused."""
+    renew_substituted_keys(testbed)
+    search_secrets(testbed)
+
+
+CASES: dict[str, Callable[[Testbed], None]] = {
+    case.__name__: case
+    for case in (
+        exceed_key_budgets,
+        regenerate_and_search,
+        substitute_resident_keys,
+        substitute_stored_keys,
+        interrupt_regenerations,
+        race_collection,
+        lose_store_quorum,
+        kill_cluster,
+    )
+}

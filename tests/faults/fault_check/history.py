@@ -1,0 +1,107 @@
+"""A recorded run, indexed for the checks."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+
+from fault_check.events import CLIENT_HISTORY_NAME, INJECTOR_LOG_NAME, Event, read_events
+
+OUTCOMES = ("succeeded", "failed", "cancelled")
+# After one of these answers a request may or may not have taken effect.
+INDEFINITE_CODES = ("UNAVAILABLE", "OVERLOADED", "DEADLINE_EXCEEDED", "DISK_FULL")
+
+
+@dataclass
+class Job:
+    """All calls about one job identifier."""
+
+    job_id: str
+    tenant: str
+    generation: int
+    calls: list[Event] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"job {self.job_id} of {self.tenant}, generation {self.generation}"
+
+    def list_calls(self, operation: str) -> list[Event]:
+        return [call for call in self.calls if call["operation"] == operation]
+
+    def get_first_begin(self, operation: str) -> float:
+        return min((call["begin"] for call in self.list_calls(operation)), default=math.inf)
+
+    @cached_property
+    def records(self) -> list[Event]:
+        """The answers that describe the job. There is one only if it was accepted."""
+        return [call for call in self.calls if "state" in call]
+
+    @cached_property
+    def outcomes(self) -> list[Event]:
+        return [call for call in self.records if call["state"] in OUTCOMES]
+
+    @cached_property
+    def results(self) -> list[Event]:
+        """The attempts to fetch and decrypt the result."""
+        return [call["result"] for call in self.records if "result" in call]
+
+    @cached_property
+    def deletion_begin(self) -> float:
+        return self.get_first_begin("delete")
+
+    @property
+    def outcome_name(self) -> str:
+        """Such as "succeeded" or "failed STALE_GENERATION"."""
+        if not self.records:
+            return "never accepted"
+        if not self.outcomes:
+            return "deleted unfinished" if self.deletion_begin < math.inf else "unfinished"
+        outcome = self.outcomes[0]
+        return f"failed {outcome['failure']}" if outcome["state"] == "failed" else outcome["state"]
+
+
+def get_first_end(calls: list[Event]) -> float:
+    return min((call["end"] for call in calls), default=math.inf)
+
+
+class History:
+    def __init__(self, directory: Path) -> None:
+        injector_events = read_events(directory / INJECTOR_LOG_NAME)
+        # False if the faults were injected from outside.
+        self.has_injector_log = bool(injector_events)
+        self._events: dict[str, list[Event]] = defaultdict(list)
+        jobs: dict[str, Job] = {}
+        for event in read_events(directory / CLIENT_HISTORY_NAME) + injector_events:
+            if job_id := event.get("job_id"):
+                job = jobs.setdefault(job_id, Job(job_id, event["tenant"], event["generation"]))
+                job.calls.append(event)
+            else:
+                self._events[event["operation"]].append(event)
+        self.jobs = list(jobs.values())
+        self.accepted_jobs = [job for job in self.jobs if job.records]
+
+    def list_events(self, operation: str) -> list[Event]:
+        return self._events[operation]
+
+    def list_jobs_submitted_during(self, window: Event) -> list[Job]:
+        """Selects by the window's `begin` and `end` and, if it has one, by its `tenant`."""
+        return [
+            job
+            for job in self.jobs
+            if window.get("tenant", job.tenant) == job.tenant
+            and window["begin"] < job.get_first_begin("submit") < window["end"]
+        ]
+
+    @cached_property
+    def acknowledged_generations(self) -> list[Event]:
+        return [event for event in self.list_events("generate_keys") if event["code"] == "OK"]
+
+    @cached_property
+    def retirement_times(self) -> dict[tuple[str, int], float]:
+        """By tenant and generation: when a newer generation was first acknowledged."""
+        times: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
+        for event in self.acknowledged_generations:
+            for generation in range(1, event["generation"]):
+                key = (event["tenant"], generation)
+                times[key] = min(times[key], event["end"])
+        return times

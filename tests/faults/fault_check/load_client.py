@@ -1,0 +1,105 @@
+"""Drives keylease_fault_client, which runs the load and writes the history."""
+
+import itertools
+import json
+import subprocess
+import threading
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+
+from fault_check.cluster import Cluster
+from fault_check.events import RECOVERY_TIMEOUT_S, Event, wait_until
+from fault_check.network import run_command
+
+STEP_TIMEOUT_S = 2 * RECOVERY_TIMEOUT_S
+AUDIT_TIMEOUT_S = 900
+
+
+class LoadClient:
+    def __init__(self, cluster: Cluster, output_directory: Path, seed: int, rate: int) -> None:
+        self._program = cluster.programs / "keylease_fault_client"
+        self._cluster_directory = cluster.directory
+        self._homes_directory = output_directory / "homes"
+        self._indexes = itertools.count()
+        self._futures: dict[int, Future[Any]] = {}
+        options = {"cluster": cluster.directory, "output": output_directory, "seed": seed}
+        self._process = subprocess.Popen(
+            [self._program, "load", f"--rate={rate}", *(f"--{k}={v}" for k, v in options.items())],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            bufsize=1,
+        )
+        threading.Thread(target=self._read_replies, daemon=True).start()
+
+    def _read_replies(self) -> None:
+        assert self._process.stdout
+        for line in self._process.stdout:
+            reply = json.loads(line)
+            self._futures.pop(reply["index"]).set_result(reply["value"])
+        for future in self._futures.values():
+            future.set_exception(RuntimeError("the load generator exited"))
+
+    def start_step(self, step: str, **fields: Any) -> Future[Any]:
+        assert self._process.stdin
+        index = next(self._indexes)
+        future = self._futures[index] = Future[Any]()
+        self._process.stdin.write(json.dumps({"index": index, "step": step, **fields}) + "\n")
+        return future
+
+    def run_step(self, step: str, **fields: Any) -> Any:
+        return self.start_step(step, **fields).result(STEP_TIMEOUT_S)
+
+    def start_submissions(
+        self,
+        tenant: str,
+        circuit: str,
+        job_count: int,
+        *,
+        has_several_parts: bool = False,
+        job_timeout_s: int = 0,
+    ) -> Future[Any]:
+        return self.start_step(
+            "submit_jobs",
+            tenant=tenant,
+            circuit=circuit,
+            job_count=job_count,
+            has_several_parts=has_several_parts,
+            job_timeout_s=job_timeout_s,
+        )
+
+    def run_jobs(self, tenant: str, circuit: str, job_count: int, job_timeout_s: int = 0) -> None:
+        submissions = self.start_submissions(
+            tenant, circuit, job_count, job_timeout_s=job_timeout_s
+        )
+        submissions.result(STEP_TIMEOUT_S)
+        self.run_step("wait_for_jobs", tenant=tenant)
+
+    def get_accepted_count(self) -> int:
+        return int(self.run_step("get_accepted_count"))
+
+    def wait_for_progress(self, job_count: int) -> None:
+        """Waits until the background traffic has had `job_count` more jobs accepted."""
+        expected_count = self.get_accepted_count() + job_count
+        wait_until(lambda: self.get_accepted_count() >= expected_count, f"{job_count} more jobs")
+
+    def audit_jobs(self) -> None:
+        assert self._process.stdin
+        self._process.stdin.close()
+        if (status := self._process.wait(AUDIT_TIMEOUT_S)) != 0:
+            raise RuntimeError(f"the load generator exited with status {status}")
+
+    def _run_search(self, *arguments: object) -> list[Event]:
+        return [json.loads(line) for line in run_command(self._program, *arguments).splitlines()]
+
+    def search_secrets(self, locations: list[str]) -> list[Event]:
+        return self._run_search("search-secrets", "--homes", self._homes_directory, *locations)
+
+    def substitute_keys(self, tenant: str, mismatch: str, locations: list[str]) -> int:
+        """Returns the number of byte strings that were overwritten."""
+        reports = self._run_search(
+            *("substitute-keys", "--cluster", self._cluster_directory),
+            *("--home", self._homes_directory / tenant, "--mismatch", mismatch, *locations),
+        )
+        return sum(sum(report["matches"].values()) for report in reports)

@@ -1,0 +1,264 @@
+"""One function per promise of docs/guarantees.md. Each yields a text for every violation."""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, get_first_end
+
+MAX_ERROR = 0.001
+# A worker's growth beyond its idle size that no budget covers: connections, plans, allocator slack.
+MAX_WORKER_OVERHEAD_BYTES = 64 << 20
+PUBLIC_IDENTIFIER_LABEL = "secret_key_id"
+
+Violations = Iterator[str]
+
+
+def check_error_bounds(history: History) -> Violations:
+    for job in history.jobs:
+        for result in job.results:
+            if result["code"] == "OK" and not result["error"] <= result["bound"] <= MAX_ERROR:
+                yield f"{job} has error {result['error']} with bound {result['bound']}"
+
+
+def check_no_garbage_is_acknowledged(history: History) -> Violations:
+    """Only a worker whose memory was overwritten may produce a result that the client rejects."""
+    overwritten = {
+        (fault["tenant"], fault["node"])
+        for fault in history.list_events("fault")
+        if fault["kind"] == "substitute_worker_key"
+    }
+    for job in history.jobs:
+        workers = {worker for record in job.records for worker in record.get("workers", [])}
+        if any((job.tenant, worker) in overwritten for worker in workers):
+            continue
+        if any(result["code"] == "VERIFICATION_FAILED" for result in job.results):
+            yield f"{job} succeeded on {sorted(workers)}, but the client rejected its result"
+
+
+def check_every_job_ends(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        if job.outcome_name == "unfinished":
+            yield f"{job} has no outcome; its last call was {job.calls[-1]}"
+
+
+def check_results_survive(history: History) -> Violations:
+    """Covers accepted jobs too: until a deletion, none is missing, and the audit can read each."""
+    for job in history.accepted_jobs:
+        acceptance = get_first_end(job.records)
+        for answer in [call for call in job.calls if call["begin"] > acceptance] + job.results:
+            is_permitted = answer["code"] in ("OK", "VERIFICATION_FAILED", *INDEFINITE_CODES)
+            if not is_permitted and answer["end"] < job.deletion_begin:
+                yield f"{job} was accepted and not deleted, but a later answer was {answer}"
+        if len({result["digest"] for result in job.results}) > 1:
+            yield f"{job} has had different results"
+        audits = job.list_calls("audit")
+        if audits and job.outcome_name == "succeeded" and job.deletion_begin == math.inf:
+            result = audits[-1].get("result", {})
+            if result.get("code") not in ("OK", "VERIFICATION_FAILED"):
+                yield f"{job} was acknowledged, but the audit got {audits[-1]}"
+
+
+def check_acknowledgments_need_two_stores(history: History) -> Violations:
+    """The jobs of such a window cannot have started while a second store was up."""
+    for window in history.list_events("no_store_quorum"):
+        for job in history.list_jobs_submitted_during(window):
+            if job.outcome_name == "succeeded" and get_first_end(job.outcomes) < window["end"]:
+                yield f"{job} was acknowledged while only one store was up"
+
+
+def check_servers_hold_no_secret(history: History) -> Violations:
+    searches = history.list_events("secret_search")
+    for search in searches:
+        for label in search["matches"].keys() - {PUBLIC_IDENTIFIER_LABEL}:
+            yield f"{search['location']}: found the {label}"
+    for kind in {search["location"].split()[0] for search in searches} & {"disk", "memory"}:
+        if not any(
+            search["location"].startswith(kind) and PUBLIC_IDENTIFIER_LABEL in search["matches"]
+            for search in searches
+        ):
+            yield f"the {kind} search missed even the public secret key identifiers"
+
+
+def check_old_generations_end(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        retirement = history.retirement_times[job.tenant, job.generation]
+        if job.get_first_begin("submit") > retirement:
+            yield f"{job} was accepted after a newer generation was acknowledged"
+        for call in job.calls:
+            is_open = call["code"] == "NOT_FOUND" or call.get("state", "failed") not in OUTCOMES
+            if is_open and call["begin"] > retirement and call["end"] < job.deletion_begin:
+                yield f"{job} had no outcome after a newer generation was acknowledged: {call}"
+        if any(record["record_generation"] != job.generation for record in job.records):
+            yield f"{job} is recorded under another generation"
+    for call in history.list_events("get_plan"):
+        key = (call["tenant"], call.get("generation", 0))
+        if call["code"] == "OK" and call["begin"] > history.retirement_times[key]:
+            yield f"a plan names a generation that was already replaced: {call}"
+
+
+def check_mixed_generations_are_refused(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        if any(call.get("is_mixed") for call in job.calls):
+            yield f"{job} mixes generations and was accepted"
+
+
+def check_one_secret_per_generation(history: History) -> Violations:
+    counts = Counter((e["tenant"], e["generation"]) for e in history.acknowledged_generations)
+    for (tenant, generation), count in counts.items():
+        if count > 1:
+            yield f"generation {generation} of {tenant} was acknowledged to {count} uploads"
+    for event in history.list_events("generate_keys"):
+        if event["code"] not in ("OK", "GENERATION_CONFLICT", *INDEFINITE_CODES):
+            yield f"a regeneration failed: {event}"
+
+
+def check_regeneration_modes(history: History) -> Violations:
+    """No worker ran before the commit, so a drain lets all jobs succeed and --immediate none."""
+    for case in history.list_events("interrupted_regeneration"):
+        expected_name = "failed STALE_GENERATION" if case["immediate"] else "succeeded"
+        names = Counter(job.outcome_name for job in history.list_jobs_submitted_during(case))
+        if names[expected_name] != case["job_count"]:
+            yield f"expected {case['job_count']} jobs {expected_name}, got {dict(names)}"
+
+
+def check_key_budgets(history: History) -> Violations:
+    for limits in history.list_events("worker_limits"):
+        peak = max((e["byte_count"] for e in history.list_events("reported_key_bytes")), default=0)
+        if peak > limits["key_budget_bytes"]:
+            yield f"a worker reports {peak} key bytes; its budget is {limits['key_budget_bytes']}"
+
+
+def check_resident_sets(history: History) -> Violations:
+    for limits in history.list_events("worker_limits"):
+        budgets = limits["key_budget_bytes"] + limits["workspace_budget_bytes"]
+        max_bytes = limits["idle_bytes"] + budgets + MAX_WORKER_OVERHEAD_BYTES
+        peaks = {e["node"]: e["byte_count"] for e in history.list_events("worker_memory")}
+        for node, peak in peaks.items():
+            if peak > max_bytes:
+                yield f"{node} had a resident set of {peak} bytes; the limit is {max_bytes}"
+
+
+def check_retries_make_no_second_job(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        if len({record["accepted_unix_ms"] for record in job.records}) > 1:
+            yield f"{job} was accepted more than once"
+        for call in job.list_calls("submit"):
+            if call["code"] == "STALE_GENERATION" and call["end"] < job.deletion_begin:
+                yield f"{job} exists, but a submission of it was refused: {call}"
+
+
+def check_outcomes_are_final(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        outcomes = {(call["state"], call.get("failure")) for call in job.outcomes}
+        if len(outcomes) > 1:
+            yield f"{job} has had several outcomes: {outcomes}"
+        outcome_time = get_first_end(job.outcomes)
+        for call in job.records:
+            must_be_final = call["begin"] > outcome_time or call["operation"] == "cancel"
+            if must_be_final and call["state"] not in OUTCOMES:
+                yield f"{job} had an outcome, but a later answer was {call}"
+        first_request = min(job.get_first_begin("cancel"), job.deletion_begin)
+        if job.outcome_name == "cancelled" and outcome_time < first_request:
+            yield f"{job} was cancelled without a request"
+
+
+def check_deletions_are_permanent(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        deletion = get_first_end([c for c in job.list_calls("delete") if c["code"] == "OK"])
+        for call in job.records:
+            if call["begin"] > deletion:
+                yield f"{job} was deleted, but a later answer was {call}"
+
+
+def check_job_lists(history: History) -> Violations:
+    """Compares the audit's lists with its reads."""
+    for listing in history.list_events("list"):
+        expected_ids = sorted(
+            job.job_id
+            for job in history.accepted_jobs
+            if job.tenant == listing["tenant"] and "state" in job.calls[-1]
+        )
+        if listing["job_ids"] != expected_ids:
+            difference = sorted(set(listing["job_ids"]) ^ set(expected_ids))
+            yield f"the list of {listing['tenant']} ({listing['code']}) differs in {difference[:5]}"
+
+
+def check_tenants_are_isolated(history: History) -> Violations:
+    for call in history.list_events("read_foreign"):
+        if call["code"] not in ("NOT_FOUND", *INDEFINITE_CODES):
+            yield f"a read of another tenant's job was answered: {call}"
+
+
+def check_records_are_archived(history: History) -> Violations:
+    for event in history.list_events("wait_until_archived"):
+        if event.get("recent_job_count") != 0:
+            yield f"job records stay in etcd: {event}"
+
+
+def check_refusals_have_a_cause(history: History) -> Violations:
+    permitted_codes = ("OK", "STALE_GENERATION", "DELETED", *INDEFINITE_CODES)
+    for job in history.jobs:
+        submissions = job.list_calls("submit")
+        for call in submissions:
+            is_mixed = call["code"] == "MIXED_GENERATIONS" and call.get("is_mixed")
+            if call["code"] not in permitted_codes and not is_mixed:
+                yield f"{job} was refused without a cause: {call}"
+        if submissions and all(call["code"] in INDEFINITE_CODES for call in submissions):
+            yield f"{job} was neither accepted nor refused: {submissions[-1]}"
+
+
+def check_cluster_recovers(history: History) -> Violations:
+    """Jobs after the last fault must succeed, and so must those that a directed case names."""
+    final_windows = [
+        {"begin": event["end"], "end": math.inf}
+        for event in history.list_events("wait_until_archived")
+    ]
+    for window in history.list_events("required_success") + final_windows:
+        for job in history.list_jobs_submitted_during(window):
+            if not any(result["code"] == "OK" for result in job.results):
+                yield f"{job} had to succeed; its last call was {job.calls[-1]}"
+    for event in history.list_events("node_exit"):
+        if not event["has_bad_disk"]:
+            yield f"{event['node']} exited by itself with status {event['status']}"
+
+
+def check_run_is_complete(history: History) -> Violations:
+    for event in history.list_events("abort"):
+        yield f"the run was aborted: {event['reason']}"
+    if history.has_injector_log and not history.list_events("completion"):
+        yield "the fault injector did not complete"
+    audited_tenants = {event["tenant"] for event in history.list_events("list")}
+    if not history.jobs or {job.tenant for job in history.jobs} != audited_tenants:
+        yield "the audit did not complete"
+
+
+Check = Callable[[History], Violations]
+
+CHECKS_BY_PROMISE: dict[str, list[Check]] = {
+    "P1": [check_error_bounds, check_no_garbage_is_acknowledged, check_every_job_ends],
+    "P2": [check_results_survive, check_acknowledgments_need_two_stores],
+    "P3": [check_servers_hold_no_secret],
+    "P4": [check_old_generations_end, check_mixed_generations_are_refused],
+    "P5": [check_key_budgets, check_resident_sets],
+    "G1": [check_retries_make_no_second_job],
+    "G2": [check_outcomes_are_final],
+    "G3": [check_deletions_are_permanent, check_job_lists],
+    "G4": [check_one_secret_per_generation, check_regeneration_modes],
+    "G5": [check_tenants_are_isolated],
+    "G6": [check_records_are_archived],
+    "G7": [check_refusals_have_a_cause, check_cluster_recovers, check_run_is_complete],
+}
+
+
+def find_violations(history: History, *, is_sanitized: bool = False) -> dict[str, list[str]]:
+    """Returns the violations by promise. A sanitizer's shadow memory is part of a resident set."""
+    return {
+        promise: [
+            violation
+            for check in checks
+            if not (is_sanitized and check is check_resident_sets)
+            for violation in check(history)
+        ]
+        for promise, checks in CHECKS_BY_PROMISE.items()
+    }

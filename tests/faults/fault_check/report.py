@@ -1,0 +1,63 @@
+"""Checks recorded runs and prints what they covered and violated."""
+
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+from fault_check.history import History
+from fault_check.promises import CHECKS_BY_PROMISE, find_violations
+
+MAX_PRINTED_VIOLATION_COUNT = 3
+
+
+def format_counts(names: Iterable[str]) -> str:
+    counts = Counter(names)
+    details = ", ".join(f"{count} {name}" for name, count in counts.most_common())
+    return f"{counts.total()} ({details})" if counts else "0"
+
+
+def print_coverage(histories: list[History]) -> None:
+    def collect_values(operation: str, field: str) -> list[str]:
+        return [str(event[field]) for h in histories for event in h.list_events(operation)]
+
+    def find_largest(operation: str, field: str) -> int:
+        return max(map(int, collect_values(operation, field)), default=0)
+
+    jobs = [job for history in histories for job in history.accepted_jobs]
+    submissions = [c for h in histories for job in h.jobs for c in job.list_calls("submit")]
+    results = [result for job in jobs for result in job.results]
+    ratios = [result["error"] / result["bound"] for result in results if result["code"] == "OK"]
+    lines = {
+        "accepted jobs": format_counts(job.outcome_name for job in jobs),
+        "jobs of several parts": sum(job.records[0].get("part_count", 1) > 1 for job in jobs),
+        "jobs submitted again": sum(len(job.list_calls("submit")) > 1 for job in jobs),
+        "deleted jobs": sum(bool(job.list_calls("delete")) for job in jobs),
+        "submissions": format_counts(call["code"] for call in submissions),
+        "decryptions": format_counts(result["code"] for result in results),
+        "largest error / bound": f"{max(ratios, default=0):.3f}",
+        "key generations": format_counts(collect_values("generate_keys", "code")),
+        "faults": format_counts(collect_values("fault", "kind")),
+        "replaced store disks": len(collect_values("disk_replacement", "node")),
+        "peak key bytes of a worker": find_largest("reported_key_bytes", "byte_count"),
+        "peak resident set of a worker": find_largest("worker_memory", "byte_count"),
+        "bytes searched for secrets": sum(
+            map(int, collect_values("secret_search", "searched_bytes"))
+        ),
+    }
+    for name, value in lines.items():
+        print(f"{name}: {value}")
+
+
+def check_runs(directories: list[Path], *, is_sanitized: bool = False) -> set[str]:
+    """Prints the report and returns the violated promises."""
+    histories = [History(directory) for directory in directories]
+    print_coverage(histories)
+    violations: dict[str, list[str]] = {promise: [] for promise in CHECKS_BY_PROMISE}
+    for directory, history in zip(directories, histories, strict=True):
+        for promise, texts in find_violations(history, is_sanitized=is_sanitized).items():
+            violations[promise] += [f"{directory.name}: {text}" for text in texts]
+    for promise, texts in violations.items():
+        print(f"{promise}: {f'VIOLATED {len(texts)} times' if texts else 'kept'}")
+        for text in texts[:MAX_PRINTED_VIOLATION_COUNT]:
+            print(f"  {text}")
+    return {promise for promise, texts in violations.items() if texts}

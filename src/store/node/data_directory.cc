@@ -33,7 +33,7 @@ absl::Status DataDirectory::Prepare(uint32_t group) const {
   KL_RETURN_IF_ERROR(CreateDirectories(path_));
   UpdateReserveFile();
   v1::ReplicaIdentity identity;
-  const absl::Status status = ReadProtoJson(GetIdentityPath(), identity);
+  absl::Status status = ReadProtoJson(GetIdentityPath(), identity);
   if (HasErrorCode(status, ErrorCode::kNotFound)) {
     identity.set_format_version(kFormatVersion);
     identity.set_group(group);

@@ -15,6 +15,10 @@ constexpr auto kAttemptTimeout = 10min;
 constexpr auto kSilenceCheckInterval = 250ms;
 constexpr auto kSilenceBeforeProbe = 400ms;
 constexpr auto kProbeTimeout = 800ms;
+// One thread at a time encrypts for a connection. A request takes the next connection when the
+// previous ones each have this many more bytes outstanding, so a light client opens only one.
+constexpr size_t kBytesPerConnection = 2 << 20;
+constexpr size_t kConnectionsPerGateway = 4;
 constexpr auto kInitialBackoff = 10ms;
 constexpr auto kMaxBackoff = 400ms;
 
@@ -34,10 +38,13 @@ GatewayPool::GatewayPool(const TlsContext& tls, const std::vector<std::string>& 
                          RetryOptions retry_options)
     : retry_options_(retry_options), preferred_index_(std::random_device()() % addresses.size()) {
   for (const std::string& address : addresses) {
-    gateways_.push_back(
-        {.address = address,
-         .stub = v1::Gateway::NewStub(tls.CreateChannel(address, Role::kGateway)),
-         .probe_stub = v1::Gateway::NewStub(tls.CreateChannel(address, Role::kGateway))});
+    Gateway& gateway = gateways_.emplace_back(Gateway{.address = address});
+    const auto create_stub = [&] {
+      return v1::Gateway::NewStub(tls.CreateChannel(address, Role::kGateway));
+    };
+    gateway.probe_stub = create_stub();
+    while (gateway.connections.size() < kConnectionsPerGateway)
+      gateway.connections.push_back({create_stub()});
   }
 }
 
@@ -60,8 +67,8 @@ void GatewayPool::Shutdown() {
 absl::Status GatewayPool::CallBlocking(
     const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& call) {
   for (RetryState retry;;) {
-    KL_ASSIGN_OR_RETURN(const Attempt attempt, BeginAttempt());
-    const grpc::Status status = call(*gateways_[attempt.gateway_index].stub, *attempt.context);
+    KL_ASSIGN_OR_RETURN(const Attempt attempt, BeginAttempt(kBytesPerConnection));
+    const grpc::Status status = call(*attempt.connection->stub, *attempt.context);
     const Verdict verdict = EndAttempt(attempt, status, retry);
     if (!verdict.retry_delay) return verdict.status;
     std::unique_lock lock(mutex_);
@@ -74,36 +81,26 @@ uint64_t GatewayPool::GetOverloadedCount() const {
   return overloaded_count_;
 }
 
-void GatewayPool::Start(AttemptStarter start_attempt,
-                        std::function<void(const absl::Status&)> finish) {
-  {
-    const std::lock_guard lock(mutex_);
-    ++open_request_count_;
-  }
-  StartAttempt(
-      std::make_shared<AsyncRequest>(AsyncRequest{std::move(start_attempt), std::move(finish)}));
-}
-
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
-  const absl::StatusOr<Attempt> attempt = BeginAttempt();
+  const absl::StatusOr<Attempt> attempt = BeginAttempt(request->request_bytes);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
-  request->start_attempt(*gateways_[attempt->gateway_index].stub, *attempt->context,
+  request->start_attempt(*attempt->connection->stub, *attempt->context,
                          [this, request, attempt = *attempt](const grpc::Status& status) {
                            const Verdict verdict = EndAttempt(attempt, status, request->retry);
-                           verdict.retry_delay ? ScheduleRetry(request, *verdict.retry_delay)
+                           verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
                                                : FinishRequest(*request, verdict.status);
                          });
 }
 
-void GatewayPool::ScheduleRetry(const std::shared_ptr<AsyncRequest>& request,
-                                Clock::duration delay) {
+void GatewayPool::ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request,
+                                  Clock::duration delay) {
   std::unique_lock lock(mutex_);
   if (is_shut_down_) {
     lock.unlock();
     return FinishRequest(*request, MakeShutdownError());
   }
   const auto registration = delayed_requests_.insert(delayed_requests_.end(), request);
-  retry_loop_.PostAfter(delay, [this, request, registration] {
+  attempt_loop_.PostAfter(delay, [this, request, registration] {
     {
       const std::lock_guard timer_lock(mutex_);
       if (is_shut_down_) return;
@@ -119,7 +116,7 @@ void GatewayPool::FinishRequest(const AsyncRequest& request, const absl::Status&
   if (--open_request_count_ == 0) changed_.notify_all();
 }
 
-absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt() {
+absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes) {
   auto context = std::make_shared<grpc::ClientContext>();
   SetTimeout(*context, kAttemptTimeout);
   const std::lock_guard lock(mutex_);
@@ -127,7 +124,13 @@ absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt() {
   Gateway& gateway = gateways_[preferred_index_];
   if (gateway.contexts.empty()) gateway.silent_since = Clock::now();
   ScheduleSilenceCheck();
-  return Attempt{preferred_index_, context,
+  const auto connection = std::min_element(gateway.connections.begin(), gateway.connections.end(),
+                                           [](const Connection& left, const Connection& right) {
+                                             return left.request_bytes / kBytesPerConnection <
+                                                    right.request_bytes / kBytesPerConnection;
+                                           });
+  connection->request_bytes += request_bytes;
+  return Attempt{preferred_index_, &*connection, request_bytes, context,
                  gateway.contexts.insert(gateway.contexts.end(), context)};
 }
 
@@ -137,6 +140,7 @@ GatewayPool::Verdict GatewayPool::EndAttempt(const Attempt& attempt,
   const std::lock_guard lock(mutex_);
   Gateway& gateway = gateways_[attempt.gateway_index];
   gateway.contexts.erase(attempt.registration);
+  attempt.connection->request_bytes -= attempt.request_bytes;
   if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
   if (HasErrorCode(status, ErrorCode::kOverloaded)) {
     ++overloaded_count_;

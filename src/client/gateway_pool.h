@@ -1,6 +1,7 @@
 // Calls to the tenant API, with retries and failover between gateways.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -50,28 +51,23 @@ class GatewayPool {
   // Ends the outstanding and all later requests with CANCELLED, and waits for the callbacks.
   void Shutdown();
 
-  // Repeats a unary call until it has a final answer. `callback` must not block.
+  // Repeats a unary call until it has a final answer. `callback` must not block. The pool's thread
+  // serializes and encrypts the request, so that one caller can feed many pools.
   template <typename Request, typename Response>
   void CallAsync(Method<Request, Response> method, Request request,
                  std::type_identity_t<Callback<Response>> callback) {
-    auto messages = std::make_shared<std::pair<Request, Response>>(std::move(request), Response());
-    Start(
-        [method, messages](Stub& stub, grpc::ClientContext& context, AttemptCallback done) {
-          (stub.async()->*method)(&context, &messages->first, &messages->second, std::move(done));
-        },
-        [messages, callback = std::move(callback)](const absl::Status& status) {
-          status.ok() ? callback(std::move(messages->second)) : callback(status);
-        });
+    ScheduleAttempt(OpenRequest(method, std::move(request), std::move(callback)), {});
   }
 
+  // As CallAsync, but the caller's thread sends the first attempt.
   template <typename Request, typename Response>
   std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method,
                                                   Request request) {
     auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
     auto future = promise->get_future();
-    CallAsync(method, std::move(request), [promise](absl::StatusOr<Response> response) {
-      promise->set_value(std::move(response));
-    });
+    StartAttempt(OpenRequest(
+        method, std::move(request),
+        [promise](absl::StatusOr<Response> response) { promise->set_value(std::move(response)); }));
     return future;
   }
 
@@ -80,7 +76,7 @@ class GatewayPool {
     return StartCall(method, std::move(request)).get();
   }
 
-  // Repeats a blocking call, such as a streaming one, on the caller's thread.
+  // Repeats a blocking call that streams a large request, on the caller's thread.
   absl::Status CallBlocking(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& call);
 
   // The number of attempts that the service has answered with OVERLOADED.
@@ -91,9 +87,16 @@ class GatewayPool {
   using AttemptCallback = std::function<void(grpc::Status)>;
   using AttemptStarter = std::function<void(Stub&, grpc::ClientContext&, AttemptCallback)>;
 
+  struct Connection {
+    std::unique_ptr<Stub> stub;
+    // Of the attempts in progress.
+    size_t request_bytes = 0;
+  };
+
   struct Gateway {
     std::string address;
-    std::unique_ptr<Stub> stub;
+    // Each connects at its first use.
+    std::vector<Connection> connections;
     std::unique_ptr<Stub> probe_stub;
     // The attempts in progress.
     std::list<std::shared_ptr<grpc::ClientContext>> contexts;
@@ -103,6 +106,8 @@ class GatewayPool {
 
   struct Attempt {
     size_t gateway_index;
+    Connection* connection;
+    size_t request_bytes;
     std::shared_ptr<grpc::ClientContext> context;
     std::list<std::shared_ptr<grpc::ClientContext>>::iterator registration;
   };
@@ -122,14 +127,29 @@ class GatewayPool {
   struct AsyncRequest {
     AttemptStarter start_attempt;
     std::function<void(const absl::Status&)> finish;
+    size_t request_bytes;
     RetryState retry;
   };
 
-  void Start(AttemptStarter start_attempt, std::function<void(const absl::Status&)> finish);
+  template <typename Request, typename Response>
+  std::shared_ptr<AsyncRequest> OpenRequest(Method<Request, Response> method, Request request,
+                                            std::type_identity_t<Callback<Response>> callback) {
+    auto messages = std::make_shared<std::pair<Request, Response>>(std::move(request), Response());
+    ++open_request_count_;
+    return std::make_shared<AsyncRequest>(AsyncRequest{
+        [method, messages](Stub& stub, grpc::ClientContext& context, AttemptCallback done) {
+          (stub.async()->*method)(&context, &messages->first, &messages->second, std::move(done));
+        },
+        [messages, callback = std::move(callback)](const absl::Status& status) {
+          status.ok() ? callback(std::move(messages->second)) : callback(status);
+        },
+        messages->first.ByteSizeLong()});
+  }
+
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
-  void ScheduleRetry(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
+  void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
-  absl::StatusOr<Attempt> BeginAttempt();
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);
   Verdict EndAttempt(const Attempt& attempt, const grpc::Status& grpc_status, RetryState& retry);
   Verdict DecideRetry(const absl::Status& status, RetryState& retry) const;
   void ScheduleSilenceCheck();
@@ -144,15 +164,16 @@ class GatewayPool {
   std::condition_variable changed_;
   std::vector<Gateway> gateways_;
   size_t preferred_index_;
-  size_t open_request_count_ = 0;
-  // Requests between attempts.
+  // Decremented only under the lock.
+  std::atomic<size_t> open_request_count_ = 0;
+  // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
   uint64_t overloaded_count_ = 0;
   bool is_silence_check_scheduled_ = false;
   bool is_shut_down_ = false;
 
-  EventLoop retry_loop_;
-  // Blocks in probes, so it is separate from `retry_loop_`.
+  EventLoop attempt_loop_;
+  // Blocks in probes, so it is separate from `attempt_loop_`.
   EventLoop probe_loop_;
 };
 

@@ -25,6 +25,7 @@ void TranslateStatusError(const std::exception_ptr& exception, void* /*payload*/
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the macro declares the parameter.
 NB_MODULE(_core, module) {
   nanobind::register_exception_translator(keylease::python::TranslateStatusError);
+  module.attr("__version__") = KEYLEASE_VERSION;
   keylease::python::BindCircuits(module);
   keylease::python::BindClient(module);
   keylease::python::BindCluster(module);

@@ -1,8 +1,6 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
-from importlib.metadata import version
-
-from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan
+from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan, __version__
 from keylease.circuit import Circuit
 from keylease.client import Client, Job
 from keylease.cluster import LocalCluster
@@ -35,8 +33,6 @@ from keylease.estimators import convert_sklearn
 from keylease.result import Result
 from keylease.seal import SealSecret
 from keylease.values import Input, Value, exp, sigmoid, tanh
-
-__version__ = version("keylease")
 
 __all__ = [
     "AlreadyExistsError",
@@ -75,6 +71,7 @@ __all__ = [
     "UnavailableError",
     "Value",
     "VerificationFailedError",
+    "__version__",
     "convert_sklearn",
     "exp",
     "sigmoid",

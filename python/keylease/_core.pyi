@@ -13,6 +13,8 @@ from keylease.seal import SealSecret
 _Path: TypeAlias = str | os.PathLike[str]
 _Floats: TypeAlias = NDArray[np.float64]
 
+__version__: str
+
 class Parameters:
     """A CKKS ring degree and its primes."""
 

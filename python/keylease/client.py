@@ -1,19 +1,22 @@
 """A tenant's connection to a cluster."""
 
+import copy
 import os
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
 from keylease import _core
 from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan
-from keylease._records import Inputs, convert_inputs, get_row_labels
+from keylease._records import Floats, Inputs, convert_inputs, get_row_labels
 from keylease.circuit import Circuit, resolve_parameters
 from keylease.errors import CancelledError, InvalidArgumentError, PlanMismatchError
 from keylease.result import Result
-from keylease.seal import SealSecret
+from keylease.seal import LockedSealSecret, SealSecret
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -58,6 +61,8 @@ class Client:
         self.home = Path(home)
         self.seal_secret = seal_secret
         self.progress = progress
+        self._thread_count = thread_count
+        self._seal_lock = threading.Lock()
         self._registered_names: set[str] = set()
         self._open_connection: _core.Client | None = _core.Client.open(
             home,
@@ -172,29 +177,50 @@ class Client:
         callbacks = self._make_callbacks()
         batch = self._prepare_batch(self.get_plan(circuit), inputs, callbacks)
         encrypted_result = self._connection.submit_and_wait(batch, callbacks)
-        return self._decrypt(encrypted_result, get_row_labels(inputs))
+        return self._decrypt(encrypted_result, get_row_labels(inputs), callbacks)
 
     def run_many(
         self, circuit: Circuit | str, batches: Iterable[Inputs], *, max_in_flight: int = 64
     ) -> Iterator[Result]:
-        """Run one job per element of `batches`, several at a time, and yield results in order."""
+        """Run one job per element of `batches`, several at a time, and yield results in order.
+
+        The first failed job raises its error. Later jobs that were submitted keep running.
+        """
         if max_in_flight < 1:
             raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
         plan = self.get_plan(circuit)
-        callbacks = self._make_callbacks()
-        in_flight: deque[tuple[_core.PendingJob, _RowLabels]] = deque()
+        is_stopped = threading.Event()
 
-        def finish_oldest_job() -> Result:
-            job, row_labels = in_flight.popleft()
-            return self._decrypt(job.take_result(callbacks), row_labels)
+        def check_stopped(*_progress: object) -> None:
+            if is_stopped.is_set():
+                raise CancelledError("the iteration has ended")
 
-        for inputs in batches:
-            batch = _core.load_batch(self._prepare_batch(plan, inputs, callbacks), callbacks)
-            in_flight.append((self._connection.start_job(batch), get_row_labels(inputs)))
-            if len(in_flight) == max_in_flight:
-                yield finish_oldest_job()
-        while in_flight:
-            yield finish_oldest_job()
+        def start_job(matrices: dict[str, Floats]) -> _core.PendingJob:
+            callbacks = self._make_callbacks(check_stopped)
+            batch = self._connection.encrypt(plan, matrices, callbacks, False)
+            return self._connection.start_job(_core.load_batch(batch, callbacks))
+
+        def finish_job(job: Future[_core.PendingJob], row_labels: _RowLabels) -> Result:
+            callbacks = self._make_callbacks(check_stopped)
+            return self._decrypt(job.result().take_result(callbacks), row_labels, callbacks)
+
+        # Separate pools, so that threads that wait for results never delay encryption.
+        starters, finishers = (ThreadPoolExecutor(self._thread_count or None) for _ in range(2))
+        results: deque[Future[Result]] = deque()
+        try:
+            for inputs in batches:
+                # Copied, because `batches` may reuse its arrays.
+                matrices = copy.deepcopy(convert_inputs(inputs, plan.inputs))
+                job = starters.submit(start_job, matrices)
+                results.append(finishers.submit(finish_job, job, get_row_labels(inputs)))
+                if len(results) == max_in_flight:
+                    yield results.popleft().result()
+            while results:
+                yield results.popleft().result()
+        finally:
+            is_stopped.set()
+            starters.shutdown(cancel_futures=True)
+            finishers.shutdown(cancel_futures=True)
 
     def submit(self, circuit: Circuit | str, inputs: Inputs) -> "Job":
         """Encrypt and submit, and return once the job is accepted."""
@@ -233,8 +259,12 @@ class Client:
             raise CancelledError("the client is closed")
         return connection
 
-    def _make_callbacks(self) -> _core.Callbacks:
-        return _core.Callbacks(self.progress, self.seal_secret)
+    def _make_callbacks(self, progress: ProgressCallback | None = None) -> _core.Callbacks:
+        secret = self.seal_secret
+        return _core.Callbacks(
+            progress or self.progress,
+            None if secret is None else LockedSealSecret(secret, self._seal_lock),
+        )
 
     def _prepare_batch(
         self,
@@ -247,8 +277,13 @@ class Client:
         matrices = convert_inputs(inputs, plan.inputs)
         return self._connection.encrypt(plan, matrices, callbacks, allow_missing_inputs)
 
-    def _decrypt(self, encrypted_result: _core.EncryptedResult, row_labels: _RowLabels) -> Result:
-        plan, values = self._connection.decrypt(encrypted_result, self._make_callbacks())
+    def _decrypt(
+        self,
+        encrypted_result: _core.EncryptedResult,
+        row_labels: _RowLabels,
+        callbacks: _core.Callbacks,
+    ) -> Result:
+        plan, values = self._connection.decrypt(encrypted_result, callbacks)
         return Result(encrypted_result.status, plan, values, row_labels)
 
 
@@ -262,12 +297,13 @@ class Job:
 
     def get_result(self, timeout: float | None = None) -> Result:
         """Wait for up to `timeout` seconds, and return the decrypted and verified result."""
+        callbacks = self._client._make_callbacks()
         encrypted_result = self._client._connection.wait(
             self.job_id,
             None if timeout is None else timedelta(seconds=timeout),
-            self._client._make_callbacks(),
+            callbacks,
         )
-        return self._client._decrypt(encrypted_result, self._row_labels)
+        return self._client._decrypt(encrypted_result, self._row_labels, callbacks)
 
     def get_status(self) -> JobStatus:
         """Return the job's current state."""

@@ -81,6 +81,23 @@ def test_many_jobs_in_flight_return_in_order(client):
             assert_within_bound(threaded_result, SCORE, records)
 
 
+def test_run_many_copies_reused_arrays_and_raises_errors_in_order(client):
+    prepare_keys(client, SCORE)
+    values = [*np.linspace(-1, 1, 20), 7]
+
+    def refill_array():
+        array = np.empty((1, 3))
+        for value in values:
+            array[:] = value
+            yield array
+
+    results = client.run_many(SCORE, refill_array())
+    for value in values[:-1]:
+        assert_within_bound(next(results), SCORE, np.full((1, 3), value))
+    with pytest.raises(keylease.InputOutOfRangeError):
+        next(results)
+
+
 @pytest.mark.parametrize(
     ("value", "error_class"),
     [(1.5, keylease.InputOutOfRangeError), (pd.NA, keylease.InvalidInputError)],

@@ -104,6 +104,14 @@ def test_seeds_of_shake256_expand(client, tmp_path):
     assert_runs_within_bound(client)
 
 
+def test_concurrent_jobs_share_one_secret(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    batches = np.split(SPECTRA[:60], 6)
+    for batch, result in zip(batches, client.run_many(POWER, batches), strict=True):
+        expected = POWER.evaluate(batch)["output"].view(np.float64)
+        assert abs(result.values - expected).max() <= result.error_bound
+
+
 def test_primes_are_those_that_seal_selects():
     moduli = seal.CoeffModulus.Create(8192, [60, 49, 49, 60])
     assert SIXTY_BIT.primes == [modulus.value() for modulus in moduli]

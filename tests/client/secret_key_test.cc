@@ -6,6 +6,8 @@
 
 #include "ckks/evaluator.h"
 #include "client/key_generator.h"
+#include "client/seal/seal_cipher.h"
+#include "client/seal/seal_format.h"
 #include "tests/client/test_support.h"
 
 namespace keylease::client {
@@ -137,6 +139,22 @@ TEST_P(SecretKeyTest, CheckRefusesAMislabelledKey) {
     EXPECT_THAT(CheckKey(secret_, identity_, RewriteKey(key, label)),
                 FailsWith(ErrorCode::kKeyMismatch, "digit 0"));
   }
+}
+
+TEST_P(SecretKeyTest, CheckThroughSealCallbacksRefusesAKeyOfAnotherStep) {
+  const auto encrypt = [this](const Slots& slots, size_t limb_count, double scale) {
+    const std::string bytes = secret_.Encrypt(slots, limb_count, scale).value();
+    return ExportSealCiphertext(parameters_, ckks::ParseCiphertext(*context_, bytes).value());
+  };
+  const auto decrypt = [this](std::string_view bytes) {
+    return secret_.Decrypt(ImportSealCiphertext(parameters_, bytes).value());
+  };
+  const SealCipher cipher(context_, {encrypt, decrypt});
+  const ckks::SerializedKey key = GenerateKey(secret_, identity_, rotation_).value();
+  EXPECT_THAT(cipher.CheckKey(identity_, key), IsOk());
+  const v1::KeySlice label = MakeSlice(v1::KEY_ROLE_ROTATION, parameters_.GetGaloisElement(6));
+  EXPECT_THAT(cipher.CheckKey(identity_, RewriteKey(key, label)),
+              FailsWith(ErrorCode::kKeyMismatch, "does not work"));
 }
 
 TEST_P(SecretKeyTest, CheckRefusesOneWrongResidueInAnyLimb) {

@@ -16,6 +16,11 @@ constexpr double GetDivisionCost(size_t limb_count) { return 3.3 * (limb_count +
 // A plaintext product, or another pass over a ciphertext.
 constexpr double GetElementwiseCost(size_t limb_count) { return limb_count + 1.0; }
 
+// Writing a partial sum of products and adding it to an earlier one.
+constexpr double GetAccumulationCost(size_t limb_count) {
+  return 3 * GetElementwiseCost(limb_count);
+}
+
 // Includes the division of the switched polynomial, which is usually over QP.
 constexpr double GetKeySwitchCost(size_t limb_count) {
   return GetDecompositionCost(limb_count) + GetKeyProductCost(limb_count) +

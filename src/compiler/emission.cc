@@ -286,8 +286,7 @@ class Emitter {
       baby_terms[step & (operand_period - 1)].push_back({0, index});
     }
     // A leaf is hoisted: it becomes a rotated term of its parent.
-    std::set<size_t> parents = {0};
-    for (const ScheduledRotation& baby : rotations.babies) parents.insert(baby.parent);
+    const std::set<size_t> parents = ListParents(rotations.babies);
     for (const ScheduledRotation& baby : rotations.babies) {
       if (parents.contains(baby.offset)) continue;
       for (const PendingTerm& term : baby_terms[baby.offset]) {
@@ -315,7 +314,8 @@ class Emitter {
     for (size_t next = 0; next < terms.size();) {
       std::vector<uint32_t> operands = {input};
       operands.insert(operands.end(), sums.values.begin(), sums.values.end());
-      EmittedInstruction& emitted = AddInstruction(operands, 0);
+      EmittedInstruction& emitted = AddInstruction(
+          operands, next == 0 ? sums.values.size() * GetAccumulationCost(GetLimbCount()) : 0);
       while (next < terms.size() && emitted.constants.size() < kMaxStageConstantCount &&
              TryAddKey(terms[next].galois_element, max_key_count, emitted)) {
         AddHoistedTerm(terms[next++], sums, emitted);

@@ -18,6 +18,8 @@ namespace {
 
 // Bounds the compile time of a circuit with many matrices.
 constexpr size_t kMaxSparseSearchCount = 32;
+// Bounds the size of a plan whose steps are composed from few keys.
+constexpr size_t kMaxRotationCount = 16384;
 // Breaks ties toward fewer keys under the conventional objective.
 constexpr double kNegligibleKeyLimbCost = 1e-3;
 
@@ -80,8 +82,7 @@ struct Candidate {
 
 // Leaves share the decomposition of their parent. Other nodes are computed by themselves.
 double GetHoistedCost(const std::vector<RotationEdge>& edges, size_t limb_count) {
-  std::set<size_t> parents;
-  for (const RotationEdge& edge : edges) parents.insert(edge.parent);
+  const std::set<size_t> parents = ListParents(edges);
   std::set<size_t> decomposed;
   double cost = 0;
   for (const RotationEdge& edge : edges) {
@@ -200,11 +201,14 @@ class Scheduler {
     std::stable_sort(order.begin(), order.end(),
                      [&](NodeId left, NodeId right) { return get_rank(left) > get_rank(right); });
     result_.nodes.resize(order.size());
+    size_t rotation_count = 0;
     for (const NodeId id : order) {
       const NodeKind kind = graph_.nodes[id].kind;
       if (kind != NodeKind::kRotate && kind != NodeKind::kTransform) continue;
       KL_ASSIGN_OR_RETURN(Candidate best,
                           kind == NodeKind::kRotate ? ScheduleRotation(id) : ScheduleTransform(id));
+      rotation_count += best.babies.edges.size() + best.giants.edges.size();
+      if (rotation_count > kMaxRotationCount) return MakeRotationLimitError(id);
       result_.cost += best.GetCost();
       result_.nodes[id] = {CommitTree(best.babies, id), CommitTree(best.giants, id),
                            std::move(best.giant_steps)};
@@ -242,6 +246,17 @@ class Scheduler {
     return rotations;
   }
 
+  std::string GetNodeName(NodeId id) const {
+    return QuoteText(circuit_.nodes[graph_.nodes[id].source].name);
+  }
+
+  absl::Status MakeRotationLimitError(NodeId id) const {
+    return MakeError(available_ ? ErrorCode::kMissingKey : ErrorCode::kInvalidCircuit,
+                     fmt::format("node {} brings the plan above the limit of {} rotations; {}",
+                                 GetNodeName(id), kMaxRotationCount,
+                                 available_ ? "run `keylease keys extend`" : "split the circuit"));
+  }
+
   absl::Status MakeMissingKeyError(NodeId id, const std::vector<size_t>& offsets,
                                    const StepKeys& keys) const {
     const std::vector<size_t> steps = keys.ListHeldSteps();
@@ -253,8 +268,8 @@ class Scheduler {
         ErrorCode::kMissingKey,
         fmt::format("node {} needs the rotation step {} (in slots; Galois element {}) on {} limbs, "
                     "which cannot be composed from the tenant's keys; run `keylease keys extend`",
-                    QuoteText(circuit_.nodes[graph_.nodes[id].source].name), slot_steps,
-                    parameters_.GetGaloisElement(slot_steps), keys.limb_count));
+                    GetNodeName(id), slot_steps, parameters_.GetGaloisElement(slot_steps),
+                    keys.limb_count));
   }
 
   absl::StatusOr<Candidate> ScheduleRotation(NodeId id) const {
@@ -313,6 +328,9 @@ class Scheduler {
       auto babies = SelectTree(baby_steps, ListStepSets(variant_, true), baby_keys, true);
       auto giants = SelectTree(giant_steps, ListStepSets(variant_, false), giant_keys, false);
       if (!babies || !giants) continue;
+      // Each parent after the first yields its own sums, which are added to the earlier ones.
+      giants->cost += (ListParents(babies->edges).size() - 1) * (giants->edges.size() + 1) *
+                      GetAccumulationCost(baby_keys.limb_count);
       Candidate candidate{*std::move(babies), *std::move(giants), std::move(giant_steps)};
       if (!best || candidate.GetCost() < best->GetCost()) best = std::move(candidate);
     }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -15,6 +16,14 @@ struct RotationEdge {
   size_t parent = 0;
   size_t offset = 0;
 };
+
+// The root, and the offsets that have children.
+template <typename Edge>
+std::set<size_t> ListParents(const std::vector<Edge>& edges) {
+  std::set<size_t> parents = {0};
+  for (const RotationEdge& edge : edges) parents.insert(edge.parent);
+  return parents;
+}
 
 // Returns a shallow tree with root 0 that reaches all `targets` by adding `steps` modulo `modulus`,
 // with parents before their children. Returns no value if that is impossible within

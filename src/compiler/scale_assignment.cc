@@ -18,6 +18,8 @@ constexpr int kMaxRequestRaises = 6;
 // Covers the change of primes between iterations.
 constexpr double kRequestMargin = 1.001;
 constexpr double kMinMagnitude = 0x1p-60;
+// Keeps the scale of a small result below the first prime.
+constexpr double kMinOutputMagnitude = 1.0 / 8;
 
 // Continues the chain with its last prime, so that a refusal can state the limbs that it needs.
 double GetPrime(const ckks::Parameters& parameters, size_t index) {
@@ -52,10 +54,14 @@ class ScaleAssigner {
         extra_bits_(extra_bits),
         scales_(nodes_.size()),
         matchings_(nodes_.size()),
+        is_output_(nodes_.size()),
         is_shared_(nodes_.size()),
         is_flexible_(nodes_.size()) {
     std::vector<std::optional<size_t>> user_sources(nodes_.size());
-    for (const NodeId output : outputs_) user_sources[output] = SIZE_MAX;
+    for (const NodeId output : outputs_) {
+      is_output_[output] = true;
+      user_sources[output] = SIZE_MAX;
+    }
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       scales_[id].rescale_count = nodes_[id].GetMinRescaleCount();
       for (const NodeId operand : nodes_[id].GetOperands()) {
@@ -126,7 +132,8 @@ class ScaleAssigner {
   }
 
   double GetNaturalScale(NodeId id) const {
-    double magnitude = std::max(nodes_[id].magnitude, kMinMagnitude);
+    double magnitude =
+        std::max(nodes_[id].magnitude, is_output_[id] ? kMinOutputMagnitude : kMinMagnitude);
     if (nodes_[id].kind == NodeKind::kCombine) {
       // After cancellation, the operands' errors are still relative to their own magnitudes.
       for (const Term& term : nodes_[id].terms) {
@@ -178,6 +185,8 @@ class ScaleAssigner {
   double GetLargestMagnitude(NodeId id) const {
     const GraphNode& node = nodes_[id];
     double magnitude = std::max(node.magnitude, GetMaxMagnitude(node.constants));
+    // SEAL encodes and decodes only at a scale below the modulus.
+    if (node.kind == NodeKind::kInput || is_output_[id]) magnitude = std::max(magnitude, 1.0);
     for (const Diagonal& diagonal : node.diagonals) {
       magnitude =
           std::max(magnitude, GetMaxMagnitude(diagonal.weights) / scales_[node.GetOperand()].scale);
@@ -355,6 +364,7 @@ class ScaleAssigner {
   const int extra_bits_;
   std::vector<NodeScale> scales_;
   std::vector<Matching> matchings_;
+  std::vector<bool> is_output_;
   // Whether several circuit nodes, or one and the outputs, use the value.
   std::vector<bool> is_shared_;
   std::vector<bool> is_flexible_;

@@ -26,6 +26,13 @@ TEST(Scheduling, BenchmarkCircuitsTakeTheFewestLimbs) {
   }
 }
 
+TEST(Scheduling, ScalesOfSmallInputsAndOutputsStayBelowTheModulusAsSealRequires) {
+  const v1::Plan plan = VerifyCircuit(MakeChain(4, 0, 1e-4, {MakeNode("sum")})).plan;
+  EXPECT_EQ(plan.inputs(0).limb_count(), 1);
+  EXPECT_LT(std::max(plan.inputs(0).scale(), plan.outputs(0).scale()),
+            GetParameters().GetDataPrimes()[0] / 2);
+}
+
 TEST(Scheduling, NoStageReadsMoreThanTheLargestSlice) {
   const ckks::Parameters parameters = GetParameters();
   for (const Circuit& circuit : GenerateBenchmarkCircuits(2)) {
@@ -142,6 +149,18 @@ TEST(Scheduling, NamesTheMissingKey) {
               ErrorCode::kMissingKey, {"step 16"});
   ExpectError(Compile(MakeChain(16, 0, 1, {MakeNode("exp")}), parameters, options).status(),
               ErrorCode::kMissingKey, {"relinearization"});
+}
+
+TEST(Scheduling, LimitsComposedRotations) {
+  const ckks::Parameters parameters = GetParameters("model-2048");
+  std::vector<Json> nodes;
+  for (int index = 0; index < 20; ++index) {
+    nodes.insert(nodes.end(),
+                 {MakeRotation(-1), MakeNode("add", {"x", "n" + std::to_string(2 * index)})});
+  }
+  const CompileOptions options{.available_keys = MakeRotationKeys(parameters, {1})};
+  ExpectError(Compile(MakeChain(1024, 0, 1, nodes), parameters, options).status(),
+              ErrorCode::kMissingKey, {"limit of 16384 rotations"});
 }
 
 TEST(SelectKeys, ServesAllCircuitsAndExtendsOnce) {

@@ -84,6 +84,7 @@ void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
     const Circuit circuit =
         ParseCircuit(MakeChainJson(size, -1, 1, {MakeDenseNode(size, size)})).value();
     std::vector<Contender> contenders;
+    contenders.reserve(variants.size());
     for (const auto& variant : variants) {
       contenders.push_back({fmt::format("{}, {}", size, variant.first), circuit,
                             Compile(circuit, parameters, {.variant = variant.second}).value()});

@@ -1,0 +1,40 @@
+# Keeping the secret in SEAL
+
+## One pipeline, two ciphers
+
+The options were a separate SEAL path (export a layout, let the user pack, import files) or a
+two-method interface under the existing path. With files, the user's code would have to repeat
+packing, range checks, the known-answer record and rounding, and any mistake there is a silent wrong
+answer. So `SlotCipher` has `Encrypt` and `Decrypt` on slots, `SecretKey` and `SealCipher` implement
+it, and everything above is shared. The price is that SEAL must be callable from the client's
+process; an air-gapped SEAL needs callbacks that carry the bytes across.
+
+## Checks without the secret
+
+- **Keys** cannot be checked algebraically, so each is applied to a test ciphertext and the user's
+  decryptor must return the rotation, conjugate or square.
+- **Which secret?** The identifier of a generation is random, and nothing tied it to the SEAL secret
+  that the callbacks hold. After a regeneration, the old secret would have encrypted under the new
+  label, and the job would fail only at verification. The import now stores a ciphertext of public
+  values, and each use decrypts it first.
+- **Noise.** The error bounds assume symmetric encryption. SEAL's public-key encryption looks the
+  same on the wire, but its final division adds rounding noise that is several times larger, which
+  could break the bound with every check passing. Each use measures the noise of a fresh ciphertext
+  and refuses more than 1.4 times the expected value. A test confirms with SEAL that this separates
+  the two.
+
+## A wrong guess: version 4.1 in every header
+
+SEAL 4.1.2 and 4.7.3 both load version 4.1, so the export wrote that. `seal-python` 4.4.0 loaded it;
+the SEAL in TenSEAL 0.3.18 refused it as an "incompatible version". No fixed number serves all
+releases. The export now repeats the minor version of the encryptor's last ciphertext, which is
+always known, because the noise check encrypts first.
+
+## BLAKE2Xb
+
+OpenSSL 3.0 cannot set BLAKE2's parameter block, which BLAKE2Xb and the 32-byte `parms_id` need.
+Debian's libb2 can, so the extendable output is a few calls to it, not a hash of our own. Our key
+format has a different seed expansion, so imported keys store both halves.
+
+The reader decompresses only what it parses and keeps only the required slices, so a small file
+cannot make it allocate much, and unused Galois keys cost no seed expansion.

@@ -74,7 +74,7 @@ class TestWorker : private v1::Coordinator::CallbackService {
   void WaitUntil(const std::function<bool()>& condition);
   std::shared_ptr<Stream> GetStream() const;
 
-  const TemporaryDirectory directory_;
+  const TemporaryDirectory directory_{};
   const std::string address_ = PickLoopbackAddress();
 
   // Guards the members below.
@@ -99,7 +99,7 @@ class WorkerTest : public testing::Test {
   static v1::TaskTrace RunJob(TestWorker& worker, const TestTenant& tenant,
                               v1::LeaseMode mode = v1::LEASE_MODE_SLICES);
 
-  const TestAuthority authority_;
+  const TestAuthority authority_{};
   const std::shared_ptr<PausableStore> stores_ = std::make_shared<PausableStore>();
   TestTenant tenant_{*stores_, "north", MakeNetworkCircuit()};
   std::vector<std::unique_ptr<TestWorker>> workers_;

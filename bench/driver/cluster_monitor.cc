@@ -48,6 +48,8 @@ void ClusterMonitor::TakeSample(double time_s) {
   sample.cpu_seconds_by_role["driver"] = driver_cpu_seconds;
   for (const deployment::NodeReport& report : reports) AddNodeReport(report, sample);
   if (cell.ok()) {
+    sample.coordinator_epoch = cell->epoch();
+    sample.coordinator_busy_seconds = cell->busy_seconds();
     for (const v1::WorkerSnapshot& worker : cell->pool().workers()) {
       for (const v1::TenantResidency& residency : worker.tenants()) {
         sample.resident_key_bytes_by_tenant[residency.tenant()] += residency.key_bytes();

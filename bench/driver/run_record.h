@@ -58,6 +58,9 @@ struct ClusterSample {
   uint64_t fetched_key_bytes = 0;
   // Also has the entry "driver".
   std::map<std::string, double> cpu_seconds_by_role;
+  // Of the leader's event loop, which starts from zero in each epoch.
+  uint64_t coordinator_epoch = 0;
+  double coordinator_busy_seconds = 0;
   uint64_t resident_key_bytes = 0;
   // The highest of any worker since it started.
   double peak_key_budget_fraction = 0;

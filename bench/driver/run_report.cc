@@ -104,6 +104,11 @@ void AddResourceUse(const RunRecord& record, const Jobs& verified, const Latency
     if (role != "driver") server_seconds += seconds;
   }
   report["core_seconds_per_job"] = server_seconds;
+  if (last.coordinator_epoch == first->coordinator_epoch && last.time_s > first->time_s) {
+    report["coordinator_busy_fraction"] =
+        (last.coordinator_busy_seconds - first->coordinator_busy_seconds) /
+        (last.time_s - first->time_s);
+  }
 }
 
 Json DescribeEvents(const std::vector<EventRecord>& events, const Jobs& jobs) {

@@ -1,6 +1,7 @@
 // The attach streams of gateways or of workers.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -28,7 +29,8 @@ class StreamSet {
     Outgoing outbox;
     bool is_dirty = false;
     bool has_sent = false;
-    int silent_intervals = 0;
+    // Reset by gRPC's threads, so that a heartbeat does not wake the loop.
+    std::atomic<int> silent_intervals = 0;
   };
   using PeerPointer = std::shared_ptr<Peer>;
 
@@ -46,7 +48,9 @@ class StreamSet {
   // Must not be called during or after CloseAll.
   typename Stream::Reactor* Accept(grpc::CallbackServerContext* call, const std::string& name) {
     return Stream::Accept(call, [&](const std::shared_ptr<Stream>& stream) {
-      auto peer = std::make_shared<Peer>(Peer{.name = name, .stream = stream});
+      auto peer = std::make_shared<Peer>();
+      peer->name = name;
+      peer->stream = stream;
       {
         const std::lock_guard lock(open_streams_mutex_);
         open_streams_.insert(stream);
@@ -55,12 +59,14 @@ class StreamSet {
         peers_.insert(peer);
         handlers_.on_attach(peer);
       });
+      auto post_message = context_.BindToLoop([this, peer](Incoming message) {
+        if (peers_.contains(peer)) handlers_.on_message(peer, message);
+      });
       return typename Stream::Handlers{
-          context_.BindToLoop([this, peer](Incoming message) {
-            if (!peers_.contains(peer)) return;
+          [peer, post_message = std::move(post_message)](Incoming& message) {
             peer->silent_intervals = 0;
-            handlers_.on_message(peer, message);
-          }),
+            if (message.ByteSizeLong() > 0) post_message(message);
+          },
           context_.BindToLoop([this, peer](const absl::Status& /*status*/) {
             Detach(peer);
             const std::lock_guard lock(open_streams_mutex_);
@@ -84,13 +90,18 @@ class StreamSet {
   }
 
   void Flush() {
-    for (const PeerPointer& peer : dirty_peers_) {
-      peer->stream->Send([&](Outgoing& message) { message.MergeFrom(peer->outbox); });
-      peer->outbox.Clear();
+    if (dirty_peers_.empty()) return;
+    std::vector<std::pair<std::shared_ptr<Stream>, Outgoing>> writes;
+    for (const PeerPointer& peer : std::exchange(dirty_peers_, {})) {
+      writes.emplace_back(peer->stream, std::exchange(peer->outbox, {}));
       peer->is_dirty = false;
       peer->has_sent = true;
     }
-    dirty_peers_.clear();
+    writer_.Post([writes = std::move(writes)] {
+      for (const auto& write : writes) {
+        write.first->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
+      }
+    });
   }
 
   void CloseAll() {
@@ -116,6 +127,9 @@ class StreamSet {
   // Includes streams whose attachment the loop has not processed yet.
   std::mutex open_streams_mutex_;
   std::unordered_set<std::shared_ptr<Stream>> open_streams_;
+
+  // gRPC serializes, encrypts and sends on the writing thread, which must not be the loop's.
+  EventLoop writer_;
 };
 
 }  // namespace keylease::coordinator

@@ -34,11 +34,13 @@ struct WorkerOptions {
   ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
   // work; see journal/worker-execution.md.
-  size_t min_parallel_ring_degree = 8192;
+  size_t min_parallel_ring_degree = 32768;
   // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
-  // their keys.
-  uint32_t max_shared_chunk_count = 4;
-  // "worker.batch_scheduling".
+  // their keys. More than two gained nothing; see journal/worker-execution.md.
+  uint32_t max_shared_chunk_count = 2;
+  // "worker.batch_scheduling": runs all threads under SCHED_BATCH. Gains: 40% fewer context
+  // switches, about 3% of a worker's CPU time. Off because each fetch then waits for the end of a
+  // time slice. Turn it on for saturated one-core workers; see journal/worker-execution.md.
   bool batch_scheduling = false;
 };
 

@@ -53,7 +53,9 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
   node.set_key_budget_bytes(budgets.key_bytes);
   node.set_workspace_budget_bytes(budgets.workspace_bytes);
   node.set_thread_count(budgets.thread_count);
-  (*config.mutable_settings()->mutable_tuning())["worker.min_parallel_ring_degree"] = "256";
+  auto& tuning = *config.mutable_settings()->mutable_tuning();
+  tuning["worker.min_parallel_ring_degree"] = "256";
+  tuning["worker.max_shared_chunks"] = "4";
   config.set_data_directory(directory_.GetPath());
   *config.mutable_tls() = authority.IssueFiles(Role::kWorker, "worker");
   node_ = worker::StartWorkerWithStores(config, std::move(stores)).value();

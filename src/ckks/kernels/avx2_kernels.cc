@@ -19,6 +19,9 @@ constexpr double kUnsignedOffset = 0x1p52;
 // The same for integers of magnitude up to 2^51. Adding it rounds to the nearest integer.
 constexpr double kSignedOffset = 0x1.8p52;
 
+// Bounds the output of the forward NTT for a narrow prime: the largest input and 16 stages.
+constexpr uint64_t kMaxLazyMagnitude = uint64_t{35} << kMaxNarrowPrimeBits;
+
 __m256i LoadIntegers(const void* source) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(source));
 }
@@ -46,15 +49,22 @@ template <bool IsNarrow>
 class FmaArithmetic {
  public:
   using Vector = __m256d;
-  using Accumulator = __m256d;
+  // The value is high - kSumOffset + low. The offset fixes the precision of `high`, and `low`
+  // collects its rounding errors exactly.
+  struct Accumulator {
+    __m256d high = _mm256_set1_pd(kSumOffset);
+    __m256d low = _mm256_setzero_pd();
+  };
   struct Twiddle {
     __m256d value;
     __m256d quotient;
   };
 
   static constexpr size_t kLaneCount = 4;
-  static constexpr size_t kStagesPerPass = 3;
-  static constexpr bool kHasLazyResidues = false;
+  static constexpr size_t kStagesPerPass = 4;
+  // One more than this many products of a lazy and a canonical residue stay below kSumOffset / 3.
+  static constexpr size_t kMaxSumLength = IsNarrow ? 12 : 3;
+  static constexpr double kSumOffset = IsNarrow ? 0x1.8p101 : 0x1.8p103;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 49;
 
   class Permutation {
@@ -71,33 +81,44 @@ class FmaArithmetic {
     size_t offset_;
   };
 
-  // Loads each pair of residues into a 128-bit half. Four residues start at bit 0 or 4 of a byte.
+  // Loads each pair of residues into a 128-bit half. Four residues start at bit 0 or 4 of a byte. A
+  // narrow residue needs no shift, because it fits the mantissa wherever it starts in a byte.
   class Unpacker {
    public:
-    explicit Unpacker(int bit_count)
-        : mask_(_mm256_set1_epi64x((int64_t{1} << bit_count) - 1)), bit_count_(bit_count) {
+    explicit Unpacker(int bit_count) : bit_count_(bit_count) {
       for (size_t index = 0; index < 8; ++index) {
         const size_t byte_offset = index * bit_count / 8 - index / 2 * 2 * bit_count / 8;
         byte_indices_[index] = byte_offset * 0x0101010101010101 + 0x0706050403020100;
         shifts_[index] = index * bit_count % 8;
+        const size_t position = IsNarrow ? shifts_[index] : 0;
+        masks_[index] = ((uint64_t{1} << bit_count) - 1) << position;
+        offsets_[index] = kUnsignedOffset / (1 << position);
       }
     }
     __m256d Load(const uint8_t* packed, size_t index) const {
+      const size_t lane = index % 8;
       const __m256i halves = _mm256_loadu2_m128i(
           reinterpret_cast<const __m128i*>(packed + (index + 2) * bit_count_ / 8),
           reinterpret_cast<const __m128i*>(packed + index * bit_count_ / 8));
-      const __m256i windows = _mm256_shuffle_epi8(halves, LoadIntegers(byte_indices_ + index % 8));
-      return ToDoubles(_mm256_srlv_epi64(windows, LoadIntegers(shifts_ + index % 8)) & mask_);
+      __m256i windows = _mm256_shuffle_epi8(halves, LoadIntegers(byte_indices_ + lane));
+      if constexpr (!IsNarrow) windows = _mm256_srlv_epi64(windows, LoadIntegers(shifts_ + lane));
+      const __m256d offsets = _mm256_loadu_pd(offsets_ + lane);
+      return _mm256_or_pd(_mm256_castsi256_pd(windows & LoadIntegers(masks_ + lane)), offsets) -
+             offsets;
     }
 
    private:
-    __m256i mask_;
-    uint64_t byte_indices_[8] = {};
+    alignas(32) uint64_t byte_indices_[8] = {};
     uint64_t shifts_[8] = {};
+    uint64_t masks_[8] = {};
+    double offsets_[8] = {};
     size_t bit_count_;
   };
 
-  explicit FmaArithmetic(uint64_t prime) : prime_(Broadcast(prime)), reciprocal_(1.0 / prime_) {}
+  explicit FmaArithmetic(uint64_t prime)
+      : prime_(Broadcast(prime)),
+        reciprocal_(1.0 / prime_),
+        lazy_offset_(Broadcast((kMaxLazyMagnitude / prime + 1) * prime)) {}
 
   // Centered factors keep every quotient below 2^51.
   static void EncodeFactor(uint64_t factor, uint64_t prime, uint64_t& value, uint64_t& quotient) {
@@ -105,7 +126,7 @@ class FmaArithmetic {
     value = __builtin_bit_cast(uint64_t, static_cast<double>(centered));
     quotient = __builtin_bit_cast(uint64_t, static_cast<double>(centered) / prime);
   }
-  static uint64_t GetMaxNttInput(uint64_t /*prime*/) { return uint64_t{1} << 50; }
+  static uint64_t GetMaxNttInput(uint64_t /*prime*/) { return uint64_t{IsNarrow ? 3 : 4} << 48; }
 
   static __m256d Load(const uint64_t* source) { return ToDoubles(LoadIntegers(source)); }
   static void Store(__m256d residues, uint64_t* target) {
@@ -146,7 +167,9 @@ class FmaArithmetic {
   }
 
   __m256d MultiplyTwiddle(__m256d operand, const Twiddle& twiddle) const {
-    return GetRemainder(operand, twiddle.value, RoundProduct(operand, twiddle.quotient));
+    const __m256d product = operand * twiddle.value;
+    return _mm256_fnmadd_pd(RoundProduct(operand, twiddle.quotient), prime_, product) +
+           _mm256_fmsub_pd(operand, twiddle.value, product);
   }
   void RunForwardButterfly(__m256d& x, __m256d& y, const Twiddle& twiddle) const {
     const __m256d product = MultiplyTwiddle(y, twiddle);
@@ -172,24 +195,32 @@ class FmaArithmetic {
   }
   __m256d Normalize(__m256d residues) const { return AddPrimeIfNegative(Center(residues)); }
 
+  __m256d MakeLazy(__m256d residues) const {
+    return IsNarrow ? residues + lazy_offset_ : Normalize(residues);
+  }
+
   __m256d Add(__m256d left, __m256d right) const { return Subtract(left + right, prime_); }
   __m256d Subtract(__m256d left, __m256d right) const { return AddPrimeIfNegative(left - right); }
   static __m256d Reverse(__m256d residues) { return _mm256_permute4x64_pd(residues, 0x1B); }
-  static __m256d StartSum(__m256d addend) { return addend; }
-  void AddProduct(__m256d left, __m256d right, __m256d& sum) const {
-    sum = CenterIfWide(sum + GetRemainder(left, right, RoundProduct(left * right, reciprocal_)));
+  static Accumulator StartSum(__m256d addend) { return {.low = addend}; }
+  static void AddProduct(__m256d left, __m256d right, Accumulator& sum) {
+    const __m256d high = _mm256_fmadd_pd(left, right, sum.high);
+    sum = {high, sum.low + _mm256_fmadd_pd(left, right, sum.high - high)};
   }
-  __m256d Reduce(__m256d sum) const { return Normalize(sum); }
+  void Fold(Accumulator& sum) const { sum = StartSum(Center(Collapse(sum))); }
+  __m256d Reduce(const Accumulator& sum) const { return Normalize(Collapse(sum)); }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
   bool IsCanonical(__m256d residues) const {
     return _mm256_movemask_pd(_mm256_cmp_pd(residues, prime_, _CMP_GE_OQ)) == 0;
   }
 
  private:
-  // left * right - quotient * q, exactly.
-  __m256d GetRemainder(__m256d left, __m256d right, __m256d quotient) const {
-    const __m256d product = left * right;
-    return _mm256_fnmadd_pd(quotient, prime_, product) + _mm256_fmsub_pd(left, right, product);
+  // An integer below 2^53 that is congruent to the sum.
+  __m256d Collapse(const Accumulator& sum) const {
+    const __m256d high = sum.high - kSumOffset;
+    const __m256d quotient =
+        _mm256_round_pd(high * reciprocal_, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC);
+    return _mm256_fnmadd_pd(quotient, prime_, high) + sum.low;
   }
   __m256d Center(__m256d residues) const {
     return _mm256_fnmadd_pd(RoundProduct(residues, reciprocal_), prime_, residues);
@@ -201,6 +232,8 @@ class FmaArithmetic {
 
   __m256d prime_;
   __m256d reciprocal_;
+  // A multiple of the prime that makes an unreduced NTT output positive.
+  __m256d lazy_offset_;
 };
 
 }  // namespace

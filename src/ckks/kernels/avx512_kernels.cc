@@ -57,7 +57,7 @@ class IfmaArithmetic {
 
   static constexpr size_t kLaneCount = 8;
   static constexpr size_t kStagesPerPass = 4;
-  static constexpr bool kHasLazyResidues = true;
+  static constexpr size_t kMaxSumLength = kMaxTermCount;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 50;
 
   class Permutation {
@@ -168,6 +168,7 @@ class IfmaArithmetic {
   static void Deinterleave(Lanes& x, Lanes& y) {
     ShufflePair(x, y, 2 * kLaneIndices, 2 * kLaneIndices + 1);
   }
+  static Lanes MakeLazy(Lanes residues) { return residues; }
   Lanes Normalize(Lanes residues) const {
     if constexpr (!IsNarrow) return ReduceFromFourPrimes(residues & (kBase - 1));
     const Lanes quotient = AddHighProduct(Lanes{}, residues, reciprocal_);

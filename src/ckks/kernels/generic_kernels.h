@@ -1,13 +1,13 @@
 // LimbKernels, written once over an `Arithmetic` type that each instruction set supplies:
 //
 //   Vector, Twiddle, Accumulator, Unpacker, Permutation       the types
-//   kLaneCount, kStagesPerPass, kHasLazyResidues, kMaxSigned  the constants
+//   kLaneCount, kStagesPerPass, kMaxSumLength, kMaxSigned     the constants
 //   Load, Store, Broadcast, LoadRepeated, LoadBiased          canonical or lazy residues in memory
 //   LoadSigned, GetMaxNttInput, StoreCentered                 coefficients, at the ends of an NTT
 //   LoadIntermediate, StoreIntermediate                       residues between the passes of an NTT
 //   EncodeFactor, LoadCyclic, MultiplyTwiddle, RunForwardButterfly, RunInverseButterfly,
-//   Interleave, Deinterleave, Normalize                       the NTT itself
-//   Add, Subtract, Reverse, StartSum, AddProduct, Reduce, GetMaximum, IsCanonical
+//   Interleave, Deinterleave, Normalize, MakeLazy             the NTT itself
+//   Add, Subtract, Reverse, StartSum, AddProduct, Fold, Reduce, GetMaximum, IsCanonical
 //
 // The Arithmetic type must have internal linkage, so that no instantiation is shared between files
 // compiled for different instruction sets.
@@ -141,6 +141,23 @@ class GenericKernels final : public LimbKernels {
     }
   }
 
+  // Calls add_term for each term, and folds `sums` whenever they could otherwise overflow.
+  template <typename Term, size_t OutputCount, typename AddTerm>
+  static void ForEachTerm(const Arithmetic& arithmetic, const Term* terms, size_t term_count,
+                          Accumulator (&sums)[2][OutputCount], const AddTerm& add_term) {
+    const Term* const end = terms + term_count;
+    for (const Term* next_fold = terms + Arithmetic::kMaxSumLength; terms != end; ++terms) {
+      if constexpr (Arithmetic::kMaxSumLength < kMaxTermCount) {
+        if (terms == next_fold) {
+          Unroll<2 * OutputCount>(
+              [&](auto position) { arithmetic.Fold(sums[position % 2][position / 2]); });
+          next_fold += Arithmetic::kMaxSumLength;
+        }
+      }
+      add_term(terms);
+    }
+  }
+
   template <size_t OutputCount>
   [[gnu::flatten]] void RunSumProducts(const ProductSum sum, size_t begin, size_t end) const {
     const Arithmetic arithmetic = arithmetic_;
@@ -156,7 +173,7 @@ class GenericKernels final : public LimbKernels {
         if (sum.addends[half] == nullptr) return;
         accumulator = Arithmetic::StartSum(Arithmetic::Load(sum.addends[half] + offsets[side]));
       });
-      for (const ProductTerm* term = sum.terms; term != sum.terms + sum.term_count; ++term) {
+      ForEachTerm(arithmetic, sum.terms, sum.term_count, sums, [&](const ProductTerm* term) {
         const uint64_t* source = term->factor + (index >> term->repeat_shift);
         PrefetchForOneUse(source + kPrefetchDistance / sizeof(uint64_t));
         Vector factors[2];
@@ -168,7 +185,7 @@ class GenericKernels final : public LimbKernels {
           arithmetic.AddProduct(Arithmetic::Load(term->operands[half] + offsets[side]),
                                 factors[side], accumulator);
         });
-      }
+      });
       for_each_sum([&](size_t side, size_t half, const Accumulator& accumulator) {
         Arithmetic::Store(arithmetic.Reduce(accumulator), sum.outputs[half] + offsets[side]);
       });
@@ -183,14 +200,14 @@ class GenericKernels final : public LimbKernels {
     const Unpacker unpacker = unpacker_;
     const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
     const size_t key_bit_count = IsKeyPacked ? modulus_.GetBitCount() : 64;
-    const DigitTerm* const terms_end = product.terms + product.term_count;
+
     for (size_t index = 0; index < count; index += kStep) {
       const Permutation permutations[2] = {
           Permutation(product.source_indices + index),
           Permutation(product.source_indices + index + kLaneCount)};
       const size_t prefetch_offset = index * key_bit_count / 8 + kPrefetchDistance;
       Accumulator sums[2][2] = {};
-      for (const DigitTerm* term = product.terms; term != terms_end; ++term) {
+      ForEachTerm(arithmetic, product.terms, product.term_count, sums, [&](const DigitTerm* term) {
         queue.Advance<(3 * kStep + 15) / 16>();
         for (const uint8_t* key : term->key_halves) {
           Unroll<(kStep + 7) / 8>(
@@ -208,7 +225,7 @@ class GenericKernels final : public LimbKernels {
                 sums[part][half]);
           });
         });
-      }
+      });
       Unroll<4>([&](auto position) {
         constexpr size_t kPart = position / 2;
         constexpr size_t kHalf = position % 2;
@@ -226,10 +243,13 @@ class GenericKernels final : public LimbKernels {
   bool UnpackPadded(const uint8_t* packed, size_t count, uint64_t* output) const override {
     const Unpacker unpacker = unpacker_;
     Vector maximum = Arithmetic::Broadcast(0);
-    for (size_t index = 0; index < count; index += kLaneCount) {
-      const Vector residues = unpacker.Load(packed, index);
-      maximum = Arithmetic::GetMaximum(maximum, residues);
-      if (output != nullptr) Arithmetic::Store(residues, output + index);
+    for (size_t index = 0; index < count; index += kStep) {
+      const Vector residues[2] = {unpacker.Load(packed, index),
+                                  unpacker.Load(packed, index + kLaneCount)};
+      maximum = Arithmetic::GetMaximum(maximum, Arithmetic::GetMaximum(residues[0], residues[1]));
+      if (output == nullptr) continue;
+      Arithmetic::Store(residues[0], output + index);
+      Arithmetic::Store(residues[1], output + index + kLaneCount);
     }
     return arithmetic_.IsCanonical(maximum);
   }

@@ -48,7 +48,7 @@ class GenericNtt {
     RunForwardPasses(input, tile_size, node, block_size, kLeafSize, tile, prefetch);
     if (block_size > kLeafSize) input = tile;
     const size_t leaf_count = tile_size / kLeafSize;
-    if (reduction == Reduction::kLazy && Arithmetic::kHasLazyResidues) {
+    if (reduction == Reduction::kLazy) {
       RunForwardLeaves<Reduction::kLazy>(input, leaf_count, node * leaf_count, tile, prefetch);
     } else {
       RunForwardLeaves<Reduction::kCanonical>(input, leaf_count, node * leaf_count, tile, prefetch);
@@ -232,9 +232,9 @@ class GenericNtt {
       ntt.template RunVectorStages<true, kMaxStageCount>(vectors, node);
       ntt.template RunLaneStages<true>(vectors, node);
       Unroll<kLeafVectorCount>([&](auto index) {
-        Arithmetic::Store(
-            Kind == Reduction::kLazy ? vectors[index] : ntt.arithmetic_.Normalize(vectors[index]),
-            output + offset + index * kLaneCount);
+        Arithmetic::Store(Kind == Reduction::kLazy ? ntt.arithmetic_.MakeLazy(vectors[index])
+                                                   : ntt.arithmetic_.Normalize(vectors[index]),
+                          output + offset + index * kLaneCount);
       });
     }
     prefetch = ranges;

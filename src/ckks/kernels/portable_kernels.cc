@@ -22,7 +22,7 @@ class PortableArithmetic {
 
   static constexpr size_t kLaneCount = 1;
   static constexpr size_t kStagesPerPass = 2;
-  static constexpr bool kHasLazyResidues = true;
+  static constexpr size_t kMaxSumLength = kMaxTermCount;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 62;
 
   class Permutation {
@@ -92,6 +92,7 @@ class PortableArithmetic {
     x = SubtractIfAtLeast(x + y, 2 * prime_);
     y = MultiplyTwiddle(difference, twiddle);
   }
+  static uint64_t MakeLazy(uint64_t residues) { return residues; }
   uint64_t Normalize(uint64_t residue) const {
     return SubtractIfAtLeast(SubtractIfAtLeast(residue, 2 * prime_), prime_);
   }

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullFormatter
 
 Report = dict[str, Any]
 
@@ -38,31 +39,36 @@ def plot_latency(reports: list[Report]) -> Figure:
     axes.set(
         title=f"{reports[0]['scenario']}: latency against load",
         xlabel="offered jobs a minute",
-        ylabel=f"p99 in seconds, clipped at {top_s:g}",
+        ylabel=f"p99 in seconds ({top_s:g}: higher, or stopped early)",
         xscale="log",
         yscale="log",
     )
+    for axis in (axes.xaxis, axes.yaxis):
+        axis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+        axis.set_major_formatter("{x:,g}")
+        axis.set_minor_formatter(NullFormatter())
     axes.grid(alpha=0.3, which="both")
     axes.legend()
     return figure
 
 
-def find_largest_tenants(series: list[Report]) -> list[str]:
+def find_largest_tenants(reports: list[Report]) -> list[str]:
     totals: Counter[str] = Counter()
-    for sample in series:
-        totals.update(sample["resident_key_bytes_by_tenant"])
+    for report in reports:
+        for sample in report["time_series"]:
+            totals.update(sample["resident_key_bytes_by_tenant"])
     return [tenant for tenant, _ in totals.most_common(NAMED_TENANT_COUNT)]
 
 
 def plot_residency(reports: list[Report]) -> Figure:
     """Plots resident key bytes by tenant, and key traffic, for each policy's last run."""
     last_reports = {report["policy"]: report for report in reports}
+    tenants = find_largest_tenants(list(last_reports.values()))
     figure = Figure(figsize=(9, 2.8 * len(last_reports)), layout="constrained")
     for index, (policy, report) in enumerate(last_reports.items()):
         series = report["time_series"]
         times = [sample["time_s"] for sample in series]
         residencies = [sample["resident_key_bytes_by_tenant"] for sample in series]
-        tenants = find_largest_tenants(series)
         layers = [[sizes.get(tenant, 0) / 1e9 for sizes in residencies] for tenant in tenants]
         layers.append(
             [sum(sizes[name] for name in sizes.keys() - tenants) / 1e9 for sizes in residencies]

@@ -35,7 +35,9 @@ circuits, and the cluster restarts between policies with its stores intact.
 **The search.** A full run is 75 s, so a bisection of full runs takes about ten minutes per policy. Short
 probes bracket the rate and only the answer runs at full length. A probe stops as soon as 1% of its
 planned jobs are late, because it can no longer pass and its backlog would take longer to drain than the
-probe itself.
+probe itself. Every probe but the first inherits warm caches. A first probe that failed only because its
+caches were empty would be the search's upper end, so under every policy it is repeated once. The score is
+thus a steady-state figure, and `cold-start` measures the other case.
 
 **Pinning.** With fewer cores than workers, pinning several workers to one core would add imbalance that
 no policy can see. The driver then pins nothing and says so. `--no-pinning` does the same on a machine

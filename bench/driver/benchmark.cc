@@ -80,14 +80,20 @@ class ScenarioRunner {
       if (length == ProbeLength::kShort) {
         probed.set_duration_s(std::min(scenario.duration_s(), options_.probe_duration_s));
       }
+      const bool is_cold = are_caches_empty_ && scenario.warmup_s() > 0;
       KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, true));
+      // Only the first probe starts with empty caches. Its failure would cap the whole search.
+      if (is_cold && report["meets_limit"] == false && report["wrong_count"] == 0) {
+        KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, true));
+      }
       Json& summary = probes.emplace_back();
       for (const char* field : {"offered_jobs_per_minute", "duration_s", "meets_limit",
                                 "stopped_early", "p50_s", "p99_s", "key_bytes_per_job"}) {
         summary[field] = report[field];
       }
-      if (report["wrong_count"] > 0)
+      if (report["wrong_count"] > 0) {
         return MakeError(ErrorCode::kVerificationFailed, "wrong result");
+      }
       return report["meets_limit"].get<bool>();
     };
     double& start_rate =

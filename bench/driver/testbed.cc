@@ -13,13 +13,8 @@
 namespace keylease::bench {
 namespace {
 
-// The tenants that upload a whole keyset although their plans read only slices.
+// A scenario's tenants that upload a whole keyset although their plans read only slices.
 constexpr size_t kWholeKeysetTenantCount = 2;
-
-KeysetKind GetKeysetKind(compiler::Objective objective, size_t tenant_index) {
-  if (objective == compiler::Objective::kConventional) return KeysetKind::kWholeConventional;
-  return tenant_index < kWholeKeysetTenantCount ? KeysetKind::kWholeKeyAware : KeysetKind::kSlices;
-}
 
 absl::StatusOr<std::vector<std::vector<compiler::Circuit>>> ParseCircuits(
     const std::vector<WorkloadTenant>& tenants) {
@@ -63,6 +58,8 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
                                                          const TestbedOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(scenario.parameters()));
   auto testbed = std::make_unique<Testbed>(scenario, parameters, options);
+  if (trace.empty())
+    testbed->whole_keyset_count_ = std::min(tenants.size(), kWholeKeysetTenantCount);
   testbed->workload_ = std::move(tenants);
   KL_ASSIGN_OR_RETURN(testbed->circuits_, ParseCircuits(testbed->workload_));
   for (const std::vector<compiler::Circuit>& circuits : testbed->circuits_) {
@@ -103,19 +100,24 @@ absl::Status Testbed::SelectVariant(const std::string& label) {
   objective_ = placement::UsesWholeKeys(variant.policy) ? compiler::Objective::kConventional
                                                         : compiler::Objective::kKeyAware;
   if (!tenants_.contains(objective_)) {
-    KL_ASSIGN_OR_RETURN(tenants_[objective_], CreateTenants(objective_));
+    KL_ASSIGN_OR_RETURN(tenants_[objective_], CreateTenants());
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<BenchTenants> Testbed::CreateTenants(compiler::Objective objective) const {
+KeysetKind Testbed::GetKeysetKind(size_t tenant_index) const {
+  if (objective_ == compiler::Objective::kConventional) return KeysetKind::kWholeConventional;
+  return tenant_index < whole_keyset_count_ ? KeysetKind::kWholeKeyAware : KeysetKind::kSlices;
+}
+
+absl::StatusOr<BenchTenants> Testbed::CreateTenants() const {
   BenchTenants tenants(workload_.size());
   std::atomic<uint64_t> completed_count = 0;
   const auto create_tenant = [&](size_t index) {
     KL_RETURN_IF_ERROR(options_.progress("Setting up tenants", completed_count, tenants.size()));
     absl::StatusOr<std::unique_ptr<BenchTenant>> tenant = BenchTenant::Create(
         *cluster_, {&workload_[index], &circuits_[index], record_counts_[index], parameters_,
-                    GetKeysetKind(objective, index), (options_.seed << 32) + (index << 16)});
+                    GetKeysetKind(index), (options_.seed << 32) + (index << 16)});
     if (!tenant.ok()) return AddContext(tenant.status(), QuoteText(workload_[index].name));
     tenants[index] = *std::move(tenant);
     ++completed_count;
@@ -148,16 +150,14 @@ absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOp
 Json Testbed::DescribeSetup() const {
   const auto workers = cluster_->processes().directory().GetNodes(Role::kWorker);
   const bool is_conventional = objective_ == compiler::Objective::kConventional;
-  return {
-      {"scenario", scenario_.name()},
-      {"policy", label_},
-      {"parameters", parameters_.GetName()},
-      {"tenant_count", workload_.size()},
-      {"whole_keyset_tenant_count",
-       is_conventional ? workload_.size() : std::min(workload_.size(), kWholeKeysetTenantCount)},
-      {"worker_count", workers.size()},
-      {"workers_pinned", cluster_->HasPinnedWorkers()},
-      {"key_budget_bytes", workers.empty() ? 0 : workers[0].key_budget_bytes()}};
+  return {{"scenario", scenario_.name()},
+          {"policy", label_},
+          {"parameters", parameters_.GetName()},
+          {"tenant_count", workload_.size()},
+          {"whole_keyset_tenant_count", is_conventional ? workload_.size() : whole_keyset_count_},
+          {"worker_count", workers.size()},
+          {"workers_pinned", cluster_->HasPinnedWorkers()},
+          {"key_budget_bytes", workers.empty() ? 0 : workers[0].key_budget_bytes()}};
 }
 
 }  // namespace keylease::bench

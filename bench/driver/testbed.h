@@ -39,7 +39,8 @@ class Testbed {
   absl::StatusOr<Json> Run(const std::vector<Event>& events, const LoadOptions& options);
 
  private:
-  absl::StatusOr<BenchTenants> CreateTenants(compiler::Objective objective) const;
+  KeysetKind GetKeysetKind(size_t tenant_index) const;
+  absl::StatusOr<BenchTenants> CreateTenants() const;
   Json DescribeSetup() const;
 
   const v1::Scenario scenario_;
@@ -50,6 +51,8 @@ class Testbed {
   std::vector<std::vector<compiler::Circuit>> circuits_;
   std::vector<std::vector<std::set<uint32_t>>> record_counts_;
   uint64_t key_budget_bytes_ = 0;
+  // Under key-aware plans.
+  size_t whole_keyset_count_ = 0;
 
   std::unique_ptr<BenchCluster> cluster_;
   // A tenant has one keyset, so each kind of plan has tenants of its own.

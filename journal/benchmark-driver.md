@@ -16,8 +16,9 @@ returned an earlier job's result object would fail the run.
 worse and never better. `driver_lag_p99_s` shows that part: 6 ms at 10,000 jobs a minute, 8 ms at
 30,000 and 25 ms at 150,000, on a shared 32-core machine with a load average of 50 to 80. The driver took
 1.1 to 1.8 core-ms per job at 30,000 and above, about a third in gRPC, a quarter in the kernel and 7% in
-our own code, verification included. 150,000 a minute is the highest rate that I saw it offer; the
-cluster on that machine could not keep up with it.
+our own code, verification included. In a 3-second run of small jobs at 300,000 a minute it lagged
+by 14 ms and took 0.6 core-ms per job, which is three cores at that rate. The cluster on that machine
+finished only 58,000 a minute, so verification at the full rate is extrapolated, not measured.
 
 **The key budget is in unpacked keys.** "84 whole keys" could mean the size that the engine holds, which
 is bit-packed. That would shrink the budget each time the engine improves. It stays 12 GB at `full`, and

@@ -1,13 +1,11 @@
 // Stopped, paused, rolled back and corrupt replicas.
 #include <fmt/format.h>
-#include <sys/mount.h>
 
 #include <atomic>
 #include <fstream>
 #include <random>
 #include <thread>
 
-#include "absl/cleanup/cleanup.h"
 #include "common/await.h"
 #include "common/transport/socket.h"
 #include "store/client/write_operation.h"
@@ -296,33 +294,6 @@ TEST(AcknowledgmentTest, DoesNotCountOnceTheOtherReplicaKnowsOfARestart) {
   EXPECT_TRUE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 2, 9})));
   EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({9, 2, 3})));
   EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 9, 3})));
-}
-
-TEST(FullDiskTest, RefusesWritesAndRecoversAfterDeletions) {
-  const test::TemporaryDirectory disk;
-  if (mount("tmpfs", disk.GetPath().c_str(), "tmpfs", 0, "size=128m") != 0) {
-    GTEST_SKIP() << "mounting a small file system needs CAP_SYS_ADMIN";
-  }
-  const absl::Cleanup unmount = [&] { umount2(disk.GetPath().c_str(), MNT_DETACH); };
-  TestGroup group(kFastBackgroundRepair, disk.GetPath());
-  group.StartAllNodes();
-  StoreClient& client = group.GetClient();
-  const std::string content = GenerateRandomBytes(1'000'000);
-  const v1::ObjectReference reference = group.PutEverywhere("kept", content);
-  absl::Status status;
-  for (int index = 0; status.ok(); ++index) {
-    status = client.Put(0, fmt::format("bulk/{}", index), content).status();
-  }
-  EXPECT_EQ(GetOutcome(status), "DISK_FULL");
-
-  // Another program takes the reserved space too.
-  std::ofstream filler(disk.GetPath() / "filler");
-  while (filler << content << std::flush) {
-  }
-  EXPECT_TRUE(client.Get(reference).value() == content);
-  EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "bulk/", "bulk0").ok(); }));
-  EXPECT_TRUE(WaitUntil([&] { return client.Put(0, "new", content).ok(); }));
-  EXPECT_TRUE(client.Get(reference).value() == content);
 }
 
 }  // namespace

@@ -3,12 +3,15 @@
 #include <endian.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <cstdio>
 #include <cstring>
 
+#include "common/logging.h"
 #include "store/node/index_batch.h"
 #include "store/protocol.h"
 
@@ -21,6 +24,28 @@ constexpr size_t kLogPageBytes = size_t{512} << 10;
 // A peer that is further behind than this compares every name instead.
 constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
 
+// Replaces RocksDB's log file, whose writer aborts the process on a full disk (RocksDB 7.8 with
+// assertions, as Debian builds it).
+class EventLogger final : public rocksdb::Logger {
+ public:
+  EventLogger() : Logger(rocksdb::WARN_LEVEL) {}
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    LogEvent(LogLevel::kWarning, "rocksdb_message", {{"message", message.data()}});
+  }
+};
+
+// The store reopens a failed index itself, as a new incarnation.
+class RecoveryDisabler final : public rocksdb::EventListener {
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+};
+
 rocksdb::DBOptions MakeDatabaseOptions() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -31,8 +56,9 @@ rocksdb::DBOptions MakeDatabaseOptions() {
   options.max_background_jobs = 4;
   options.max_total_wal_size = uint64_t{128} << 20;
   options.max_manifest_file_size = uint64_t{16} << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<EventLogger>();
+  options.listeners.push_back(std::make_shared<RecoveryDisabler>());
+  options.max_bgerror_resume_count = 0;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

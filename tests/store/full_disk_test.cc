@@ -1,0 +1,80 @@
+// Stores on a small file system that fills up.
+#include <fmt/format.h>
+#include <sys/mount.h>
+
+#include <fstream>
+
+#include "store/node/index_batch.h"
+#include "tests/store_fakes/test_group.h"
+
+namespace keylease::store {
+namespace {
+
+using test::WaitUntil;
+
+class FullDiskTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (mount("tmpfs", disk_.GetPath().c_str(), "tmpfs", 0, "size=128m") != 0) {
+      GTEST_SKIP() << "mounting a small file system needs CAP_SYS_ADMIN";
+    }
+  }
+  void TearDown() override { umount2(disk_.GetPath().c_str(), MNT_DETACH); }
+
+  // Takes all free space, as another program might.
+  void FillDisk() const {
+    std::ofstream filler(filler_path_, std::ios::app);
+    while (filler << content_ << std::flush) {
+    }
+  }
+
+  const test::TemporaryDirectory disk_;
+  const std::filesystem::path filler_path_ = disk_.GetPath() / "filler";
+  const std::string content_ = GenerateRandomBytes(1'000'000);
+};
+
+TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
+  TestGroup group(kFastBackgroundRepair, disk_.GetPath());
+  group.StartAllNodes();
+  StoreClient& client = group.GetClient();
+  const v1::ObjectReference reference = group.PutEverywhere("kept", content_);
+  absl::Status status;
+  for (int index = 0; status.ok(); ++index) {
+    status = client.Put(0, fmt::format("bulk/{}", index), content_).status();
+  }
+  EXPECT_EQ(GetOutcome(status), "DISK_FULL");
+
+  FillDisk();
+  EXPECT_TRUE(client.Get(reference).value() == content_);
+  EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "bulk/", "bulk0").ok(); }));
+  EXPECT_TRUE(WaitUntil([&] { return client.Put(0, "new", content_).ok(); }));
+  EXPECT_TRUE(client.Get(reference).value() == content_);
+}
+
+TEST_F(FullDiskTest, IndexFailsCleanlyAndKeepsItsCommitsWhenReopened) {
+  const std::filesystem::path directory = disk_.GetPath() / "index";
+  auto index = ObjectIndex::Open(directory, 1).value();
+  FillDisk();
+  absl::Status status;
+  int commit_count = 0;
+  for (; status.ok(); commit_count += status.ok() ? 1 : 0) {
+    IndexBatch batch(*index);
+    ASSERT_EQ(batch.DeleteRange(MakeRange(std::to_string(commit_count))), absl::OkStatus());
+    status = batch.Commit();
+  }
+  EXPECT_EQ(GetOutcome(status), "DISK_FULL");
+  index = nullptr;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    FillDisk();
+    EXPECT_EQ(GetOutcome(ObjectIndex::Open(directory, 2)), "DISK_FULL");
+  }
+
+  std::filesystem::remove(filler_path_);
+  index = ObjectIndex::Open(directory, 3).value();
+  for (int commit_index = 0; commit_index < commit_count; ++commit_index) {
+    EXPECT_TRUE(index->FindName(std::to_string(commit_index))->is_deleted);
+  }
+}
+
+}  // namespace
+}  // namespace keylease::store

@@ -1,0 +1,69 @@
+# A worker's memory
+
+## Problem
+
+P5 says that resident keys never exceed the budget, and that the process itself respects it. Three
+things make that more than a counter: transfers outlive the tasks that asked for them, intermediate
+values outlive the tasks that made them, and some jobs are larger than a budget.
+
+## Leases
+
+A task charges its keys and workspace in one decision, before anything is allocated. Taking keys
+one by one as operations need them was rejected on paper: two tasks that each hold half of what
+they need never finish.
+
+A transfer holds a lease of its own on the segments that it writes. Without it, cancelling the task
+would uncharge segments that are still arriving. Transfers are at most 4 MiB or one segment, so a
+cancelled task wastes little, and the next range goes to whichever task then has the lowest rank.
+
+## Intermediate values
+
+| Option | Result |
+|---|---|
+| Ordinary cache entries | Rejected on paper. Eviction ranks by reuse, and a value has had one use, so the first victim is the value whose consumer is just being admitted |
+| Pinned until released | Blocks the consumer when the workspace is full of its own inputs |
+| Pinned, and dropped when a task cannot be admitted | No deadlock, but a sum over more parts than the pool's workspaces hold recomputes its parts forever |
+| Pinned, and written to a file when a task cannot be admitted | Chosen. A test sums 25 parts through a workspace of 400 kB |
+
+Values are held serialized. The first version held messages and hashed only their ciphertexts; now
+the digest covers the identity too, and sending or spilling needs no copy.
+
+## Jobs larger than a budget
+
+The first streamed schedule ran each step on all chunks of the part, so that each key is fetched
+once. That needs every chunk's live values at once, and a part has up to 8 MB of input. It now runs
+passes over as many chunks as the workspace holds, down to one.
+
+Wrong guess: when the live test refused a job of four chunks (27.0 MB needed, 25.2 MB available), we
+blamed that schedule, and the same refusal came back after the change. The job was not streamed. The
+scheduler had split it, and a task that starts and ends inside a hoisted rotation holds all partial
+sums of all chunks, in and out. The scheduler now streams where a cut would not fit.
+
+At first a streamed task's next lease preceded every other admission, as the simplest proof against
+deadlock. That made all short jobs wait until the oversized job had its last keys. Now rank decides,
+and a streamed task goes ahead only by one step, and only while it holds no key.
+
+## Resident set
+
+Limbs come from the engine's slab pool, and malloc serves only messages and transfer buffers. The
+worker sets one malloc arena, because it has 40 or more threads and each arena would keep its own
+peak. That was decided on paper and not measured against the default.
+
+The pool returned evicted keys to the kernel above a small fixed limit, and the keys that replaced
+them faulted the pages in again. The limit now also includes the part of the key budget that is not
+allocated. Two workers with 150 MB each, four tenants of `scarce`, `bounded-hash-slices`, alternating
+runs on a shared and heavily loaded machine:
+
+| | Minor faults of both workers, thousands | Key MB per job |
+|---|---|---|
+| Fixed limit | 102, 110, 99 | 1.33, 1.49, 1.14 |
+| Limit follows the budget | 73, 52, 42 | 1.47, 1.12, 0.69 |
+
+The traffic differed between runs, so part of the drop is not due to the change: per key byte it is
+about 35%. CPU time per job followed the key traffic and showed no difference beyond the noise.
+
+## Not charged
+
+Cached plans and manifests have fixed limits outside the budgets. The tables of a parameter set
+(18 MB at `full`) are shared by all tenants that use it and are not charged, so many tenants with
+distinct custom primes would add to the overhead.

@@ -52,6 +52,13 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
   return request;
 }
 
+// The job may be running although its call got no answer, so the caller needs its identifier.
+absl::StatusOr<v1::JobResponse> NameJobInError(const std::string& job_id,
+                                               absl::StatusOr<v1::JobResponse> response) {
+  if (!IsRetryable(response.status())) return response;
+  return AddContext(response.status(), "job " + job_id);
+}
+
 absl::StatusOr<JobResult> ExtractResult(v1::JobResponse response) {
   const v1::JobRecord& job = response.job();
   if (job.state() != v1::JOB_STATE_SUCCEEDED) {
@@ -163,7 +170,7 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
     const size_t end = std::min(job_ids.size(), begin + kMaxJobsPerDeletion);
     v1::DeleteJobsRequest request;
     request.mutable_job_ids()->Add(job_ids.begin() + begin, job_ids.begin() + end);
-    const absl::Status status = gateways_.Call(&Calls::DeleteJobs, std::move(request)).status();
+    absl::Status status = gateways_.Call(&Calls::DeleteJobs, std::move(request)).status();
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kNotFound)) return status;
     not_found.Update(status);
   }
@@ -190,7 +197,8 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
       request.set_payload(std::move(payload));
       return absl::OkStatus();
     }));
-    return gateways_.Call(&Calls::SubmitJob, std::move(request));
+    return NameJobInError(batch.GetHeader().job_id(),
+                          gateways_.Call(&Calls::SubmitJob, std::move(request)));
   }
   for (int upload_count = 1;; ++upload_count) {
     KL_ASSIGN_OR_RETURN(const std::optional<v1::JobRecord> existing_job,
@@ -200,7 +208,8 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
       *response->mutable_job() = *existing_job;
       return response;
     }
-    response = gateways_.Call(&Calls::SubmitJob, request);
+    response =
+        NameJobInError(batch.GetHeader().job_id(), gateways_.Call(&Calls::SubmitJob, request));
     const bool have_receipts_expired =
         HasErrorCode(response.status(), ErrorCode::kFailedPrecondition);
     if (!have_receipts_expired || upload_count == kMaxUploadCount) return response;
@@ -255,7 +264,9 @@ absl::StatusOr<JobResult> JobService::PollUntilFinished(v1::JobResponse response
                                    job_id, GetJobStateName(response.job().state()),
                                    options.timeout.value_or(0ms).count()));
     }
-    KL_ASSIGN_OR_RETURN(response, gateways_.Call(&Calls::GetJob, MakePollRequest(job_id, wait)));
+    KL_ASSIGN_OR_RETURN(
+        response,
+        NameJobInError(job_id, gateways_.Call(&Calls::GetJob, MakePollRequest(job_id, wait))));
   }
   return ExtractResult(std::move(response));
 }

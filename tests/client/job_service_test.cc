@@ -122,7 +122,7 @@ class JobServiceTest : public testing::Test {
         [&](auto done) { jobs.SubmitAndWaitAsync(batch, {.on_finished = done}); });
   }
 
-  const test::TestAuthority authority_;
+  const test::TestAuthority authority_{};
   const TlsContext gateway_tls_ = authority_.IssueContext(Role::kGateway, "gateway");
   Backend backend_;
   ScriptedGateway first_{gateway_tls_, backend_};
@@ -155,10 +155,11 @@ TEST_F(JobServiceTest, ReportsBackpressureAfterItsTimeout) {
               FailsWith(ErrorCode::kOverloaded, "overloaded for 0.05 s: full"));
 }
 
-TEST_F(JobServiceTest, NamesAnUnreachableGatewayAfterItsTimeout) {
+TEST_F(JobServiceTest, NamesTheJobAndAnUnreachableGatewayAfterItsTimeout) {
   const std::string address = test::PickLoopbackAddress();
   EXPECT_THAT(Connect({address}, {.unavailable_timeout = 50ms}).Submit(batch_),
-              FailsWith(ErrorCode::kUnavailable, address.c_str()));
+              testing::AllOf(FailsWith(ErrorCode::kUnavailable, address),
+                             FailsWith(ErrorCode::kUnavailable, job_id_)));
 }
 
 TEST_F(JobServiceTest, SkipsGatewaysThatAreDown) {

@@ -45,7 +45,7 @@ class StoreNode final : public Node {
     // The port is bound first, so that a second process never touches the data directory.
     KL_ASSIGN_OR_RETURN(FileDescriptor listener, transport::ListenOnAddress(GetBindAddress(
                                                      config, config.node().address())));
-    const absl::Status status = OpenReplica();
+    absl::Status status = OpenReplica();
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kDiskFull)) return status;
     KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
     KL_ASSIGN_OR_RETURN(server_,

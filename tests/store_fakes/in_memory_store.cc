@@ -26,7 +26,7 @@ void InMemoryStore::PutAsync(uint32_t group, std::string name, std::string conte
   object.reference.set_size(content.size());
   object.reference.set_digest(ComputeDigest(content));
   object.content = std::move(content);
-  done(InsertObject(std::move(object)));
+  done(InsertObject(object));
 }
 
 void InMemoryStore::GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) {
@@ -100,9 +100,9 @@ absl::StatusOr<const Object*> InMemoryStore::FindObject(uint32_t group, const st
   return MakeError(ErrorCode::kNotFound, "object " + name + " does not exist");
 }
 
-absl::StatusOr<v1::ObjectReference> InMemoryStore::InsertObject(Object object) {
+absl::StatusOr<v1::ObjectReference> InMemoryStore::InsertObject(const Object& object) {
   const std::lock_guard lock(mutex_);
-  const v1::ObjectReference reference = object.reference;
+  const v1::ObjectReference& reference = object.reference;
   const absl::StatusOr<const Object*> existing = FindObject(reference.group(), reference.name());
   if (existing.ok() && (*existing)->reference.digest() != reference.digest()) {
     return MakeError(ErrorCode::kAlreadyExists,
@@ -111,7 +111,7 @@ absl::StatusOr<v1::ObjectReference> InMemoryStore::InsertObject(Object object) {
   if (!existing.ok() && !HasErrorCode(existing.status(), ErrorCode::kNotFound)) {
     return existing.status();
   }
-  groups_[reference.group()].objects.try_emplace(reference.name(), std::move(object));
+  groups_[reference.group()].objects.try_emplace(reference.name(), object);
   return reference;
 }
 

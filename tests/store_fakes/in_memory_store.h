@@ -46,7 +46,7 @@ class InMemoryStore : public StoreClient {
   absl::StatusOr<Group*> FindGroup(uint32_t group);
   absl::StatusOr<const Object*> FindObject(uint32_t group, const std::string& name);
 
-  absl::StatusOr<v1::ObjectReference> InsertObject(Object object);
+  absl::StatusOr<v1::ObjectReference> InsertObject(const Object& object);
   absl::StatusOr<Object> CopyObject(uint32_t group, const std::string& name);
   absl::StatusOr<std::string> CopyRange(const v1::ObjectReference& reference, uint64_t offset,
                                         uint64_t length);

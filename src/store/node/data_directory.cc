@@ -65,6 +65,11 @@ absl::Status DataDirectory::RemoveContents() const {
   return SyncDirectory(path_);
 }
 
+uint64_t DataDirectory::GetWritableBytes() const {
+  const DiskSpace space = GetDiskSpace(path_);
+  return space.free_bytes - std::min(space.free_bytes, space.reserved_bytes);
+}
+
 absl::Status DataDirectory::CheckFreeSpace(uint64_t size) const {
   const DiskSpace space = GetDiskSpace(path_);
   if (space.free_bytes >= space.reserved_bytes + size) return absl::OkStatus();

@@ -26,6 +26,9 @@ class DataDirectory {
   // Removes the replica's files, so that it is rebuilt from its peers.
   absl::Status RemoveContents() const;
 
+  // Returns the bytes that writes may still use.
+  uint64_t GetWritableBytes() const;
+
   // Fails with DISK_FULL if `size` more bytes would use the space reserved for deletions.
   absl::Status CheckFreeSpace(uint64_t size) const;
 

@@ -37,9 +37,7 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
       segments_(std::move(segments)),
       commit_thread_([this](const std::stop_token& stop) { RunCommits(stop); }),
       reclaim_thread_(StartPeriodicThread([this](const std::stop_token&) {
-        // Only the index can fail here, and CheckHealth reports that.
-        segments_->ReclaimSpace(kReclaimDelay).IgnoreError();
-        directory_.UpdateReserveFile();
+        MaintainDiskSpace();
         return kReclaimInterval;
       })) {}
 
@@ -121,7 +119,7 @@ absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {
 absl::Status LocalStore::CheckFreeSpace(uint64_t size) {
   const int64_t cost = static_cast<int64_t>(size) + kEntryOverhead;
   if (unchecked_allowance_.fetch_sub(cost) >= cost) return absl::OkStatus();
-  if (!directory_.CheckFreeSpace(size + kUncheckedAllowance).ok()) {
+  if (directory_.GetWritableBytes() < size + kUncheckedAllowance) {
     return directory_.CheckFreeSpace(size);
   }
   unchecked_allowance_ = kUncheckedAllowance;
@@ -131,6 +129,15 @@ absl::Status LocalStore::CheckFreeSpace(uint64_t size) {
 absl::Status LocalStore::CheckHealth() const {
   KL_RETURN_IF_ERROR(index_->GetFailure());
   return directory_.CheckPresence();
+}
+
+void LocalStore::MaintainDiskSpace() {
+  static prometheus::Gauge& writable_bytes =
+      GetGauge("store_writable_bytes", "Free disk space that writes may still use");
+  // Only the index can fail here, and CheckHealth reports that.
+  segments_->ReclaimSpace(kReclaimDelay).IgnoreError();
+  directory_.UpdateReserveFile();
+  writable_bytes.Set(static_cast<double>(directory_.GetWritableBytes()));
 }
 
 void LocalStore::EnqueueChange(Change change) {

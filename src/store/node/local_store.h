@@ -57,6 +57,7 @@ class LocalStore {
     absl::Status status;
   };
 
+  void MaintainDiskSpace();
   void EnqueueChange(Change change);
   void RunCommits(const std::stop_token& stop);
   void CommitChanges(std::vector<Change>& changes);

@@ -5,26 +5,32 @@
 #include <chrono>
 #include <condition_variable>
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "common/interruptible_sleep.h"
 #include "common/message_stream.h"
 #include "common/rpc.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 
 namespace keylease {
 
-// Each end of an attach stream sends something at least this often...
+// Each end of an attach stream sends something in every interval, and closes the stream after
+// kMaxSilentIntervals without a message. Counting intervals instead of elapsed time keeps a process
+// that was itself paused from closing healthy streams.
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{400};
-// ...and closes the stream after this many intervals without a message. Counting intervals instead
-// of elapsed time keeps a process that was itself paused from closing healthy streams.
-inline constexpr int kMaxSilentIntervals = 5;
+inline constexpr int kMaxSilentIntervals = 25;
 
-// Tries the coordinators in turn until one answers, and starts again when the stream ends or is
-// silent. Thread-safe. Handlers never run concurrently with each other and must not block.
+// Tries the coordinators in turn until one answers, and starts again when the stream ends. It
+// leaves a silent coordinator as soon as another one answers, but not before: detaching cancels
+// work, which an overloaded coordinator would have to place again.
+//
+// Thread-safe. Handlers never run concurrently with each other and must not block.
 template <typename Incoming, typename Outgoing>
 class CoordinatorLink {
  public:
@@ -46,8 +52,7 @@ class CoordinatorLink {
                   AttachMethod method, Handlers handlers)
       : method_(method), handlers_(std::move(handlers)) {
     for (const std::string& address : addresses) {
-      candidates_.push_back(
-          {v1::Coordinator::NewStub(tls.CreateChannel(address, Role::kCoordinator))});
+      stubs_.push_back(v1::Coordinator::NewStub(tls.CreateChannel(address, Role::kCoordinator)));
     }
   }
 
@@ -71,13 +76,8 @@ class CoordinatorLink {
   }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Candidate {
-    std::unique_ptr<v1::Coordinator::StubInterface> stub;
-    // A silent coordinator is skipped until its successor has had time to take over.
-    Clock::time_point skip_until;
-  };
+  // After this many silent intervals, the other coordinators are asked in each interval.
+  static constexpr int kSuspectIntervals = 3;
 
   std::shared_ptr<Stream> GetAttachedStream() const {
     const std::lock_guard lock(mutex_);
@@ -85,41 +85,69 @@ class CoordinatorLink {
   }
 
   void Run(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      for (Candidate& candidate : candidates_) {
-        if (!stop.stop_requested() && candidate.skip_until <= Clock::now()) {
-          RunStream(candidate, stop);
-        }
+    size_t index = 0;
+    while (!stubs_.empty() && !stop.stop_requested()) {
+      if (const std::optional<size_t> leader_index = RunStream(index, stop)) {
+        index = *leader_index;
+        continue;
       }
-      std::unique_lock lock(mutex_);
-      changed_.wait_for(lock, stop, std::chrono::milliseconds(100), [] { return false; });
+      index = (index + 1) % stubs_.size();
+      if (index == 0) SleepUnlessStopped(std::chrono::milliseconds(100), stop);
     }
   }
 
-  void RunStream(Candidate& candidate, const std::stop_token& stop) {
+  std::shared_ptr<Stream> OpenStream(size_t index, typename Stream::Handlers handlers) const {
+    return Stream::Open(
+        [&](grpc::ClientContext* context, Stream* reactor) {
+          (stubs_[index]->async()->*method_)(context, reactor);
+        },
+        std::move(handlers));
+  }
+
+  // Returns when the stream has ended, with the coordinator that leads instead, if one is known.
+  std::optional<size_t> RunStream(size_t index, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     closed_ = false;
     silent_intervals_ = 0;
-    const std::shared_ptr<Stream> stream = Stream::Open(
-        [&](grpc::ClientContext* context, Stream* reactor) {
-          (candidate.stub->async()->*method_)(context, reactor);
-        },
-        {[this](Incoming& message) { HandleMessage(message); },
-         [this](const absl::Status& /*status*/) { HandleClose(); }});
-    stream_ = stream;
-    while (!changed_.wait_for(lock, stop, kHeartbeatInterval, [this] { return closed_; }) &&
-           !stop.stop_requested()) {
-      if (++silent_intervals_ > kMaxSilentIntervals) {
-        candidate.skip_until = Clock::now() + kHeartbeatInterval * kMaxSilentIntervals;
-        break;
-      }
+    const std::shared_ptr<Stream> stream = stream_ =
+        OpenStream(index, {[this](Incoming& message) { HandleMessage(message); },
+                           [this](const absl::Status& /*status*/) { HandleClose(); }});
+    std::optional<size_t> leader_index;
+    while (!leader_index &&
+           !changed_.wait_for(lock, stop, kHeartbeatInterval, [this] { return closed_; }) &&
+           !stop.stop_requested() && ++silent_intervals_ <= kMaxSilentIntervals) {
+      const bool is_suspect = silent_intervals_ > kSuspectIntervals;
       lock.unlock();
       if (!has_sent_.exchange(false)) stream->Send([](Outgoing& /*heartbeat*/) {});
+      if (is_suspect) leader_index = FindOtherLeader(index);
       lock.lock();
     }
     lock.unlock();
     stream->Close();
     stream->WaitUntilClosed();
+    return leader_index;
+  }
+
+  // Only a leader sends a message on a new stream.
+  std::optional<size_t> FindOtherLeader(size_t silent_index) const {
+    for (size_t index = 0; index < stubs_.size(); ++index) {
+      if (index == silent_index) continue;
+      std::promise<bool> answer;
+      // Handlers do not run concurrently.
+      bool has_answer = false;
+      const auto set_answer = [&](bool is_leader) {
+        if (!std::exchange(has_answer, true)) answer.set_value(is_leader);
+      };
+      std::future<bool> is_leader = answer.get_future();
+      const std::shared_ptr<Stream> probe =
+          OpenStream(index, {[&](Incoming& /*message*/) { set_answer(true); },
+                             [&](const absl::Status& /*status*/) { set_answer(false); }});
+      is_leader.wait_for(2 * kHeartbeatInterval);
+      probe->Close();
+      probe->WaitUntilClosed();
+      if (is_leader.get()) return index;
+    }
+    return std::nullopt;
   }
 
   void HandleMessage(Incoming& message) {
@@ -142,7 +170,7 @@ class CoordinatorLink {
 
   const AttachMethod method_;
   const Handlers handlers_;
-  std::vector<Candidate> candidates_;
+  std::vector<std::unique_ptr<v1::Coordinator::StubInterface>> stubs_;
   std::atomic<bool> has_sent_ = false;
 
   // Guards the members below.

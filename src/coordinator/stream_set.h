@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/coordinator_link.h"
+#include "common/logging.h"
 #include "common/message_stream.h"
 #include "coordinator/term_context.h"
 
@@ -28,8 +29,9 @@ class StreamSet {
     std::shared_ptr<Stream> stream;
     Outgoing outbox;
     bool is_dirty = false;
-    bool has_sent = false;
-    // Reset by gRPC's threads, so that a heartbeat does not wake the loop.
+    // These are used outside the loop.
+    std::atomic<bool> is_greeted = false;
+    std::atomic<bool> has_sent = false;
     std::atomic<int> silent_intervals = 0;
   };
   using PeerPointer = std::shared_ptr<Peer>;
@@ -42,7 +44,7 @@ class StreamSet {
 
   StreamSet(TermContext& context, Handlers handlers)
       : context_(context), handlers_(std::move(handlers)) {
-    context_.GetLoop().PostPeriodically(kHeartbeatInterval, [this] { ExchangeHeartbeats(); });
+    writer_.PostPeriodically(kHeartbeatInterval, [this] { ExchangeHeartbeats(); });
   }
 
   // Must not be called during or after CloseAll.
@@ -52,8 +54,8 @@ class StreamSet {
       peer->name = name;
       peer->stream = stream;
       {
-        const std::lock_guard lock(open_streams_mutex_);
-        open_streams_.insert(stream);
+        const std::lock_guard lock(open_peers_mutex_);
+        open_peers_.insert(peer);
       }
       context_.GetLoop().Post([this, peer] {
         peers_.insert(peer);
@@ -69,8 +71,8 @@ class StreamSet {
           },
           context_.BindToLoop([this, peer](const absl::Status& /*status*/) {
             Detach(peer);
-            const std::lock_guard lock(open_streams_mutex_);
-            open_streams_.erase(peer->stream);
+            const std::lock_guard lock(open_peers_mutex_);
+            open_peers_.erase(peer);
           })};
     });
   }
@@ -91,32 +93,52 @@ class StreamSet {
 
   void Flush() {
     if (dirty_peers_.empty()) return;
-    std::vector<std::pair<std::shared_ptr<Stream>, Outgoing>> writes;
+    std::vector<std::pair<PeerPointer, Outgoing>> writes;
     for (const PeerPointer& peer : std::exchange(dirty_peers_, {})) {
-      writes.emplace_back(peer->stream, std::exchange(peer->outbox, {}));
+      writes.emplace_back(peer, std::exchange(peer->outbox, {}));
       peer->is_dirty = false;
-      peer->has_sent = true;
     }
     writer_.Post([writes = std::move(writes)] {
       for (const auto& write : writes) {
-        write.first->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
+        write.first->stream->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
+        write.first->is_greeted = write.first->has_sent = true;
       }
     });
   }
 
   void CloseAll() {
-    const std::lock_guard lock(open_streams_mutex_);
-    for (const std::shared_ptr<Stream>& stream : open_streams_) stream->Close();
+    for (const PeerPointer& peer : ListOpenPeers()) peer->stream->Close();
   }
 
  private:
+  // A peer that is silent for longer is taken to have failed, unless many are silent at once. Then
+  // the cause is more likely this node or its network, and detaching them would add to the load.
+  static constexpr int kFailureIntervals = 5;
+  static constexpr size_t kMaxIndependentFailureCount = 4;
+
+  std::vector<PeerPointer> ListOpenPeers() {
+    const std::lock_guard lock(open_peers_mutex_);
+    return {open_peers_.begin(), open_peers_.end()};
+  }
+
+  // Runs on `writer_`, so that a long batch of the loop does not look like a failure.
   void ExchangeHeartbeats() {
-    std::vector<PeerPointer> silent_peers;
-    for (const PeerPointer& peer : peers_) {
-      if (++peer->silent_intervals > kMaxSilentIntervals) silent_peers.push_back(peer);
-      if (!std::exchange(peer->has_sent, false)) GetOutbox(peer);
+    const std::vector<PeerPointer> peers = ListOpenPeers();
+    size_t late_count = 0;
+    for (const PeerPointer& peer : peers) {
+      if (++peer->silent_intervals >= kFailureIntervals) ++late_count;
+      // The first message must be the loop's greeting.
+      if (!peer->has_sent.exchange(false) && peer->is_greeted)
+        peer->stream->Send([](Outgoing& /*heartbeat*/) {});
     }
-    for (const PeerPointer& peer : silent_peers) Detach(peer);
+    const int limit =
+        late_count > kMaxIndependentFailureCount ? kMaxSilentIntervals : kFailureIntervals;
+    for (const PeerPointer& peer : peers) {
+      if (peer->silent_intervals <= limit) continue;
+      LogEvent(LogLevel::kWarning, "peer_silent",
+               {{"peer", peer->name}, {"late_peer_count", late_count}});
+      peer->stream->Close();
+    }
   }
 
   TermContext& context_;
@@ -125,8 +147,8 @@ class StreamSet {
   std::vector<PeerPointer> dirty_peers_;
 
   // Includes streams whose attachment the loop has not processed yet.
-  std::mutex open_streams_mutex_;
-  std::unordered_set<std::shared_ptr<Stream>> open_streams_;
+  std::mutex open_peers_mutex_;
+  std::unordered_set<PeerPointer> open_peers_;
 
   // gRPC serializes, encrypts and sends on the writing thread, which must not be the loop's.
   EventLoop writer_;

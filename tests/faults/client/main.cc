@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "absl/debugging/failure_signal_handler.h"
+#include "absl/debugging/symbolize.h"
 #include "tests/faults/client/key_patterns.h"
 #include "tests/faults/client/load.h"
 
@@ -114,5 +116,8 @@ int RunProgram(int argument_count, char** arguments) {
 }  // namespace keylease::faults
 
 int main(int argument_count, char** arguments) {
+  // A crash of the client library is a finding too, and may not recur.
+  absl::InitializeSymbolizer(arguments[0]);
+  absl::InstallFailureSignalHandler({});
   return keylease::faults::RunProgram(argument_count, arguments);
 }

@@ -4,9 +4,9 @@ import os
 import shutil
 from pathlib import Path
 
-from fault_check.cluster_run import Profile
 from fault_check.network import run_command
 from fault_check.runner import run_profile
+from fault_check.single_cluster import Profile
 
 SOURCE_DIRECTORY = Path(__file__).parents[3]
 PATCH_DIRECTORY = Path(__file__).parents[1] / "patches"

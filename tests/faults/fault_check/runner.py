@@ -3,8 +3,8 @@
 import subprocess
 from pathlib import Path
 
-from fault_check.cluster_run import Profile, build_command
 from fault_check.report import check_runs
+from fault_check.single_cluster import Profile, build_command
 
 PROFILES = {
     "short": Profile(random_fault_count=8),

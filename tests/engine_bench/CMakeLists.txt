@@ -1,0 +1,1 @@
+keylease_add_test(engine_bench keylease_engine_bench)

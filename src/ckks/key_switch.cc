@@ -116,7 +116,7 @@ class LimbSwitcher {
         degree_(context.GetRingDegree()),
         tile_size_(GetTileSize(degree_)),
         kernels_(context.GetKernels(limb_index, limb_count_)),
-        digit_terms_(limb_count_),
+
         digits_(limb_count_),
         rotated_(schedule.rotations.size()) {}
 
@@ -130,24 +130,38 @@ class LimbSwitcher {
         LiftInput(rotated_[index]);
       }
     }
-    for (size_t tile = 0; tile < degree_ / tile_size_ && !keyed_rotations.empty(); ++tile) {
-      TransformDigits(tile, schedule_.rotations[keyed_rotations.front()]);
-      for (size_t position = 0; position < keyed_rotations.size(); ++position) {
-        prefetch_ranges_.clear();
-        if (position + 1 < keyed_rotations.size()) {
-          for (size_t digit = 0; digit < limb_count_; ++digit) {
-            QueueKeyTiles(schedule_.rotations[keyed_rotations[position + 1]], digit, tile);
-          }
-        }
-        const size_t index = keyed_rotations[position];
-        MultiplyKey(tile, schedule_.rotations[index], rotated_[index]);
-      }
+    const size_t group_size = GetGroupSize(keyed_rotations.size());
+    for (; first_digit_ < limb_count_ && !keyed_rotations.empty(); first_digit_ += group_size) {
+      digit_terms_.resize(std::min(group_size, limb_count_ - first_digit_));
+      for (size_t tile = 0; tile < degree_ / tile_size_; ++tile) SwitchTile(tile, keyed_rotations);
     }
     AccumulateSums();
   }
 
  private:
   using LimbPair = std::array<uint64_t*, 2>;
+
+  // The digits to transform before they are multiplied. With one key, a small group stays in the
+  // cache between the two. With several, each group would cost a pass over every key's result.
+  size_t GetGroupSize(size_t key_count) const {
+    if (key_count > 1) return limb_count_;
+    return degree_ > 16384 ? 2 : 4;
+  }
+
+  void SwitchTile(size_t tile, const std::vector<size_t>& keyed_rotations) {
+    TransformDigits(tile, keyed_rotations);
+    for (size_t position = 0; position < keyed_rotations.size(); ++position) {
+      prefetch_ranges_.clear();
+      if (position + 1 < keyed_rotations.size()) {
+        for (size_t index = 0; index < digit_terms_.size(); ++index) {
+          QueueKeyTiles(schedule_.rotations[keyed_rotations[position + 1]], first_digit_ + index,
+                        tile);
+        }
+      }
+      const size_t index = keyed_rotations[position];
+      MultiplyKey(tile, schedule_.rotations[index], rotated_[index]);
+    }
+  }
 
   uint64_t* AllocateLimb() { return scratch_.emplace_back(degree_ * sizeof(uint64_t)).GetData(); }
 
@@ -212,13 +226,14 @@ class LimbSwitcher {
     }
   }
 
-  // Queues what FinishForwardNtt reads after this tile of this digit.
-  void QueueNextInput(size_t digit_index, size_t tile) {
-    size_t next = tile * limb_count_ + digit_index + 1;
-    if (next % limb_count_ == limb_index_) ++next;
-    if (next < limb_count_ || next / limb_count_ >= degree_ / tile_size_) return;
-    const auto* input = reinterpret_cast<const uint8_t*>(digits_[next % limb_count_] +
-                                                         next / limb_count_ * tile_size_);
+  // Queues what FinishForwardNtt reads after this tile of the digit at `index` in the group.
+  void QueueNextInput(size_t index, size_t tile) {
+    const size_t count = digit_terms_.size();
+    size_t next = tile * count + index + 1;
+    if (first_digit_ + next % count == limb_index_) ++next;
+    if (next < count || next / count >= degree_ / tile_size_) return;
+    const auto* input =
+        reinterpret_cast<const uint8_t*>(digits_[next % count] + next / count * tile_size_);
     prefetch_ranges_.push_back({input, input + tile_size_ * sizeof(uint64_t)});
   }
 
@@ -226,64 +241,71 @@ class LimbSwitcher {
     return {prefetch_ranges_.data(), prefetch_ranges_.data() + prefetch_ranges_.size()};
   }
 
-  // Completes one tile of each digit's NTT.
-  void TransformDigits(size_t tile, const Rotation& first_rotation) {
-    for (size_t index = 0; index < limb_count_; ++index) {
-      if (index == limb_index_) {
-        digit_terms_[index].digit = decomposition_.GetTransformedDigit(index) + tile * tile_size_;
+  // Completes one tile of the NTT of each digit in the group.
+  void TransformDigits(size_t tile, const std::vector<size_t>& keyed_rotations) {
+    for (size_t index = 0; index < digit_terms_.size(); ++index) {
+      const size_t digit_index = first_digit_ + index;
+      if (digit_index == limb_index_) {
+        digit_terms_[index].digit =
+            decomposition_.GetTransformedDigit(digit_index) + tile * tile_size_;
         continue;
       }
-      if (tile == 0) digit_terms_[index].digit = digits_[index] = AllocateLimb();
+      uint64_t*& digit = digits_[index];
+      if (digit == nullptr) digit = AllocateLimb();
       prefetch_ranges_.clear();
-      // Digits of one tile stay in the cache, which leaves the bandwidth for the first key.
-      degree_ == tile_size_ ? QueueKeyTiles(first_rotation, index, tile)
-                            : QueueNextInput(index, tile);
+      // Digits that stay in the cache leave the bandwidth for the first key.
+      if (degree_ == tile_size_ || keyed_rotations.size() == 1) {
+        QueueKeyTiles(schedule_.rotations[keyed_rotations.front()], digit_index, tile);
+      } else {
+        QueueNextInput(index, tile);
+      }
       PrefetchQueue prefetch = GetPrefetchQueue();
       if (tile == 0) {
-        kernels_.BeginForwardNtt(decomposition_.GetDigit(index),
-                                 context_.GetParameters().GetDataPrimes()[index] / 2, degree_,
-                                 digits_[index], prefetch);
+        kernels_.BeginForwardNtt(decomposition_.GetDigit(digit_index),
+                                 context_.GetParameters().GetDataPrimes()[digit_index] / 2, degree_,
+                                 digit, prefetch);
       }
       // Every finished tile replaces the first, which is still cached.
-      kernels_.FinishForwardNtt(digits_[index], degree_, tile, Reduction::kLazy, digits_[index],
-                                prefetch);
+      kernels_.FinishForwardNtt(digit, degree_, tile, Reduction::kLazy, digit, prefetch);
+      digit_terms_[index].digit = digit;
     }
   }
 
   void ExpandUniformTiles(const BoundKey& key, size_t target_tile) {
     SeedExpander expander(context_, key.GetHeader().seed());
-    while (uniform_tiles_.size() < limb_count_) {
-      uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
-    }
-    for (size_t index = 0; index < limb_count_; ++index) {
+    for (size_t index = 0; index < digit_terms_.size(); ++index) {
+      if (index == uniform_tiles_.size())
+        uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
       auto* packed = uniform_tiles_[index].GetData<uint8_t>();
-      expander.ExpandTile(index, limb_index_, limb_count_, target_tile, packed,
+      expander.ExpandTile(first_digit_ + index, limb_index_, limb_count_, target_tile, packed,
                           digit_terms_[index].key_halves[0]);
       digit_terms_[index].key_halves[1] = packed;
     }
   }
 
   void MultiplyKey(size_t source_tile, const Rotation& rotation, const LimbPair& outputs) {
-    for (size_t index = 0; index < limb_count_; ++index) {
+    for (size_t index = 0; index < digit_terms_.size(); ++index) {
       for (size_t half = 0; half < CountResidentHalves(rotation); ++half) {
-        digit_terms_[index].key_halves[half] = GetKeyTile(rotation, index, half, source_tile).begin;
+        digit_terms_[index].key_halves[half] =
+            GetKeyTile(rotation, first_digit_ + index, half, source_tile).begin;
       }
     }
     const size_t target_tile = rotation.target_tiles[source_tile];
     const KeyStorage storage = rotation.key->GetStorage();
     if (storage == KeyStorage::kSeeded) ExpandUniformTiles(*rotation.key, target_tile);
     const size_t offset = target_tile * tile_size_;
+    KeyProduct product{.terms = digit_terms_.data(),
+                       .term_count = digit_terms_.size(),
+                       .is_key_packed = storage != KeyStorage::kWords,
+                       .source_indices = rotation.source_indices.data() + offset,
+                       .addend_factor = GetInputFactor(),
+                       .outputs = {outputs[0] + offset, outputs[1] + offset},
+                       .accumulates = first_digit_ > 0};
+    for (size_t half = 0; half + 1 < input_.polynomials.size() && first_digit_ == 0; ++half) {
+      product.addends[half] = GetInputLimb(half, source_tile);
+    }
     PrefetchQueue prefetch = GetPrefetchQueue();
-    kernels_.MultiplyKey(
-        {.terms = digit_terms_.data(),
-         .term_count = limb_count_,
-         .is_key_packed = storage != KeyStorage::kWords,
-         .source_indices = rotation.source_indices.data() + offset,
-         .addends = {GetInputLimb(0, source_tile),
-                     input_.polynomials.size() == 3 ? GetInputLimb(1, source_tile) : nullptr},
-         .addend_factor = GetInputFactor(),
-         .outputs = {outputs[0] + offset, outputs[1] + offset}},
-        tile_size_, prefetch);
+    kernels_.MultiplyKey(product, tile_size_, prefetch);
   }
 
   void AddRotations(const std::vector<SumTerm>& terms, const LimbPair& outputs) const {
@@ -333,10 +355,13 @@ class LimbSwitcher {
 
   std::vector<ByteRange> prefetch_ranges_;
   std::vector<Block> scratch_;
-  std::vector<Block> uniform_tiles_;
+
+  // The current group of digits starts here, and the next three vectors are indexed within it.
+  size_t first_digit_ = 0;
   std::vector<DigitTerm> digit_terms_;
   // The NTT of each digit modulo this limb's prime.
   std::vector<uint64_t*> digits_;
+  std::vector<Block> uniform_tiles_;
   // By rotation.
   std::vector<LimbPair> rotated_;
 };

@@ -14,13 +14,14 @@ namespace keylease::ckks {
 // How a resident key holds its residues. All forms give identical results. See
 // journal/resident-key-storage.md.
 enum class KeyStorage {
-  // One 64-bit word per residue, as in SEAL. Gains: no unpacking, which helps the portable
-  // kernels. Off because it takes 1.4 times the memory and bandwidth. Use it without AVX2.
+  // One 64-bit word per residue, as in SEAL. Gains: hoisted rotations are 6 to 13% faster with
+  // AVX2. Off because it takes 1.4 times the memory. Use it without AVX-512 if every key fits.
   kWords,
   // Both halves bit-packed, and unpacked in registers.
   kPacked,
   // As kPacked, but the uniform half is expanded from its seed at each use. Gains: half the
-  // memory. Off because key switches are slower. Use it when the working set exceeds the budgets.
+  // memory, at equal speed with AVX-512 and contended memory. Off because it costs 10% more worker
+  // time with AVX2. Use it when the working set exceeds the budgets.
   kSeeded,
 };
 inline constexpr KeyStorage kDefaultKeyStorage = KeyStorage::kPacked;

@@ -25,7 +25,8 @@ void RunOnThreads(size_t count, const std::function<void(size_t)>& body) {
 
 class EvaluatorTest : public testing::TestWithParam<TestParameters> {
  protected:
-  static constexpr size_t kLimbCount = 4;
+  // More than one group of digits, with a shorter last group.
+  static constexpr size_t kLimbCount = 5;
   static constexpr double kTolerance = 1e-4;
 
   Ciphertext Encrypt(const Slots& slots) { return scheme_.Encrypt(slots, scale_, kLimbCount); }
@@ -250,12 +251,37 @@ TEST_P(EvaluatorTest, RefusesMismatchedOperands) {
   EXPECT_EQ(GetDigest(input), digest);
 }
 
+TEST(EvaluatorLimitsTest, SwitchesKeysAtTheLargestDegreeAndLimbCount) {
+  for (const auto& [degree, limb_count] :
+       {std::pair{kMaxRingDegree, size_t{3}}, {kMinRingDegree, kMaxLimbCount}}) {
+    for (const int bit_count : {45, 50}) {
+      const Parameters parameters =
+          Parameters::FromBitSizes(degree, std::vector(limb_count + 1, bit_count)).value();
+      for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+        const auto context = std::make_shared<Context>(parameters, instruction_set);
+        TestScheme scheme(context);
+        const Slots slots = scheme.SampleSlots();
+        const BoundKey keys[] = {scheme.MakeRotationKey(1, limb_count),
+                                 scheme.MakeRotationKey(1000, limb_count)};
+        const RotationTerm terms[] = {{&keys[0]}, {&keys[1]}};
+        const Evaluator evaluator(context);
+        const auto sums =
+            evaluator.SumRotations(scheme.Encrypt(slots, 0x1p45, limb_count), terms).value();
+        EXPECT_LT(GetMaxDistance(
+                      scheme.Decrypt(evaluator.Rotate(sums[0], keys[0]).value()),
+                      CombineSlots(RotateSlots(slots, 2), RotateSlots(slots, 1001), std::plus())),
+                  1e-6);
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     ParameterSets, EvaluatorTest,
-    testing::Values(TestParameters{"SmallestRing", 256, {50, 45, 45, 45, 45, 50}, 0x1p45},
-                    TestParameters{"OneTile", 2048, {50, 45, 45, 45, 50}, 0x1p45},
-                    TestParameters{"FourTiles", 8192, {47, 39, 39, 39, 50}, 0x1p39},
-                    TestParameters{"SixtyBitPrimes", 4096, {60, 40, 40, 40, 60}, 0x1p40}),
+    testing::Values(TestParameters{"SmallestRing", 256, {50, 45, 45, 45, 45, 45, 50}, 0x1p45},
+                    TestParameters{"OneTile", 2048, {50, 45, 45, 45, 45, 50}, 0x1p45},
+                    TestParameters{"FourTiles", 8192, {47, 39, 39, 39, 39, 50}, 0x1p39},
+                    TestParameters{"SixtyBitPrimes", 4096, {60, 40, 40, 40, 40, 60}, 0x1p40}),
     testing::PrintToStringParamName());
 
 }  // namespace

@@ -3,7 +3,7 @@
 // AVX2 has no wide integer multiplication, so registers hold residues as signed doubles of
 // magnitude below 2^52. A fused multiply-add recovers the rounding error of a product, which makes
 // every result exact. A stage of the forward NTT adds at most 0.63q to the magnitude, so a narrow
-// prime needs no reduction and a wider one needs one per pass.
+// prime needs no reduction and a wider one needs one per pass, of at most six stages.
 
 #ifdef __x86_64__
 

@@ -207,6 +207,12 @@ class GenericKernels final : public LimbKernels {
           Permutation(product.source_indices + index + kLaneCount)};
       const size_t prefetch_offset = index * key_bit_count / 8 + kPrefetchDistance;
       Accumulator sums[2][2] = {};
+      if (product.accumulates) {
+        Unroll<4>([&](auto position) {
+          sums[position / 2][position % 2] = Arithmetic::StartSum(
+              Arithmetic::Load(product.outputs[position % 2] + index + position / 2 * kLaneCount));
+        });
+      }
       ForEachTerm(arithmetic, product.terms, product.term_count, sums, [&](const DigitTerm* term) {
         queue.Advance<(3 * kStep + 15) / 16>();
         for (const uint8_t* key : term->key_halves) {

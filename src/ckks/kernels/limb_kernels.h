@@ -92,6 +92,8 @@ struct KeyProduct {
   const uint64_t* addends[2];
   uint64_t addend_factor;
   uint64_t* outputs[2];
+  // Whether the outputs' canonical residues are added too.
+  bool accumulates = false;
 };
 
 // Immutable and thread-safe.

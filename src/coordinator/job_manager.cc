@@ -27,6 +27,10 @@ v1::JobState GetOutcomeState(const absl::Status& status) {
                                                      : v1::JOB_STATE_FAILED;
 }
 
+void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& references) {
+  for (v1::ObjectReference& reference : references) reference.clear_digest();
+}
+
 void ReportOutcome(const v1::JobRecord& job) {
   const auto get_counter = [](const char* state) {
     return &GetCounter("jobs_finished_total", "Jobs with an outcome", {{"state", state}});
@@ -121,6 +125,10 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
   if (--count->second == 0) open_job_counts_.erase(count);
   tickets_.ReleaseTicket(job->ticket());
 
+  // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
+  job->clear_plan();
+  job->clear_manifest();
+  ClearDigests(*job->mutable_inputs());
   job->set_state(GetOutcomeState(completion.status));
   job->set_finished_unix_ms(GetUnixMilliseconds());
   if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
@@ -128,7 +136,10 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
   for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
   table_.Save(job, [this, job, waiters = std::move(entry.mapped().waiters)] {
-    for (const Waiter& waiter : waiters) waiter.reply(DescribeJob(*job));
+    for (const Waiter& waiter : waiters) {
+      waiter.reply(job->deleted() ? MakeErrorResponse(MakeDeletedError(GetJobKey(*job)))
+                                  : DescribeJob(*job));
+    }
     ReportOutcome(*job);
     collector_.ScheduleArchival(job);
   });
@@ -152,6 +163,9 @@ void JobManager::DeleteJob(const JobPointer& job) {
   const bool was_archived = !table_.GetRecentJobs().contains(GetJobKey(*job));
   job->set_deleted(true);
   job->clear_tasks();
+  ClearDigests(*job->mutable_results());
+  job->mutable_header()->clear_plan_digest();
+  job->mutable_header()->mutable_identity()->clear_parameters_digest();
   table_.Save(job);
   if (was_archived) collector_.ScheduleArchival(job);
 }

@@ -25,12 +25,6 @@ absl::Status MakeNotFoundError(const JobKey& key) {
                    fmt::format("tenant {} has no job {}", key.first, key.second));
 }
 
-absl::Status MakeDeletedError(const JobKey& key) {
-  return MakeError(
-      ErrorCode::kDeleted,
-      fmt::format("job {} was deleted; to run its batch again, encrypt it again", key.second));
-}
-
 absl::StatusOr<JobPointer> ParseArchivedJob(const JobKey& key,
                                             const absl::StatusOr<store::Object>& object) {
   if (HasErrorCode(object.status(), ErrorCode::kNotFound)) return MakeNotFoundError(key);
@@ -78,6 +72,12 @@ v1::TenantResponse MergePages(JobPage page, std::vector<v1::JobRecord> archived_
 }
 
 }  // namespace
+
+absl::Status MakeDeletedError(const JobKey& key) {
+  return MakeError(
+      ErrorCode::kDeleted,
+      fmt::format("job {} was deleted; to run its batch again, encrypt it again", key.second));
+}
 
 JobKey GetJobKey(const v1::JobRecord& job) {
   return {job.header().identity().tenant(), job.header().job_id()};

@@ -20,6 +20,7 @@ using JobKey = std::pair<std::string, std::string>;
 using JobPointer = std::shared_ptr<v1::JobRecord>;
 
 JobKey GetJobKey(const v1::JobRecord& job);
+absl::Status MakeDeletedError(const JobKey& key);
 inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB_STATE_QUEUED; }
 
 class JobTable {

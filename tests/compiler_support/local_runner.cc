@@ -1,6 +1,6 @@
 #include "tests/compiler_support/local_runner.h"
 
-#include <chrono>
+#include <ctime>
 
 #include "client/key_generator.h"
 #include "common/status.h"
@@ -10,19 +10,16 @@
 namespace keylease::compiler::test {
 namespace {
 
-// Subtracts its own lifetime from a duration, or adds it.
+// Adds the processor time of its lifetime to `seconds`, or subtracts it.
 class ScopedTimer {
  public:
   ScopedTimer(double& seconds, double sign) : seconds_(seconds), sign_(sign) {}
-  ~ScopedTimer() {
-    seconds_ += sign_ * std::chrono::duration<double>(Clock::now() - start_).count();
-  }
+  ~ScopedTimer() { seconds_ += sign_ * (std::clock() - start_) / CLOCKS_PER_SEC; }
 
  private:
-  using Clock = std::chrono::steady_clock;
   double& seconds_;
   const double sign_;
-  const Clock::time_point start_ = Clock::now();
+  const std::clock_t start_ = std::clock();
 };
 
 // Unlike std::max, turns NaN into infinity.
@@ -104,33 +101,38 @@ absl::StatusOr<ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& i
 }
 
 // Passes only the declared input values, as a worker would receive them.
-absl::Status LocalRunner::RunGroup(uint32_t record_count, ValueMap& values) {
-  ValueMap inputs;
-  for (const uint32_t stage : group_) {
-    for (const uint32_t index : plan_->stages(stage).input_values()) {
-      if (!values.contains(index)) continue;
-      const std::string bytes = ckks::SerializeCiphertext(*context_, values.at(index));
-      KL_ASSIGN_OR_RETURN(inputs[index], ckks::ParseCiphertext(*context_, bytes));
+absl::Status LocalRunner::RunGroup(std::vector<Chunk>& chunks) {
+  std::vector<ValueMap> inputs(chunks.size());
+  std::vector<ChunkInputs> arguments;
+  for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
+    arguments.push_back({&inputs[chunk], chunks[chunk].record_count});
+    for (const uint32_t stage : group_) {
+      for (const uint32_t index : plan_->stages(stage).input_values()) {
+        if (!chunks[chunk].values.contains(index)) continue;
+        const std::string bytes =
+            ckks::SerializeCiphertext(*context_, chunks[chunk].values.at(index));
+        KL_ASSIGN_OR_RETURN(inputs[chunk][index], ckks::ParseCiphertext(*context_, bytes));
+      }
     }
   }
   const ScopedTimer timer(report_.execution_s, 1);
-  KL_ASSIGN_OR_RETURN(ValueMap results,
-                      ExecuteStages(evaluator_, *plan_, group_, inputs, record_count, *this));
-  values.merge(results);
+  KL_ASSIGN_OR_RETURN(std::vector<ValueMap> results,
+                      ExecuteStagesOnChunks(evaluator_, *plan_, group_, arguments, *this));
+  for (size_t chunk = 0; chunk < chunks.size(); ++chunk) chunks[chunk].values.merge(results[chunk]);
   return absl::OkStatus();
 }
 
-absl::Status LocalRunner::RunStages(bool is_per_batch, uint32_t record_count, ValueMap& values) {
+absl::Status LocalRunner::RunStages(bool is_per_batch, std::vector<Chunk>& chunks) {
   group_.clear();
   for (int stage = 0; stage < plan_->stages_size(); ++stage) {
     if (plan_->stages(stage).is_per_batch() != is_per_batch) continue;
     if (!group_.empty() && std::bernoulli_distribution(options_.cut_probability)(random_)) {
-      KL_RETURN_IF_ERROR(RunGroup(record_count, values));
+      KL_RETURN_IF_ERROR(RunGroup(chunks));
       group_.clear();
     }
     group_.push_back(stage);
   }
-  return RunGroup(record_count, values);
+  return RunGroup(chunks);
 }
 
 void LocalRunner::CompareRecord(const v1::PlanOutput& output,
@@ -158,11 +160,10 @@ void LocalRunner::CompareRecord(const v1::PlanOutput& output,
   }
 }
 
-absl::Status LocalRunner::CompareChunk(const ValueMap& values, const std::vector<Records>& expected,
-                                       size_t first_record, size_t record_count) {
+absl::Status LocalRunner::CompareChunk(const Chunk& chunk, const std::vector<Records>& expected) {
   for (size_t index = 0; index < expected.size(); ++index) {
     const v1::PlanOutput& output = plan_->outputs(index);
-    const ckks::Ciphertext& result = values.at(output.value_index());
+    const ckks::Ciphertext& result = chunk.values.at(output.value_index());
     if (result.GetLimbCount() != output.limb_count() || result.scale != output.scale() ||
         result.GetBasis() != ckks::Basis::kQ) {
       return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
@@ -171,8 +172,8 @@ absl::Status LocalRunner::CompareChunk(const ValueMap& values, const std::vector
     for (size_t record = 0; record < (plan_->is_per_batch() ? 1 : plan_->records_per_chunk());
          ++record) {
       CompareRecord(output, slots, record,
-                    record < record_count
-                        ? &expected[index][(first_record + record) * output.minimum_size()]
+                    record < chunk.record_count
+                        ? &expected[index][(chunk.first_record + record) * output.minimum_size()]
                         : output.known_answer().data());
     }
   }
@@ -189,20 +190,23 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
   KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
   KL_RETURN_IF_ERROR(ValidateRecordCount(plan, total_count));
-  ValueMap sums;
-  for (uint64_t chunk = 0; chunk < GetChunkCount(plan, total_count); ++chunk) {
-    const size_t first_record = chunk * plan.records_per_chunk();
-    const uint32_t record_count = GetChunkRecordCount(plan, total_count, chunk);
-    KL_ASSIGN_OR_RETURN(ValueMap values, EncryptChunk(inputs, first_record, record_count));
-    KL_RETURN_IF_ERROR(RunStages(false, record_count, values));
-    KL_RETURN_IF_ERROR(plan.is_per_batch()
-                           ? AccumulateBatchValues(evaluator_, plan, values, sums)
-                           : CompareChunk(values, expected, first_record, record_count));
+  std::vector<Chunk> chunks(GetChunkCount(plan, total_count));
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    Chunk& chunk = chunks[index];
+    chunk.first_record = index * plan.records_per_chunk();
+    chunk.record_count = GetChunkRecordCount(plan, total_count, index);
+    KL_ASSIGN_OR_RETURN(chunk.values, EncryptChunk(inputs, chunk.first_record, chunk.record_count));
   }
+  KL_RETURN_IF_ERROR(RunStages(false, chunks));
   if (plan.is_per_batch()) {
-    KL_RETURN_IF_ERROR(RunStages(true, 1, sums));
-    KL_RETURN_IF_ERROR(CompareChunk(sums, expected, 0, 1));
+    std::vector<Chunk> batch(1);
+    for (Chunk& chunk : chunks) {
+      KL_RETURN_IF_ERROR(AccumulateBatchValues(evaluator_, plan, chunk.values, batch[0].values));
+    }
+    chunks = std::move(batch);
+    KL_RETURN_IF_ERROR(RunStages(true, chunks));
   }
+  for (const Chunk& chunk : chunks) KL_RETURN_IF_ERROR(CompareChunk(chunk, expected));
   for (size_t record = 0; record < sample_counts_.size(); ++record) {
     double& error = report_.rms_errors[record];
     error = std::sqrt(error / std::max<size_t>(1, sample_counts_[record]));

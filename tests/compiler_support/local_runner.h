@@ -29,7 +29,7 @@ struct RunReport {
   double bound_fraction = 0;
   // The root mean square of the unrounded error, per record index of a chunk.
   std::vector<double> rms_errors;
-  // Without key generation, encoding of constants, encryption and decryption.
+  // Processor time, without key generation, encoding of constants, encryption and decryption.
   double execution_s = 0;
 };
 
@@ -43,6 +43,12 @@ class LocalRunner : private ExecutionResources {
                                 const std::vector<Records>& inputs, const RunOptions& options = {});
 
  private:
+  struct Chunk {
+    ValueMap values;
+    uint32_t record_count = 1;
+    size_t first_record = 0;
+  };
+
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
   absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> GetConstant(
       const v1::PlanConstant& constant) override;
@@ -51,10 +57,9 @@ class LocalRunner : private ExecutionResources {
   const client::SecretKey& GetSecret(const std::string& target);
   absl::StatusOr<ValueMap> EncryptChunk(const std::vector<Records>& inputs, size_t first_record,
                                         size_t record_count);
-  absl::Status RunGroup(uint32_t record_count, ValueMap& values);
-  absl::Status RunStages(bool is_per_batch, uint32_t record_count, ValueMap& values);
-  absl::Status CompareChunk(const ValueMap& values, const std::vector<Records>& expected,
-                            size_t first_record, size_t record_count);
+  absl::Status RunGroup(std::vector<Chunk>& chunks);
+  absl::Status RunStages(bool is_per_batch, std::vector<Chunk>& chunks);
+  absl::Status CompareChunk(const Chunk& chunk, const std::vector<Records>& expected);
   void CompareRecord(const v1::PlanOutput& output, std::span<const std::complex<double>> slots,
                      size_t record_index, const double* expected);
 

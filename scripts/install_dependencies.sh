@@ -7,7 +7,7 @@ build_packages=(
   etcd-server libabsl-dev libb2-dev libcli11-dev libcsv-dev libgcrypt20-dev libgrpc++-dev
   libprotobuf-dev librocksdb-dev
   libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler
-  protobuf-compiler-grpc zlib1g-dev libcurl4-openssl-dev libcivetweb-dev
+  protobuf-compiler-grpc zlib1g-dev libcurl4-openssl-dev libcivetweb-dev libjemalloc2
 )
 test_packages=(
   clang clang-format clang-tidy git iproute2 libbenchmark-dev libclang-rt-14-dev libgmock-dev

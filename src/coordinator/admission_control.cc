@@ -168,11 +168,11 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
   };
   const auto entry = admissions_.find({tenant.name(), request.header().job_id()});
   if (entry == admissions_.end()) return make_expired_error();
-  const Admission admission = entry->second;
-  const std::string prefix = FormatInputPrefix(admission);
+  const std::string prefix = FormatInputPrefix(entry->second);
   for (const v1::ObjectReference& input : request.inputs()) {
     if (!input.name().starts_with(prefix)) return make_expired_error();
   }
+  const Admission admission = std::move(entry->second);
   EraseAdmission(entry);
   if (absl::Status status = CheckGeneration(tenant, admission.header); !status.ok()) {
     tickets_.ReleaseTicket(admission.ticket);

@@ -192,7 +192,7 @@ void Term::VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, R
 void Term::FinishBatch() {
   const EventLoop::Clock::time_point now = EventLoop::Clock::now();
   placement::SchedulerOutput output = scheduler_->Advance(now);
-  for (const auto& command : output.commands) workers_.SendCommand(command);
+  for (auto& command : output.commands) workers_.SendCommand(std::move(command));
   for (auto& completion : output.completions) jobs_.CompleteJob(std::move(completion));
   if (output.wake_time != placement::TimePoint::max() &&
       (wake_time_ <= now || output.wake_time < wake_time_)) {

@@ -75,10 +75,12 @@ void WorkerPool::HandleDetach(const Streams::PeerPointer& peer) {
   LogEvent(LogLevel::kWarning, "worker_detached", {{"worker", peer->name}});
 }
 
-void WorkerPool::SendCommand(const placement::AddressedCommand& command) {
+void WorkerPool::SendCommand(placement::AddressedCommand command) {
   const auto worker = workers_.find(command.worker);
   if (worker == workers_.end()) return;
-  streams_.GetOutbox(worker->second.peer).mutable_command()->MergeFrom(command.command);
+  v1::CoordinatorToWorker& outbox = streams_.GetOutbox(worker->second.peer);
+  // Advance gives one command per worker, and the outbox is flushed after each Advance.
+  *outbox.mutable_command() = std::move(command.command);
 }
 
 void WorkerPool::ApplyDraining(const std::string& name) {

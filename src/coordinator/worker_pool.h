@@ -19,7 +19,7 @@ class WorkerPool {
 
   Streams& GetStreams() { return streams_; }
 
-  void SendCommand(const placement::AddressedCommand& command);
+  void SendCommand(placement::AddressedCommand command);
 
   // Applies the cell's store groups and draining workers.
   void PublishCell();

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "daemon/allocator.h"
 #include "daemon/run_node.h"
 
 int main(int argument_count, char** arguments) {
@@ -17,6 +18,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--exit-with-pid", options.watched_pid, "Stop when this process has ended")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
+  if (options.role == "coordinator") keylease::daemon::MaybeRestartWithJemalloc(arguments);
 
   const absl::Status status = keylease::daemon::RunNode(options);
   if (!status.ok()) std::cerr << "keyleased: " << status.message() << "\n";

@@ -13,8 +13,6 @@ from dataclasses import dataclass
 from fault_check.cluster import NODE_COUNTS, Cluster, get_role, list_nodes
 from fault_check.network import CLIENT
 
-# A store that has not recovered from corruption by then gets an empty disk, as documented.
-DISK_REPLACEMENT_DELAY_S = 5
 CLOCK_SKEWS_S = (-600, -45, 45, 600, 7200)
 
 
@@ -182,16 +180,6 @@ class FaultSchedule:
         )
         injector(fault)
 
-    def _replace_failed_store_disk(self) -> None:
-        deadline = time.monotonic() + DISK_REPLACEMENT_DELAY_S
-        for name in self._list_damaged_stores():
-            while reason := self._cluster.list_unready_nodes().get(name):
-                if time.monotonic() > deadline:
-                    self._cluster.log.append_event("disk_replacement", node=name, reason=reason)
-                    empty_disk(Fault(self._cluster, name, 0, self._generator))
-                    break
-                time.sleep(0.2)
-
     def run_round(self) -> None:
         """Returns once the faults are undone and every node serves again."""
         injectors = self._draw_round()
@@ -199,5 +187,4 @@ class FaultSchedule:
         with ThreadPoolExecutor(len(faults)) as executor:
             list(executor.map(self._inject_fault, injectors.values(), faults))
         self.fault_count += len(faults)
-        self._replace_failed_store_disk()
         self._cluster.wait_until_serving()

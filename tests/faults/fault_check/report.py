@@ -37,7 +37,6 @@ def print_coverage(histories: list[History]) -> None:
         "largest error / bound": f"{max(ratios, default=0):.3f}",
         "key generations": format_counts(collect_values("generate_keys", "code")),
         "faults": format_counts(collect_values("fault", "kind")),
-        "replaced store disks": len(collect_values("disk_replacement", "node")),
         "peak key bytes of a worker": find_largest("reported_key_bytes", "byte_count"),
         "peak resident set of a worker": find_largest("worker_memory", "byte_count"),
         "bytes searched for secrets": sum(

@@ -11,8 +11,11 @@ add_custom_target(fault_check_programs)
 add_dependencies(fault_check_programs keylease keyleased keylease_fault_client keylease_clock_skew)
 
 # A sanitizer's shadow memory is part of the resident set, and too large to search.
+if(KEYLEASE_SANITIZER)
+  set(sanitizer_option --sanitized)
+endif()
 add_test(NAME faults.ShortRunKeepsEveryPromise
   COMMAND Python3::Interpreter -m fault_check run --profile short
-          --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} $<$<BOOL:${KEYLEASE_SANITIZER}>:--sanitized>
+          --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${sanitizer_option}
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(faults.ShortRunKeepsEveryPromise PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800)

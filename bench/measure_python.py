@@ -16,7 +16,7 @@ import pandas as pd
 import keylease
 
 FEATURE_COUNT = 30
-JOB_COUNT = 200
+JOB_COUNT = 100
 REPEAT_COUNT = 3
 
 
@@ -50,7 +50,7 @@ def main():
         client = cluster.create_tenant("hospital")
         client.register_circuit(circuit)
         client.generate_keys(sys.argv[1] if len(sys.argv) > 1 else "medium")
-        for record_count in (1, 1000, 200_000):
+        for record_count in (1, 1000, 100_000):
             array = generator.uniform(-1, 1, (record_count, FEATURE_COUNT)).round(4)
             frame = pd.DataFrame(array, columns=columns)
             path = cluster.directory / "records.csv"

@@ -84,12 +84,16 @@ uint64_t GatewayPool::GetOverloadedCount() const {
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   const absl::StatusOr<Attempt> attempt = BeginAttempt(request->request_bytes);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
-  request->start_attempt(*attempt->connection->stub, *attempt->context,
-                         [this, request, attempt = *attempt](const grpc::Status& status) {
-                           const Verdict verdict = EndAttempt(attempt, status, request->retry);
-                           verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
-                                               : FinishRequest(*request, verdict.status);
-                         });
+  auto finish_attempt =
+      [this, request, running = std::make_shared<Attempt>(*attempt)](const grpc::Status& status) {
+        const Verdict verdict = EndAttempt(*running, status, request->retry);
+        // The context refers to its channel. Released before the pool can end, it is never the last
+        // reference, so gRPC's own thread never destroys the channel.
+        running->context.reset();
+        verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
+                            : FinishRequest(*request, verdict.status);
+      };
+  request->start_attempt(*attempt->connection->stub, *attempt->context, std::move(finish_attempt));
 }
 
 void GatewayPool::ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request,

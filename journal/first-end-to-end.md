@@ -1,0 +1,19 @@
+# The first end-to-end version
+
+The tag `first-end-to-end` is commit `2d033f6e867653f7e5f702f36c151f660e52132a`. `make test` passes there
+with 547 tests. The components were built side by side, so that commit already has the cost-based
+scheduler, the vector kernels and the stores' own transport. It is a stronger baseline than a minimal
+first version would be.
+
+## What broke when the parts first met
+
+- Workers never attached: their event loop was constructed but not started.
+- Every result of one run failed the client's verification. The driver was two commits newer than the
+  servers, and one of them had changed how plans encode constants, before any format was released. No
+  value was returned, which is what P1 asks, and it is why a change of meaning needs a new plan version.
+- A client aborted in gRPC about once in 45 shutdowns on a loaded machine. We guessed at the certificate
+  watcher, because the first abort came at its 5 s interval. The core dump showed otherwise: the last
+  channel was destroyed inside a callback and freed the queue that the thread was running on.
+- A store aborted on a full disk in two of five runs of the suite, in RocksDB's text log.
+- One store test was wrong: its set-up read the object, and read repair gave it to the replica that the
+  test needed to lack it. The assertions are unchanged.

@@ -129,9 +129,12 @@ std::string FormatProtoJson(const google::protobuf::Message& message) {
   return json;
 }
 
-absl::Status ReadProtoJson(const std::filesystem::path& path, google::protobuf::Message& message) {
+absl::Status ReadProtoJson(const std::filesystem::path& path, google::protobuf::Message& message,
+                           UnknownFields unknown_fields) {
   KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(path, size_t{64} << 20));
-  const auto status = google::protobuf::util::JsonStringToMessage(json, &message);
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = unknown_fields == UnknownFields::kIgnore;
+  const auto status = google::protobuf::util::JsonStringToMessage(json, &message, options);
   if (status.ok()) return absl::OkStatus();
   return MakeError(ErrorCode::kInvalidArgument,
                    fmt::format("{} is not a valid {}: {}", QuoteText(path.string()),

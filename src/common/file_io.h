@@ -57,8 +57,11 @@ class AtomicFile {
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view bytes,
                                  mode_t mode = kSharedFileMode);
 
-// Protobuf JSON with the field names of the .proto files. Unknown fields are errors.
+enum class UnknownFields { kRefuse, kIgnore };
+
+// Protobuf JSON with the field names of the .proto files.
 std::string FormatProtoJson(const google::protobuf::Message& message);
-absl::Status ReadProtoJson(const std::filesystem::path& path, google::protobuf::Message& message);
+absl::Status ReadProtoJson(const std::filesystem::path& path, google::protobuf::Message& message,
+                           UnknownFields unknown_fields = UnknownFields::kRefuse);
 
 }  // namespace keylease

@@ -1,5 +1,6 @@
 // Stopped, paused, rolled back and corrupt replicas.
 #include <fmt/format.h>
+#include <rocksdb/db.h>
 
 #include <atomic>
 #include <fstream>
@@ -241,6 +242,21 @@ TEST_F(RecoveryTest, CorruptIndexIsRebuilt) {
   EXPECT_TRUE(group_.ReplicaHas(0, "result", content_));
 }
 
+TEST_F(RecoveryTest, IndexThatLacksFilesIsRebuilt) {
+  for (const std::string pattern : {"CURRENT", "MANIFEST", ".log", ".sst"}) {
+    group_.PutEverywhere(pattern, content_);
+    // A restart moves the write-ahead log into table files.
+    group_.StopNode(0);
+    group_.StartAllNodes();
+    group_.StopNode(0);
+    for (const auto& file : fs::directory_iterator(group_.GetDataDirectory(0) / "index")) {
+      if (file.path().filename().string().find(pattern) != std::string::npos) fs::remove(file);
+    }
+    group_.StartAllNodes();
+    EXPECT_TRUE(group_.ReplicaHas(0, pattern, content_)) << pattern;
+  }
+}
+
 TEST_F(RecoveryTest, DirectoryThatIsEmptiedWhileRunningIsRebuilt) {
   group_.PutEverywhere("result", content_);
   fs::rename(group_.GetDataDirectory(0), saved_disk_.GetPath());
@@ -250,10 +266,32 @@ TEST_F(RecoveryTest, DirectoryThatIsEmptiedWhileRunningIsRebuilt) {
 TEST_F(RecoveryTest, RefusesADirectoryOfAnotherVersionOrGroup) {
   group_.StopNode(0);
   for (const char* identity :
-       {R"({"format_version": 2})", R"({"format_version": 1, "group": 4})"}) {
+       {R"({"format_version": 2})", R"({"added_field": 1, "format_version": 2})",
+        R"({"format_version": 1, "group": 4})"}) {
     std::ofstream(group_.GetDataDirectory(0) / "replica.json") << identity;
     EXPECT_EQ(GetOutcome(group_.StartNode(0)), "FAILED_PRECONDITION");
   }
+}
+
+TEST_F(RecoveryTest, AnIndexWithAnUnknownColumnFamilyIsNotErased) {
+  group_.PutEverywhere("result", content_);
+  group_.StopNode(0);
+  const fs::path index_path = group_.GetDataDirectory(0) / "index";
+  rocksdb::DBOptions options;
+  std::vector<std::string> names;
+  ASSERT_EQ(rocksdb::DB::ListColumnFamilies(options, index_path, &names).ToString(), "OK");
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {{"added_table", {}}};
+  for (const std::string& name : names) descriptors.push_back({name, {}});
+  options.create_missing_column_families = true;
+  std::vector<rocksdb::ColumnFamilyHandle*> tables;
+  rocksdb::DB* database = nullptr;
+  ASSERT_EQ(rocksdb::DB::Open(options, index_path, descriptors, &tables, &database).ToString(),
+            "OK");
+  for (const rocksdb::ColumnFamilyHandle* table : tables) delete table;
+  delete database;
+
+  EXPECT_EQ(GetOutcome(group_.StartNode(0)), "IO_ERROR");
+  EXPECT_FALSE(fs::is_empty(group_.GetDataDirectory(0) / "segments"));
 }
 
 TEST_F(BackgroundRepairTest, KeepsAcknowledgedChangesWhileDisksAreReplacedUnderLoad) {

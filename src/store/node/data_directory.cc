@@ -33,14 +33,15 @@ absl::Status DataDirectory::Prepare(uint32_t group) const {
   KL_RETURN_IF_ERROR(CreateDirectories(path_));
   UpdateReserveFile();
   v1::ReplicaIdentity identity;
-  absl::Status status = ReadProtoJson(GetIdentityPath(), identity);
+  // Another release may have added fields, and its directory must be refused, never rebuilt.
+  absl::Status status = ReadProtoJson(GetIdentityPath(), identity, UnknownFields::kIgnore);
   if (HasErrorCode(status, ErrorCode::kNotFound)) {
     identity.set_format_version(kFormatVersion);
     identity.set_group(group);
     KL_RETURN_IF_ERROR(WriteFileAtomically(GetIdentityPath(), FormatProtoJson(identity)));
   } else if (HasErrorCode(status, ErrorCode::kIoError)) {
     return status;
-  } else if (!status.ok() && identity.format_version() <= kFormatVersion) {
+  } else if (!status.ok() || identity.format_version() == 0) {
     return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
   }
   KL_RETURN_IF_ERROR(CheckFormatVersion(GetIdentityPath().string(), identity.format_version()));

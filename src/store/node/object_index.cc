@@ -276,9 +276,10 @@ absl::StatusOr<bool> ObjectIndex::IsCovered(rocksdb::Iterator& tombstones,
 
 absl::Status ObjectIndex::CheckStatus(const rocksdb::Status& status) const {
   if (status.ok()) return absl::OkStatus();
-  // RocksDB reports a database with missing files in several ways.
-  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() ||
-                          status.IsInvalidArgument();
+  // RocksDB reports a database with missing files in several ways. InvalidArgument is not among
+  // them: it means other column families or unsupported options, as after a change of release, and
+  // would erase all three replicas alike.
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
   const ErrorCode other_code = status.IsNoSpace() ? ErrorCode::kDiskFull : ErrorCode::kIoError;
   absl::Status failure = MakeError(is_corrupt ? ErrorCode::kDataLoss : other_code,
                                    "the object index failed: " + status.ToString());

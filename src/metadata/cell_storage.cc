@@ -6,6 +6,7 @@
 
 #include "common/interruptible_sleep.h"
 #include "common/metrics.h"
+#include "common/rpc.h"
 #include "common/status.h"
 
 namespace keylease::metadata {
@@ -19,7 +20,10 @@ constexpr milliseconds kFirstAttemptTimeout{400};
 constexpr milliseconds kMaxAttemptTimeout{4000};
 constexpr size_t kRequestBytesPerMillisecond = 4096;
 constexpr milliseconds kRetryDelay{20};
-constexpr int64_t kPageRecordCount = 8192;
+// etcd limits a page by records only, and a page above kMaxMessageBytes cannot be received. The
+// smallest page fits even with records of the largest size.
+constexpr int64_t kMinPageRecordCount = kMaxMessageBytes / kMaxCommitBytes / 2;
+constexpr int64_t kMaxPageRecordCount = 8192;
 constexpr size_t kTypicalPageBytes = size_t{4} << 20;
 
 etcd::TxnRequest MakeGuardedRequest(const std::string& leader_key, const std::string& expected,
@@ -118,10 +122,15 @@ absl::StatusOr<Snapshot> CellStorage::ReadRecords(const RetryLimit& limit) {
   request.set_key(record_prefix_);
   request.set_range_end(record_prefix_);
   ++request.mutable_range_end()->back();
-  request.set_limit(kPageRecordCount);
+  request.set_limit(kMaxPageRecordCount);
   const auto read_page = [&](const EtcdClient& member,
                              milliseconds timeout) -> absl::StatusOr<etcd::RangeResponse> {
-    KL_ASSIGN_OR_RETURN(etcd::RangeResponse page, member.ReadRange(request, timeout));
+    absl::StatusOr<etcd::RangeResponse> result = member.ReadRange(request, timeout);
+    if (!result.ok()) request.set_limit(kMinPageRecordCount);
+    KL_ASSIGN_OR_RETURN(etcd::RangeResponse page, std::move(result));
+    if (page.ByteSizeLong() < kTypicalPageBytes) {
+      request.set_limit(std::min(4 * request.limit(), kMaxPageRecordCount));
+    }
     // A member that was paused can answer a linearizable read with old data (etcd issue 20418).
     if (page.header().revision() < written_revision_) {
       return MakeError(ErrorCode::kUnavailable,

@@ -8,6 +8,7 @@
 #include <future>
 #include <numeric>
 
+#include "common/rpc.h"
 #include "common/status.h"
 #include "keylease/v1/metadata.pb.h"
 #include "metadata/cell_storage.h"
@@ -62,6 +63,19 @@ TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
   EXPECT_EQ(CommitAndWait(*session, mutations), absl::OkStatus());
   mutations.push_back(Mutation::Delete("excess"));
   EXPECT_THAT(CommitAndWait(*session, mutations).ToString(), testing::HasSubstr("exceeds"));
+}
+
+TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
+  const std::string value(size_t{1} << 20, 'x');
+  const size_t record_count = kMaxMessageBytes / value.size() + 1;
+  {
+    const auto session = BecomeLeader("coordinator-0");
+    for (size_t index = 0; index < record_count; ++index) {
+      ASSERT_EQ(CommitAndWait(*session, {Mutation::Put(std::to_string(index), value)}),
+                absl::OkStatus());
+    }
+  }
+  EXPECT_EQ(BecomeLeader("coordinator-1")->TakeSnapshot().size(), record_count);
 }
 
 TEST_F(CellSessionTest, SupersededSessionWritesNothing) {

@@ -14,6 +14,8 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::minutes kAdmissionLifetime{5};
+// Renewals end, because a held ticket delays the collection of every tenant's abandoned inputs.
+constexpr std::chrono::hours kMaxAdmissionLifetime{24};
 constexpr std::chrono::seconds kExpiryCheckInterval{5};
 constexpr std::chrono::seconds kRetryHint{1};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
@@ -96,10 +98,10 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
     const absl::StatusOr<JobDefinition>& definition) {
   KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
   const JobKey key(tenant.name(), header.job_id());
-  const auto expiry = EventLoop::Clock::now() + kAdmissionLifetime;
+  const auto now = EventLoop::Clock::now();
   if (const auto known = admissions_.find(key); known != admissions_.end()) {
     KL_RETURN_IF_ERROR(CheckSameJob(known->second.header, header));
-    known->second.expiry = expiry;
+    known->second.expiry = std::min(now + kAdmissionLifetime, known->second.last_expiry);
     return &known->second;
   }
   if (HasErrorCode(definition.status(), ErrorCode::kNotFound)) {
@@ -120,7 +122,8 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
     return capacity;
   }
   ++admission_counts_[tenant.name()];
-  return &(admissions_[key] = {header, *definition, tickets_.IssueTicket(), expiry});
+  return &(admissions_[key] = {header, *definition, tickets_.IssueTicket(),
+                               now + kAdmissionLifetime, now + kMaxAdmissionLifetime});
 }
 
 absl::Status AdmissionControl::CheckKeyCoverage(const JobDefinition& definition) {

@@ -28,6 +28,8 @@ class AdmissionControl {
     JobDefinition definition;
     std::string ticket;
     EventLoop::Clock::time_point expiry;
+    // No renewal moves `expiry` beyond this.
+    EventLoop::Clock::time_point last_expiry;
   };
   using Admissions = std::map<JobKey, Admission>;
 

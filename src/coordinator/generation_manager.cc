@@ -20,6 +20,8 @@ constexpr milliseconds kWorkerTimeout{1000};
 constexpr milliseconds kReplyTimeout{3000};
 constexpr milliseconds kUploadLifetime = std::chrono::days(7);
 constexpr int kMaxUploadCount = 8;
+// Bounds the tenant's record while uploads are abandoned faster than their keys are deleted.
+constexpr int kMaxCollectableCount = 16;
 
 absl::Status MakeConflictError(const v1::TenantRecord& tenant,
                                const v1::GenerationIdentity& identity) {
@@ -75,6 +77,12 @@ absl::Status GenerationManager::BeginKeyUpload(v1::TenantRecord& tenant,
   if (identity.generation() != tenant.current().identity().generation() + 1 ||
       IsSecretKeyIdUsed(tenant, identity.secret_key_id())) {
     return MakeConflictError(tenant, identity);
+  }
+  if (tenant.collectable_secret_key_ids_size() >= kMaxCollectableCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     fmt::format("the keys of {} earlier uploads of tenant {} are not deleted yet",
+                                 tenant.collectable_secret_key_ids_size(), tenant.name()),
+                     std::chrono::seconds(1));
   }
   if (tenant.uploads_size() >= kMaxUploadCount) AbandonOldestUpload(tenant);
   v1::KeyUpload& upload = *tenant.add_uploads();

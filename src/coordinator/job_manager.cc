@@ -146,9 +146,12 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
 }
 
 void JobManager::FailJob(const JobKey& key, const absl::Status& error) {
+  // The scheduler also lacks a job that succeeded in this batch of events, whose results are
+  // stored.
   placement::JobCompletion completion =
       scheduler_.RemoveJob(key.first, key.second)
-          .value_or(placement::JobCompletion{.tenant = key.first, .job_id = key.second});
+          .value_or(placement::JobCompletion{
+              .tenant = key.first, .job_id = key.second, .has_losing_attempts = true});
   completion.status = error;
   CompleteJob(std::move(completion));
 }

@@ -33,6 +33,21 @@ grpc::Status RecordStatus(const absl::Status& status) {
   return ToGrpcStatus(status);
 }
 
+// Holds a call's charges until its response has been sent, however slowly the client reads.
+class ChargedReactor final : public grpc::ServerUnaryReactor {
+ public:
+  absl::Status ChargeBytes(MemoryQuota& quota, const std::string& tenant, uint64_t byte_count) {
+    KL_ASSIGN_OR_RETURN(MemoryQuota::Charge charge, quota.ChargeBytes(tenant, byte_count));
+    charges_.push_back(std::move(charge));
+    return absl::OkStatus();
+  }
+
+ private:
+  void OnDone() override { delete this; }
+
+  std::vector<MemoryQuota::Charge> charges_;
+};
+
 class GatewayService final : public ServiceBase {
  public:
   explicit GatewayService(Backend& backend) : backend_(backend) {}
@@ -130,15 +145,16 @@ class GatewayService final : public ServiceBase {
   template <typename Handler, typename Request, typename Response>
   grpc::ServerUnaryReactor* StartAsync(Handler handle, grpc::CallbackServerContext& context,
                                        const Request& request, Response& response) {
-    grpc::ServerUnaryReactor* const reactor = context.DefaultReactor();
+    auto* const reactor = new ChargedReactor;
     const auto start = [&]() -> absl::Status {
-      KL_ASSIGN_OR_RETURN(Identity caller, Authorize(context, {Role::kTenant}));
-      KL_ASSIGN_OR_RETURN(auto charge, backend_.GetQuota().ChargeBytes(
-                                           caller.name, kAsyncCallBytes + request.ByteSizeLong()));
-      auto finish = [reactor, charge = std::move(charge)](const absl::Status& status) {
-        reactor->Finish(RecordStatus(status));
-      };
-      return handle(Call{backend_, std::move(caller), std::move(finish)}, request, response);
+      KL_ASSIGN_OR_RETURN(const Identity caller, Authorize(context, {Role::kTenant}));
+      const Call call{
+          backend_, caller,
+          [reactor](const absl::Status& status) { reactor->Finish(RecordStatus(status)); },
+          std::bind_front(&ChargedReactor::ChargeBytes, reactor, std::ref(backend_.GetQuota()),
+                          caller.name)};
+      KL_RETURN_IF_ERROR(call.charge_bytes(kAsyncCallBytes + request.ByteSizeLong()));
+      return handle(call, request, response);
     };
     if (const absl::Status status = start(); !status.ok()) reactor->Finish(RecordStatus(status));
     return reactor;

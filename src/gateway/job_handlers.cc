@@ -11,6 +11,9 @@ namespace keylease::gateway {
 namespace {
 
 constexpr int kMaxDeletionCount = 1000;
+// What one deletion and one page of jobs occupy here and on the coordinator.
+constexpr uint64_t kDeletionBytes = 8 << 10;
+constexpr uint64_t kListingBytes = 8 << 20;
 
 void FinishWithResultPart(const Call& call, const v1::JobRecord& job, uint32_t part_index,
                           std::string& payload) {
@@ -20,9 +23,14 @@ void FinishWithResultPart(const Call& call, const v1::JobRecord& job, uint32_t p
                   fmt::format("job {} has {} result parts, so no part {}", job.header().job_id(),
                               job.results_size(), part_index)));
   }
+  const v1::ObjectReference& result = job.results(static_cast<int>(part_index));
+  if (const absl::Status status = call.charge_bytes(result.size()); !status.ok()) {
+    // From SubmitJob, OVERLOADED would say that the job was not accepted.
+    return call.finish(
+        MakeError(ErrorCode::kUnavailable, std::string(status.message()), GetRetryAfter(status)));
+  }
   call.backend.GetStores().GetAsync(
-      job.results(static_cast<int>(part_index)),
-      call.backend.BindToPool([call, &payload](absl::StatusOr<std::string> content) {
+      result, call.backend.BindToPool([call, &payload](absl::StatusOr<std::string> content) {
         if (content.ok()) payload = std::move(*content);
         call.finish(content.status());
       }));
@@ -87,6 +95,7 @@ absl::Status DeleteJobs(const Call& call, const v1::DeleteJobsRequest& request,
                                  request.job_ids_size(), kMaxDeletionCount));
   }
   for (const std::string& job_id : request.job_ids()) KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  KL_RETURN_IF_ERROR(call.charge_bytes(kDeletionBytes * request.job_ids_size()));
   StatusJoin join(call.finish);
   for (const std::string& job_id : request.job_ids()) {
     v1::TenantRequest deletion;
@@ -106,6 +115,7 @@ absl::Status ListJobs(const Call& call, const v1::ListJobsRequest& request,
   if (!request.start_after_job_id().empty()) {
     KL_RETURN_IF_ERROR(ValidateJobId(request.start_after_job_id()));
   }
+  KL_RETURN_IF_ERROR(call.charge_bytes(kListingBytes));
   v1::TenantRequest listing;
   listing.set_list_jobs(request.start_after_job_id());
   call.backend.GetCells().CallAsync(

@@ -14,6 +14,9 @@ struct Call {
   Backend& backend;
   Identity caller;
   std::function<void(const absl::Status&)> finish;
+  // Charges more bytes to the tenant until the response has been sent. Not for concurrent use, nor
+  // for use after `finish`.
+  std::function<absl::Status(uint64_t)> charge_bytes;
 };
 
 // The longest wait for an outcome in one call.

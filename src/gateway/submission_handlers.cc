@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "common/digest.h"
-#include "common/format_version.h"
 #include "common/identifiers.h"
 #include "compiler/plan.h"
+#include "gateway/part_parser.h"
 
 namespace keylease::gateway {
 namespace {
@@ -77,7 +77,7 @@ std::string TakePayload(const Request& request) {
 absl::Status StorePart(const Call& call, const Admission& admission, const v1::JobHeader& header,
                        std::string payload,
                        std::function<void(const v1::ObjectReference&)> on_stored) {
-  KL_ASSIGN_OR_RETURN(const auto part, ParseVersioned<v1::JobPart>("job part", payload));
+  KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseJobPart(admission.loaded->plan, payload));
   KL_RETURN_IF_ERROR(compiler::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan,
                                                header, part));
   const std::string name = GetPartName(admission, part.part_index());

@@ -153,6 +153,7 @@ class WorkerNode final : public Node {
 
   void HandleMessage(v1::CoordinatorToWorker& message) {
     if (!message.floors().empty()) ApplyFloors(message);
+    if (!message.has_command()) return;
     v1::WorkerCommand& command = *message.mutable_command();
     caches_.keys.SetEvictionPolicy(command.eviction_policy());
     caches_.workspace.SetEvictionPolicy(command.eviction_policy());

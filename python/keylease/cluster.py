@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Self
 
 from keylease import _core
-from keylease._programs import PROGRAM_DIRECTORY
 from keylease.client import Client
+from keylease.errors import NotFoundError
 
 
 class LocalCluster:
@@ -41,7 +41,7 @@ class LocalCluster:
         try:
             self._core = _core.LocalCluster.start(
                 self.directory,
-                PROGRAM_DIRECTORY / "keyleased",
+                _find_daemon(),
                 worker_count,
                 None if key_budget is None else str(key_budget),
                 allow_insecure_parameters,
@@ -77,3 +77,14 @@ class LocalCluster:
 
     def __exit__(self, *_exception: object) -> None:
         self.stop()
+
+
+def _find_daemon() -> Path:
+    """Return the `keyleased` that was installed with this package, whether or not it is in PATH."""
+    # Slow to import, and needed only here.
+    from importlib.metadata import files
+
+    for path in files("keylease") or []:
+        if path.name == "keyleased":
+            return Path(str(path.locate())).resolve()
+    raise NotFoundError("the keylease package has no keyleased program; install the package again")

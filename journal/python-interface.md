@@ -1,0 +1,44 @@
+# The Python interface
+
+All figures are from a shared 32-core guest with a load average of 25 to 80, so wall times are
+noisy and CPU times are the better guide.
+
+## What is in Python and what in C++
+
+Parsing, validation, range checks, packing, cryptography, verification and retries are the C++
+library's. Python only builds circuit JSON and converts arrays. For scikit-learn I considered one
+formula per estimator class, but each has options (`whiten`, `with_mean`, `feature_range`) that a
+formula can silently miss. Instead the model is evaluated at the center of the input ranges and one
+step along each feature, which gives the affine map of a whole pipeline, and the map is then checked
+on 64 random records. The list of accepted classes remains, because 64 records cannot prove that an
+unknown step is affine.
+
+## Gaps that timing found
+
+`bench/measure_python.py` runs one circuit on 1 to 100,000 records through arrays, data frames and
+the command line. Arrays and data frames were equal within noise at every size, and encryption was
+about a tenth of a large job, so conversion needed no work.
+
+**The worst gap was the wheel's `keylease` command**: 0.54 s for one record against 0.15 s from
+Python. It was a console script that imported the package, and so NumPy, before it executed the real
+program. `keylease --version` took 0.383, 0.360 and 0.355 s through the script and 0.032, 0.033 and
+0.032 s directly, measured alternately. The wheel now installs the programs themselves, and the
+one-record job takes 0.29 s.
+
+**`run_many` did all cryptography on the calling thread**, 4 to 6 ms per job at `medium`, which
+limits one caller to about 200 jobs a second. It now uses two thread pools. For 100 jobs,
+alternately:
+
+| Milliseconds per job | Calling thread's CPU | Wall |
+|---|---|---|
+| Calling thread | 6.02, 5.80, 4.07 | 15.2, 14.7, 16.0 |
+| Thread pools | 0.45, 0.54, 0.57 | 13.1, 13.0, 15.3 |
+
+The wall time gained only 4 to 14%, because this cluster was the limit. Deferred encryption has a
+hazard: a generator that refills one array would have had later records encrypted for earlier jobs.
+The records are therefore copied first, and a test does exactly that.
+
+## Building the wheel
+
+The first wheel build got no hits from ccache. scikit-build-core selects Python's compiler, `g++`,
+while CMake selects `c++`, and ccache hashes the name. The test script now sets `CXX`.

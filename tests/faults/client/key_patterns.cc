@@ -165,6 +165,7 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
   const StoredSecret stored_secret = ChooseSubstituteSecret(options, manifest.identity());
   const client::SecretKey secret(context, stored_secret.seed);
   std::vector<Pattern> patterns;
+  size_t key_count = 0;
   for (const v1::ManifestEntry& entry : manifest.keys()) {
     v1::KeySlice slice = entry.slice();
     if (slice.role() != v1::KEY_ROLE_ROTATION) continue;
@@ -176,11 +177,12 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
     const ckks::SerializedKey key = {RequireValue(stores->Get(entry.object())), entry};
     const ckks::SerializedKey substitute =
         RequireValue(client::GenerateKey(secret, stored_secret.identity, slice));
-    // The header is substituted too if it has the same size.
-    const bool has_same_size = substitute.bytes.size() == key.bytes.size();
+    // Every second key keeps its header, so that only a segment's digest can expose it.
+    const bool includes_header =
+        ++key_count % 2 == 0 && substitute.bytes.size() == key.bytes.size();
     patterns.push_back(
-        {"stored", key.bytes.substr(has_same_size ? 0 : entry.header_size()),
-         substitute.bytes.substr(has_same_size ? 0 : substitute.entry.header_size())});
+        {"stored", key.bytes.substr(includes_header ? 0 : entry.header_size()),
+         substitute.bytes.substr(includes_header ? 0 : substitute.entry.header_size())});
     const auto limbs = ListResidentLimbs(context, manifest.identity(), key);
     const auto substitute_limbs = ListResidentLimbs(context, stored_secret.identity, substitute);
     for (size_t index = 0; index < limbs.size(); ++index) {

@@ -94,7 +94,7 @@ void Load::RunClient(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const auto next_start = std::chrono::steady_clock::now() +
                             DrawDelay(random, kClientThreadCount / options_.jobs_per_second);
-    RunJob(random);
+    if (!is_traffic_suspended_) RunJob(random);
     if (DrawEvent(random, 0.03)) RetryRetainedBatch(random);
     SleepUnlessStopped(next_start - std::chrono::steady_clock::now(), stop);
   }

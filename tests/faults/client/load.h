@@ -37,6 +37,8 @@ class Load {
   // After the acknowledgment, reads the older jobs and submits a stale and a mixed batch.
   void RegenerateKeys(const std::string& tenant_name, bool immediate);
   RecordedTenant& GetTenant(const std::string& tenant_name) { return *tenants_.at(tenant_name); }
+  // Jobs in flight continue.
+  void SetTrafficSuspended(bool is_suspended) { is_traffic_suspended_ = is_suspended; }
   uint64_t GetAcceptedCount() const { return accepted_count_; }
 
   // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
@@ -59,6 +61,7 @@ class Load {
   std::map<std::string, std::unique_ptr<RecordedTenant>> tenants_;
   std::atomic<uint64_t> random_count_ = 0;
   std::atomic<uint64_t> accepted_count_ = 0;
+  std::atomic<bool> is_traffic_suspended_ = false;
 
   std::mutex mutex_;
   // A sample of the batches, for later retries. Guarded by mutex_.

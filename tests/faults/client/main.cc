@@ -31,6 +31,8 @@ Json ExecuteStep(Load& load, const Json& request) {
     const v1::GetTenantResponse state = load.GetTenant(tenant).GetServiceState();
     return {{"generation", state.manifest().identity().generation()},
             {"is_acknowledged", state.generation_acknowledged()}};
+  } else if (step == "suspend_traffic") {
+    load.SetTrafficSuspended(request.at("is_suspended"));
   } else if (step == "get_accepted_count") {
     return load.GetAcceptedCount();
   } else {

@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from fault_check.cluster import Cluster, list_nodes
 from fault_check.load_client import STEP_TIMEOUT_S, LoadClient
@@ -11,7 +12,6 @@ from fault_check.load_client import STEP_TIMEOUT_S, LoadClient
 WORKERS = list_nodes("worker")
 STORES = list_nodes("store")
 IN_FLIGHT_JOB_COUNT = 300
-# An acknowledgment can precede the kill on a loaded machine. Every attempt is checked.
 MAX_ATTEMPT_COUNT = 10
 
 
@@ -20,11 +20,17 @@ class Testbed:
     cluster: Cluster
     load: LoadClient
     # What is wrong with substituted keys: "step", "tenant" or "generation".
-    mismatches: list[str]
+    mismatch: str
     searches_memory: bool
 
     def record_fault(self, kind: str, node: str) -> None:
         self.cluster.log.append_event("fault", kind=kind, node=node)
+
+
+def repeat_until_effective(attempt: partial[bool]) -> None:
+    """Repeats a case whose fault missed its target. The histories of all attempts are checked."""
+    if not any(attempt() for _ in range(MAX_ATTEMPT_COUNT)):
+        raise RuntimeError(f"{attempt.func.__name__} missed its target {MAX_ATTEMPT_COUNT} times")
 
 
 def kill_coordinator_during_regeneration(testbed: Testbed, *, immediate: bool) -> bool:
@@ -56,19 +62,16 @@ def kill_coordinator_during_regeneration(testbed: Testbed, *, immediate: bool) -
         job_count=IN_FLIGHT_JOB_COUNT,
         is_midway=is_midway,
     )
+    cluster.wait_until_serving()
+    load.wait_for_progress(50)
     return is_midway
 
 
 def interrupt_regenerations(testbed: Testbed) -> None:
     for immediate in (False, True):
-        for _ in range(MAX_ATTEMPT_COUNT):
-            is_midway = kill_coordinator_during_regeneration(testbed, immediate=immediate)
-            testbed.cluster.wait_until_serving()
-            testbed.load.wait_for_progress(50)
-            if is_midway:
-                break
-        else:
-            raise RuntimeError(f"no kill preceded the acknowledgment with immediate={immediate}")
+        repeat_until_effective(
+            partial(kill_coordinator_during_regeneration, testbed, immediate=immediate)
+        )
 
 
 def lose_store_quorum(testbed: Testbed) -> None:
@@ -108,12 +111,12 @@ def race_collection(testbed: Testbed) -> None:
         time.sleep(5)
 
 
-def substitute_keys(testbed: Testbed, mismatch: str, node: str, locations: list[str]) -> None:
+def substitute_keys(testbed: Testbed, node: str, locations: list[str]) -> None:
     kind = f"substitute_{node.partition('-')[0]}_key"
     testbed.cluster.log.append_event(
-        "fault", kind=kind, node=node, mismatch=mismatch, tenant="substituted"
+        "fault", kind=kind, node=node, mismatch=testbed.mismatch, tenant="substituted"
     )
-    if testbed.load.substitute_keys("substituted", mismatch, locations) == 0:
+    if testbed.load.substitute_keys("substituted", testbed.mismatch, locations) == 0:
         raise RuntimeError(f"no key of the tenant `substituted` was found in {locations}")
 
 
@@ -124,18 +127,17 @@ def renew_substituted_keys(testbed: Testbed) -> None:
 def substitute_stored_keys(testbed: Testbed) -> None:
     """With one good replica the jobs must succeed. With none they must fail."""
     cluster = testbed.cluster
-    for mismatch in testbed.mismatches:
-        for stores, job_timeout_s in ((STORES[1:], 0), (STORES, 2)):
-            renew_substituted_keys(testbed)
-            with cluster.kill_nodes(WORKERS):
-                time.sleep(0.3)  # The third replica is written in the background.
-                for name in stores:
-                    segment_directory = cluster.disks[name].path / "segments"
-                    substitute_keys(testbed, mismatch, name, [str(segment_directory)])
-            begin = time.monotonic()
-            testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s)
-            if stores != STORES:
-                cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    for stores, job_timeout_s in ((STORES[1:], 0), (STORES, 2)):
+        renew_substituted_keys(testbed)
+        with cluster.kill_nodes(WORKERS):
+            time.sleep(0.3)  # The third replica is written in the background.
+            for name in stores:
+                segment_directory = cluster.disks[name].path / "segments"
+                substitute_keys(testbed, name, [str(segment_directory)])
+        begin = time.monotonic()
+        testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s)
+        if stores != STORES:
+            cluster.log.append_event("required_success", begin=begin, tenant="substituted")
     renew_substituted_keys(testbed)
 
 
@@ -148,24 +150,33 @@ def drain_workers(cluster: Cluster, names: list[str]) -> Iterator[None]:
         cluster.run_operator_command("undrain", name)
 
 
-def substitute_resident_keys(testbed: Testbed) -> None:
-    """Overwrites keys in one worker, which then runs jobs and is the other workers' only peer."""
-    if not testbed.searches_memory:
-        return
+def overwrite_worker_memory(testbed: Testbed) -> bool:
+    """Returns whether the worker computed with the wrong keys, and another one fetched from it."""
     cluster, load = testbed.cluster, testbed.load
     target, *others = WORKERS
-    for mismatch in testbed.mismatches:
-        with drain_workers(cluster, others):
-            renew_substituted_keys(testbed)
-            load.run_jobs("substituted", "matrix_product", 2)
-            with cluster.pause_nodes([target]):
-                process_id = cluster.network.list_process_ids(target)[0]
-                substitute_keys(testbed, mismatch, target, [f"pid:{process_id}"])
-            load.run_jobs("substituted", "matrix_product", 4)
-        begin = time.monotonic()
-        with drain_workers(cluster, [target]):
-            load.run_jobs("substituted", "matrix_product", 6)
-        cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    with drain_workers(cluster, others):
+        renew_substituted_keys(testbed)
+        load.run_jobs("substituted", "matrix_product", 2)
+        with cluster.pause_nodes([target]):
+            process_id = cluster.network.list_process_ids(target)[0]
+            substitute_keys(testbed, target, [f"pid:{process_id}"])
+        target_calls = load.run_jobs("substituted", "matrix_product", 4)
+    begin = time.monotonic()
+    with drain_workers(cluster, [target]):
+        peer_calls = load.run_jobs("substituted", "matrix_product", 6)
+    cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    results = [call["result"] for call in target_calls if "result" in call]
+    is_used = any(result["code"] != "OK" or result["error"] > result["bound"] for result in results)
+    return is_used and any("peer_key_bytes" in call for call in peer_calls)
+
+
+def substitute_resident_keys(testbed: Testbed) -> None:
+    """Suspends the background traffic, which would evict the overwritten keys before their use."""
+    if not testbed.searches_memory:
+        return
+    testbed.load.run_step("suspend_traffic", is_suspended=True)
+    repeat_until_effective(partial(overwrite_worker_memory, testbed))
+    testbed.load.run_step("suspend_traffic", is_suspended=False)
     renew_substituted_keys(testbed)
 
 

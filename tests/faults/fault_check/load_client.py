@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fault_check.cluster import Cluster
-from fault_check.events import RECOVERY_TIMEOUT_S, Event, wait_until
+from fault_check.events import CLIENT_HISTORY_NAME, RECOVERY_TIMEOUT_S, Event, wait_until
 from fault_check.network import run_command
 
 STEP_TIMEOUT_S = 2 * RECOVERY_TIMEOUT_S
@@ -21,6 +21,7 @@ class LoadClient:
         self._program = cluster.programs / "keylease_fault_client"
         self._cluster_directory = cluster.directory
         self._homes_directory = output_directory / "homes"
+        self._history_path = output_directory / CLIENT_HISTORY_NAME
         self._indexes = itertools.count()
         self._futures: dict[int, Future[Any]] = {}
         options = {"cluster": cluster.directory, "output": output_directory, "seed": seed}
@@ -69,12 +70,21 @@ class LoadClient:
             job_timeout_s=job_timeout_s,
         )
 
-    def run_jobs(self, tenant: str, circuit: str, job_count: int, job_timeout_s: int = 0) -> None:
+    def run_jobs(
+        self, tenant: str, circuit: str, job_count: int, job_timeout_s: int = 0
+    ) -> list[Event]:
+        """Returns the tenant's calls that were recorded meanwhile."""
+        offset = self._history_path.stat().st_size
         submissions = self.start_submissions(
             tenant, circuit, job_count, job_timeout_s=job_timeout_s
         )
         submissions.result(STEP_TIMEOUT_S)
         self.run_step("wait_for_jobs", tenant=tenant)
+        with self._history_path.open("rb") as file:
+            file.seek(offset)
+            # The first and the last line may be incomplete.
+            calls = [json.loads(line) for line in file.readlines()[1:] if line.endswith(b"\n")]
+        return [call for call in calls if call["tenant"] == tenant]
 
     def get_accepted_count(self) -> int:
         return int(self.run_step("get_accepted_count"))

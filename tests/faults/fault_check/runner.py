@@ -12,9 +12,8 @@ PROFILES = {
         cluster_count=4,
         job_count=25_000,
         random_fault_count=50,
-        jobs_per_second=250,
-        progress_job_count=400,
-        mismatch_count=3,
+        jobs_per_second=160,
+        progress_job_count=250,
     ),
 }
 

@@ -28,7 +28,6 @@ class Profile:
     jobs_per_second: int = 60
     # The accepted jobs between two faults.
     progress_job_count: int = 40
-    mismatch_count: int = 1
     case_names: list[str] = field(default_factory=lambda: list(CASES))
     is_sanitized: bool = False
 
@@ -61,8 +60,9 @@ def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: 
     try:
         cluster = Cluster(programs, output_directory, log)
         load = LoadClient(cluster, output_directory, seed, profile.jobs_per_second)
-        mismatches = [MISMATCHES[(seed + i) % 3] for i in range(profile.mismatch_count)]
-        testbed = Testbed(cluster, load, mismatches, searches_memory=not profile.is_sanitized)
+        # Consecutive seeds cover all mismatches.
+        mismatch = MISMATCHES[seed % len(MISMATCHES)]
+        testbed = Testbed(cluster, load, mismatch, searches_memory=not profile.is_sanitized)
         inject_faults(profile, testbed, generator)
         log.append_event("audit")
         load.audit_jobs()

@@ -8,6 +8,8 @@ from fault_check.history import History
 from fault_check.promises import CHECKS_BY_PROMISE, find_violations
 
 MAX_PRINTED_VIOLATION_COUNT = 3
+# These are measured on the servers' machine, by the fault injector.
+HOST_PROMISES = ("P3", "P5")
 
 
 def format_counts(names: Iterable[str]) -> str:
@@ -55,8 +57,10 @@ def check_runs(directories: list[Path], *, is_sanitized: bool = False) -> set[st
     for directory, history in zip(directories, histories, strict=True):
         for promise, texts in find_violations(history, is_sanitized=is_sanitized).items():
             violations[promise] += [f"{directory.name}: {text}" for text in texts]
+    has_injector_log = any(history.has_injector_log for history in histories)
     for promise, texts in violations.items():
-        print(f"{promise}: {f'VIOLATED {len(texts)} times' if texts else 'kept'}")
+        verdict = "kept" if has_injector_log or promise not in HOST_PROMISES else "not measured"
+        print(f"{promise}: {f'VIOLATED {len(texts)} times' if texts else verdict}")
         for text in texts[:MAX_PRINTED_VIOLATION_COUNT]:
             print(f"  {text}")
     return {promise for promise, texts in violations.items() if texts}

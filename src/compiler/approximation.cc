@@ -12,6 +12,7 @@ constexpr size_t kMaxInterpolationDegree = 3072;
 constexpr double kInterpolationShare = 1.0 / 256;
 // Covers the floating-point error of the interpolation, relative to the largest value.
 constexpr double kRelativeRoundingError = 0x1p-42;
+constexpr uint64_t kWorkPerDegree = 30'000;
 
 double EvaluateFunction(Operation function, double argument) {
   if (function == Operation::kExp) return std::exp(argument);
@@ -157,7 +158,10 @@ const std::optional<Approximation>& ApproximationCache::GetApproximation(Operati
                                                                          double tolerance) {
   const auto [entry, is_new] =
       entries_.try_emplace({function, domain.minimum, domain.maximum, tolerance});
-  if (is_new) entry->second = ApproximateFunction(function, domain, tolerance);
+  if (!is_new) return entry->second;
+  entry->second = ApproximateFunction(function, domain, tolerance);
+  budget_.Charge(kWorkPerDegree *
+                 (entry->second ? entry->second->series.size() : kMaxPolynomialDegree));
   return entry->second;
 }
 

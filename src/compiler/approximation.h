@@ -7,6 +7,7 @@
 
 #include "compiler/chebyshev.h"
 #include "compiler/circuit.h"
+#include "compiler/work_budget.h"
 
 namespace keylease::compiler {
 
@@ -26,10 +27,13 @@ std::optional<Approximation> ApproximateFunction(Operation function, const Inter
 // layouts and parameter sets. Not thread-safe.
 class ApproximationCache {
  public:
+  explicit ApproximationCache(WorkBudget& budget) : budget_(budget) {}
+
   const std::optional<Approximation>& GetApproximation(Operation function, const Interval& domain,
                                                        double tolerance);
 
  private:
+  WorkBudget& budget_;
   std::map<std::tuple<Operation, double, double, double>, std::optional<Approximation>> entries_;
 };
 

@@ -14,6 +14,9 @@
 namespace keylease::compiler {
 namespace {
 
+// How often the error analysis reads each node.
+constexpr uint64_t kAnalysisPassCount = 2;
+
 // A way to meet `max_error`.
 struct Precision {
   // The share of `max_error` for approximations. The rest is for noise and rounding.
@@ -30,7 +33,8 @@ struct Candidate {
 struct PreparedCircuit {
   const Circuit& circuit;
   const FoldedCircuit folded;
-  ApproximationCache approximations;
+  WorkBudget budget;
+  ApproximationCache approximations{budget};
 };
 
 class Compilation {
@@ -40,6 +44,7 @@ class Compilation {
       : circuit_(prepared.circuit),
         folded_(prepared.folded),
         approximations_(prepared.approximations),
+        budget_(prepared.budget),
         parameters_(parameters),
         options_(options) {}
 
@@ -47,7 +52,8 @@ class Compilation {
   absl::StatusOr<v1::Plan> Run() {
     KL_ASSIGN_OR_RETURN(size_t records_per_chunk, GetMaxRecordsPerChunk());
     absl::StatusOr<v1::Plan> plan = CompileLayout(records_per_chunk);
-    while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && records_per_chunk > 1) {
+    while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && records_per_chunk > 1 &&
+           !budget_.IsExhausted()) {
       records_per_chunk /= 2;
       is_smaller_layout_ = true;
       if (auto smaller = CompileLayout(records_per_chunk); smaller.ok()) plan = std::move(smaller);
@@ -81,23 +87,35 @@ class Compilation {
                                  : count;
   }
 
-  // The first precision suits nearly all circuits, and has the least depth.
+  // A pass that the budget interrupts fails for a reason that is not the circuit's own.
   absl::StatusOr<v1::Plan> CompileLayout(size_t records_per_chunk) {
     failure_ = absl::OkStatus();
+    absl::StatusOr<v1::Plan> plan = SearchPrecisions(records_per_chunk);
+    if (plan.ok() || !budget_.IsExhausted()) return plan;
+    return MakeCircuitError("{}; split the circuit{}", std::string(budget_.Check().message()),
+                            failure_.ok() ? ""
+                                          : " or raise max_error. In the best attempt, " +
+                                                std::string(failure_.message()));
+  }
+
+  // The first precision suits nearly all circuits, and has the least depth.
+  absl::StatusOr<v1::Plan> SearchPrecisions(size_t records_per_chunk) {
     for (const Precision& precision :
          {Precision{0.9, {0, 3}},
           Precision{0.4, {0, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 30, 35, 41, 48}}}) {
-      const absl::StatusOr<Graph> graph =
-          LowerCircuit(folded_, records_per_chunk,
-                       precision.approximation_share * circuit_.max_error, approximations_);
+      const absl::StatusOr<Graph> graph = LowerCircuit(
+          folded_, records_per_chunk, precision.approximation_share * circuit_.max_error,
+          approximations_, budget_);
       if (!graph.ok()) return failure_.ok() ? graph.status() : failure_;
       depends_on_parameters_ = true;
       for (const std::vector<NodeScale>& scales : ListScales(*graph, precision)) {
+        KL_RETURN_IF_ERROR(budget_.Check());
         if (const absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
           if (failure_.ok()) return depth;
           break;
         }
         KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
+        KL_RETURN_IF_ERROR(budget_.Check());
         if (best) return BuildPlan(*graph, best->schedule, best->analysis);
       }
     }
@@ -110,7 +128,7 @@ class Compilation {
     std::vector<std::vector<NodeScale>> assignments;
     assignments.reserve(precision.extra_scale_bits.size());
     for (const int bits : precision.extra_scale_bits) {
-      assignments.push_back(AssignScales(graph, parameters_, bits));
+      assignments.push_back(AssignScales(graph, parameters_, bits, budget_));
     }
     std::stable_sort(assignments.begin(), assignments.end(),
                      [](const auto& left, const auto& right) {
@@ -125,7 +143,9 @@ class Compilation {
                                                        const CompileOptions& options) {
     Candidate candidate{{scales}};
     KL_ASSIGN_OR_RETURN(candidate.schedule.rotations,
-                        ScheduleRotations(circuit_, graph, scales, parameters_, options));
+                        ScheduleRotations(circuit_, graph, scales, parameters_, options, budget_));
+    for (const GraphNode& node : graph.nodes)
+      budget_.Charge(kAnalysisPassCount * node.EstimatePassWork());
     candidate.analysis = AnalyzeErrors(graph, candidate.schedule, parameters_);
     const absl::Status status = CheckErrors(graph, candidate.analysis);
     if (status.ok()) return std::optional(std::move(candidate));
@@ -229,6 +249,7 @@ class Compilation {
   const Circuit& circuit_;
   const FoldedCircuit& folded_;
   ApproximationCache& approximations_;
+  WorkBudget& budget_;
   const ckks::Parameters& parameters_;
   const CompileOptions& options_;
   bool depends_on_parameters_ = false;
@@ -245,6 +266,7 @@ std::string SuggestParameters(PreparedCircuit& prepared, const ckks::Parameters&
     if (Compilation(prepared, *parameters, {}).Run().ok()) {
       return fmt::format("parameter set {} would do", name);
     }
+    if (prepared.budget.IsExhausted()) return "other parameter sets were not all tried";
   }
   return "no other built-in secure parameter set would do, so shorten the circuit, narrow its "
          "ranges or raise max_error";
@@ -254,12 +276,13 @@ std::string SuggestParameters(PreparedCircuit& prepared, const ckks::Parameters&
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
                                  const CompileOptions& options) {
-  PreparedCircuit prepared{circuit, FoldCircuit(circuit)};
+  PreparedCircuit prepared{circuit, FoldCircuit(circuit), WorkBudget(options.max_work_units)};
   Compilation compilation(prepared, parameters, options);
   absl::StatusOr<v1::Plan> plan = compilation.Run();
   if (plan.ok()) return plan;
   absl::Status status = plan.status();
-  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && compilation.DependsOnParameters()) {
+  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && compilation.DependsOnParameters() &&
+      !prepared.budget.IsExhausted()) {
     status = MakeCircuitError("{}; {}", std::string(status.message()),
                               SuggestParameters(prepared, parameters));
   }

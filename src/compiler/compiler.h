@@ -44,10 +44,13 @@ struct CompileOptions {
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
+  // Bounds the compile time to a few seconds; see journal/review-compiler-and-client.md.
+  uint64_t max_work_units = 5'000'000'000;
 };
 
 // Returns INVALID_CIRCUIT if the circuit is too long, too deep or cannot meet `max_error`, with the
-// node and a parameter set that would do, and MISSING_KEY if `available_keys` do not suffice.
+// node and a parameter set that would do, or if it takes more than `max_work_units`. Returns
+// MISSING_KEY if `available_keys` do not suffice.
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
                                  const CompileOptions& options = {});
 

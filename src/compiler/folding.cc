@@ -13,6 +13,8 @@ namespace {
 constexpr double kLimbCost = 4;
 // Bounds the entries that folding creates in one circuit.
 constexpr size_t kMaxFoldedEntries = 2 * kMaxWeightCount;
+// Bounds the entries that folding reads, because many nodes may read one large matrix.
+constexpr size_t kMaxReadEntries = 8 * kMaxWeightCount;
 constexpr int kMaxPackingExponent = 60;
 
 // Whether the node is a linear operation that takes a plaintext product, and so a limb.
@@ -73,12 +75,13 @@ class Folder {
     return SelectDiagonalLayout(map, std::bit_ceil(nodes_[source].length)).estimated_cost;
   }
 
-  std::optional<LinearNode> GetLinearNode(size_t index) const {
+  std::optional<LinearNode> GetLinearNode(size_t index) {
     const CircuitNode& node = nodes_[index];
-    if (node.operands.size() != 1) return std::nullopt;
+    if (node.operands.size() != 1 || read_entry_count_ > kMaxReadEntries) return std::nullopt;
     const size_t source = node.operands[0];
     std::optional<LinearMap> map = GetLinearMap(node, nodes_[source].length);
     if (!map) return std::nullopt;
+    read_entry_count_ += map->entries.size();
     map->error = result_.errors[index];
     const double cost = node.operation == Operation::kRollingSum ? 1.5 * std::log2(node.window)
                                                                  : EstimateCost(*map, source);
@@ -200,6 +203,7 @@ class Folder {
   FoldedCircuit result_;
   std::vector<CircuitNode>& nodes_;
   size_t folded_entry_count_ = 0;
+  size_t read_entry_count_ = 0;
 };
 
 }  // namespace

@@ -7,6 +7,8 @@
 namespace keylease::compiler {
 namespace {
 
+constexpr uint64_t kWorkPerTerm = 150;
+
 size_t GetPeriod(const Graph& graph, const GraphNode& node) {
   size_t period = std::max(node.period, node.constants.size());
   if (!node.diagonals.empty()) period = node.diagonals.front().weights.size();
@@ -40,6 +42,10 @@ bool GraphNode::HasProduct() const {
 size_t GraphNode::GetMinRescaleCount() const {
   return kind == NodeKind::kTransform || kind == NodeKind::kMaskRecords || forces_rescale ||
          HasProduct();
+}
+
+uint64_t GraphNode::EstimatePassWork() const {
+  return kWorkPerTerm * (terms.size() + 1) + 2 * (constants.size() + diagonals.size() * period);
 }
 
 std::vector<NodeId> GraphNode::GetOperands() const {

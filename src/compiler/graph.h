@@ -110,6 +110,8 @@ struct GraphNode {
   const Range& GetRange(size_t position) const { return ranges[position % ranges.size()]; }
   bool HasProduct() const;
   size_t GetMinRescaleCount() const;
+  // The work units of a pass that reads the node's terms, constants and weights.
+  uint64_t EstimatePassWork() const;
   // With repetitions.
   std::vector<NodeId> GetOperands() const;
 };

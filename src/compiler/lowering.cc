@@ -16,6 +16,7 @@ constexpr size_t kMaxGraphNodeCount = 8192;
 constexpr size_t kMaxGraphNumberCount = size_t{1} << 23;
 constexpr size_t kMaxApproximationCount = 64;
 constexpr int kMaxToleranceAdjustments = 6;
+constexpr uint64_t kWorkPerRange = 10;
 
 // A sum that is not yet a graph node. Consecutive additions and scalar factors collect in one
 // expression, so that its products share one relinearization and one rescale.
@@ -61,11 +62,12 @@ std::vector<double> PadConstants(std::vector<double> values) {
 class Lowering {
  public:
   Lowering(const FoldedCircuit& folded, size_t records_per_chunk, double tolerance,
-           ApproximationCache& approximations)
+           ApproximationCache& approximations, WorkBudget& budget)
       : folded_(folded),
         circuit_(folded.circuit),
         tolerance_(tolerance),
-        approximations_(approximations) {
+        approximations_(approximations),
+        budget_(budget) {
     graph_.records_per_chunk = records_per_chunk;
     graph_.max_chunk_count = (circuit_.max_records + records_per_chunk - 1) / records_per_chunk;
   }
@@ -97,6 +99,8 @@ class Lowering {
     for (; checked_node_count_ < graph_.nodes.size(); ++checked_node_count_) {
       const GraphNode& node = graph_.nodes[checked_node_count_];
       number_count_ += node.ranges.size();
+      budget_.Charge(node.EstimatePassWork() + kWorkPerRange * node.ranges.size() *
+                                                   (1 + node.terms.size() + node.diagonals.size()));
       if (!(node.magnitude + graph_.ideal_errors[checked_node_count_].GetTotal() <= kMaxNumber)) {
         return MakeCircuitError(
             "its values may reach {:.3g}, but the limit is {}; narrow the "
@@ -104,6 +108,7 @@ class Lowering {
             node.magnitude, kMaxNumber);
       }
     }
+    KL_RETURN_IF_ERROR(budget_.Check());
     if (graph_.nodes.size() <= kMaxGraphNodeCount && number_count_ <= kMaxGraphNumberCount &&
         approximation_count_ <= kMaxApproximationCount) {
       return absl::OkStatus();
@@ -204,9 +209,9 @@ class Lowering {
       default:
         approximation_count_ += node.operation != Operation::kPolynomial;
         KL_RETURN_IF_ERROR(CheckLimits());
-        KL_ASSIGN_OR_RETURN(
-            const NodeId result,
-            LowerFunction(circuit_, source_, operand, tolerance_, approximations_, graph_));
+        KL_ASSIGN_OR_RETURN(const NodeId result,
+                            LowerFunction(circuit_, source_, operand, tolerance_, approximations_,
+                                          budget_, graph_));
         return Expression::FromNode(result);
     }
   }
@@ -404,6 +409,7 @@ class Lowering {
   const Circuit& circuit_;
   const double tolerance_;
   ApproximationCache& approximations_;
+  WorkBudget& budget_;
   Graph graph_;
   size_t source_ = 0;
   // Per circuit node.
@@ -417,13 +423,13 @@ class Lowering {
 }  // namespace
 
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
-                                   double approximation_budget,
-                                   ApproximationCache& approximations) {
+                                   double approximation_budget, ApproximationCache& approximations,
+                                   WorkBudget& budget) {
   // A large tolerance would only widen the ranges of later nodes.
   double tolerance = std::min(approximation_budget, 0.05);
   for (int adjustment = 0;; ++adjustment) {
-    KL_ASSIGN_OR_RETURN(Graph graph,
-                        Lowering(folded, records_per_chunk, tolerance, approximations).Run());
+    KL_ASSIGN_OR_RETURN(
+        Graph graph, Lowering(folded, records_per_chunk, tolerance, approximations, budget).Run());
     double error = 0;
     for (const NodeId output : graph.outputs) {
       error = std::max(error, graph.ideal_errors[output].parts[kApproximation]);

@@ -11,6 +11,7 @@ namespace keylease::compiler {
 // Selects the approximations so that they add at most `approximation_budget` to any output, if it
 // can. `records_per_chunk` times any node's padded length must not exceed the slot count.
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
-                                   double approximation_budget, ApproximationCache& approximations);
+                                   double approximation_budget, ApproximationCache& approximations,
+                                   WorkBudget& budget);
 
 }  // namespace keylease::compiler

@@ -15,6 +15,10 @@ constexpr double kMaxMonomialCancellation = 32;
 constexpr double kMinDominantShare = 1.0 / 16;
 // With an error of at most this / degree^2 in u, |X_k(u)| <= cosh(k / degree) in either basis.
 constexpr double kMaxArgumentError = 0.5;
+// The range analysis samples a polynomial on fixed grids and once per position.
+constexpr uint64_t kWorkPerSample = 6;
+constexpr uint64_t kFixedSampleCount = 4096;
+constexpr uint64_t kMinSampledDegree = 64;
 
 // A polynomial in u = (x - center) / radius, with |u| <= 1.
 struct NormalizedPolynomial {
@@ -239,7 +243,7 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
 
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
                                      double tolerance, ApproximationCache& approximations,
-                                     Graph& graph) {
+                                     WorkBudget& budget, Graph& graph) {
   const CircuitNode& node = circuit.nodes[source];
   const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
   const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
@@ -255,6 +259,8 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, Node
   }
 
   Region region{graph.AddNode(MakeVariable(graph, argument, node.length, polynomial), source)};
+  budget.Charge(kWorkPerSample * (polynomial.coefficients.size() + kMinSampledDegree) *
+                (kFixedSampleCount + graph.nodes[argument].period));
   std::vector<Range> ranges;
   AnalyzePolynomial(polynomial, graph.nodes[region.start], is_real, ranges, region);
   // Within the region, the noisy value of u counts as exact.

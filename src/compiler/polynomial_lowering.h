@@ -11,6 +11,6 @@ namespace keylease::compiler {
 // covers every position of `argument`, padding too. `tolerance` bounds an approximation's error.
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
                                      double tolerance, ApproximationCache& approximations,
-                                     Graph& graph);
+                                     WorkBudget& budget, Graph& graph);
 
 }  // namespace keylease::compiler

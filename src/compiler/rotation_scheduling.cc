@@ -22,6 +22,8 @@ constexpr size_t kMaxSparseSearchCount = 32;
 constexpr size_t kMaxRotationCount = 16384;
 // Breaks ties toward fewer keys under the conventional objective.
 constexpr double kNegligibleKeyLimbCost = 1e-3;
+constexpr uint64_t kWorkPerKey = 100;
+constexpr uint64_t kWorkPerKeyComparison = 8;
 
 // From a rotation in slots to a limb count.
 using KeyDepths = std::map<int64_t, size_t>;
@@ -97,9 +99,9 @@ double GetHoistedCost(const std::vector<RotationEdge>& edges, size_t limb_count)
 }
 
 std::optional<Tree> BuildTree(const std::vector<size_t>& targets, std::vector<size_t> steps,
-                              const StepKeys& keys, bool is_hoisted) {
+                              const StepKeys& keys, bool is_hoisted, WorkBudget& budget) {
   std::erase_if(steps, [&](size_t step) { return step == 0 || !keys.FindKey(step); });
-  auto edges = BuildRotationTree(targets, steps, keys.modulus);
+  auto edges = BuildRotationTree(targets, steps, keys.modulus, budget);
   if (!edges) return std::nullopt;
   Tree tree{.cost = is_hoisted ? GetHoistedCost(*edges, keys.limb_count)
                                : edges->size() * GetKeySwitchCost(keys.limb_count)};
@@ -128,12 +130,13 @@ std::vector<size_t> ListSteps(StepSet set, const std::vector<size_t>& targets,
 }
 
 std::optional<Tree> SelectTree(std::vector<size_t> targets, const std::vector<StepSet>& sets,
-                               const StepKeys& keys, bool is_hoisted) {
+                               const StepKeys& keys, bool is_hoisted, WorkBudget& budget) {
   std::sort(targets.begin(), targets.end());
   targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
   std::optional<Tree> best;
   for (const StepSet set : sets) {
-    std::optional<Tree> tree = BuildTree(targets, ListSteps(set, targets, keys), keys, is_hoisted);
+    std::optional<Tree> tree =
+        BuildTree(targets, ListSteps(set, targets, keys), keys, is_hoisted, budget);
     if (tree && (!best || tree->cost < best->cost)) best = std::move(tree);
   }
   return best;
@@ -157,10 +160,10 @@ std::vector<size_t> ListStrides(const std::vector<size_t>& offsets) {
   std::vector<size_t> strides;
   for (size_t stride = divisor; stride <= offsets.back(); stride *= 2) {
     strides.push_back(stride);
-    if (3 * stride <= offsets.back() && !std::has_single_bit(offsets.size()))
+    if (3 * stride <= offsets.back() && !std::has_single_bit(offsets.size())) {
       strides.push_back(3 * stride);
+    }
   }
-
   return strides;
 }
 
@@ -177,11 +180,12 @@ std::vector<double> ListStepCosts(const StepKeys& keys, size_t period, double co
 class Scheduler {
  public:
   Scheduler(const Circuit& circuit, const Graph& graph, const std::vector<NodeScale>& scales,
-            const ckks::Parameters& parameters, const CompileOptions& options)
+            const ckks::Parameters& parameters, const CompileOptions& options, WorkBudget& budget)
       : circuit_(circuit),
         graph_(graph),
         scales_(scales),
         parameters_(parameters),
+        budget_(budget),
         variant_(options.variant),
         key_limb_cost_(options.objective == Objective::kKeyAware ? kKeyLimbCost
                                                                  : kNegligibleKeyLimbCost),
@@ -222,6 +226,7 @@ class Scheduler {
     StepKeys keys{unit, modulus, limb_count};
     if (!available_) keys.new_key_cost = key_limb_cost_ * GetKeyLimbs(limb_count);
     for (const auto& [slot_steps, depth] : available_ ? *available_ : paid_) {
+      budget_.Charge(kWorkPerKey);
       if (slot_steps % unit != 0 || (available_ && depth < limb_count)) continue;
       const auto paid = paid_.find(slot_steps);
       const size_t paid_depth = paid == paid_.end() ? 0 : std::min(paid->second, limb_count);
@@ -239,6 +244,7 @@ class Scheduler {
       const int64_t steps = tree.slot_steps[index];
       rotations.push_back({tree.edges[index], parameters_.GetGaloisElement(steps)});
       const size_t limb_count = scales_[id].GetWorkingLimbCount();
+      budget_.Charge(kWorkPerKeyComparison * result_.keys.size());
       MergeKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, rotations.back().galois_element, limb_count),
                result_.keys);
       paid_[steps] = std::max(paid_[steps], limb_count);
@@ -261,7 +267,7 @@ class Scheduler {
                                    const StepKeys& keys) const {
     const std::vector<size_t> steps = keys.ListHeldSteps();
     const size_t offset = *std::find_if(offsets.begin(), offsets.end() - 1, [&](size_t target) {
-      return !BuildRotationTree({&target, 1}, steps, keys.modulus);
+      return !BuildRotationTree({&target, 1}, steps, keys.modulus, budget_);
     });
     const auto slot_steps = static_cast<int64_t>(offset * keys.unit);
     return MakeError(
@@ -277,7 +283,7 @@ class Scheduler {
     const size_t unit = node.crosses_records ? 1 : graph_.records_per_chunk;
     const StepKeys keys = GetStepKeys(id, unit, node.period * graph_.records_per_chunk / unit);
     const std::vector<size_t> targets = {node.steps & (keys.modulus - 1)};
-    auto chain = SelectTree(targets, {StepSet::kOwnKeys, StepSet::kHeldKeys}, keys, false);
+    auto chain = SelectTree(targets, {StepSet::kOwnKeys, StepSet::kHeldKeys}, keys, false, budget_);
     if (!chain) return MakeMissingKeyError(id, targets, keys);
     return Candidate{*std::move(chain)};
   }
@@ -305,7 +311,7 @@ class Scheduler {
       const size_t limb_count = baby_keys.limb_count;
       splits.push_back(SearchGiantSteps(
           offsets, ListStepCosts(baby_keys, baby_keys.modulus, GetKeyProductCost(limb_count)),
-          ListStepCosts(giant_keys, baby_keys.modulus, GetKeySwitchCost(limb_count))));
+          ListStepCosts(giant_keys, baby_keys.modulus, GetKeySwitchCost(limb_count)), budget_));
     }
     return splits;
   }
@@ -325,8 +331,9 @@ class Scheduler {
       for (size_t index = 0; index < offsets.size(); ++index) {
         baby_steps.push_back((offsets[index] - giant_steps[index]) & (operand_period - 1));
       }
-      auto babies = SelectTree(baby_steps, ListStepSets(variant_, true), baby_keys, true);
-      auto giants = SelectTree(giant_steps, ListStepSets(variant_, false), giant_keys, false);
+      auto babies = SelectTree(baby_steps, ListStepSets(variant_, true), baby_keys, true, budget_);
+      auto giants =
+          SelectTree(giant_steps, ListStepSets(variant_, false), giant_keys, false, budget_);
       if (!babies || !giants) continue;
       // Each parent after the first yields its own sums, which are added to the earlier ones.
       giants->cost += (ListParents(babies->edges).size() - 1) * (giants->edges.size() + 1) *
@@ -342,6 +349,7 @@ class Scheduler {
   const Graph& graph_;
   const std::vector<NodeScale>& scales_;
   const ckks::Parameters& parameters_;
+  WorkBudget& budget_;
   const std::optional<TransformVariant> variant_;
   const double key_limb_cost_;
   std::optional<KeyDepths> available_;
@@ -356,8 +364,8 @@ class Scheduler {
 absl::StatusOr<RotationPlan> ScheduleRotations(const Circuit& circuit, const Graph& graph,
                                                const std::vector<NodeScale>& scales,
                                                const ckks::Parameters& parameters,
-                                               const CompileOptions& options) {
-  return Scheduler(circuit, graph, scales, parameters, options).Run();
+                                               const CompileOptions& options, WorkBudget& budget) {
+  return Scheduler(circuit, graph, scales, parameters, options, budget).Run();
 }
 
 }  // namespace keylease::compiler

@@ -40,6 +40,6 @@ struct RotationPlan {
 absl::StatusOr<RotationPlan> ScheduleRotations(const Circuit& circuit, const Graph& graph,
                                                const std::vector<NodeScale>& scales,
                                                const ckks::Parameters& parameters,
-                                               const CompileOptions& options);
+                                               const CompileOptions& options, WorkBudget& budget);
 
 }  // namespace keylease::compiler

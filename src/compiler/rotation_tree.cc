@@ -6,18 +6,26 @@
 namespace keylease::compiler {
 namespace {
 
+constexpr uint64_t kWorkPerStep = 3;
+// Includes the caller's work to price the edge.
+constexpr uint64_t kWorkPerEdge = 200;
+
 class TreeBuilder {
  public:
-  TreeBuilder(std::span<const size_t> targets, std::span<const size_t> steps, size_t modulus)
-      : steps_(steps), modulus_(modulus), is_pending_(modulus) {
+  TreeBuilder(std::span<const size_t> targets, std::span<const size_t> steps, size_t modulus,
+              WorkBudget& budget)
+      : steps_(steps), modulus_(modulus), budget_(budget), is_pending_(modulus) {
     for (const size_t target : targets) is_pending_[target] = target != 0;
     pending_count_ = std::count(is_pending_.begin(), is_pending_.end(), true);
     max_edge_count_ = pending_count_ + kMaxIntermediateRotations;
+    budget_.Charge(modulus + kWorkPerStep * (targets.size() + steps.size()));
   }
 
   std::optional<std::vector<RotationEdge>> Build() && {
     for (size_t next = 0; pending_count_ > 0; ++next) {
       if (next == members_.size() && !AttachNearestTarget()) return std::nullopt;
+      budget_.Charge(kWorkPerEdge + kWorkPerStep * steps_.size());
+      if (budget_.IsExhausted()) return std::nullopt;
       const size_t parent = members_[next];
       for (const size_t step : steps_) {
         const size_t offset = (parent + step) % modulus_;
@@ -42,7 +50,9 @@ class TreeBuilder {
     std::vector<uint32_t> parents(modulus_, kUnvisited);
     std::vector<size_t> queue = members_;
     for (const size_t member : members_) parents[member] = member;
+    budget_.Charge(modulus_ / 4 + members_.size());
     for (size_t next = 0; next < queue.size(); ++next) {
+      budget_.Charge(kWorkPerStep * steps_.size());
       for (const size_t step : steps_) {
         size_t offset = (queue[next] + step) % modulus_;
         if (parents[offset] != kUnvisited) continue;
@@ -62,6 +72,7 @@ class TreeBuilder {
 
   const std::span<const size_t> steps_;
   const size_t modulus_;
+  WorkBudget& budget_;
   std::vector<bool> is_pending_;
   size_t pending_count_;
   size_t max_edge_count_;
@@ -73,8 +84,8 @@ class TreeBuilder {
 
 std::optional<std::vector<RotationEdge>> BuildRotationTree(std::span<const size_t> targets,
                                                            std::span<const size_t> steps,
-                                                           size_t modulus) {
-  return TreeBuilder(targets, steps, modulus).Build();
+                                                           size_t modulus, WorkBudget& budget) {
+  return TreeBuilder(targets, steps, modulus, budget).Build();
 }
 
 }  // namespace keylease::compiler

@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "compiler/work_budget.h"
+
 namespace keylease::compiler {
 
 inline constexpr size_t kMaxIntermediateRotations = 1024;
@@ -30,6 +32,6 @@ std::set<size_t> ListParents(const std::vector<Edge>& edges) {
 // kMaxIntermediateRotations offsets that are not targets.
 std::optional<std::vector<RotationEdge>> BuildRotationTree(std::span<const size_t> targets,
                                                            std::span<const size_t> steps,
-                                                           size_t modulus);
+                                                           size_t modulus, WorkBudget& budget);
 
 }  // namespace keylease::compiler

@@ -15,6 +15,7 @@ constexpr double kMultiplierTolerance = 0x1p12;
 // A value with several users stays within this factor of its natural scale.
 constexpr double kSharedScaleFactor = 4;
 constexpr int kMaxRequestRaises = 6;
+constexpr uint64_t kWorkPerMultiplier = 20;
 // Covers the change of primes between iterations.
 constexpr double kRequestMargin = 1.001;
 constexpr double kMinMagnitude = 0x1p-60;
@@ -47,11 +48,13 @@ struct Matching {
 
 class ScaleAssigner {
  public:
-  ScaleAssigner(const Graph& graph, const ckks::Parameters& parameters, int extra_bits)
+  ScaleAssigner(const Graph& graph, const ckks::Parameters& parameters, int extra_bits,
+                WorkBudget& budget)
       : nodes_(graph.nodes),
         outputs_(graph.outputs),
         parameters_(parameters),
         extra_bits_(extra_bits),
+        budget_(budget),
         scales_(nodes_.size()),
         matchings_(nodes_.size()),
         is_output_(nodes_.size()),
@@ -85,7 +88,8 @@ class ScaleAssigner {
       for (const NodeId output : outputs_) AssignScale(output);
       for (NodeId id = 0; id < nodes_.size(); ++id) AssignScale(id);
       AssignLimbCounts();
-    } while (has_changed_ && GetMaxLimbCount(scales_) <= parameters_.GetMaxLimbCount());
+    } while (has_changed_ && !budget_.IsExhausted() &&
+             GetMaxLimbCount(scales_) <= parameters_.GetMaxLimbCount());
     return std::move(scales_);
   }
 
@@ -166,6 +170,7 @@ class ScaleAssigner {
   double AssignScale(NodeId id, std::optional<double> requested = std::nullopt) {
     NodeScale& entry = scales_[id];
     if (entry.scale != 0) return entry.scale;
+    budget_.Charge(nodes_[id].EstimatePassWork());
     const double natural = GetNaturalScale(id);
     const double factor = is_shared_[id] ? kSharedScaleFactor : 0x1p200;
     const double desired =
@@ -273,6 +278,7 @@ class ScaleAssigner {
   bool TryMultipliers(NodeId id, const std::vector<double>& term_scales, double scale,
                       double tolerance) {
     const std::vector<Term>& terms = nodes_[id].terms;
+    budget_.Charge(kWorkPerMultiplier * terms.size());
     scales_[id].multipliers.clear();
     for (size_t index = 0; index < terms.size(); ++index) {
       const double ratio = scale / term_scales[index];
@@ -362,6 +368,7 @@ class ScaleAssigner {
   const std::vector<NodeId>& outputs_;
   const ckks::Parameters& parameters_;
   const int extra_bits_;
+  WorkBudget& budget_;
   std::vector<NodeScale> scales_;
   std::vector<Matching> matchings_;
   std::vector<bool> is_output_;
@@ -374,8 +381,8 @@ class ScaleAssigner {
 }  // namespace
 
 std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
-                                    int extra_bits) {
-  return ScaleAssigner(graph, parameters, extra_bits).Run();
+                                    int extra_bits, WorkBudget& budget) {
+  return ScaleAssigner(graph, parameters, extra_bits, budget).Run();
 }
 
 size_t GetMaxLimbCount(const std::vector<NodeScale>& scales) {

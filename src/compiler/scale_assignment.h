@@ -10,6 +10,7 @@
 
 #include "ckks/parameters.h"
 #include "compiler/graph.h"
+#include "compiler/work_budget.h"
 
 namespace keylease::compiler {
 
@@ -30,7 +31,7 @@ struct NodeScale {
 // `extra_bits` raises all scales. Up to 3 usually cost no limb. The limb counts may exceed the
 // chain, in which case the scales are estimates.
 std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
-                                    int extra_bits);
+                                    int extra_bits, WorkBudget& budget);
 
 size_t GetMaxLimbCount(const std::vector<NodeScale>& scales);
 

@@ -16,6 +16,8 @@ constexpr size_t kMaxExhaustivePeriod = 512;
 // How many of the best single giant steps are extended. See journal/rotation-schedules.md.
 constexpr size_t kStartCount = 8;
 
+constexpr uint64_t kWorkPerBabyStep = 4;
+
 struct Selection {
   double cost = 0;
   // The first is 0.
@@ -29,10 +31,11 @@ struct Selection {
 class SparseSearch {
  public:
   SparseSearch(std::span<const size_t> offsets, std::span<const double> baby_costs,
-               std::span<const double> giant_costs)
+               std::span<const double> giant_costs, WorkBudget& budget)
       : offsets_(offsets),
         baby_costs_(baby_costs),
         giant_costs_(giant_costs),
+        budget_(budget),
         period_(baby_costs.size()),
         coverage_(period_),
         babies_(offsets.size()) {}
@@ -101,6 +104,7 @@ class SparseSearch {
     }
     uint32_t uncovered = (uint32_t{1} << offsets_.size()) - 1;
     for (size_t step = 0; uncovered != 0; step = SelectBabyStep(uncovered)) {
+      budget_.Charge(kWorkPerBabyStep * steps_.size());
       if (step != 0) cost += baby_costs_[step];
       for (uint32_t bits = coverage_[step] & uncovered; bits != 0; bits &= bits - 1) {
         babies_[std::countr_zero(bits)] = step;
@@ -129,6 +133,7 @@ class SparseSearch {
   const std::span<const size_t> offsets_;
   const std::span<const double> baby_costs_;
   const std::span<const double> giant_costs_;
+  WorkBudget& budget_;
   const size_t period_;
   // Per baby step, a bit for each offset that it reaches with some giant step.
   std::vector<uint32_t> coverage_;
@@ -140,8 +145,8 @@ class SparseSearch {
 
 std::vector<size_t> SearchGiantSteps(std::span<const size_t> offsets,
                                      std::span<const double> baby_costs,
-                                     std::span<const double> giant_costs) {
-  return SparseSearch(offsets, baby_costs, giant_costs).Run();
+                                     std::span<const double> giant_costs, WorkBudget& budget) {
+  return SparseSearch(offsets, baby_costs, giant_costs, budget).Run();
 }
 
 }  // namespace keylease::compiler

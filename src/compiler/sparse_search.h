@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "compiler/work_budget.h"
+
 namespace keylease::compiler {
 
 inline constexpr size_t kMaxSparseDiagonalCount = 24;
@@ -17,6 +19,6 @@ inline constexpr size_t kMaxSparseDiagonalCount = 24;
 // minimizes the cost of the distinct steps.
 std::vector<size_t> SearchGiantSteps(std::span<const size_t> offsets,
                                      std::span<const double> baby_costs,
-                                     std::span<const double> giant_costs);
+                                     std::span<const double> giant_costs, WorkBudget& budget);
 
 }  // namespace keylease::compiler

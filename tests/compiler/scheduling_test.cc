@@ -208,6 +208,22 @@ TEST(Refusal, NamesTheNodeTheLimitAndAParameterSetThatWouldDo) {
   ExpectRefusal(MakeChain(2, 0, 1e20, {square}), "full", {"node \"n0\"", "narrow"});
 }
 
+// Wherever the budget ends, the outcome is a valid plan or this refusal.
+TEST(Refusal, WorkAboveTheLimit) {
+  const Circuit circuit = MakeChain(16, -1, 1, {MakeDenseNode(16, 16, 4), MakeNode("sigmoid")});
+  const std::string expected = Compile(circuit, GetParameters("full")).value().SerializeAsString();
+  uint64_t max_work_units = 1;
+  for (;; max_work_units += max_work_units / 8 + 1) {
+    const auto plan = Compile(circuit, GetParameters("full"), {.max_work_units = max_work_units});
+    if (plan.ok()) {
+      EXPECT_EQ(plan->SerializeAsString(), expected);
+      break;
+    }
+    ExpectError(plan.status(), ErrorCode::kInvalidCircuit, {"work units", "split the circuit"});
+  }
+  EXPECT_GT(max_work_units, 100'000);
+}
+
 TEST(Refusal, SigmoidOfAComplexValue) {
   const Json overrides = Json::parse(
       R"({"inputs": [{"name": "x", "length": 6, "type": "complex", "min": -2, "max": 1}]})");

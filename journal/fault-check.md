@@ -34,7 +34,7 @@ pair. They stay within the assumptions: corruption of a store can go unnoticed, 
 faults hit the same store until it is emptied.
 
 **The worker's limit was fixed before the first run**: idle size, both budgets and 64 MiB. The largest
-resident set seen was 167 MB, against about 215 MB.
+resident set seen was 167 MB, against a limit of 219 MB.
 
 ## What was wrong with the check
 
@@ -42,13 +42,21 @@ resident set seen was 167 MB, against about 215 MB.
 |---|---|---|
 | Overwriting a worker's keys could have no effect | The build without key digests was caught in one run and missed in the next. Every job after the substitution was right, presumably because background traffic had evicted the keys, and no peer was asked | The traffic pauses for this case, which repeats until a result shows the wrong keys and a trace shows a peer transfer |
 | Substituted stored keys all had a wrong header | The same miss: the header's digest rejected them before any segment was read | Every second key keeps its header |
-| A corrupt store got an empty disk after 5 s | It happened once in 12 corruptions, to a store that was still catching up. The storage manual promises recovery without an operator | Removed |
+| A corrupt store got an empty disk after 5 s | It happened in 11 cases, to stores that were still catching up, and could have hidden a store that never recovers | Removed. In 20 corruptions in a row, with no other fault, the store served again within 7 s each time |
 | A run on several hosts reported P3 and P5 as kept | It measures neither | It says so |
-| The first full profile saturated 8 cores | At 250 jobs/s per cluster and all three key mismatches in each, it took FIRST_TIME. It passed | 160 jobs/s, and one mismatch per cluster. The minimum job and fault counts are unchanged |
+| The first full profile saturated 8 cores | At 250 jobs/s per cluster and all three key mismatches in each, three runs took 10.4, 11.2 and 12.2 minutes | 160 jobs/s, and one mismatch per cluster. The minimum job and fault counts are unchanged |
 
 ## Findings
 
-No run violated a promise.
+No run violated P1 to P5. The first three full runs (8 cores each, seeds 1, 11 and 21) had 511,859
+accepted jobs and 879 faults.
+
+They found one violation of G4, in 1 of 95 lost races between two regenerations: the loser got
+`MISSING_KEY` instead of `GENERATION_CONFLICT`. The gateway confirms the upload with the coordinator
+and then lists its keys in the stores; the winner's commit in between makes those keys collectable.
+Nothing was lost, but the error told the user to do the wrong thing. The rule was kept: when keys
+are missing, the gateway must ask the coordinator again. The race is too rare for a passing run to
+confirm that fix.
 
 One short-lived client process aborted inside gRPC 1.51 (`ref_counted.h:183 assertion failed:
 prior > 0`) while the machine's load average was about 130. It had opened and closed a `Client` and a

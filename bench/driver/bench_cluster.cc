@@ -5,6 +5,7 @@
 
 #include "common/digest.h"
 #include "common/identifiers.h"
+#include "common/machine.h"
 #include "common/status.h"
 
 namespace keylease::bench {
@@ -12,17 +13,6 @@ namespace {
 
 // Workers are pinned only if this many CPUs remain for the other roles and the driver.
 constexpr size_t kMinServiceCpuCount = 2;
-
-std::vector<uint32_t> GetAvailableCpus() {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  sched_getaffinity(0, sizeof set, &set);
-  std::vector<uint32_t> cpus;
-  for (uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 void SetAffinityOfAllThreads(const std::vector<uint32_t>& cpus) {
   cpu_set_t set;
@@ -45,7 +35,7 @@ deployment::LocalClusterOptions MakeLocalOptions(const v1::Scenario& scenario,
     local.workspace_budget_bytes = options.workspace_budget_bytes;
   }
   local.settings.set_allow_insecure_parameters(true);
-  const std::vector<uint32_t> cpus = GetAvailableCpus();
+  const std::vector<uint32_t> cpus = GetAllowedCpus();
   const size_t worker_cpu_count = scenario.worker_count() * scenario.worker_core_count();
   if (!options.disable_pinning && worker_cpu_count + kMinServiceCpuCount <= cpus.size()) {
     local.service_cpus.assign(cpus.begin(), cpus.end() - worker_cpu_count);

@@ -1,18 +1,15 @@
 #include "client/parallel.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "common/machine.h"
+
 namespace keylease::client {
 
-size_t GetAvailableCpuCount() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
+size_t GetAvailableCpuCount() { return GetAllowedCpus().size(); }
 
 absl::Status RunInParallel(size_t index_count, size_t thread_count,
                            const std::function<absl::Status(size_t index)>& body) {

@@ -11,8 +11,8 @@
 #include <cstdio>
 #include <system_error>
 
-#include "absl/cleanup/cleanup.h"
 #include "common/digest.h"
+#include "common/file_descriptor.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 
@@ -36,13 +36,12 @@ absl::Status MakeFileError(std::string_view action, const std::filesystem::path&
 }
 
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t max_bytes) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return MakeFileError("open", path, errno);
-  const absl::Cleanup closer = [descriptor] { close(descriptor); };
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("open", path, errno);
   std::string content;
   std::array<char, 1 << 16> buffer;
   while (content.size() <= max_bytes) {
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()));
     if (byte_count < 0) return MakeFileError("read", path, errno);
     if (byte_count == 0) return content;
     content.append(buffer.data(), byte_count);
@@ -52,10 +51,9 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t m
 }
 
 absl::Status SyncDirectory(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return MakeFileError("open directory", path, errno);
-  const absl::Cleanup closer = [descriptor] { close(descriptor); };
-  if (fsync(descriptor) != 0) return MakeFileError("synchronize directory", path, errno);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("open directory", path, errno);
+  if (fsync(file.Get()) != 0) return MakeFileError("synchronize directory", path, errno);
   return absl::OkStatus();
 }
 

@@ -6,7 +6,9 @@
 #include <string>
 
 #include "common/digest.h"
+#include "common/status.h"
 #include "keylease/v1/keys.pb.h"
+#include "keylease/v1/tenant.pb.h"
 
 namespace keylease {
 
@@ -17,6 +19,13 @@ inline bool IsSameGeneration(const v1::GenerationIdentity& left,
   return left.generation() == right.generation() && left.tenant() == right.tenant() &&
          left.secret_key_id() == right.secret_key_id() &&
          left.parameters_digest() == right.parameters_digest();
+}
+
+inline absl::Status CheckTenantHasKeys(const v1::TenantRecord& tenant) {
+  if (tenant.has_current()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kMissingKey,
+      fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant.name()));
 }
 
 // For messages, as in "generation 3 (secret key 5f2a91c4)".

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstring>
 #include <stdexcept>
 
 #include "absl/strings/ascii.h"
@@ -20,6 +21,12 @@ std::string GenerateRandomBytes(size_t byte_count) {
     throw std::runtime_error("OpenSSL cannot generate random bytes");
   }
   return bytes;
+}
+
+uint64_t GenerateNonzeroNumber() {
+  uint64_t number = 0;
+  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
+  return number | 1;
 }
 
 uint64_t GetUnixMilliseconds() {

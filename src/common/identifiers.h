@@ -12,6 +12,9 @@ namespace keylease {
 // Returns `byte_count` bytes from OpenSSL's generator.
 std::string GenerateRandomBytes(size_t byte_count);
 
+// For identifiers that must differ from all earlier ones, whatever a disk remembers.
+uint64_t GenerateNonzeroNumber();
+
 uint64_t GetUnixMilliseconds();
 
 // Returns 32 hexadecimal digits: 48 bits of Unix milliseconds, then 80 random bits.

@@ -49,9 +49,12 @@ std::string GetJobRecordPrefix(std::string_view tenant) {
   return fmt::format("tenants/{}/jobs/", tenant);
 }
 
-std::string GetPrefixEnd(std::string prefix) {
-  ++prefix.back();
-  return prefix;
+std::string GetPrefixEnd(std::string_view prefix) {
+  std::string end(prefix);
+  while (!end.empty() && end.back() == '\xff') end.pop_back();
+  if (end.empty()) return "\xff";
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return end;
 }
 
 }  // namespace keylease

@@ -32,7 +32,7 @@ std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);
 
-// Returns the first name after all names that start with `prefix`, which ends with '/'.
-std::string GetPrefixEnd(std::string prefix);
+// Returns the least name greater than every name that starts with `prefix`.
+std::string GetPrefixEnd(std::string_view prefix);
 
 }  // namespace keylease

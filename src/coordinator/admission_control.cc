@@ -24,11 +24,7 @@ constexpr size_t kMaxRecentJobCount = 250'000;
 constexpr size_t kMaxCoveredPlanCount = 100'000;
 
 absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader& header) {
-  if (!tenant.has_current()) {
-    return MakeError(
-        ErrorCode::kMissingKey,
-        fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant.name()));
-  }
+  KL_RETURN_IF_ERROR(CheckTenantHasKeys(tenant));
   const v1::GenerationIdentity& current = tenant.current().identity();
   if (IsSameGeneration(header.identity(), current)) return absl::OkStatus();
   return MakeError(

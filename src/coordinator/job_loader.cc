@@ -12,15 +12,6 @@ namespace {
 constexpr size_t kPlanCacheBytes = size_t{1} << 30;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 
-template <typename Message>
-auto MakeAssignment(store::StoredMessage<Message>& target, StatusJoin& join) {
-  return [&target, finish = join.AddOperation()](
-             const absl::StatusOr<store::StoredMessage<Message>>& result) {
-    if (result.ok()) target = *result;
-    finish(result.status());
-  };
-}
-
 }  // namespace
 
 ObjectCaches::ObjectCaches()
@@ -38,8 +29,8 @@ void LoadJobDefinition(TermContext& context, ObjectCaches& caches, const v1::Obj
         if (!status.ok()) return done(status);
         done(std::move(*definition));
       }));
-  caches.plans.Get(context.GetStores(), plan, MakeAssignment(definition->plan, join));
-  caches.manifests.Get(context.GetStores(), manifest, MakeAssignment(definition->manifest, join));
+  caches.plans.Load(context.GetStores(), plan, definition->plan, join);
+  caches.manifests.Load(context.GetStores(), manifest, definition->manifest, join);
 }
 
 }  // namespace keylease::coordinator

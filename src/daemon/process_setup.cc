@@ -12,9 +12,9 @@
 #include <system_error>
 
 #include "common/identity.h"
+#include "common/machine.h"
 #include "common/process_tuning.h"
 #include "common/status.h"
-#include "deployment/machine.h"
 
 namespace {
 
@@ -81,7 +81,7 @@ absl::Status PrepareProcess(const v1::NodeDescription& node) {
   // A worker has its own settings, which respect its budgets.
   if (node.role() != GetRoleName(Role::kWorker)) RetainFreedMemory();
   KL_RETURN_IF_ERROR(ApplyAffinity(node));
-  size_t core_count = deployment::GetAllowedCpus().size();
+  size_t core_count = GetAllowedCpus().size();
   if (node.thread_count() != 0) core_count = node.thread_count();
   if (node.role() == GetRoleName(Role::kMetadata)) core_count = 1;
   grpc_core_count = std::clamp<size_t>(core_count, kMinGrpcCoreCount, kMaxGrpcCoreCount);

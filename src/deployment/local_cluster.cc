@@ -9,7 +9,7 @@
 #include <csignal>
 #include <thread>
 
-#include "absl/cleanup/cleanup.h"
+#include "common/file_descriptor.h"
 #include "common/file_io.h"
 #include "common/identifiers.h"
 #include "common/status.h"
@@ -88,10 +88,9 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
     const LaunchOptions& launch) {
   // Concurrent starts of one directory run one after the other.
   KL_RETURN_IF_ERROR(CreateDirectories(path));
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return MakeFileError("open", path, errno);
-  const absl::Cleanup closer = [descriptor] { close(descriptor); };
-  TEMP_FAILURE_RETRY(flock(descriptor, LOCK_EX));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("open", path, errno);
+  TEMP_FAILURE_RETRY(flock(file.Get(), LOCK_EX));
 
   const bool is_new = !ClusterDirectory::Exists(path);
   KL_RETURN_IF_ERROR(ConfigureLocally(path, options));

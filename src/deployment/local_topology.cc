@@ -10,8 +10,8 @@
 
 #include "absl/algorithm/container.h"
 #include "common/format_version.h"
+#include "common/machine.h"
 #include "common/status.h"
-#include "deployment/machine.h"
 #include "deployment/topology.h"
 
 namespace keylease::deployment {

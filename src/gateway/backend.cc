@@ -1,19 +1,19 @@
 #include "gateway/backend.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
 #include "common/await.h"
 #include "common/format_version.h"
 #include "common/generation_identity.h"
 #include "common/identifiers.h"
+#include "common/machine.h"
 #include "compiler/plan.h"
 
 namespace keylease::gateway {
 namespace {
 
 constexpr uint64_t kCallMemoryBytes = uint64_t{2} << 30;
+constexpr size_t kMaxComputeThreadCount = 8;
 constexpr size_t kPlanCacheBytes = size_t{512} << 20;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 
@@ -21,12 +21,6 @@ absl::StatusOr<LoadedPlan> ParseLoadedPlan(std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::ParsePlan(bytes));
   KL_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(plan.parameters()));
   return LoadedPlan{std::move(plan), std::move(parameters)};
-}
-
-size_t CountComputeThreads() {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof(cpus), &cpus);
-  return std::clamp(CPU_COUNT(&cpus), 1, 8);
 }
 
 }  // namespace
@@ -38,7 +32,7 @@ Backend::Backend(const v1::NodeConfig& config, const TlsContext& tls,
       plans_(kPlanCacheBytes, ParseLoadedPlan),
       manifests_(kManifestCacheBytes,
                  std::bind_front(ParseVersioned<v1::Manifest>, std::string_view("manifest"))),
-      loops_(CountComputeThreads()),
+      loops_(std::min(GetAllowedCpus().size(), kMaxComputeThreadCount)),
       stores_(std::move(stores)),
       cells_(config, tls, *stores_) {}
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "common/generation_identity.h"
 #include "common/identifiers.h"
 #include "common/object_names.h"
 #include "compiler/circuit.h"
@@ -55,11 +56,7 @@ absl::StatusOr<v1::ObjectReference> FindPlanOfCircuit(Backend& backend,
                                                       const v1::TenantRecord& tenant,
                                                       const v1::GetPlanRequest& request) {
   KL_ASSIGN_OR_RETURN(const auto source, FindCircuit(tenant, request.circuit_name()));
-  if (!tenant.has_current()) {
-    return MakeError(
-        ErrorCode::kMissingKey,
-        fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant.name()));
-  }
+  KL_RETURN_IF_ERROR(CheckTenantHasKeys(tenant));
   const std::string key = fmt::format("{} {} {}", source.name(), tenant.current().manifest().name(),
                                       request.conventional());
   if (auto known_plan = backend.GetPlanIndex().FindPlan(key)) return *std::move(known_plan);

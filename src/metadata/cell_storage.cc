@@ -6,6 +6,7 @@
 
 #include "common/interruptible_sleep.h"
 #include "common/metrics.h"
+#include "common/object_names.h"
 #include "common/rpc.h"
 #include "common/status.h"
 
@@ -120,8 +121,7 @@ absl::Status CellStorage::Advance(const std::string& expected, const std::string
 absl::StatusOr<Snapshot> CellStorage::ReadRecords(const RetryLimit& limit) {
   etcd::RangeRequest request;
   request.set_key(record_prefix_);
-  request.set_range_end(record_prefix_);
-  ++request.mutable_range_end()->back();
+  request.set_range_end(GetPrefixEnd(record_prefix_));
   request.set_limit(kMaxPageRecordCount);
   const auto read_page = [&](const EtcdClient& member,
                              milliseconds timeout) -> absl::StatusOr<etcd::RangeResponse> {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/status_join.h"
 #include "store/store_client.h"
 
 namespace keylease::store {
@@ -57,6 +58,15 @@ class MessageCache {
 
   void Get(StoreClient& stores, const v1::ObjectReference& reference, Callback done) {
     Get(stores, reference.group(), reference.name(), reference.digest(), std::move(done));
+  }
+
+  // Assigns the message to `target` as one operation of `join`.
+  void Load(StoreClient& stores, const v1::ObjectReference& reference,
+            StoredMessage<Message>& target, StatusJoin& join) {
+    Get(stores, reference, [&target, finish = join.AddOperation()](const Result& result) {
+      if (result.ok()) target = *result;
+      finish(result.status());
+    });
   }
 
  private:

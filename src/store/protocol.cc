@@ -45,6 +45,12 @@ absl::Status ValidateObjectSize(std::string_view name, size_t size) {
                          fmt::format("has {} bytes; the limit is {}", size, kMaxObjectSize));
 }
 
+absl::Status ValidateListLimit(size_t limit) {
+  if (limit > 0 && limit <= kMaxListLimit) return absl::OkStatus();
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("limit is {}, but must be 1 to {}", limit, kMaxListLimit));
+}
+
 absl::Status ValidateRange(const v1::NameRange& range) {
   const size_t max_bound_size = kMaxNameSize + 1;
   if (range.begin().size() <= max_bound_size && range.end().size() <= max_bound_size) {

@@ -33,6 +33,7 @@ absl::Status SendRequest(transport::FrameChannel& channel, const v1::StoreReques
 
 absl::Status ValidateObjectName(std::string_view name);
 absl::Status ValidateObjectSize(std::string_view name, size_t size);
+absl::Status ValidateListLimit(size_t limit);
 absl::Status ValidateRange(const v1::NameRange& range);
 // Checks that [offset, offset + length) lies inside an object of `size` bytes.
 absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t offset,

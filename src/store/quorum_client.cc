@@ -9,6 +9,7 @@
 
 #include "common/digest.h"
 #include "common/event_loop.h"
+#include "common/object_names.h"
 #include "store/client/read_operation.h"
 #include "store/client/scan_operation.h"
 #include "store/client/write_operation.h"
@@ -136,10 +137,8 @@ class QuorumClient final : public StoreClient {
   }
 
   void ListAsync(uint32_t group, ListRequest request, Callback<std::vector<Object>> done) override {
-    if (request.limit == 0 || request.limit > kMaxListLimit) {
-      return done(
-          MakeError(ErrorCode::kInvalidArgument,
-                    fmt::format("limit is {}, but must be 1 to {}", request.limit, kMaxListLimit)));
+    if (const absl::Status status = ValidateListLimit(request.limit); !status.ok()) {
+      return done(status);
     }
     std::string begin = std::max(request.prefix, GetNameSuccessor(request.start_after));
     ContinueListing(std::make_shared<Listing>(Listing{group, std::move(request), std::move(done)}),

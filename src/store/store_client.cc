@@ -70,12 +70,4 @@ absl::Status StoreClient::Delete(uint32_t group, std::string name) {
 
 std::string GetNameSuccessor(std::string_view name) { return std::string(name) + '\0'; }
 
-std::string GetPrefixEnd(std::string_view prefix) {
-  std::string end(prefix);
-  while (!end.empty() && end.back() == '\xff') end.pop_back();
-  if (end.empty()) return "\xff";
-  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
-  return end;
-}
-
 }  // namespace keylease::store

@@ -117,7 +117,4 @@ class StoreClient {
 // Returns the least name greater than `name`.
 std::string GetNameSuccessor(std::string_view name);
 
-// Returns the least name greater than every name that starts with `prefix`.
-std::string GetPrefixEnd(std::string_view prefix);
-
 }  // namespace keylease::store

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "common/periodic_thread.h"
 #include "common/transport/shared_port_server.h"
 #include "common/transport/socket.h"
-#include "store/node/periodic_thread.h"
 #include "store/node/replica.h"
 
 namespace keylease::store {

@@ -14,18 +14,6 @@ namespace {
 constexpr size_t kPlanCacheBytes = size_t{24} << 20;
 constexpr size_t kManifestCacheBytes = size_t{4} << 20;
 
-template <typename Message>
-void LoadMessage(store::MessageCache<Message>& cache, store::StoreClient& stores,
-                 const v1::ObjectReference& reference, std::shared_ptr<const Message>& target,
-                 StatusJoin& join) {
-  cache.Get(stores, reference,
-            [&target, done = join.AddOperation()](
-                const absl::StatusOr<store::StoredMessage<Message>>& stored) {
-              if (stored.ok()) target = stored->message;
-              done(stored.status());
-            });
-}
-
 absl::StatusOr<Program> ValidateProgram(const v1::GenerationIdentity& identity, Program program) {
   if (!IsSameGeneration(identity, program.keyset->GetIdentity())) {
     return MakeError(ErrorCode::kKeyMismatch,
@@ -77,15 +65,20 @@ Catalog::Catalog(const Environment& environment)
 void Catalog::Load(const v1::GenerationIdentity& identity, const v1::ObjectReference& manifest,
                    const v1::ObjectReference& plan,
                    std::function<void(absl::StatusOr<Program>)> done) {
-  const auto program = std::make_shared<Program>();
+  struct Objects {
+    store::StoredMessage<LoadedPlan> plan;
+    store::StoredMessage<Keyset> keyset;
+  };
+  const auto objects = std::make_shared<Objects>();
   StatusJoin join(
-      [this, identity, program, done = std::move(done)](const absl::Status& status) mutable {
+      [this, identity, objects, done = std::move(done)](const absl::Status& status) mutable {
+        const Program program{objects->plan.message, objects->keyset.message};
         environment_.strand.Post(
-            [done = std::move(done), result = status.ok() ? ValidateProgram(identity, *program)
-                                                          : status] { done(result); });
+            [done = std::move(done),
+             result = status.ok() ? ValidateProgram(identity, program) : status] { done(result); });
       });
-  LoadMessage(keysets_, environment_.stores, manifest, program->keyset, join);
-  if (!plan.name().empty()) LoadMessage(plans_, environment_.stores, plan, program->plan, join);
+  keysets_.Load(environment_.stores, manifest, objects->keyset, join);
+  if (!plan.name().empty()) plans_.Load(environment_.stores, plan, objects->plan, join);
 }
 
 }  // namespace keylease::worker

@@ -5,13 +5,13 @@
 
 #include <atomic>
 #include <mutex>
-#include <random>
 
 #include "ckks/memory_pool.h"
 #include "common/coordinator_link.h"
-#include "common/interruptible_sleep.h"
+#include "common/identifiers.h"
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "common/periodic_thread.h"
 #include "common/transport/shared_port_server.h"
 #include "common/transport/socket.h"
 #include "store/quorum_client.h"
@@ -40,11 +40,6 @@ void EnableBatchScheduling() {
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
     sched_setscheduler(std::stoi(thread.path().filename()), SCHED_BATCH, &parameters);
   }
-}
-
-uint64_t GenerateIncarnation() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
 class WorkerNode final : public Node {
@@ -81,8 +76,9 @@ class WorkerNode final : public Node {
     KL_ASSIGN_OR_RETURN(server_, transport::SharedPortServer::Start(
                                      config, tls, *this, {}, std::move(listener),
                                      {credentials, {Role::kWorker}, handle_request}));
-    metrics_thread_ = std::jthread([this](const std::stop_token& stop) {
-      while (SleepUnlessStopped(kMetricsInterval, stop)) UpdateMetrics();
+    metrics_thread_ = StartPeriodicThread([this](const std::stop_token&) {
+      UpdateMetrics();
+      return kMetricsInterval;
     });
     link_.Start();
     return absl::OkStatus();
@@ -221,7 +217,7 @@ class WorkerNode final : public Node {
 
   const v1::NodeDescription description_;
   const WorkerOptions options_;
-  const uint64_t incarnation_ = GenerateIncarnation();
+  const uint64_t incarnation_ = GenerateNonzeroNumber();
 
   // The strand is the only writer, so it reads without the lock.
   mutable std::mutex usage_mutex_;

@@ -1,11 +1,11 @@
 #include "worker/worker_options.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
+#include "common/machine.h"
 #include "common/status.h"
 
 namespace keylease::worker {
@@ -16,11 +16,6 @@ constexpr uint64_t kMinDefaultWorkspaceBytes = 64 * kMebibyte;
 constexpr uint64_t kMaxOversizedTaskBytes = 4096 * kMebibyte;
 constexpr uint64_t kMaxTransferBytes = 64 * kMebibyte;
 constexpr uint64_t kMaxIdleBlockBytes = 512 * kMebibyte;
-
-uint32_t CountAllowedCpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
 
 absl::Status ApplyTuning(const std::string& name, const std::string& value,
                          WorkerOptions& options) {
@@ -59,7 +54,7 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   }
   WorkerOptions options;
   options.key_budget_bytes = node.key_budget_bytes();
-  options.thread_count = node.thread_count() > 0 ? node.thread_count() : CountAllowedCpus();
+  options.thread_count = node.thread_count() > 0 ? node.thread_count() : GetAllowedCpus().size();
 
   const bool is_default = node.workspace_budget_bytes() == 0;
   const uint64_t budget = is_default

@@ -4,7 +4,7 @@
 
 #include "common/digest.h"
 #include "common/metrics.h"
-#include "store/node/periodic_thread.h"
+#include "common/periodic_thread.h"
 
 namespace keylease::store {
 namespace {

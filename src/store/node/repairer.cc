@@ -3,7 +3,8 @@
 #include "common/await.h"
 #include "common/logging.h"
 #include "common/metrics.h"
-#include "store/node/periodic_thread.h"
+#include "common/object_names.h"
+#include "common/periodic_thread.h"
 
 namespace keylease::store {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "common/await.h"
 #include "common/digest.h"
+#include "common/identifiers.h"
 #include "common/metrics.h"
-#include "store/node/random_number.h"
 
 namespace keylease::store {
 namespace {
@@ -110,12 +110,7 @@ absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t pa
   }
   if (request.has_delete_range()) return ValidateRange(request.delete_range());
   if (request.has_repair()) return ValidateObjectName(request.repair());
-  if (request.has_scan() &&
-      (request.scan().limit() == 0 || request.scan().limit() > kMaxListLimit)) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        fmt::format("limit is {}, but must be 1 to {}", request.scan().limit(), kMaxListLimit));
-  }
+  if (request.has_scan()) return ValidateListLimit(request.scan().limit());
   if (!request.has_put()) return absl::OkStatus();
   const v1::StoredObject& object = request.put();
   if (object.size() != payload_size || object.digest().size() != kDigestSize) {

@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "common/file_io.h"
-#include "store/node/random_number.h"
+#include "common/identifiers.h"
 
 namespace keylease::store {
 namespace {

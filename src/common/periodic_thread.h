@@ -7,7 +7,7 @@
 
 #include "common/interruptible_sleep.h"
 
-namespace keylease::store {
+namespace keylease {
 
 // Calls `run_once` until the thread is stopped. It returns the pause before its next call.
 inline std::jthread StartPeriodicThread(
@@ -18,4 +18,4 @@ inline std::jthread StartPeriodicThread(
   });
 }
 
-}  // namespace keylease::store
+}  // namespace keylease

@@ -1,4 +1,4 @@
-#include "deployment/machine.h"
+#include "common/machine.h"
 
 #include <sched.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "common/file_io.h"
 
-namespace keylease::deployment {
+namespace keylease {
 
 std::vector<uint32_t> GetAllowedCpus() {
   cpu_set_t mask{};
@@ -32,4 +32,4 @@ uint64_t GetMemoryLimitBytes() {
   return limit;
 }
 
-}  // namespace keylease::deployment
+}  // namespace keylease

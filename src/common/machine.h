@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace keylease::deployment {
+namespace keylease {
 
 // The CPUs in the calling thread's affinity mask.
 std::vector<uint32_t> GetAllowedCpus();
@@ -12,4 +12,4 @@ std::vector<uint32_t> GetAllowedCpus();
 // The physical memory, or the control group's limit if that is lower.
 uint64_t GetMemoryLimitBytes();
 
-}  // namespace keylease::deployment
+}  // namespace keylease

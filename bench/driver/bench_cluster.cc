@@ -72,7 +72,7 @@ absl::StatusOr<std::unique_ptr<BenchCluster>> BenchCluster::Create(const v1::Sce
 BenchCluster::~BenchCluster() {
   if (IsOwned() && cluster_) {
     std::vector<std::string> names;
-    for (const auto& node : cluster_->directory().nodes()) names.push_back(node.name());
+    for (const auto& node : cluster_->GetDirectory().GetNodes()) names.push_back(node.name());
     cluster_->KillNodes(names).IgnoreError();
   }
   std::error_code ignored;
@@ -90,7 +90,7 @@ absl::Status BenchCluster::Configure(const ClusterVariant& variant) {
   if (deployment::ClusterDirectory::Exists(options_.work_directory)) {
     KL_ASSIGN_OR_RETURN(const auto directory,
                         deployment::ClusterDirectory::Open(options_.work_directory));
-    v1::Topology topology = directory.topology();
+    v1::Topology topology = directory.GetTopology();
     topology.clear_settings();
     topology.mutable_worker_defaults()->clear_workspace_budget();
     KL_RETURN_IF_ERROR(
@@ -102,7 +102,7 @@ absl::Status BenchCluster::Configure(const ClusterVariant& variant) {
 }
 
 absl::Status BenchCluster::CheckRunningVariant(const ClusterVariant& variant) const {
-  const auto& tuning = cluster_->directory().topology().settings().tuning();
+  const auto& tuning = cluster_->GetDirectory().GetTopology().settings().tuning();
   bool has_variant = variant.policy == GetPolicy();
   for (const auto& [name, value] : variant.tuning) {
     has_variant &= tuning.contains(name) && tuning.at(name) == value;
@@ -124,12 +124,12 @@ void BenchCluster::SetDriverConfined(bool is_confined) const {
 }
 
 std::string BenchCluster::GetPolicy() const {
-  const std::string& policy = cluster_->directory().topology().settings().policy();
+  const std::string& policy = cluster_->GetDirectory().GetTopology().settings().policy();
   return policy.empty() ? "schedule" : policy;
 }
 
 std::filesystem::path BenchCluster::GetTenantHome(const std::string& tenant_name) const {
-  return cluster_->directory().path() / "bench" / tenant_name;
+  return cluster_->GetDirectory().GetPath() / "bench" / tenant_name;
 }
 
 }  // namespace keylease::bench

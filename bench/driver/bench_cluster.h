@@ -52,8 +52,8 @@ class BenchCluster {
   void SetDriverConfined(bool is_confined) const;
 
   // These require a successful Configure, unless the cluster was running.
-  const deployment::LocalCluster& processes() const { return *cluster_; }
-  const deployment::ClusterClient& client() const { return cluster_->client(); }
+  const deployment::LocalCluster& GetProcesses() const { return *cluster_; }
+  const deployment::ClusterClient& GetClient() const { return cluster_->GetClient(); }
   std::string GetPolicy() const;
   std::filesystem::path GetTenantHome(const std::string& tenant_name) const;
 

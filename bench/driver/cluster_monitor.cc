@@ -20,7 +20,7 @@ ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster)
 void ClusterMonitor::Start(const RunClock& clock) {
   thread_ = std::jthread([this, clock](const std::stop_token& stop) {
     const double interval_s =
-        std::max(1.0, cluster_.directory().nodes().size() / kStatusCallsPerSecond);
+        std::max(1.0, cluster_.GetDirectory().GetNodes().size() / kStatusCallsPerSecond);
     for (double time_s = interval_s; clock.SleepUntil(time_s, stop);
          time_s = std::max(time_s + interval_s, clock.GetSeconds())) {
       TakeSample(time_s);

@@ -29,7 +29,7 @@ class LoadRun {
 
   absl::StatusOr<RunRecord> Run() {
     KL_RETURN_IF_ERROR(tracker_.Connect());
-    monitor_.emplace(cluster_.client());
+    monitor_.emplace(cluster_.GetClient());
     clock_ = RunClock();
     monitor_->Start(clock_);
     std::vector<std::jthread> dispatchers;
@@ -80,7 +80,7 @@ class LoadRun {
   void WaitUntilIdle() const {
     for (const RunClock clock; clock.GetSeconds() < kIdleTimeoutSeconds;) {
       RunClock().SleepUntil(kSupervisionIntervalSeconds);
-      const absl::StatusOr<v1::GetCellResponse> cell = cluster_.client().GetCell();
+      const absl::StatusOr<v1::GetCellResponse> cell = cluster_.GetClient().GetCell();
       if (!cell.ok() || cell->open_job_count() == 0) return;
     }
   }
@@ -105,8 +105,8 @@ class LoadRun {
   absl::StatusOr<EventRecord> RunAction(const Event& event) {
     EventRecord record{.time_s = event.time_s, .name = GetEventName(event)};
     if (event.kind != EventKind::kRotateKeys) {
-      KL_ASSIGN_OR_RETURN(record.target,
-                          InjectFault(cluster_.processes(), *monitor_, event, stop_.get_token()));
+      KL_ASSIGN_OR_RETURN(
+          record.target, InjectFault(cluster_.GetProcesses(), *monitor_, event, stop_.get_token()));
       return record;
     }
     const absl::Cleanup end_action = [this] { --active_count_; };

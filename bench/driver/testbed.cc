@@ -133,7 +133,7 @@ absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOp
   const bool has_faults = std::any_of(events.begin(), events.end(), [](const Event& event) {
     return event.kind == EventKind::kKill || event.kind == EventKind::kPause;
   });
-  if (has_faults && !cluster_->processes().directory().IsLocal()) {
+  if (has_faults && !cluster_->GetProcesses().GetDirectory().IsLocal()) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      "faults can be injected only into a cluster on this machine; remove those "
                      "events, and stop the nodes on their own hosts");
@@ -148,7 +148,7 @@ absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOp
 }
 
 Json Testbed::DescribeSetup() const {
-  const auto workers = cluster_->processes().directory().GetNodes(Role::kWorker);
+  const auto workers = cluster_->GetProcesses().GetDirectory().GetNodes(Role::kWorker);
   const bool is_conventional = objective_ == compiler::Objective::kConventional;
   return {{"scenario", scenario_.name()},
           {"policy", label_},

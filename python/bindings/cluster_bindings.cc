@@ -23,7 +23,7 @@ std::unique_ptr<LocalCluster> StartCluster(const std::filesystem::path& director
 
 void CreateTenant(const LocalCluster& cluster, const std::string& name,
                   const std::filesystem::path& home) {
-  Unwrap(deployment::CreateTenant(cluster.client(), name, home));
+  Unwrap(deployment::CreateTenant(cluster.GetClient(), name, home));
 }
 
 }  // namespace

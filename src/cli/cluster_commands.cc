@@ -56,11 +56,11 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> OpenLocalCluster(const ClusterOpti
 
 CommandOutput DescribeCluster(const ClusterDirectory& directory, std::string_view summary) {
   const size_t worker_count = directory.GetNodes(Role::kWorker).size();
-  return {{{"directory", directory.path().string()},
-           {"node_count", directory.nodes().size()},
+  return {{{"directory", directory.GetPath().string()},
+           {"node_count", directory.GetNodes().size()},
            {"worker_count", worker_count}},
-          fmt::format("{}: {} (nodes: {}, workers: {})\n", summary, directory.path().string(),
-                      directory.nodes().size(), worker_count)};
+          fmt::format("{}: {} (nodes: {}, workers: {})\n", summary, directory.GetPath().string(),
+                      directory.GetNodes().size(), worker_count)};
 }
 
 CommandOutput DescribeNode(const std::string& name, std::string_view summary) {
@@ -81,14 +81,14 @@ CommandResult RunUp(const UpOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster,
                       LocalCluster::Start(options.directory, cluster_options,
                                           {.timeout = std::chrono::seconds(options.timeout_s)}));
-  return DescribeCluster(cluster->directory(), "Cluster is serving");
+  return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }
 
 CommandResult RunDown(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, OpenLocalCluster(options));
   if (options.node_names.empty()) {
     KL_RETURN_IF_ERROR(cluster->StopAllNodes());
-    return DescribeCluster(cluster->directory(), "Cluster is stopped");
+    return DescribeCluster(cluster->GetDirectory(), "Cluster is stopped");
   }
   KL_RETURN_IF_ERROR(cluster->StopNodes(options.node_names));
   return CommandOutput{{{"nodes", options.node_names}},
@@ -118,7 +118,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
 CommandResult RunInit(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_RETURN_IF_ERROR(cluster->Initialize(std::chrono::seconds(options.timeout_s)));
-  return DescribeCluster(cluster->directory(), "Cluster is serving");
+  return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }
 
 CommandResult RunDrain(const ClusterOptions& options) {

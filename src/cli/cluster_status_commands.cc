@@ -73,7 +73,7 @@ CommandResult RunStatus(const StatusOptions& options) {
   Json nodes = Json::array();
   std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
   for (const NodeReport& report : cluster->GetNodeReports()) {
-    nodes.push_back(DescribeNodeAsJson(cluster->directory(), report));
+    nodes.push_back(DescribeNodeAsJson(cluster->GetDirectory(), report));
     rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
                     report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
                     report.description.address(), SummarizeNode(report)});

@@ -33,7 +33,7 @@ CommandOutput DescribeHome(const TenantOptions& options, const std::string& seri
 
 // A setting that is absent has the coordinator's default.
 Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant) {
-  std::vector<std::string> serials = ListIssuedSerials(cluster.directory(), tenant.name());
+  std::vector<std::string> serials = ListIssuedSerials(cluster.GetDirectory(), tenant.name());
   std::erase_if(serials, [&](const std::string& serial) {
     return absl::c_linear_search(tenant.revoked_serials(), serial);
   });

@@ -72,7 +72,7 @@ class CoordinatorNode final : public Node {
     KL_ASSIGN_OR_RETURN(auto term, Term::Start(config_, *session, *stores_, caches_));
     terms_.ReplaceTerm(std::move(term));
     is_leader.Set(1);
-    LogEvent(LogLevel::kInfo, "term_started", {{"epoch", session->epoch()}});
+    LogEvent(LogLevel::kInfo, "term_started", {{"epoch", session->GetEpoch()}});
     {
       std::unique_lock lock(mutex_);
       changed_.wait(lock, stop, [this] { return is_session_lost_; });

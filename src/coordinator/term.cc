@@ -28,7 +28,7 @@ absl::StatusOr<std::unique_ptr<Term>> Term::Start(const v1::NodeConfig& config,
                                                   metadata::CellSession& session,
                                                   store::StoreClient& stores,
                                                   ObjectCaches& caches) {
-  KL_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config.settings(), session.epoch()));
+  KL_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config.settings(), session.GetEpoch()));
   std::unique_ptr<Term> term(new Term(config, session, stores, caches, std::move(scheduler)));
   KL_RETURN_IF_ERROR(term->Recover(session.TakeSnapshot()));
   term->context_.GetLoop().Start();

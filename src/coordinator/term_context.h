@@ -29,7 +29,7 @@ class TermContext {
               EventLoop::Task after_batch);
 
   const std::string& GetCellName() const { return cell_name_; }
-  uint64_t GetEpoch() const { return session_.epoch(); }
+  uint64_t GetEpoch() const { return session_.GetEpoch(); }
   store::StoreClient& GetStores() { return stores_; }
   EventLoop& GetLoop() { return *loop_; }
 

@@ -150,14 +150,14 @@ absl::Status ClusterClient::CreateMetadataCluster(std::chrono::seconds timeout) 
 
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
-  KL_RETURN_IF_ERROR(WaitUntilServing(directory_.nodes(), timeout));
+  KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
   return RegisterStoreGroups();
 }
 
 absl::Status ClusterClient::RegisterStoreGroups() const {
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
   v1::NodeConfig config;
-  config.mutable_peers()->Add(directory_.nodes().begin(), directory_.nodes().end());
+  config.mutable_peers()->Add(directory_.GetNodes().begin(), directory_.GetNodes().end());
   const std::vector<v1::StoreGroup> groups = GetStoreGroups(config);
   for (size_t index = cell.cell().store_groups_size(); index < groups.size(); ++index) {
     KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());

@@ -34,10 +34,10 @@ class ClusterClient {
   static absl::StatusOr<std::unique_ptr<ClusterClient>> Open(const std::filesystem::path& path);
   ClusterClient(ClusterDirectory directory, TlsContext tls);
 
-  const ClusterDirectory& directory() const { return directory_; }
+  const ClusterDirectory& GetDirectory() const { return directory_; }
 
   // Asks the nodes concurrently. A node that does not answer delays the call by a few seconds.
-  std::vector<NodeReport> GetNodeReports() const { return GetNodeReports(directory_.nodes()); }
+  std::vector<NodeReport> GetNodeReports() const { return GetNodeReports(directory_.GetNodes()); }
   std::vector<NodeReport> GetNodeReports(const std::vector<v1::NodeDescription>& nodes) const;
 
   // Creates the metadata cluster if that has not happened yet, waits until every node serves,

@@ -39,11 +39,11 @@ v1::TlsFiles GetNodeTlsFiles(const std::filesystem::path& node_directory) {
 
 // The addresses and order of the durable nodes are recorded in etcd.
 absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const ClusterDirectory& after) {
-  if (before.topology().data_root() != after.topology().data_root()) {
+  if (before.GetTopology().data_root() != after.GetTopology().data_root()) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("data_root cannot change from {} to {}",
-                                 QuoteText(before.topology().data_root()),
-                                 QuoteText(after.topology().data_root())));
+                                 QuoteText(before.GetTopology().data_root()),
+                                 QuoteText(after.GetTopology().data_root())));
   }
   for (const Role role : {Role::kMetadata, Role::kStore}) {
     const std::vector<v1::NodeDescription> old_nodes = before.GetNodes(role);

@@ -31,9 +31,9 @@ class ClusterDirectory {
   static absl::StatusOr<ClusterDirectory> Configure(const std::filesystem::path& path,
                                                     const v1::Topology& topology);
 
-  const std::filesystem::path& path() const { return path_; }
-  const v1::Topology& topology() const { return topology_; }
-  const std::vector<v1::NodeDescription>& nodes() const { return nodes_; }
+  const std::filesystem::path& GetPath() const { return path_; }
+  const v1::Topology& GetTopology() const { return topology_; }
+  const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
 
   // Whether `cluster up` created the cluster, so that all its nodes run on this machine.
   bool IsLocal() const { return topology_.data_root().empty(); }

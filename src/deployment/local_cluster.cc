@@ -44,8 +44,8 @@ absl::Status CheckRunningNodesUnchanged(const ClusterDirectory& directory,
   std::map<std::string, const v1::NodeDescription*> nodes_by_name;
   for (const v1::NodeDescription& node : nodes) nodes_by_name[node.name()] = &node;
   const bool has_same_settings =
-      MessageDifferencer::Equivalent(directory.topology().settings(), topology.settings());
-  for (const v1::NodeDescription& node : directory.nodes()) {
+      MessageDifferencer::Equivalent(directory.GetTopology().settings(), topology.settings());
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
     const v1::NodeDescription* const new_node = nodes_by_name[node.name()];
     const bool is_unchanged =
         has_same_settings && new_node != nullptr && MessageDifferencer::Equals(node, *new_node);
@@ -64,7 +64,7 @@ absl::Status CheckLocal(const ClusterDirectory& directory) {
   return MakeError(ErrorCode::kFailedPrecondition,
                    fmt::format("{} describes a cluster on several hosts; start and stop its nodes "
                                "there with systemctl",
-                               QuoteText(directory.path().string())));
+                               QuoteText(directory.GetPath().string())));
 }
 
 absl::Status ConfigureLocally(const std::filesystem::path& path,
@@ -76,7 +76,7 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(path));
   KL_RETURN_IF_ERROR(CheckLocal(directory));
   KL_ASSIGN_OR_RETURN(const v1::Topology topology,
-                      ApplyLocalOptions(directory.topology(), options));
+                      ApplyLocalOptions(directory.GetTopology(), options));
   KL_RETURN_IF_ERROR(CheckRunningNodesUnchanged(directory, topology));
   return ClusterDirectory::Configure(path, topology).status();
 }
@@ -104,7 +104,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
 absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Open(const std::filesystem::path& path,
                                                                  const LaunchOptions& launch) {
   KL_ASSIGN_OR_RETURN(std::unique_ptr<ClusterClient> client, ClusterClient::Open(path));
-  KL_RETURN_IF_ERROR(CheckLocal(client->directory()));
+  KL_RETURN_IF_ERROR(CheckLocal(client->GetDirectory()));
   return std::make_unique<LocalCluster>(std::move(client), launch);
 }
 
@@ -114,15 +114,15 @@ LocalCluster::LocalCluster(std::unique_ptr<ClusterClient> client, LaunchOptions 
 absl::Status LocalCluster::StartNodes(const std::vector<std::string>& names) const {
   std::vector<v1::NodeDescription> nodes;
   for (const std::string& name : names) {
-    KL_ASSIGN_OR_RETURN(v1::NodeDescription node, directory().FindNode(name));
-    if (!IsRunning(directory(), name)) nodes.push_back(std::move(node));
+    KL_ASSIGN_OR_RETURN(v1::NodeDescription node, GetDirectory().FindNode(name));
+    if (!IsRunning(GetDirectory(), name)) nodes.push_back(std::move(node));
   }
-  return LaunchNodes(directory(), nodes, launch_);
+  return LaunchNodes(GetDirectory(), nodes, launch_);
 }
 
 absl::Status LocalCluster::SignalNode(const std::string& name, int signal_number) const {
-  KL_RETURN_IF_ERROR(directory().FindNode(name).status());
-  const std::optional<pid_t> pid = FindPidFileHolder(directory().GetPidPath(name));
+  KL_RETURN_IF_ERROR(GetDirectory().FindNode(name).status());
+  const std::optional<pid_t> pid = FindPidFileHolder(GetDirectory().GetPidPath(name));
   // Only the supervisor gets SIGTERM, because it stops its etcd itself.
   if (pid && kill(signal_number == SIGTERM ? *pid : -*pid, signal_number) == 0) {
     return absl::OkStatus();
@@ -133,14 +133,14 @@ absl::Status LocalCluster::SignalNode(const std::string& name, int signal_number
 
 absl::Status LocalCluster::EndNodes(const std::vector<std::string>& names,
                                     int signal_number) const {
-  for (const std::string& name : names) KL_RETURN_IF_ERROR(directory().FindNode(name).status());
+  for (const std::string& name : names) KL_RETURN_IF_ERROR(GetDirectory().FindNode(name).status());
   for (const std::string& name : names) {
     // A paused process handles SIGTERM only after it resumes.
     if (SignalNode(name, signal_number).ok()) SignalNode(name, SIGCONT).IgnoreError();
   }
   const auto deadline = Clock::now() + (signal_number == SIGKILL ? kKillTimeout : kShutdownTimeout);
   for (const std::string& name : names) {
-    while (IsRunning(directory(), name)) {
+    while (IsRunning(GetDirectory(), name)) {
       if (Clock::now() >= deadline) {
         return MakeError(ErrorCode::kDeadlineExceeded,
                          fmt::format("{} is still running after signal {}", name, signal_number));
@@ -160,30 +160,32 @@ absl::Status LocalCluster::KillNodes(const std::vector<std::string>& names) cons
 }
 
 absl::Status LocalCluster::StartAllNodes() const {
-  KL_RETURN_IF_ERROR(StartNodes(GetNames(directory().nodes())));
+  KL_RETURN_IF_ERROR(StartNodes(GetNames(GetDirectory().GetNodes())));
   return client_->Initialize(launch_.timeout);
 }
 
 absl::Status LocalCluster::StopAllNodes() const {
   // The durable nodes stop last, so that the others do not wait for them while they stop.
-  std::vector<v1::NodeDescription> nodes = directory().nodes();
+  std::vector<v1::NodeDescription> nodes = GetDirectory().GetNodes();
   std::erase_if(nodes, [](const v1::NodeDescription& node) {
     return node.role() == GetRoleName(Role::kMetadata) || node.role() == GetRoleName(Role::kStore);
   });
   absl::Status status = StopNodes(GetNames(nodes));
-  status.Update(StopNodes(GetNames(directory().nodes())));
+  status.Update(StopNodes(GetNames(GetDirectory().GetNodes())));
   return status;
 }
 
-absl::Status LocalCluster::KillAllNodes() const { return KillNodes(GetNames(directory().nodes())); }
+absl::Status LocalCluster::KillAllNodes() const {
+  return KillNodes(GetNames(GetDirectory().GetNodes()));
+}
 
 absl::Status LocalCluster::ReplaceStore(const std::string& name) const {
-  KL_ASSIGN_OR_RETURN(const v1::NodeDescription store, directory().FindNode(name));
+  KL_ASSIGN_OR_RETURN(const v1::NodeDescription store, GetDirectory().FindNode(name));
   if (store.role() != GetRoleName(Role::kStore)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("{} is a {} node, not a store", name, store.role()));
   }
-  for (const NodeReport& peer : client_->GetNodeReports(directory().GetNodes(Role::kStore))) {
+  for (const NodeReport& peer : client_->GetNodeReports(GetDirectory().GetNodes(Role::kStore))) {
     if (peer.description.store_group() == store.store_group() && peer.description.name() != name &&
         peer.state != NodeState::kServing) {
       return MakeError(ErrorCode::kFailedPrecondition,
@@ -193,8 +195,8 @@ absl::Status LocalCluster::ReplaceStore(const std::string& name) const {
   }
   KL_RETURN_IF_ERROR(StopNodes({name}));
   std::error_code error;
-  std::filesystem::remove_all(directory().GetDataDirectory(name), error);
-  if (error) return MakeFileError("erase", directory().GetDataDirectory(name), error.value());
+  std::filesystem::remove_all(GetDirectory().GetDataDirectory(name), error);
+  if (error) return MakeFileError("erase", GetDirectory().GetDataDirectory(name), error.value());
   KL_RETURN_IF_ERROR(StartNodes({name}));
   return client_->WaitUntilServing({store}, launch_.timeout);
 }

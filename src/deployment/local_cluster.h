@@ -26,8 +26,8 @@ class LocalCluster {
                                                             const LaunchOptions& launch = {});
   LocalCluster(std::unique_ptr<ClusterClient> client, LaunchOptions launch);
 
-  const ClusterClient& client() const { return *client_; }
-  const ClusterDirectory& directory() const { return client_->directory(); }
+  const ClusterClient& GetClient() const { return *client_; }
+  const ClusterDirectory& GetDirectory() const { return client_->GetDirectory(); }
 
   // Starts those of the nodes that are not running. Returns once they listen, before they serve.
   absl::Status StartNodes(const std::vector<std::string>& names) const;

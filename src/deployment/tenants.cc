@@ -68,8 +68,8 @@ absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const s
 absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
                                          const std::filesystem::path& home,
                                          const v1::TenantSettings& settings) {
-  KL_ASSIGN_OR_RETURN(const bool is_own_home, CheckHome(cluster.directory(), name, home));
-  if (!is_own_home && !ListIssuedSerials(cluster.directory(), name).empty()) {
+  KL_ASSIGN_OR_RETURN(const bool is_own_home, CheckHome(cluster.GetDirectory(), name, home));
+  if (!is_own_home && !ListIssuedSerials(cluster.GetDirectory(), name).empty()) {
     return MakeError(ErrorCode::kAlreadyExists,
                      fmt::format("tenant {} exists already; `keylease tenant issue-certificate` "
                                  "gives it another home directory",
@@ -81,25 +81,25 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
   // An earlier attempt may have committed the record without issuing a certificate.
   request.set_allow_existing(true);
   KL_RETURN_IF_ERROR(cluster.CreateTenant(request).status());
-  return WriteHome(cluster.directory(), name, home, kDefaultCertificateValidity);
+  return WriteHome(cluster.GetDirectory(), name, home, kDefaultCertificateValidity);
 }
 
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,
                                                    std::chrono::days validity) {
-  KL_RETURN_IF_ERROR(CheckHome(cluster.directory(), name, home).status());
+  KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), name, home).status());
   // An empty update fails if the tenant does not exist.
   v1::UpdateTenantRequest request;
   request.set_name(name);
   KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
-  return WriteHome(cluster.directory(), name, home, validity);
+  return WriteHome(cluster.GetDirectory(), name, home, validity);
 }
 
 absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
     const ClusterClient& cluster, const std::string& name, std::vector<std::string> serials) {
   KL_RETURN_IF_ERROR(ValidateName("tenant name", name));
-  const std::vector<std::string> issued_serials = ListIssuedSerials(cluster.directory(), name);
+  const std::vector<std::string> issued_serials = ListIssuedSerials(cluster.GetDirectory(), name);
   if (serials.empty()) serials = issued_serials;
   v1::UpdateTenantRequest request;
   request.set_name(name);

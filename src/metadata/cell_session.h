@@ -52,7 +52,7 @@ class CellSession {
   virtual ~CellSession() = default;
 
   // Greater than the epoch of every earlier session of the cell; at least 1.
-  virtual uint64_t epoch() const = 0;
+  virtual uint64_t GetEpoch() const = 0;
 
   // Moves out the records as they were at the takeover. A second call returns an empty snapshot.
   virtual Snapshot TakeSnapshot() = 0;

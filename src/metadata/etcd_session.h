@@ -26,7 +26,7 @@ class EtcdSession final : public CellSession {
   absl::Status LoadSnapshot(CellStorage reader, StatusCallback on_lost,
                             const std::stop_token& stop_token);
 
-  uint64_t epoch() const override { return epoch_; }
+  uint64_t GetEpoch() const override { return epoch_; }
   Snapshot TakeSnapshot() override;
   void Commit(std::vector<Mutation> mutations, StatusCallback done) override;
 

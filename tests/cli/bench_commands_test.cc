@@ -26,10 +26,11 @@ TEST_F(CommandTest, BenchInterleavesPoliciesOnTheSameArrivals) {
 
 TEST_F(CommandTest, BenchUsesARunningClusterAndLeavesItRunning) {
   const test::TestCluster cluster;
-  const std::string command = kSmallRun + ("--cluster " + cluster.directory().path().string());
+  const std::string command =
+      kSmallRun + ("--cluster " + cluster.GetDirectory().GetPath().string());
   ExpectAllVerified(RunJson(command));
   ExpectFailure(command + " --policy pinned", "FAILED_PRECONDITION", "omit --cluster");
-  EXPECT_EQ(cluster.client().GetCell().value().open_job_count(), 0);
+  EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), 0);
 }
 
 TEST_F(CommandTest, BenchReplaysATraceWithFaultsAndANewGeneration) {

@@ -39,7 +39,7 @@ std::string FetchHttp(const std::string& address, const std::string& path) {
 class OperatorCommandTest : public CommandTest {
  protected:
   OperatorCommandTest() {
-    std::filesystem::create_directory_symlink(cluster_.directory().path(), GetPath("c"));
+    std::filesystem::create_directory_symlink(cluster_.GetDirectory().GetPath(), GetPath("c"));
     SetHome(GetPath("h"));
     RunJson("tenant create hospital --cluster c --home h");
   }
@@ -107,7 +107,7 @@ TEST_F(ClusterUpTest, StartsReportsRestartsAndStops) {
 }
 
 TEST_F(OperatorCommandTest, EveryNodeHasMetricsAndAHealthCheck) {
-  for (const v1::NodeDescription& node : cluster_.directory().nodes()) {
+  for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes()) {
     EXPECT_THAT(FetchHttp(node.metrics_address(), "/metrics"),
                 HasSubstr("\nkeylease_node_serving "));
     EXPECT_TRUE(test::WaitUntil(
@@ -175,8 +175,8 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
 TEST_F(OperatorCommandTest, RunningNodesPresentRenewedCertificates) {
   PrepareJobs();
   RunJson("cluster renew-certificates c --days 30");
-  const TlsContext tls = TlsContext::Load(cluster_.directory().GetOperatorTlsFiles()).value();
-  for (const v1::NodeDescription& node : cluster_.directory().nodes()) {
+  const TlsContext tls = TlsContext::Load(cluster_.GetDirectory().GetOperatorTlsFiles()).value();
+  for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes()) {
     const std::string identity = ReadText("c/nodes/" + node.name() + "/identity.pem");
     EXPECT_TRUE(test::WaitUntil([&] {
       grpc::ClientContext context;

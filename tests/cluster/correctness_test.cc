@@ -73,7 +73,7 @@ TEST_F(CorrectnessTest, AMislabelledCiphertextGivesNoValue) {
 }
 
 TEST_F(CorrectnessTest, AJobThatCannotRunEndsAtItsDeadline) {
-  ASSERT_TRUE(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+  ASSERT_TRUE(cluster_.GetProcesses().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
   const TestBatch batch = tenant_.EncryptRecords(1, {.job_timeout_s = 1});
   EXPECT_THAT(tenant_.SubmitAndVerify(batch), HasCode(ErrorCode::kDeadlineExceeded));
   EXPECT_EQ(tenant_.GetJobs().GetStatus(batch.GetJobId()).value().state(), v1::JOB_STATE_FAILED);

@@ -11,9 +11,9 @@ namespace {
 class DurabilityTest : public testing::Test {
  protected:
   void RestartWithEmptyDisk(const std::string& name) const {
-    ASSERT_EQ(cluster_.processes().KillNodes({name}), absl::OkStatus());
-    std::filesystem::remove_all(cluster_.directory().GetDataDirectory(name));
-    ASSERT_EQ(cluster_.processes().StartAllNodes(), absl::OkStatus());
+    ASSERT_EQ(cluster_.GetProcesses().KillNodes({name}), absl::OkStatus());
+    std::filesystem::remove_all(cluster_.GetDirectory().GetDataDirectory(name));
+    ASSERT_EQ(cluster_.GetProcesses().StartAllNodes(), absl::OkStatus());
   }
 
   TestCluster cluster_;
@@ -24,7 +24,7 @@ class DurabilityTest : public testing::Test {
 TEST_F(DurabilityTest, AResultSurvivesEachStoreLosingItsDiskInTurn) {
   ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
   for (const std::string& store : ListNodeNames(cluster_, Role::kStore)) {
-    ASSERT_EQ(cluster_.processes().KillNodes({store}), absl::OkStatus());
+    ASSERT_EQ(cluster_.GetProcesses().KillNodes({store}), absl::OkStatus());
     EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus()) << "without " << store;
     RestartWithEmptyDisk(store);
   }
@@ -34,41 +34,42 @@ TEST_F(DurabilityTest, AResultSurvivesEachStoreLosingItsDiskInTurn) {
 TEST_F(DurabilityTest, AResultSurvivesACrashOfTheWholeCluster) {
   ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
   std::vector<std::string> names;
-  for (const v1::NodeDescription& node : cluster_.directory().nodes()) names.push_back(node.name());
-  ASSERT_EQ(cluster_.processes().KillNodes(names), absl::OkStatus());
-  ASSERT_EQ(cluster_.processes().StartAllNodes(), absl::OkStatus());
+  for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes())
+    names.push_back(node.name());
+  ASSERT_EQ(cluster_.GetProcesses().KillNodes(names), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StartAllNodes(), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }
 
 TEST_F(DurabilityTest, NothingIsAcknowledgedWithOneStore) {
   const auto workers = ListNodeNames(cluster_, Role::kWorker);
-  ASSERT_EQ(cluster_.processes().StopNodes(workers), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StopNodes(workers), absl::OkStatus());
   ASSERT_TRUE(tenant_.GetJobs().Submit(batch_.ciphertexts).ok());
-  ASSERT_EQ(cluster_.processes().KillNodes({"store-0", "store-1"}), absl::OkStatus());
-  ASSERT_EQ(cluster_.processes().StartNodes(workers), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().KillNodes({"store-0", "store-1"}), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StartNodes(workers), absl::OkStatus());
 
   EXPECT_THAT(
       tenant_.GetJobs().Wait(batch_.GetJobId(), {.timeout = std::chrono::seconds(3)}).status(),
       HasCode(ErrorCode::kDeadlineExceeded));
   EXPECT_NE(tenant_.GetJobs().GetStatus(batch_.GetJobId()).value().state(),
             v1::JOB_STATE_SUCCEEDED);
-  ASSERT_EQ(cluster_.processes().StartAllNodes(), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StartAllNodes(), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }
 
 TEST_F(DurabilityTest, AnAcceptedJobFinishesUnderTheNextCoordinator) {
-  ASSERT_EQ(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)),
+  ASSERT_EQ(cluster_.GetProcesses().StopNodes(ListNodeNames(cluster_, Role::kWorker)),
             absl::OkStatus());
   ASSERT_TRUE(tenant_.GetJobs().Submit(batch_.ciphertexts).ok());
   const std::string old_leader = cluster_.WaitForLeader(Role::kCoordinator);
-  ASSERT_EQ(cluster_.processes().SignalNode(old_leader, SIGSTOP), absl::OkStatus());
-  ASSERT_EQ(cluster_.processes().StartNodes(ListNodeNames(cluster_, Role::kWorker)),
+  ASSERT_EQ(cluster_.GetProcesses().SignalNode(old_leader, SIGSTOP), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, Role::kWorker)),
             absl::OkStatus());
   ASSERT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
   const v1::JobRecord outcome = tenant_.GetJobs().GetStatus(batch_.GetJobId()).value();
 
   // The old leader still believes that the job is open.
-  ASSERT_EQ(cluster_.processes().SignalNode(old_leader, SIGCONT), absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().SignalNode(old_leader, SIGCONT), absl::OkStatus());
   ASSERT_TRUE(WaitUntilArchived(cluster_));
   EXPECT_EQ(tenant_.GetJobs().GetStatus(batch_.GetJobId()).value().finished_unix_ms(),
             outcome.finished_unix_ms());

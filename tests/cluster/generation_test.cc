@@ -12,7 +12,7 @@ class GenerationTest : public testing::Test {
  protected:
   // Stops the workers, so that the jobs stay open.
   std::vector<TestBatch> SubmitBlockedJobs(size_t job_count) {
-    EXPECT_TRUE(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+    EXPECT_TRUE(cluster_.GetProcesses().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
     std::vector<TestBatch> batches;
     for (size_t index = 0; index < job_count; ++index) {
       batches.push_back(tenant_.EncryptRecords(2));
@@ -61,11 +61,11 @@ TEST_F(GenerationTest, TheNextCoordinatorFinishesADrainOf300Jobs) {
       [&] { return !tenant_.GetClient().GetTenant().value().generation_acknowledged(); }));
   EXPECT_THAT(tenant_.SubmitAndVerify(batches[0].CopyWithNewJobId()),
               HasCode(ErrorCode::kStaleGeneration));
-  ASSERT_TRUE(cluster_.processes().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
-  ASSERT_TRUE(cluster_.processes().StartNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+  ASSERT_TRUE(cluster_.GetProcesses().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
+  ASSERT_TRUE(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
 
   ASSERT_EQ(regeneration.get(), absl::OkStatus());
-  EXPECT_EQ(cluster_.client().GetCell().value().open_job_count(), 0);
+  EXPECT_EQ(cluster_.GetClient().GetCell().value().open_job_count(), 0);
   for (const TestBatch& batch : batches) EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 

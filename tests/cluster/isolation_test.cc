@@ -34,9 +34,12 @@ TEST_F(IsolationTest, ATenantCannotCallTheCoordinator) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
-  ASSERT_TRUE(cluster_.directory().IssueIdentity({Role::kTenant, "north"}, files).ok());
+  ASSERT_TRUE(cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).ok());
   const auto channel = TlsContext::Load(files).value().CreateChannel(
-      cluster_.directory().FindNode(cluster_.WaitForLeader(Role::kCoordinator)).value().address(),
+      cluster_.GetDirectory()
+          .FindNode(cluster_.WaitForLeader(Role::kCoordinator))
+          .value()
+          .address(),
       Role::kCoordinator);
 
   grpc::ClientContext operator_call;
@@ -54,7 +57,7 @@ TEST_F(IsolationTest, ATenantCannotCallTheCoordinator) {
 
 TEST_F(IsolationTest, ARevokedCertificateStopsWorkingOnItsOpenConnection) {
   ASSERT_EQ(owner_.SubmitAndVerify(batch_), absl::OkStatus());
-  ASSERT_TRUE(deployment::RevokeTenantCertificates(cluster_.client(), "north", {}).ok());
+  ASSERT_TRUE(deployment::RevokeTenantCertificates(cluster_.GetClient(), "north", {}).ok());
   const auto is_denied = HasCode(ErrorCode::kPermissionDenied);
   EXPECT_THAT(owner_.VerifyResult(batch_), is_denied);
   EXPECT_THAT(owner_.SubmitAndVerify(batch_.CopyWithNewJobId()), is_denied);

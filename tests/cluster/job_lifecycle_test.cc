@@ -17,7 +17,7 @@ class JobLifecycleTest : public testing::Test {
     v1::UpdateTenantRequest request;
     request.set_name("north");
     *request.mutable_settings() = settings;
-    ASSERT_EQ(cluster_.client().UpdateTenant(request).status(), absl::OkStatus());
+    ASSERT_EQ(cluster_.GetClient().UpdateTenant(request).status(), absl::OkStatus());
   }
 
   TestCluster cluster_;
@@ -47,7 +47,8 @@ TEST_F(JobLifecycleTest, ListingSpansPagesOfRecentAndArchivedJobs) {
   std::set<std::string> expected_ids;
   for (int index = 0; index < 620; ++index) {
     if (index == 560) {
-      ASSERT_TRUE(WaitUntil([&] { return cluster_.client().GetCell()->recent_job_count() == 0; }));
+      ASSERT_TRUE(
+          WaitUntil([&] { return cluster_.GetClient().GetCell()->recent_job_count() == 0; }));
     }
     const TestBatch batch = batch_.CopyWithNewJobId();
     ASSERT_EQ(tenant_.GetJobs().Submit(batch.ciphertexts).status(), absl::OkStatus());
@@ -89,7 +90,7 @@ TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {
   ASSERT_GT(CountObjects(key_prefix), 0);
 
   // A failover ends the admission without the wait for its expiry.
-  ASSERT_TRUE(cluster_.processes().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
+  ASSERT_TRUE(cluster_.GetProcesses().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
   ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
   EXPECT_TRUE(WaitUntil([&] { return CountObjects("cells/") + CountObjects(key_prefix) == 0; }));
   EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(1)), absl::OkStatus());
@@ -110,7 +111,7 @@ TEST_F(JobLifecycleTest, TheQuotaRefusesWithAHintUntilAJobIsCancelled) {
   v1::TenantSettings settings;
   settings.set_open_job_quota(1);
   UpdateSettings(settings);
-  ASSERT_TRUE(cluster_.processes().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
+  ASSERT_TRUE(cluster_.GetProcesses().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
   ASSERT_TRUE(tenant_.GetJobs().Submit(batch_.ciphertexts).ok());
   const auto client = client::Client::Open(tenant_.GetClient().home_directory(),
                                            {.retry = {.overloaded_timeout = {}}})

@@ -50,7 +50,7 @@ class KeyBudgetTest : public testing::Test {
   }
 
   std::vector<deployment::NodeReport> GetWorkers() const {
-    return cluster_->client().GetNodeReports(cluster_->directory().GetNodes(Role::kWorker));
+    return cluster_->GetClient().GetNodeReports(cluster_->GetDirectory().GetNodes(Role::kWorker));
   }
 
   // Submits all batches before it waits for any.

@@ -11,7 +11,9 @@ namespace {
 class KeyIdentityTest : public testing::Test {
  protected:
   v1::NodeStatus GetWorkerStatus() const {
-    return cluster_.client().GetNodeReports(cluster_.directory().GetNodes(Role::kWorker))[0].status;
+    return cluster_.GetClient()
+        .GetNodeReports(cluster_.GetDirectory().GetNodes(Role::kWorker))[0]
+        .status;
   }
 
   TestCluster cluster_{{.worker_count = 1}};

@@ -19,9 +19,9 @@ class RequestLimitsTest : public testing::Test {
     v1::TlsFiles files;
     files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
     files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
-    cluster_.directory().IssueIdentity({Role::kTenant, "north"}, files).value();
+    cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value();
     return v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
-        cluster_.directory().GetNodes(Role::kGateway).front().address(), Role::kGateway));
+        cluster_.GetDirectory().GetNodes(Role::kGateway).front().address(), Role::kGateway));
   }
 
   TestCluster cluster_;
@@ -51,7 +51,7 @@ TEST_F(RequestLimitsTest, APartWithExcessFieldsIsRefusedBeforeItIsParsed) {
 }
 
 TEST_F(RequestLimitsTest, AbandonedKeyUploadsDoNotGrowTheTenantRecordWithoutLimit) {
-  ASSERT_EQ(cluster_.processes().KillNodes(ListNodeNames(cluster_, Role::kStore)),
+  ASSERT_EQ(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kStore)),
             absl::OkStatus());
   v1::UploadKeyRequest request;
   *request.mutable_parameters() = ckks::Parameters::FromName("model-256").value().ToProto();
@@ -72,7 +72,7 @@ TEST_F(RequestLimitsTest, AbandonedKeyUploadsDoNotGrowTheTenantRecordWithoutLimi
 
 TEST_F(RequestLimitsTest, PendingListingsAreChargedToTheTenant) {
   // Without stores, each listing stays pending until its timeout.
-  ASSERT_EQ(cluster_.processes().KillNodes(ListNodeNames(cluster_, Role::kStore)),
+  ASSERT_EQ(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kStore)),
             absl::OkStatus());
   std::vector<std::future<absl::Status>> calls(200);
   for (std::future<absl::Status>& call : calls) {

@@ -25,11 +25,11 @@ TEST(SecrecyTest, NoServerFileHoldsTheSecret) {
   const client::SecretSeed seed =
       client::Keyring(tenant.GetClient().home_directory()).LoadGeneration(identity).value();
   const std::string seed_bytes(seed.bytes.begin(), seed.bytes.end());
-  ASSERT_EQ(cluster.processes().StopAllNodes(), absl::OkStatus());
+  ASSERT_EQ(cluster.GetProcesses().StopAllNodes(), absl::OkStatus());
 
   bool has_found_identifier = false;
   for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(cluster.directory().path())) {
+       std::filesystem::recursive_directory_iterator(cluster.GetDirectory().GetPath())) {
     if (!entry.is_regular_file()) continue;
     const std::string content = ReadFile(entry.path()).value();
     EXPECT_EQ(content.find(seed_bytes), std::string::npos) << entry.path();

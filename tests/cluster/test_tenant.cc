@@ -59,7 +59,7 @@ absl::Status TestTenant::SubmitAndVerify(const TestBatch& batch) const {
 
 std::vector<std::string> ListNodeNames(const TestCluster& cluster, Role role) {
   std::vector<std::string> names;
-  for (const v1::NodeDescription& node : cluster.directory().GetNodes(role)) {
+  for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes(role)) {
     names.push_back(node.name());
   }
   return names;
@@ -69,16 +69,16 @@ std::unique_ptr<store::StoreClient> OpenStores(const TestCluster& cluster) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster.GetScratchDirectory() / "store-reader.pem");
-  cluster.directory().IssueIdentity({Role::kGateway, "store-reader"}, files).value();
+  cluster.GetDirectory().IssueIdentity({Role::kGateway, "store-reader"}, files).value();
   auto stores = store::CreateStoreClient(files).value();
-  const v1::CellRecord cell = cluster.client().GetCell().value().cell();
+  const v1::CellRecord cell = cluster.GetClient().GetCell().value().cell();
   stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
   return stores;
 }
 
 bool WaitUntilArchived(const TestCluster& cluster) {
   return WaitUntil([&] {
-    const auto cell = cluster.client().GetCell();
+    const auto cell = cluster.GetClient().GetCell();
     return cell.ok() && cell->recent_job_count() == cell->open_job_count();
   });
 }

@@ -29,7 +29,7 @@ TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
   std::vector<int> callback_order;
   {
     const auto session = BecomeLeader("coordinator-0");
-    EXPECT_EQ(session->epoch(), 1);
+    EXPECT_EQ(session->GetEpoch(), 1);
     for (int index = 0; index < kCommitCount; ++index) {
       const std::string key = fmt::format("job/{}", index);
       const std::string shared_key = fmt::format("shared/{}", index % 7);
@@ -48,7 +48,7 @@ TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
   std::iota(expected_order.begin(), expected_order.end(), 0);
   EXPECT_EQ(callback_order, expected_order);
   const auto successor = BecomeLeader("coordinator-1");
-  EXPECT_GT(successor->epoch(), 1);
+  EXPECT_GT(successor->GetEpoch(), 1);
   EXPECT_EQ(successor->TakeSnapshot(), expected);
 }
 
@@ -88,7 +88,7 @@ TEST_F(CellSessionTest, SupersededSessionWritesNothing) {
                              ErrorCode::kUnavailable));
     EXPECT_EQ(loss_count, 1);
   }
-  EXPECT_GT(second->epoch(), first->epoch());
+  EXPECT_GT(second->GetEpoch(), first->GetEpoch());
   EXPECT_THAT(ReadCell(), ElementsAre(Pair("key", "first")));
 }
 
@@ -106,7 +106,7 @@ TEST_F(CellSessionTest, StandbyTakesOverOnlyFromASilentLeader) {
   // The resignation makes the long timeout irrelevant.
   standby_config.heartbeat_interval = std::chrono::hours(1);
   const auto silent_leader = Campaign(standby_config, {}, {}).value();
-  EXPECT_GT(BecomeLeader("coordinator-0")->epoch(), silent_leader->epoch());
+  EXPECT_GT(BecomeLeader("coordinator-0")->GetEpoch(), silent_leader->GetEpoch());
   EXPECT_FALSE(CommitAndWait(*silent_leader, {}).ok());
 }
 
@@ -135,9 +135,9 @@ TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
 TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
   const auto session = BecomeLeader("coordinator-0");
   for (const std::string& name : members_) {
-    ASSERT_TRUE(cluster_.processes().SignalNode(name, SIGSTOP).ok());
+    ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGSTOP).ok());
     EXPECT_EQ(CommitAndWait(*session, {Mutation::Put(name, "value")}), absl::OkStatus());
-    ASSERT_TRUE(cluster_.processes().SignalNode(name, SIGCONT).ok());
+    ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGCONT).ok());
   }
   EXPECT_EQ(ReadCell().size(), members_.size());
 }
@@ -153,7 +153,7 @@ TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
 
 TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
   const std::string address =
-      cluster_.directory().GetNodes(Role::kMetadata)[0].etcd_client_address();
+      cluster_.GetDirectory().GetNodes(Role::kMetadata)[0].etcd_client_address();
   for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
                           Role::kGateway, Role::kStore, Role::kOperator}) {
     const EtcdClient client(IssueContext(role).CreateChannel(address, Role::kMetadata));

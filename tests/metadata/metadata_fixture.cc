@@ -11,7 +11,7 @@ TlsContext MetadataFixture::IssueContext(Role role) const {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster_.GetScratchDirectory() / (stem + "-authority.pem"));
   files.set_identity(cluster_.GetScratchDirectory() / (stem + "-identity.pem"));
-  EXPECT_TRUE(cluster_.directory().IssueIdentity({role, "test"}, files).ok());
+  EXPECT_TRUE(cluster_.GetDirectory().IssueIdentity({role, "test"}, files).ok());
   return TlsContext::Load(files).value();
 }
 
@@ -19,7 +19,7 @@ CampaignConfig MetadataFixture::MakeConfig(const std::string& node_name) const {
   CampaignConfig config{.cell_name = "main", .node_name = node_name};
   config.commit_timeout = std::chrono::seconds(90);
   const TlsContext tls = IssueContext(Role::kCoordinator);
-  for (const v1::NodeDescription& member : cluster_.directory().GetNodes(Role::kMetadata)) {
+  for (const v1::NodeDescription& member : cluster_.GetDirectory().GetNodes(Role::kMetadata)) {
     config.member_channels.push_back(
         tls.CreateChannel(member.etcd_client_address(), Role::kMetadata));
   }
@@ -37,44 +37,44 @@ void MetadataFixture::WriteRecord(const std::string& key) const {
 }
 
 void MetadataFixture::KillMembers(const std::vector<std::string>& names) const {
-  test::ThrowIfError(cluster_.processes().KillNodes(names));
+  test::ThrowIfError(cluster_.GetProcesses().KillNodes(names));
 }
 
 void MetadataFixture::StartMembers(const std::vector<std::string>& names) const {
-  test::ThrowIfError(cluster_.processes().StartNodes(names));
+  test::ThrowIfError(cluster_.GetProcesses().StartNodes(names));
 }
 
 void MetadataFixture::WaitUntilServing(const std::vector<std::string>& names) const {
   for (const std::string& name : names) {
-    test::ThrowIfError(cluster_.client().WaitUntilServing(
-        {cluster_.directory().FindNode(name).value()}, deployment::kDefaultStartTimeout));
+    test::ThrowIfError(cluster_.GetClient().WaitUntilServing(
+        {cluster_.GetDirectory().FindNode(name).value()}, deployment::kDefaultStartTimeout));
   }
 }
 
 void MetadataFixture::WaitForDetail(const std::string& name, const std::string& text) const {
   std::string detail;
   EXPECT_TRUE(test::WaitUntil([&] {
-    const v1::NodeDescription node = cluster_.directory().FindNode(name).value();
-    detail = cluster_.client().GetNodeReports({node})[0].status.detail();
+    const v1::NodeDescription node = cluster_.GetDirectory().FindNode(name).value();
+    detail = cluster_.GetClient().GetNodeReports({node})[0].status.detail();
     return detail.find(text) != std::string::npos;
   })) << detail;
 }
 
 void MetadataFixture::EraseDisk(const std::string& name) const {
-  std::filesystem::remove_all(cluster_.directory().GetDataDirectory(name));
+  std::filesystem::remove_all(cluster_.GetDirectory().GetDataDirectory(name));
 }
 
 void MetadataFixture::SaveDisk(const std::string& name) const {
   const std::filesystem::path copy = cluster_.GetScratchDirectory() / name;
   std::filesystem::remove_all(copy);
-  std::filesystem::copy(cluster_.directory().GetDataDirectory(name), copy,
+  std::filesystem::copy(cluster_.GetDirectory().GetDataDirectory(name), copy,
                         std::filesystem::copy_options::recursive);
 }
 
 void MetadataFixture::RestoreDisk(const std::string& name) const {
   EraseDisk(name);
   std::filesystem::rename(cluster_.GetScratchDirectory() / name,
-                          cluster_.directory().GetDataDirectory(name));
+                          cluster_.GetDirectory().GetDataDirectory(name));
 }
 
 absl::Status CommitAndWait(CellSession& session, std::vector<Mutation> mutations) {

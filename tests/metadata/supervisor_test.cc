@@ -28,9 +28,9 @@ class SupervisorTest : public MetadataFixture {
   void WriteToTwoMembersAndCrash() const {
     WriteRecord("base");
     KillMembers({"metadata-2"});
-    ASSERT_TRUE(cluster_.processes().SignalNode("metadata-1", SIGSTOP).ok());
+    ASSERT_TRUE(cluster_.GetProcesses().SignalNode("metadata-1", SIGSTOP).ok());
     SaveDisk("metadata-1");
-    ASSERT_TRUE(cluster_.processes().SignalNode("metadata-1", SIGCONT).ok());
+    ASSERT_TRUE(cluster_.GetProcesses().SignalNode("metadata-1", SIGCONT).ok());
     CampaignConfig config = MakeConfig("coordinator-0");
     // With no later write, the log does not yet record this one as committed.
     config.heartbeat_interval = std::chrono::hours(1);
@@ -70,10 +70,10 @@ TEST_F(SupervisorTest, EachMemberRejoinsWithAnEmptyDisk) {
 }
 
 TEST_F(SupervisorTest, KillingTheSupervisorKillsEtcd) {
-  const v1::NodeDescription node = cluster_.directory().FindNode("metadata-0").value();
+  const v1::NodeDescription node = cluster_.GetDirectory().FindNode("metadata-0").value();
   const EtcdClient client(MakeConfig("reader").member_channels[0]);
   ASSERT_TRUE(client.GetStatus().ok());
-  ASSERT_EQ(kill(cluster_.client().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
+  ASSERT_EQ(kill(cluster_.GetClient().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
   EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(client.GetStatus().status()); }));
 }
 
@@ -91,7 +91,7 @@ TEST_F(SupervisorTest, KeepsAConfirmedWriteWhenADiskIsEmptied) {
 
 TEST_F(SupervisorTest, ReplacesADamagedDatabaseUnderAnIntactLog) {
   WriteToTwoMembersAndCrash();
-  std::ofstream(cluster_.directory().GetDataDirectory("metadata-0") / "etcd/member/snap/db")
+  std::ofstream(cluster_.GetDirectory().GetDataDirectory("metadata-0") / "etcd/member/snap/db")
       << std::string(1 << 16, 'x');
   RestartMembers();
   ExpectRecordsOnEveryMember();
@@ -103,7 +103,7 @@ TEST_F(SupervisorTest, RecoversWhenOneOfTwoVotersIsEmptiedDuringARejoin) {
   // These are the first steps of member 2's rejoin.
   const EtcdClient client(MakeConfig("reader").member_channels[0]);
   const std::string peer_url =
-      "https://" + cluster_.directory().FindNode("metadata-2")->etcd_peer_address();
+      "https://" + cluster_.GetDirectory().FindNode("metadata-2")->etcd_peer_address();
   ASSERT_TRUE(test::WaitUntil([&] {
     const auto list = client.ListMembers().value_or(etcd::MemberListResponse());
     for (const etcd::Member& member : list.members()) {
@@ -132,17 +132,17 @@ TEST_F(SupervisorTest, TwoEmptyDisksNeedTheOverrideWhichKeepsTheLastWrite) {
   EraseDisk("metadata-2");
   StartMembers(members_);
   WaitForDetail("metadata-0", "only 1 of 3 voters");
-  EXPECT_EQ(cluster_.client().ForceMetadataRecovery().value(), "metadata-0");
+  EXPECT_EQ(cluster_.GetClient().ForceMetadataRecovery().value(), "metadata-0");
   WaitUntilServing(members_);
   ExpectRecordsOnEveryMember();
-  EXPECT_TRUE(HasErrorCode(cluster_.client().ForceMetadataRecovery().status(),
+  EXPECT_TRUE(HasErrorCode(cluster_.GetClient().ForceMetadataRecovery().status(),
                            ErrorCode::kFailedPrecondition));
 }
 
 TEST_F(SupervisorTest, SoleVoterRefusesWritesUntilASecondMemberJoins) {
   WriteToTwoMembersAndCrash();
   StartMembers({"metadata-0"});
-  ASSERT_TRUE(cluster_.client().ForceMetadataRecovery().ok());
+  ASSERT_TRUE(cluster_.GetClient().ForceMetadataRecovery().ok());
   WaitForDetail("metadata-0", "second metadata node");
   CellStorage storage(MakeConfig("writer"));
   EXPECT_THAT(storage.Advance(storage.ReadLeaderRecord().value(), "next", {}, {}).ToString(),

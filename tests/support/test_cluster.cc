@@ -17,7 +17,7 @@ using deployment::LocalCluster;
 constexpr size_t kPrintedLogLineCount = 25;
 
 void PrintLogs(const deployment::ClusterDirectory& directory) {
-  for (const v1::NodeDescription& node : directory.nodes()) {
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
     const std::string tail = deployment::ReadLogTail(directory, node.name(), kPrintedLogLineCount);
     if (!tail.empty()) std::cerr << "--- " << node.name() << "\n" << tail << "\n";
   }
@@ -25,10 +25,10 @@ void PrintLogs(const deployment::ClusterDirectory& directory) {
 
 absl::Status StartRoles(const LocalCluster& cluster, StartedRoles roles) {
   if (roles == StartedRoles::kAll) return cluster.StartAllNodes();
-  for (const v1::NodeDescription& node : cluster.directory().GetNodes(Role::kMetadata)) {
+  for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes(Role::kMetadata)) {
     KL_RETURN_IF_ERROR(cluster.StartNodes({node.name()}));
   }
-  return cluster.client().CreateMetadataCluster(deployment::kDefaultStartTimeout);
+  return cluster.GetClient().CreateMetadataCluster(deployment::kDefaultStartTimeout);
 }
 
 }  // namespace
@@ -51,22 +51,23 @@ TestCluster::TestCluster(deployment::LocalClusterOptions options, StartedRoles r
   const absl::Status status = StartRoles(*cluster_, roles);
   if (!status.ok()) {
     cluster_->KillAllNodes().IgnoreError();
-    PrintLogs(directory());
+    PrintLogs(GetDirectory());
   }
   ThrowIfError(status);
 }
 
 TestCluster::~TestCluster() {
   // The test may have added nodes to the topology.
-  const auto current = LocalCluster::Open(directory().path());
+  const auto current = LocalCluster::Open(GetDirectory().GetPath());
   const LocalCluster& cluster = current.ok() ? **current : *cluster_;
   EXPECT_EQ(cluster.KillAllNodes(), absl::OkStatus());
-  if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) PrintLogs(cluster.directory());
+  if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0)
+    PrintLogs(cluster.GetDirectory());
 }
 
 std::filesystem::path TestCluster::CreateTenant(const std::string& name) const {
   std::filesystem::path home = root_.GetPath() / "homes" / name;
-  ThrowIfError(deployment::CreateTenant(client(), name, home).status());
+  ThrowIfError(deployment::CreateTenant(GetClient(), name, home).status());
   return home;
 }
 
@@ -74,7 +75,7 @@ std::string TestCluster::WaitForLeader(Role role) const {
   std::string name;
   const bool has_leader = WaitUntil([&] {
     for (const deployment::NodeReport& report :
-         client().GetNodeReports(directory().GetNodes(role))) {
+         GetClient().GetNodeReports(GetDirectory().GetNodes(role))) {
       if (report.status.leader()) name = report.description.name();
     }
     return !name.empty();

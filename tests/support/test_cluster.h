@@ -27,9 +27,9 @@ class TestCluster {
   ~TestCluster();
 
   // For killing, pausing and restarting nodes.
-  const deployment::LocalCluster& processes() const { return *cluster_; }
-  const deployment::ClusterClient& client() const { return cluster_->client(); }
-  const deployment::ClusterDirectory& directory() const { return cluster_->directory(); }
+  const deployment::LocalCluster& GetProcesses() const { return *cluster_; }
+  const deployment::ClusterClient& GetClient() const { return cluster_->GetClient(); }
+  const deployment::ClusterDirectory& GetDirectory() const { return cluster_->GetDirectory(); }
 
   // A directory for the test's own files. It is outside the cluster directory.
   const std::filesystem::path& GetScratchDirectory() const { return root_.GetPath(); }

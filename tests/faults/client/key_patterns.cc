@@ -95,8 +95,8 @@ std::unique_ptr<store::StoreClient> OpenStores(const fs::path& cluster_directory
   const auto cluster = RequireValue(deployment::ClusterClient::Open(cluster_directory));
   // Stores accept only the servers' certificates.
   const fs::path node_directory =
-      cluster->directory()
-          .GetConfigPath(cluster->directory().GetNodes(Role::kGateway).front().name())
+      cluster->GetDirectory()
+          .GetConfigPath(cluster->GetDirectory().GetNodes(Role::kGateway).front().name())
           .parent_path();
   v1::TlsFiles files;
   files.set_authority_certificate(node_directory / "authority.pem");

@@ -94,7 +94,7 @@ TEST_F(SessionBenchmark, Failover) {
                MeasureSeconds([&] { session = BecomeLeader("coordinator-0"); }));
     for (const int signal_number : {SIGSTOP, SIGKILL}) {
       const std::string leader = cluster_.WaitForLeader(Role::kMetadata);
-      test::ThrowIfError(cluster_.processes().SignalNode(leader, signal_number));
+      test::ThrowIfError(cluster_.GetProcesses().SignalNode(leader, signal_number));
       fmt::print("commit after signal {} to the etcd leader: {:.2f} s\n", signal_number,
                  MeasureSeconds([&] { test::ThrowIfError(CommitAndWait(*session, {})); }));
       KillMembers({leader});

@@ -75,6 +75,10 @@ CommandResult DescribeUpload(const client::KeyReport& report) {
   output.json["uploaded_bytes"] = report.uploaded_byte_count;
   output.text.insert(0, fmt::format("Uploaded {} keys in {}. ", report.uploaded_key_count,
                                     FormatByteSize(report.uploaded_byte_count)));
+  output.json["skipped_circuit_errors"] = report.skipped_circuit_errors;
+  for (const std::string& error : report.skipped_circuit_errors) {
+    output.text += fmt::format("No keys for {}\n", error);
+  }
   return output;
 }
 

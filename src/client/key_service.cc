@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "client/key_generator.h"
 #include "client/parallel.h"
@@ -48,14 +49,39 @@ std::vector<v1::KeySlice> RemoveCoveredSlices(const std::vector<v1::KeySlice>& s
   return remaining;
 }
 
+// Whether the tenant's generation has other parameters, under which `circuit` compiles.
+bool NeedsCurrentParameters(const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
+                            const compiler::Circuit& circuit) {
+  const auto current = ckks::Parameters::FromProto(tenant.manifest().parameters());
+  return current.ok() && !(*current == parameters) && compiler::Compile(circuit, *current).ok();
+}
+
+// Removes the circuits that do not compile under `parameters`, and returns their errors.
+absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
+    const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
+    std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
+    const absl::Status status = compiler::Compile(circuit, parameters).status();
+    if (status.ok()) {
+      circuits.push_back(std::move(circuit));
+      continue;
+    }
+    if (NeedsCurrentParameters(tenant, parameters, circuit)) return status;
+    errors.emplace_back(status.message());
+  }
+  return errors;
+}
+
 }  // namespace
 
 absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameters,
                                                const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters));
-  KL_ASSIGN_OR_RETURN(
-      const std::vector<v1::KeySlice> slices,
-      options.slices ? RemoveCoveredSlices(*options.slices, {}) : SelectKeys(parameters));
+  KL_ASSIGN_OR_RETURN(const KeySelection selection,
+                      options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
+                                     : SelectKeys(parameters));
+  const std::vector<v1::KeySlice>& slices = selection.slices;
   // Whatever compromised the current secret may have compromised a pending one too.
   for (bool allow_resume = !options.immediate;; allow_resume = false) {
     KL_ASSIGN_OR_RETURN(
@@ -70,6 +96,7 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
     KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
                         MakeKeyFactory(identity, parameters, secret.seed, slices));
     absl::StatusOr<KeyReport> report = Install(identity, parameters, slices, make_key, options);
+    if (report.ok()) report->skipped_circuit_errors = selection.skipped_circuit_errors;
     // The service refuses a secret whose abandoned upload it has collected.
     if (!secret.is_resumed || !HasErrorCode(report.status(), ErrorCode::kGenerationConflict)) {
       return report;
@@ -81,14 +108,21 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   const std::vector<v1::KeySlice> existing_keys = compiler::GetManifestKeys(manifest);
-  KL_ASSIGN_OR_RETURN(const std::vector<v1::KeySlice> slices,
-                      options.slices ? RemoveCoveredSlices(*options.slices, existing_keys)
-                                     : SelectKeys(parameters, existing_keys));
-  if (slices.empty()) return KeyReport{.manifest = manifest};
+  KL_ASSIGN_OR_RETURN(const KeySelection selection,
+                      options.slices
+                          ? KeySelection{RemoveCoveredSlices(*options.slices, existing_keys)}
+                          : SelectKeys(parameters, existing_keys));
+  const std::vector<v1::KeySlice>& slices = selection.slices;
+  if (slices.empty())
+    return KeyReport{.manifest = manifest,
+                     .skipped_circuit_errors = selection.skipped_circuit_errors};
   KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadGeneration(manifest.identity()));
   KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
                       MakeKeyFactory(manifest.identity(), parameters, seed, slices));
-  return Install(manifest.identity(), parameters, slices, make_key, {.progress = options.progress});
+  KL_ASSIGN_OR_RETURN(KeyReport report, Install(manifest.identity(), parameters, slices, make_key,
+                                                {.progress = options.progress}));
+  report.skipped_circuit_errors = selection.skipped_circuit_errors;
+  return report;
 }
 
 absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
@@ -99,9 +133,8 @@ absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
                                QuoteText(tenant.tenant())));
 }
 
-absl::StatusOr<std::vector<v1::KeySlice>> KeyService::SelectKeys(
-    const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys,
-    compiler::Objective objective) const {
+absl::StatusOr<KeySelection> KeyService::SelectKeys(
+    const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys) const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   std::vector<compiler::Circuit> circuits;
   for (const std::string& name : tenant.circuit_names()) {
@@ -110,7 +143,16 @@ absl::StatusOr<std::vector<v1::KeySlice>> KeyService::SelectKeys(
     KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
     KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
   }
-  return compiler::SelectKeys(circuits, parameters, existing_keys, objective);
+  KeySelection selection;
+  auto slices = compiler::SelectKeys(circuits, parameters, existing_keys);
+  if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
+    KL_ASSIGN_OR_RETURN(selection.skipped_circuit_errors,
+                        RemoveInvalidCircuits(tenant, parameters, circuits));
+    if (circuits.empty() && !tenant.has_manifest()) return slices.status();
+    slices = compiler::SelectKeys(circuits, parameters, existing_keys);
+  }
+  KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
+  return selection;
 }
 
 absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(

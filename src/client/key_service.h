@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -29,6 +30,14 @@ struct KeyReport {
   // Without the keys that an interrupted upload had already stored.
   size_t uploaded_key_count = 0;
   uint64_t uploaded_byte_count = 0;
+  // As in KeySelection.
+  std::vector<std::string> skipped_circuit_errors;
+};
+
+struct KeySelection {
+  std::vector<v1::KeySlice> slices;
+  // Why each circuit that got no keys does not compile.
+  std::vector<std::string> skipped_circuit_errors;
 };
 
 // Returns a checked key. Called from several threads.
@@ -53,10 +62,11 @@ class KeyService {
 
   // Fails with MISSING_KEY before the first generation.
   absl::StatusOr<v1::Manifest> GetManifest() const;
-  // The keys that the registered circuits need besides `existing_keys`.
-  absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
-      const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys = {},
-      compiler::Objective objective = compiler::Objective::kKeyAware) const;
+  // The keys that the registered circuits need besides `existing_keys`. Skips a circuit that does
+  // not compile, so that it cannot block the others or a key rotation. Fails with INVALID_CIRCUIT
+  // if the current parameters serve such a circuit, or if a first generation would serve none.
+  absl::StatusOr<KeySelection> SelectKeys(const ckks::Parameters& parameters,
+                                          std::span<const v1::KeySlice> existing_keys = {}) const;
 
   // The steps of Generate and Extend, for keys from another source. The identity lacks its
   // `secret_key_id`. Install extends the generation of `identity` if that is the current one.

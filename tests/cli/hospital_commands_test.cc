@@ -72,6 +72,19 @@ TEST_F(HospitalCommandTest, BatchIsOneJobAndBelongsToItsGeneration) {
   ExpectScores(summary);
 }
 
+TEST_F(HospitalCommandTest, CircuitThatDoesNotCompileBlocksNoOtherKeys) {
+  WriteText("long.json", R"({"name": "long", "nodes": [], "outputs": ["x"],
+      "inputs": [{"name": "x", "length": 5000, "min": 0, "max": 1}]})");
+  EXPECT_EQ(RunJson("circuit register long.json")["ready"], false);
+  EXPECT_THAT(RunText("keys extend"), HasSubstr("No keys for circuit \"long\""));
+  EXPECT_EQ(
+      RunJson("keys generate --parameters small --immediate")["skipped_circuit_errors"].size(), 1);
+  ExpectScores(RunJson("run score --input x=in.csv --id-column id --output out.csv"));
+
+  EXPECT_TRUE(RunJson("keys generate --parameters medium")["skipped_circuit_errors"].empty());
+  ExpectFailure("keys generate --parameters small", "INVALID_CIRCUIT", "medium would do");
+}
+
 TEST_F(HospitalCommandTest, InvalidInputWritesNothingAndSubmitsNothing) {
   WriteText("range.csv", "a,b\n1,2\n1,11\n");
   WriteText("text.csv", "a,b\n1,two\n");

@@ -85,16 +85,16 @@ absl::StatusOr<std::vector<v1::KeySlice>> ListRequiredSealKeys(Client& client,
   if (extend) {
     KL_ASSIGN_OR_RETURN(manifest, GetExtendedManifest(client, parameters));
   }
-  KL_ASSIGN_OR_RETURN(std::vector<v1::KeySlice> slices,
+  KL_ASSIGN_OR_RETURN(KeySelection selection,
                       client.keys().SelectKeys(parameters, compiler::GetManifestKeys(manifest)));
-  for (const v1::KeySlice& slice : slices) {
+  for (const v1::KeySlice& slice : selection.slices) {
     if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
     return MakeError(ErrorCode::kMissingKey,
                      fmt::format("a registered circuit switches to target {}, but SEAL cannot "
                                  "generate switch keys; register it again without switch_key",
                                  QuoteText(slice.target())));
   }
-  return slices;
+  return std::move(selection.slices);
 }
 
 absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Parameters& parameters,

@@ -51,6 +51,17 @@ TEST_F(CommandTest, BenchReplaysATraceWithFaultsAndANewGeneration) {
   EXPECT_EQ(report["events"].size(), 4);
 }
 
+TEST_F(CommandTest, BenchReplayCreatesTheTargetsOfSwitchKey) {
+  WriteText("archive.json", R"({"name": "archive", "outputs": ["y"],
+      "inputs": [{"name": "x", "length": 3, "min": 0, "max": 1}],
+      "nodes": [{"name": "y", "op": "switch_key", "inputs": ["x"], "target": "vault"}]})");
+  WriteText("trace.csv",
+            "arrival_s,tenant,circuit,record_count,event\n"
+            "0,a,archive,2,job\n0.1,a,,,rotate_keys\n0.5,a,archive,2,job\n");
+  ExpectAllVerified(RunJson(
+      "bench replay trace.csv --circuits . --workers 1 --key-budget 8MB --parameters model-256"));
+}
+
 TEST_F(CommandTest, BenchRefusesInvalidArgumentsBeforeStartingACluster) {
   ExpectFailure("bench run --scenario absent", "NOT_FOUND", "scarce");
   ExpectFailure("bench run --policy random", "INVALID_ARGUMENT", "bounded-hash");

@@ -276,7 +276,9 @@ std::string SuggestParameters(PreparedCircuit& prepared, const ckks::Parameters&
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
                                  const CompileOptions& options) {
-  PreparedCircuit prepared{circuit, FoldCircuit(circuit), WorkBudget(options.max_work_units)};
+  // With available keys, SelectSchedule searches twice.
+  const WorkBudget budget(options.max_work_units * (options.available_keys ? 2 : 1));
+  PreparedCircuit prepared{circuit, FoldCircuit(circuit), budget};
   Compilation compilation(prepared, parameters, options);
   absl::StatusOr<v1::Plan> plan = compilation.Run();
   if (plan.ok()) return plan;

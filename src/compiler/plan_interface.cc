@@ -15,6 +15,8 @@ constexpr uint64_t kTargetPartBytes = 8'000'000;
 constexpr uint64_t kMaxChunkBytes = 120'000'000;
 // Where `max_error` allows, the grid is at least this many times the bound on the noise.
 constexpr double kGridToNoiseRatio = 8;
+// Keeps the grid positive. No scale is large enough for less noise.
+constexpr double kMinNoise = 1e-100;
 
 template <typename Port>
 void DescribeValue(const CircuitNode& node, const v1::Plan& plan, uint32_t value_index,
@@ -115,7 +117,7 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
 std::optional<double> SelectRoundingGrid(const ErrorBound& error, double max_error) {
   const double total = error.GetTotal();
   if (!(total < max_error)) return std::nullopt;
-  const double noise = std::max(total - error.parts[kApproximation], 1e-20);
+  const double noise = std::max(total - error.parts[kApproximation], kMinNoise);
   const double limit = 1.999 * (max_error - total);
   const double power = std::pow(10.0, std::min(std::ceil(std::log10(kGridToNoiseRatio * noise)),
                                                std::floor(std::log10(limit))));

@@ -208,6 +208,12 @@ TEST(Refusal, NamesTheNodeTheLimitAndAParameterSetThatWouldDo) {
   ExpectRefusal(MakeChain(2, 0, 1e20, {square}), "full", {"node \"n0\"", "narrow"});
 }
 
+TEST(Precision, MaxErrorMayBeAsSmallAsTheValues) {
+  const Circuit circuit =
+      MakeChain(2, 0, 1e-9, {MakePolynomial({0, 0, 1})}, {{"max_error", 1e-22}});
+  EXPECT_LE(Compile(circuit, GetParameters("small")).value().outputs(0).error_bound(), 1e-22);
+}
+
 // Wherever the budget ends, the outcome is a valid plan or this refusal.
 TEST(Refusal, WorkAboveTheLimit) {
   const Circuit circuit = MakeChain(16, -1, 1, {MakeDenseNode(16, 16, 4), MakeNode("sigmoid")});

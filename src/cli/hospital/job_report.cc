@@ -15,7 +15,7 @@ namespace {
 double ToSeconds(uint64_t microseconds) { return microseconds * 1e-6; }
 
 double GetElapsedSeconds(const v1::JobRecord& job) {
-  return (std::max(job.finished_unix_ms(), job.accepted_unix_ms()) - job.accepted_unix_ms()) * 1e-3;
+  return (std::max(job.finished_unix_ms(), job.accepted_unix_ms()) - job.accepted_unix_ms()) / 1e3;
 }
 
 Json DescribeError(const v1::Error& error) {

@@ -35,8 +35,14 @@ broken-builds: build-tests
 lint: build-tests
 	scripts/lint.sh $(BUILD_DIRECTORY)
 
+# See docs/development.md.
+sanitize:
+	scripts/install_dependencies.sh test
+	JOBS=$(JOBS) scripts/sanitize.sh address $(BUILD_DIRECTORY)-address
+	JOBS=$(JOBS) scripts/sanitize.sh thread $(BUILD_DIRECTORY)-thread
+
 package: all
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) dist
+	rm -rf $(BUILD_DIRECTORY) $(BUILD_DIRECTORY)-address $(BUILD_DIRECTORY)-thread dist

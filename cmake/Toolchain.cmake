@@ -25,7 +25,21 @@ if(MOLD_PROGRAM)
 endif()
 
 if(KEYLEASE_SANITIZER)
+  # Instrumented code is slow to optimize, and inlining hides frames from a report.
+  set(CMAKE_CXX_FLAGS_RELEASE "-Og -DNDEBUG")
   add_compile_options(-fsanitize=${KEYLEASE_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${KEYLEASE_SANITIZER})
+endif()
+
+# GCC's shared UndefinedBehaviorSanitizer runtime ignores log_path next to AddressSanitizer's.
+if(KEYLEASE_SANITIZER MATCHES address AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_link_options(-static-libasan -static-libubsan)
+endif()
+
+# Every program links this library first, although it uses none of its symbols directly.
+if(KEYLEASE_SANITIZER STREQUAL thread)
+  add_library(keylease_library_annotations SHARED tests/sanitizers/library_annotations.cc)
+  target_link_options(keylease_library_annotations INTERFACE LINKER:--no-as-needed)
+  link_libraries(keylease_library_annotations)
 endif()

@@ -4,7 +4,10 @@ find_package(CLI11 REQUIRED)
 # The server never links keylease_client, the only code that handles a secret key.
 keylease_add_library(daemon keylease_coordinator keylease_deployment keylease_gateway keylease_metadata
   keylease_store keylease_worker civetweb::civetweb-cpp)
-find_library(JEMALLOC_LIBRARY libjemalloc.so.2 REQUIRED)
+# A sanitizer brings its own allocator, so its build has an empty path.
+if(NOT KEYLEASE_SANITIZER)
+  find_library(JEMALLOC_LIBRARY libjemalloc.so.2 REQUIRED)
+endif()
 target_compile_definitions(keylease_daemon PRIVATE KEYLEASE_JEMALLOC_PATH="${JEMALLOC_LIBRARY}")
 
 add_executable(keyleased main.cc)

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
+#include "common/await.h"
 #include "common/node.h"
 #include "common/status.h"
 #include "keylease/v1/node.grpc.pb.h"
@@ -64,6 +67,32 @@ TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
   files.set_identity(other_authority.IssueFiles(Role::kOperator, "root").identity());
   const auto status = GetStatus(TlsContext::Load(files).value(), Role::kStore);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+}
+
+bool HasCallbackThread() {
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(thread.path() / "comm") >> name;
+    if (name == "nexting_thread") return true;
+  }
+  return false;
+}
+
+// gRPC aborts at random if it frees the queue in a callback, so this checks that it never frees it.
+TEST(CallbackQueueTest, OutlivesTheLastChannel) {
+  const test::TestAuthority authority;
+  const TlsContext tls = authority.IssueContext(Role::kOperator, "root");
+  {
+    const auto stub =
+        v1::NodeService::NewStub(tls.CreateChannel(test::PickLoopbackAddress(), Role::kStore));
+    grpc::ClientContext context;
+    SetTimeout(context, std::chrono::seconds(1));
+    const v1::GetNodeStatusRequest request;
+    v1::NodeStatus response;
+    AwaitResult<grpc::Status>(
+        [&](auto done) { stub->async()->GetNodeStatus(&context, &request, &response, done); });
+  }
+  EXPECT_TRUE(HasCallbackThread());
 }
 
 TEST(GrpcStatusTest, KeepsCodeMessageAndRetryHint) {

@@ -4,7 +4,8 @@ add_subdirectory(client)
 # Preloaded into a node, so it must not need a sanitizer's runtime.
 add_library(keylease_clock_skew MODULE clock_skew.cc)
 set_target_properties(keylease_clock_skew PROPERTIES
-  COMPILE_OPTIONS "" LINK_OPTIONS "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  COMPILE_OPTIONS "" LINK_OPTIONS "" LINK_LIBRARIES ""
+  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 keylease_set_target_options(keylease_clock_skew)
 
 add_custom_target(fault_check_programs)

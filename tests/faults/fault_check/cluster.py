@@ -86,7 +86,6 @@ class Cluster:
         if clock_skew_s != 0:
             environment["LD_PRELOAD"] = str(self.programs / "libkeylease_clock_skew.so")
             environment["KEYLEASE_CLOCK_SKEW_S"] = str(clock_skew_s)
-            environment["ASAN_OPTIONS"] = "verify_asan_link_order=0"
         command = [
             *self.network.get_command_prefix(name),
             *(str(self.programs / "keyleased"), get_role(name)),

@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Builds everything with sanitizers and runs the C++ suites. A report from any process, such as a
+# node of a live cluster, fails the run even if every test passes.
+# Usage: sanitize.sh address|thread [BUILD_DIRECTORY [CTEST_ARGUMENT...]]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+case ${1:-} in
+  address) sanitizers=address,undefined ;;
+  thread) sanitizers=thread ;;
+  *)
+    echo "usage: $0 address|thread [BUILD_DIRECTORY [CTEST_ARGUMENT...]]" >&2
+    exit 2
+    ;;
+esac
+build_directory=${2:-build-$1}
+
+cmake -S . -B "$build_directory" -G Ninja -DKEYLEASE_BUILD_TESTS=ON \
+  -DKEYLEASE_SANITIZER="$sanitizers"
+cmake --build "$build_directory" --parallel "${JOBS:-$(scripts/count_build_jobs.sh)}"
+
+report_directory=$(realpath "$build_directory")/sanitizer-reports
+rm -rf "$report_directory"
+mkdir "$report_directory"
+# Each process that has something to report creates report.PROGRAM.PID.
+log_options="log_path='$report_directory/report':log_exe_name=1"
+export ASAN_OPTIONS="$log_options:handle_abort=1:detect_stack_use_after_return=1"
+export UBSAN_OPTIONS="$log_options:print_stacktrace=1"
+# A suppression cannot match an earlier access whose stack has left the thread's history.
+export TSAN_OPTIONS="$log_options:history_size=5"
+TSAN_OPTIONS+=":suppressions='$PWD/tests/sanitizers/thread_suppressions.txt'"
+
+exit_code=0
+ctest --test-dir "$build_directory" --output-on-failure --no-tests=error \
+  --parallel $((($(nproc) + 3) / 4)) "${@:3}" || exit_code=$?
+
+shopt -s nullglob
+reports=("$report_directory"/*)
+if ((${#reports[@]} > 0)); then
+  head --verbose --lines=100 "${reports[@]}" >&2
+  echo "${#reports[@]} processes wrote a sanitizer report to $report_directory" >&2
+  exit 1
+fi
+exit "$exit_code"

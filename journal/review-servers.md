@@ -20,6 +20,8 @@ No path was found to a wrong answer, to a broken P3 or P4, or to another tenant'
 | A job that was cancelled, deleted or expired in the batch of events in which it succeeded recorded no result and no losing attempt | Its result objects were never deleted | None: the order cannot be forced from outside |
 | A generation floor without a command reset a worker's eviction policy | Wrong policy until the next command | None |
 
+With the fixes undone, each regression test above failed; the takeover test did not end within 70 s.
+
 Holding a charge until the response is sent needs a reactor of our own, whose `OnDone` gRPC does not
 run inline. Its CPU cost was not measured.
 

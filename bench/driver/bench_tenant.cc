@@ -84,10 +84,10 @@ absl::Status BenchTenant::GenerateKeys(client::ProgressCallback progress) const 
   KL_ASSIGN_OR_RETURN(options.slices, SelectKeyset(spec_));
   for (const v1::KeySlice& slice : *options.slices) {
     if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
-    const absl::Status status = client_->keys().AddTarget(slice.target());
+    const absl::Status status = client_->GetKeyService().AddTarget(slice.target());
     if (!HasErrorCode(status, ErrorCode::kAlreadyExists)) KL_RETURN_IF_ERROR(status);
   }
-  return client_->keys().Generate(spec_.parameters, options).status();
+  return client_->GetKeyService().Generate(spec_.parameters, options).status();
 }
 
 absl::Status BenchTenant::EncryptBatches() {

@@ -45,8 +45,8 @@ class BenchTenant {
                                                              TenantSpec spec);
   explicit BenchTenant(TenantSpec spec) : spec_(std::move(spec)) {}
 
-  const std::string& name() const { return name_; }
-  client::Client& client() const { return *client_; }
+  const std::string& GetName() const { return name_; }
+  client::Client& GetClient() const { return *client_; }
   size_t GetCircuitCount() const { return spec_.circuits->size(); }
 
   // Returns a batch of the newest generation whose batches are encrypted.

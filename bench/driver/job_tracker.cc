@@ -46,7 +46,7 @@ JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
 absl::Status JobTracker::Connect() {
   return client::RunInParallel(tenants_.size(), kConcurrentCallCount, [&](size_t index) {
     KL_ASSIGN_OR_RETURN(submitters_[index],
-                        client::Client::Open(tenants_[index]->client().home_directory()));
+                        client::Client::Open(tenants_[index]->GetClient().GetHomeDirectory()));
     return submitters_[index]->GetTenant().status();
   });
 }
@@ -82,7 +82,8 @@ void JobTracker::SendJob(JobHandle job) {
     job->sample.finish_s = clock_.GetSeconds();
     PickVerifier().Post([this, job, result = std::move(result)] { HandleOutcome(job, result); });
   };
-  submitters_[job->event.tenant_index]->jobs().SubmitAndWaitAsync(batch, std::move(callbacks));
+  submitters_[job->event.tenant_index]->GetJobService().SubmitAndWaitAsync(batch,
+                                                                           std::move(callbacks));
 }
 
 void JobTracker::HandleOutcome(JobHandle job, const absl::StatusOr<client::JobResult>& result) {
@@ -171,7 +172,7 @@ size_t JobTracker::CountLateJobs() const {
 }
 
 void JobTracker::Abort() {
-  for (const auto& submitter : submitters_) submitter->gateways().Shutdown();
+  for (const auto& submitter : submitters_) submitter->GetGatewayPool().Shutdown();
 }
 
 void JobTracker::Finish(RunRecord& record) {
@@ -182,7 +183,7 @@ void JobTracker::Finish(RunRecord& record) {
   deleter_ = {};
   DeleteJobs();
   for (const auto& submitter : submitters_) {
-    record.overloaded_count += submitter->gateways().GetOverloadedCount();
+    record.overloaded_count += submitter->GetGatewayPool().GetOverloadedCount();
   }
   const std::lock_guard lock(mutex_);
   record.jobs = std::move(closed_jobs_);
@@ -204,7 +205,8 @@ void JobTracker::DeleteJobs() {
   const absl::Status status =
       client::RunInParallel(deletions.size(), kConcurrentCallCount, [&](size_t index) {
         const absl::Status deletion =
-            tenants_[deletions[index].first]->client().jobs().Delete(deletions[index].second);
+            tenants_[deletions[index].first]->GetClient().GetJobService().Delete(
+                deletions[index].second);
         // The service has no record of a job that it refused.
         return HasErrorCode(deletion, ErrorCode::kNotFound) ? absl::OkStatus() : deletion;
       });

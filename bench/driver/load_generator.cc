@@ -111,7 +111,7 @@ class LoadRun {
     }
     const absl::Cleanup end_action = [this] { --active_count_; };
     BenchTenant& tenant = *tenants_[event.tenant_index];
-    record.target = tenant.name();
+    record.target = tenant.GetName();
     KL_RETURN_IF_ERROR(tenant.RotateKeys([&] {
       record.time_s = clock_.GetSeconds();
       SubmitInFlightJobs(event);

@@ -34,11 +34,12 @@ KeyReport GenerateKeys(Client& client, const ckks::Parameters& parameters,
                        Callbacks& callbacks) {
   client::KeyOptions options{.immediate = immediate, .progress = callbacks.MakeProgressCallback()};
   if (steps) options.slices = client::ListWholeKeys(parameters, *steps);
-  return callbacks.Unwrap(client.keys().Generate(parameters, options));
+  return callbacks.Unwrap(client.GetKeyService().Generate(parameters, options));
 }
 
 KeyReport ExtendKeys(Client& client, Callbacks& callbacks) {
-  return callbacks.Unwrap(client.keys().Extend({.progress = callbacks.MakeProgressCallback()}));
+  return callbacks.Unwrap(
+      client.GetKeyService().Extend({.progress = callbacks.MakeProgressCallback()}));
 }
 
 // SEAL takes step 0 for conjugation.
@@ -87,26 +88,27 @@ std::unique_ptr<Batch> Encrypt(Client& client, const BoundPlan& plan,
 }
 
 v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {
-  return callbacks.Unwrap(client.jobs().Submit(batch, callbacks.MakeProgressCallback()));
+  return callbacks.Unwrap(client.GetJobService().Submit(batch, callbacks.MakeProgressCallback()));
 }
 
 JobResult SubmitAndWait(Client& client, const Batch& batch, Callbacks& callbacks) {
   return callbacks.Unwrap(
-      client.jobs().SubmitAndWait(batch, {.progress = callbacks.MakeProgressCallback()}));
+      client.GetJobService().SubmitAndWait(batch, {.progress = callbacks.MakeProgressCallback()}));
 }
 
 JobResult Wait(Client& client, const std::string& job_id, std::optional<milliseconds> timeout,
                Callbacks& callbacks) {
-  return callbacks.Unwrap(client.jobs().Wait(job_id, {timeout, callbacks.MakeProgressCallback()}));
+  return callbacks.Unwrap(
+      client.GetJobService().Wait(job_id, {timeout, callbacks.MakeProgressCallback()}));
 }
 
 PendingJob StartJob(Client& client, const MemoryBatch& batch) {
   auto promise = std::make_shared<std::promise<absl::StatusOr<JobResult>>>();
   PendingJob job{promise->get_future()};
-  client.jobs().SubmitAndWaitAsync(batch,
-                                   {.on_finished = [promise](absl::StatusOr<JobResult> result) {
-                                     promise->set_value(std::move(result));
-                                   }});
+  client.GetJobService().SubmitAndWaitAsync(
+      batch, {.on_finished = [promise](absl::StatusOr<JobResult> result) {
+        promise->set_value(std::move(result));
+      }});
   return job;
 }
 
@@ -199,7 +201,7 @@ void BindClient(nb::module_& module) {
   nb::class_<Client>(module, "Client")
       .def_static("open", OpenClient, ReleaseGil())
       .def(
-          "close", [](Client& self) { self.gateways().Shutdown(); }, ReleaseGil())
+          "close", [](Client& self) { self.GetGatewayPool().Shutdown(); }, ReleaseGil())
       .def(
           "register_circuit",
           [](Client& self, Text json) { return Unwrap(self.RegisterCircuit(json)); }, ReleaseGil())
@@ -212,7 +214,8 @@ void BindClient(nb::module_& module) {
       .def("generate_keys", GenerateKeys, ReleaseGil())
       .def("extend_keys", ExtendKeys, ReleaseGil())
       .def(
-          "add_target", [](Client& self, Text name) { Unwrap(self.keys().AddTarget(name)); },
+          "add_target",
+          [](Client& self, Text name) { Unwrap(self.GetKeyService().AddTarget(name)); },
           ReleaseGil())
       .def("list_seal_steps", ListSealSteps, ReleaseGil())
       .def("import_seal_keys", ImportSealKeys)
@@ -225,20 +228,21 @@ void BindClient(nb::module_& module) {
       .def("decrypt", Decrypt)
       .def(
           "get_job_status",
-          [](Client& self, Text job_id) { return Unwrap(self.jobs().GetStatus(job_id)); },
+          [](Client& self, Text job_id) { return Unwrap(self.GetJobService().GetStatus(job_id)); },
           ReleaseGil())
       .def(
           "cancel_job",
-          [](Client& self, Text job_id) { return Unwrap(self.jobs().Cancel(job_id)); },
+          [](Client& self, Text job_id) { return Unwrap(self.GetJobService().Cancel(job_id)); },
           ReleaseGil())
       .def(
           "delete_jobs",
           [](Client& self, const std::vector<std::string>& job_ids) {
-            Unwrap(self.jobs().Delete(job_ids));
+            Unwrap(self.GetJobService().Delete(job_ids));
           },
           ReleaseGil())
       .def(
-          "list_jobs", [](Client& self) { return Unwrap(self.jobs().List()); }, ReleaseGil());
+          "list_jobs", [](Client& self) { return Unwrap(self.GetJobService().List()); },
+          ReleaseGil());
 }
 
 }  // namespace keylease::python

@@ -62,7 +62,7 @@ absl::StatusOr<PreparedBatch> PrepareBatch(const Session& session, const Encrypt
                           bound, prepared.inputs.GetSources(),
                           {.job_timeout_s = options.job_timeout_s, .progress = session.progress}));
   prepared.identifier_path =
-      GetIdentifierPath(session.client->home_directory(), prepared.batch->GetHeader().job_id());
+      GetIdentifierPath(session.client->GetHomeDirectory(), prepared.batch->GetHeader().job_id());
   KL_RETURN_IF_ERROR(prepared.inputs.SaveIdentifiers(prepared.identifier_path));
   return prepared;
 }
@@ -76,7 +76,7 @@ CommandResult RunCircuit(const EncryptOptions& options) {
                                                        : session.progress(progress);
   };
   const absl::StatusOr<client::JobResult> result =
-      session.client->jobs().SubmitAndWait(*prepared.batch, {.progress = report_wait});
+      session.client->GetJobService().SubmitAndWait(*prepared.batch, {.progress = report_wait});
   if (!result.ok()) {
     if (IsRetryable(result.status()) || !CheckInterruption().ok()) {
       return MakeError(GetErrorCode(result.status()),
@@ -113,7 +113,7 @@ CommandResult RunSubmit(const SubmitOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const auto batch, client::OpenBatchFile(options.path));
   KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
-                      session.client->jobs().Submit(*batch, session.progress));
+                      session.client->GetJobService().Submit(*batch, session.progress));
   return CommandOutput{.json = DescribeJob(job), .text = job.header().job_id() + "\n"};
 }
 

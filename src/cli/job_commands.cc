@@ -22,9 +22,9 @@ struct JobOptions : SessionOptions {
 absl::Status CheckSavedIdColumn(const Session& session, const JobOptions& options) {
   if (options.id_column.empty()) return absl::OkStatus();
   KL_RETURN_IF_ERROR(ValidateJobId(options.job_id));
-  KL_ASSIGN_OR_RETURN(
-      const auto identifiers,
-      IdentifierReader::Open(GetIdentifierPath(session.client->home_directory(), options.job_id)));
+  KL_ASSIGN_OR_RETURN(const auto identifiers,
+                      IdentifierReader::Open(
+                          GetIdentifierPath(session.client->GetHomeDirectory(), options.job_id)));
   if (identifiers && identifiers->GetColumnName() == options.id_column) return absl::OkStatus();
   return MakeError(ErrorCode::kNotFound,
                    fmt::format("no column {} was saved for job {} in this tenant directory; pass "
@@ -40,13 +40,15 @@ CommandResult RunResult(const JobOptions& options) {
   if (options.timeout_s >= 0) {
     wait.timeout = std::chrono::milliseconds(static_cast<int64_t>(options.timeout_s * 1000));
   }
-  KL_ASSIGN_OR_RETURN(const auto result, session.client->jobs().Wait(options.job_id, wait));
+  KL_ASSIGN_OR_RETURN(const auto result,
+                      session.client->GetJobService().Wait(options.job_id, wait));
   return WriteResultFile(session, result, path);
 }
 
 CommandResult RunStatus(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::JobRecord job, session.client->jobs().GetStatus(options.job_id));
+  KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
+                      session.client->GetJobService().GetStatus(options.job_id));
   if (job.tasks().empty()) return ExplainJob(job, nullptr);
   const absl::StatusOr<client::BoundPlan> bound = session.client->GetJobPlan(job.header());
   return ExplainJob(job, bound.ok() ? bound->plan.get() : nullptr);
@@ -54,7 +56,8 @@ CommandResult RunStatus(const JobOptions& options) {
 
 CommandResult RunCancel(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::JobRecord job, session.client->jobs().Cancel(options.job_id));
+  KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
+                      session.client->GetJobService().Cancel(options.job_id));
   const bool is_cancelled = job.state() == v1::JOB_STATE_CANCELLED;
   return CommandOutput{
       .json = DescribeJob(job),
@@ -64,9 +67,9 @@ CommandResult RunCancel(const JobOptions& options) {
 
 CommandResult RunDelete(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_RETURN_IF_ERROR(session.client->jobs().Delete({options.job_id}));
+  KL_RETURN_IF_ERROR(session.client->GetJobService().Delete({options.job_id}));
   const std::filesystem::path path =
-      GetIdentifierPath(session.client->home_directory(), options.job_id);
+      GetIdentifierPath(session.client->GetHomeDirectory(), options.job_id);
   std::error_code error;
   std::filesystem::remove(path, error);
   if (error) return MakeFileError("remove", path, error.value());
@@ -76,7 +79,8 @@ CommandResult RunDelete(const JobOptions& options) {
 
 CommandResult RunList(const SessionOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs, session.client->jobs().List());
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs,
+                      session.client->GetJobService().List());
   return ListJobs(jobs);
 }
 

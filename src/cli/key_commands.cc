@@ -86,22 +86,23 @@ CommandResult RunGenerate(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
-  KL_ASSIGN_OR_RETURN(const auto report, session.client->keys().Generate(parameters, key_options));
+  KL_ASSIGN_OR_RETURN(const auto report,
+                      session.client->GetKeyService().Generate(parameters, key_options));
   return DescribeUpload(report);
 }
 
 CommandResult RunExtend(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->keys().GetManifest());
+  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
-  KL_ASSIGN_OR_RETURN(const auto report, session.client->keys().Extend(key_options));
+  KL_ASSIGN_OR_RETURN(const auto report, session.client->GetKeyService().Extend(key_options));
   return DescribeUpload(report);
 }
 
 CommandResult RunAddTarget(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_RETURN_IF_ERROR(session.client->keys().AddTarget(options.target));
+  KL_RETURN_IF_ERROR(session.client->GetKeyService().AddTarget(options.target));
   return CommandOutput{
       .json = {{"target", options.target}},
       .text = fmt::format("Created the secret {}. After registering a circuit that switches to it, "
@@ -111,7 +112,7 @@ CommandResult RunAddTarget(const KeyOptions& options) {
 
 CommandResult RunStatus(const SessionOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->keys().GetManifest());
+  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
   return DescribeManifest(manifest);
 }
 

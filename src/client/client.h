@@ -2,7 +2,7 @@
 //
 //   KL_ASSIGN_OR_RETURN(const auto client, Client::Open(home_directory));
 //   KL_ASSIGN_OR_RETURN(const std::string name, client->RegisterCircuit(json));
-//   KL_RETURN_IF_ERROR(client->keys().Generate(parameters).status());
+//   KL_RETURN_IF_ERROR(client->GetKeyService().Generate(parameters).status());
 //   KL_ASSIGN_OR_RETURN(const BoundPlan plan, client->GetPlan(name));
 //   ResultRows rows;
 //   KL_RETURN_IF_ERROR(
@@ -39,10 +39,10 @@ class Client {
   // Ends the asynchronous waits with CANCELLED. Their jobs continue.
   ~Client();
 
-  const KeyService& keys() const { return keys_; }
-  JobService& jobs() { return jobs_; }
-  GatewayPool& gateways() { return *gateways_; }
-  const std::filesystem::path& home_directory() const { return home_directory_; }
+  const KeyService& GetKeyService() const { return keys_; }
+  JobService& GetJobService() { return jobs_; }
+  GatewayPool& GetGatewayPool() { return *gateways_; }
+  const std::filesystem::path& GetHomeDirectory() const { return home_directory_; }
 
   absl::StatusOr<v1::GetTenantResponse> GetTenant();
 
@@ -57,7 +57,7 @@ class Client {
   absl::StatusOr<BoundPlan> GetJobPlan(const v1::JobHeader& header);
 
   // EncryptBatch with the generation's secret from the keyring, or with `cipher` if it is given.
-  // Pass the batch to WriteBatchFile, MemoryBatch::Load or jobs().Submit.
+  // Pass the batch to WriteBatchFile, MemoryBatch::Load or GetJobService().Submit.
   absl::StatusOr<std::unique_ptr<Batch>> Encrypt(const BoundPlan& plan, const InputSources& sources,
                                                  EncryptOptions options = {},
                                                  std::shared_ptr<const SlotCipher> cipher = {});

@@ -40,9 +40,9 @@ struct LinearNode {
   double cost = 0;
 };
 
-class Folder {
+class CircuitFolder {
  public:
-  explicit Folder(const Circuit& circuit)
+  explicit CircuitFolder(const Circuit& circuit)
       : result_{.circuit = circuit, .errors = std::vector<FoldingError>(circuit.nodes.size())},
         nodes_(result_.circuit.nodes) {}
 
@@ -208,6 +208,6 @@ class Folder {
 
 }  // namespace
 
-FoldedCircuit FoldCircuit(const Circuit& circuit) { return Folder(circuit).Fold(); }
+FoldedCircuit FoldCircuit(const Circuit& circuit) { return CircuitFolder(circuit).Fold(); }
 
 }  // namespace keylease::compiler

@@ -76,9 +76,11 @@ TEST_F(GenerationTest, OfTwoUploadsForOneGenerationOneWins) {
     std::call_once(once, [&] { EXPECT_EQ(tenant_.GenerateKeys(), absl::OkStatus()); });
     return absl::OkStatus();
   };
-  EXPECT_THAT(
-      tenant_.GetClient().keys().Generate(parameters, {.progress = overtake_upload}).status(),
-      HasCode(ErrorCode::kGenerationConflict));
+  EXPECT_THAT(tenant_.GetClient()
+                  .GetKeyService()
+                  .Generate(parameters, {.progress = overtake_upload})
+                  .status(),
+              HasCode(ErrorCode::kGenerationConflict));
 
   const TestBatch batch = tenant_.EncryptRecords(1);
   EXPECT_EQ(batch.ciphertexts.GetHeader().identity().generation(), 2);

@@ -19,13 +19,13 @@ TEST_F(IsolationTest, AnotherTenantReachesNothing) {
   ASSERT_EQ(owner_.SubmitAndVerify(batch_), absl::OkStatus());
   const auto other = client::Client::Open(cluster_.CreateTenant("south")).value();
   const auto is_not_found = HasCode(ErrorCode::kNotFound);
-  EXPECT_THAT(other->jobs().GetStatus(batch_.GetJobId()).status(), is_not_found);
-  EXPECT_THAT(other->jobs().Cancel(batch_.GetJobId()).status(), is_not_found);
-  EXPECT_THAT(other->jobs().Delete({batch_.GetJobId()}), is_not_found);
+  EXPECT_THAT(other->GetJobService().GetStatus(batch_.GetJobId()).status(), is_not_found);
+  EXPECT_THAT(other->GetJobService().Cancel(batch_.GetJobId()).status(), is_not_found);
+  EXPECT_THAT(other->GetJobService().Delete({batch_.GetJobId()}), is_not_found);
   EXPECT_THAT(other->GetCircuit("risk").status(), is_not_found);
   EXPECT_THAT(other->GetJobPlan(batch_.ciphertexts.GetHeader()).status(), is_not_found);
-  EXPECT_THAT(other->jobs().List().value(), testing::IsEmpty());
-  EXPECT_THAT(other->jobs().Submit(batch_.CopyWithNewJobId().ciphertexts).status(),
+  EXPECT_THAT(other->GetJobService().List().value(), testing::IsEmpty());
+  EXPECT_THAT(other->GetJobService().Submit(batch_.CopyWithNewJobId().ciphertexts).status(),
               HasCode(ErrorCode::kPermissionDenied));
   EXPECT_EQ(owner_.VerifyResult(batch_), absl::OkStatus());
 }

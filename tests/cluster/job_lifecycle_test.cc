@@ -82,8 +82,10 @@ TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = batch_.ciphertexts.GetHeader();
   upload.set_payload(batch_.ciphertexts.GetParts().at(0));
-  ASSERT_TRUE(
-      tenant_.GetClient().gateways().Call(&client::GatewayPool::Calls::UploadJobPart, upload).ok());
+  ASSERT_TRUE(tenant_.GetClient()
+                  .GetGatewayPool()
+                  .Call(&client::GatewayPool::Calls::UploadJobPart, upload)
+                  .ok());
   const std::string key_prefix =
       GetGenerationPrefix("north", upload.header().identity().secret_key_id());
   ASSERT_EQ(CountObjects("cells/"), 1);
@@ -113,16 +115,16 @@ TEST_F(JobLifecycleTest, TheQuotaRefusesWithAHintUntilAJobIsCancelled) {
   UpdateSettings(settings);
   ASSERT_TRUE(cluster_.GetProcesses().StopNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
   ASSERT_TRUE(tenant_.GetJobs().Submit(batch_.ciphertexts).ok());
-  const auto client = client::Client::Open(tenant_.GetClient().home_directory(),
+  const auto client = client::Client::Open(tenant_.GetClient().GetHomeDirectory(),
                                            {.retry = {.overloaded_timeout = {}}})
                           .value();
   const TestBatch second_batch = batch_.CopyWithNewJobId();
-  const absl::Status refusal = client->jobs().Submit(second_batch.ciphertexts).status();
+  const absl::Status refusal = client->GetJobService().Submit(second_batch.ciphertexts).status();
   EXPECT_THAT(refusal, HasCode(ErrorCode::kOverloaded));
   EXPECT_GT(GetRetryAfter(refusal).count(), 0);
 
   EXPECT_EQ(tenant_.GetJobs().Cancel(batch_.GetJobId()).value().state(), v1::JOB_STATE_CANCELLED);
-  EXPECT_EQ(client->jobs().Submit(second_batch.ciphertexts).status(), absl::OkStatus());
+  EXPECT_EQ(client->GetJobService().Submit(second_batch.ciphertexts).status(), absl::OkStatus());
 }
 
 }  // namespace

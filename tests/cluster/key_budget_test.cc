@@ -97,7 +97,8 @@ TEST_F(KeyBudgetTest, FortyTenantsDemandWholeKeysetsAtOnce) {
   std::deque<TestTenant> tenants;
   for (int index = 0; index < 40; ++index) {
     const TestTenant& tenant = tenants.emplace_back(*cluster_, fmt::format("tenant-{}", index));
-    ASSERT_EQ(tenant.GetClient().keys().Extend({.slices = whole_keys}).status(), absl::OkStatus());
+    ASSERT_EQ(tenant.GetClient().GetKeyService().Extend({.slices = whole_keys}).status(),
+              absl::OkStatus());
   }
   std::vector<std::pair<TestTenant*, TestBatch>> jobs;
   for (size_t index = 0; index < 3 * tenants.size(); ++index) {
@@ -120,7 +121,7 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
   (*options.settings.mutable_tuning())["oversized"] = GetParam();
   StartCluster(options);
   TestTenant tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");
-  const v1::Manifest manifest = tenant.GetClient().keys().GetManifest().value();
+  const v1::Manifest manifest = tenant.GetClient().GetKeyService().GetManifest().value();
   ASSERT_GT(compiler::GetKeyBytes(ckks::Parameters::FromProto(manifest.parameters()).value(),
                                   compiler::GetManifestKeys(manifest)),
             2 * kKeyBudgetBytes);

@@ -34,7 +34,7 @@ TEST_F(KeyIdentityTest, OneCacheKeepsTenantsAndGenerationsApart) {
 }
 
 TEST_F(KeyIdentityTest, AKeyOfAnotherStepTenantOrGenerationIsNotInstalled) {
-  const client::KeyService& keys = tenant_.GetClient().keys();
+  const client::KeyService& keys = tenant_.GetClient().GetKeyService();
   const client::SecretKey secret(ckks::Context::FromName("model-256").value());
   const ckks::Parameters& parameters = secret.GetContext()->GetParameters();
   const std::vector<v1::KeySlice> slices = client::ListWholeKeys(parameters, {{1, 2}});

@@ -23,7 +23,7 @@ TEST(SecrecyTest, NoServerFileHoldsTheSecret) {
   ASSERT_EQ(tenant.SubmitAndVerify(batch), absl::OkStatus());
   const v1::GenerationIdentity& identity = batch.ciphertexts.GetHeader().identity();
   const client::SecretSeed seed =
-      client::Keyring(tenant.GetClient().home_directory()).LoadGeneration(identity).value();
+      client::Keyring(tenant.GetClient().GetHomeDirectory()).LoadGeneration(identity).value();
   const std::string seed_bytes(seed.bytes.begin(), seed.bytes.end());
   ASSERT_EQ(cluster.GetProcesses().StopAllNodes(), absl::OkStatus());
 

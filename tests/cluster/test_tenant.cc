@@ -15,11 +15,11 @@ TestTenant::TestTenant(const TestCluster& cluster, const std::string& name,
       parameters_(ckks::Parameters::FromName(parameters_name).value()),
       client_(client::Client::Open(cluster.CreateTenant(name)).value()) {
   client_->RegisterCircuit(circuit_json).value();
-  client_->keys().Generate(parameters_).value();
+  client_->GetKeyService().Generate(parameters_).value();
 }
 
 absl::Status TestTenant::GenerateKeys(bool immediate) const {
-  return client_->keys().Generate(parameters_, {.immediate = immediate}).status();
+  return client_->GetKeyService().Generate(parameters_, {.immediate = immediate}).status();
 }
 
 TestBatch TestTenant::EncryptRecords(size_t record_count, const client::EncryptOptions& options) {

@@ -49,7 +49,7 @@ class TestTenant {
              const std::string& parameters_name = "model-256");
 
   client::Client& GetClient() const { return *client_; }
-  client::JobService& GetJobs() const { return client_->jobs(); }
+  client::JobService& GetJobs() const { return client_->GetJobService(); }
 
   absl::Status GenerateKeys(bool immediate = false) const;
   // Encrypts seeded random records, which differ from call to call.

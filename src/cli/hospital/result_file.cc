@@ -136,7 +136,7 @@ CommandResult WriteResultFile(const Session& session, const client::JobResult& r
   std::optional<IdentifierReader> identifiers;
   if (!plan.is_per_batch()) {
     KL_ASSIGN_OR_RETURN(identifiers, IdentifierReader::Open(GetIdentifierPath(
-                                         client.home_directory(), result.job.header().job_id())));
+                                         client.GetHomeDirectory(), result.job.header().job_id())));
   }
   std::optional<ReferenceCheck> check;
   if (checked_inputs != nullptr) {

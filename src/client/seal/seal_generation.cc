@@ -15,7 +15,7 @@ namespace {
 
 std::filesystem::path GetFingerprintPath(const Client& client,
                                          const v1::GenerationIdentity& identity) {
-  return client.home_directory() / "seal" /
+  return client.GetHomeDirectory() / "seal" /
          fmt::format("generation-{}-{}.fingerprint", identity.generation(),
                      EncodeHex(identity.secret_key_id()));
 }
@@ -36,7 +36,7 @@ absl::Status CheckGenerationSecret(const Client& client, const v1::GenerationIde
 
 absl::StatusOr<v1::Manifest> GetExtendedManifest(Client& client,
                                                  const ckks::Parameters& parameters) {
-  KL_ASSIGN_OR_RETURN(v1::Manifest manifest, client.keys().GetManifest());
+  KL_ASSIGN_OR_RETURN(v1::Manifest manifest, client.GetKeyService().GetManifest());
   if (manifest.identity().parameters_digest() == parameters.GetDigest()) return manifest;
   return MakeError(ErrorCode::kKeyMismatch,
                    fmt::format("{} has other parameters than those given, so it cannot be extended",
@@ -51,7 +51,8 @@ absl::StatusOr<v1::GenerationIdentity> ChooseIdentity(Client& client,
     KL_RETURN_IF_ERROR(CheckGenerationSecret(client, manifest.identity(), cipher));
     return manifest.identity();
   }
-  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, client.keys().GetNextIdentity(parameters));
+  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity,
+                      client.GetKeyService().GetNextIdentity(parameters));
   identity.set_secret_key_id(GenerateRandomBytes(kSecretKeyIdSize));
   return identity;
 }
@@ -85,8 +86,8 @@ absl::StatusOr<std::vector<v1::KeySlice>> ListRequiredSealKeys(Client& client,
   if (extend) {
     KL_ASSIGN_OR_RETURN(manifest, GetExtendedManifest(client, parameters));
   }
-  KL_ASSIGN_OR_RETURN(KeySelection selection,
-                      client.keys().SelectKeys(parameters, compiler::GetManifestKeys(manifest)));
+  KL_ASSIGN_OR_RETURN(KeySelection selection, client.GetKeyService().SelectKeys(
+                                                  parameters, compiler::GetManifestKeys(manifest)));
   for (const v1::KeySlice& slice : selection.slices) {
     if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
     return MakeError(ErrorCode::kMissingKey,
@@ -124,7 +125,7 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
     KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key, FindImportedKey(keys, slice));
     return *key;
   };
-  return client.keys().Install(identity, parameters, slices, get_key, options.key_options);
+  return client.GetKeyService().Install(identity, parameters, slices, get_key, options.key_options);
 }
 
 absl::StatusOr<std::shared_ptr<const SealCipher>> OpenSealCipher(

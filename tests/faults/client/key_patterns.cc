@@ -45,7 +45,8 @@ std::vector<StoredSecret> LoadSecrets(const fs::path& home_directory,
 }
 
 v1::Manifest FetchManifest(const fs::path& home_directory) {
-  return RequireValue(RequireValue(client::Client::Open(home_directory))->keys().GetManifest());
+  return RequireValue(
+      RequireValue(client::Client::Open(home_directory))->GetKeyService().GetManifest());
 }
 
 // Concatenates the low `bit_count` bits of each value, least significant first.

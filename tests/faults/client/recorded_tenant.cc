@@ -224,13 +224,14 @@ bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
   const client::MemoryBatch& batch = submission.batch;
   Job& job = *submission.job;
   const auto send_batch = [&]() -> absl::StatusOr<v1::JobResponse> {
-    if (wait_ms == 0 || batch.GetPartCount() > 1) return WrapRecord(client_->jobs().Submit(batch));
+    if (wait_ms == 0 || batch.GetPartCount() > 1)
+      return WrapRecord(client_->GetJobService().Submit(batch));
     v1::SubmitJobRequest request;
     *request.mutable_header() = batch.GetHeader();
     request.set_payload(batch.GetParts().front());
     request.set_wait_ms(wait_ms);
     request.set_include_result(true);
-    return client_->gateways().Call(&Calls::SubmitJob, std::move(request));
+    return client_->GetGatewayPool().Call(&Calls::SubmitJob, std::move(request));
   };
   absl::StatusOr<v1::JobResponse> response;
   RepeatUntilFinal([&] {
@@ -254,7 +255,7 @@ bool RecordedTenant::Read(Job& job, const std::string& purpose, uint32_t wait_ms
   request.set_wait_ms(wait_ms);
   request.set_include_result(true);
   Json event = BeginJobEvent(purpose, job);
-  const auto response = client_->gateways().Call(&Calls::GetJob, request);
+  const auto response = client_->GetGatewayPool().Call(&Calls::GetJob, request);
   return RecordAnswer(std::move(event), job, response);
 }
 
@@ -264,13 +265,13 @@ void RecordedTenant::WaitForOutcome(Job& job, const std::string& purpose) {
 
 void RecordedTenant::Cancel(Job& job) {
   Json event = BeginJobEvent("cancel", job);
-  const auto response = WrapRecord(client_->jobs().Cancel(job.header.job_id()));
+  const auto response = WrapRecord(client_->GetJobService().Cancel(job.header.job_id()));
   RecordAnswer(std::move(event), job, response);
 }
 
 void RecordedTenant::Delete(Job& job) {
   Json event = BeginJobEvent("delete", job);
-  const absl::Status status = client_->jobs().Delete({job.header.job_id()});
+  const absl::Status status = client_->GetJobService().Delete({job.header.job_id()});
   History::EndEvent(event, status);
   history_.AppendEvent(event);
   if (status.ok()) job.is_settled = true;
@@ -279,13 +280,13 @@ void RecordedTenant::Delete(Job& job) {
 void RecordedTenant::ReadForeignJob(const Job& job) {
   Json event = History::BeginEvent("read_foreign", name_);
   event["foreign_job_id"] = job.header.job_id();
-  History::EndEvent(event, client_->jobs().GetStatus(job.header.job_id()).status());
+  History::EndEvent(event, client_->GetJobService().GetStatus(job.header.job_id()).status());
   history_.AppendEvent(event);
 }
 
 void RecordedTenant::ListJobs() {
   Json event = History::BeginEvent("list", name_);
-  const auto records = client_->jobs().List();
+  const auto records = client_->GetJobService().List();
   History::EndEvent(event, records.status());
   event["job_ids"] = Json::array();
   for (const v1::JobRecord& record : records.value_or(std::vector<v1::JobRecord>())) {
@@ -299,7 +300,7 @@ std::optional<uint64_t> RecordedTenant::GenerateKeys(bool immediate) {
   RepeatUntilFinal([&] {
     Json event = History::BeginEvent("generate_keys", name_);
     event["immediate"] = immediate;
-    const auto report = client_->keys().Generate(parameters_, {.immediate = immediate});
+    const auto report = client_->GetKeyService().Generate(parameters_, {.immediate = immediate});
     History::EndEvent(event, report.status());
     if (report.ok()) {
       generation = report->manifest.identity().generation();

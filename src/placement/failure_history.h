@@ -33,7 +33,7 @@ class FailureHistory {
   bool IsSuspect() const;
   // Whether the next attempt should avoid the worker that placement prefers.
   bool NeedsIsolation() const;
-  uint64_t last_failed_worker_id() const { return last_failed_worker_id_; }
+  uint64_t GetLastFailedWorkerId() const { return last_failed_worker_id_; }
 
  private:
   uint32_t restart_count_ = 0;

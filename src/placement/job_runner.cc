@@ -80,7 +80,7 @@ JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
     StopPart(job, index, /*keeps_result_writer=*/false);
     ledger_.RemoveWork(job.GetTenant(), job.parts[index].open_work_s, /*was_served=*/false,
-                       pool_.thread_count());
+                       pool_.GetThreadCount());
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
   ledger_.CloseJob(job.GetTenant());
@@ -141,7 +141,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
 }
 
 bool JobRunner::FailedOnWorker(const ReadyTask& ready, const Worker& worker) const {
-  return jobs_.at(ready.job_number).parts[ready.part_index].failures.last_failed_worker_id() ==
+  return jobs_.at(ready.job_number).parts[ready.part_index].failures.GetLastFailedWorkerId() ==
          worker.id;
 }
 
@@ -254,14 +254,14 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
   for (uint32_t group = first_group; group < end_group; ++group) {
     WorkingSet& working_set = *job.plan->working_sets[group];
     if (working_set.sample_count == 0) {
-      working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.costs().GetComputeFactor();
+      working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.GetCosts().GetComputeFactor();
     }
     const double work_s = working_set.chunk_s * chunk_count;
     working_set.task_demand.Add(1, now);
     working_set.work_demand.Add(work_s, now);
     part.open_work_s += work_s;
   }
-  part.rank = ledger_.AddWork(job.GetTenant(), part.open_work_s, pool_.thread_count());
+  part.rank = ledger_.AddWork(job.GetTenant(), part.open_work_s, pool_.GetThreadCount());
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -385,12 +385,12 @@ void JobRunner::UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& tra
     working_set.sample_count = std::min(working_set.sample_count + 1, kMaxSampleCount);
     working_set.chunk_s *= 1 + (ratio - 1) / working_set.sample_count;
   }
-  pool_.costs().RecordCompute(planned_s, ratio * estimated_s);
+  pool_.GetCosts().RecordCompute(planned_s, ratio * estimated_s);
   // The remainder also has the time of other tasks in the same batch. A command and a report
   // together take no longer than the read of an input.
   const double remainder_s = ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -
                              measured_s - trace.queue_us() / 1e6;
-  pool_.costs().RecordDispatchDelay(std::min(remainder_s, 2 * trace.fetch_us() / 1e6));
+  pool_.GetCosts().RecordDispatchDelay(std::min(remainder_s, 2 * trace.fetch_us() / 1e6));
 }
 
 void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
@@ -415,7 +415,7 @@ void JobRunner::FinishPart(Job& job, Part& part) {
   part.is_finished = true;
   ++job.finished_part_count;
   ledger_.RemoveWork(job.GetTenant(), std::exchange(part.open_work_s, 0), /*was_served=*/true,
-                     pool_.thread_count());
+                     pool_.GetThreadCount());
 }
 
 void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {

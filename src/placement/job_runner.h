@@ -56,7 +56,7 @@ class JobRunner {
   void Dispatch(ReadyTask ready, Worker& worker, TimePoint now);
   // Ready tasks that have failed repeatedly. They bypass the policy, so that they get another
   // worker and do not take other such tasks down with them.
-  const std::set<ReadyTask>& isolated_tasks() const { return isolated_tasks_; }
+  const std::set<ReadyTask>& GetIsolatedTasks() const { return isolated_tasks_; }
   // Whether the isolated task `ready` should avoid `worker`.
   bool FailedOnWorker(const ReadyTask& ready, const Worker& worker) const;
   // The workers that run a part which is suspected of crashing workers.
@@ -75,7 +75,7 @@ class JobRunner {
   TimePoint ResumeDelayedParts(TimePoint now);
 
   // By task id.
-  const std::map<uint64_t, Attempt>& attempts() const { return attempts_; }
+  const std::map<uint64_t, Attempt>& GetAttempts() const { return attempts_; }
   void AddCounters(v1::PoolSnapshot& snapshot) const;
 
  private:

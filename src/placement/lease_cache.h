@@ -78,10 +78,10 @@ class LeaseCache {
   // Zero for an unknown id.
   uint32_t GetDepth(const std::string& id) const;
 
-  uint64_t budget_bytes() const { return budget_bytes_; }
-  uint64_t charged_bytes() const { return charged_bytes_; }
-  uint64_t leased_bytes() const { return leased_bytes_; }
-  uint64_t peak_bytes() const { return peak_bytes_; }
+  uint64_t GetBudgetBytes() const { return budget_bytes_; }
+  uint64_t GetChargedBytes() const { return charged_bytes_; }
+  uint64_t GetLeasedBytes() const { return leased_bytes_; }
+  uint64_t GetPeakBytes() const { return peak_bytes_; }
 
  private:
   struct Segment {

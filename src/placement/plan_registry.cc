@@ -26,7 +26,7 @@ absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, Ti
           .source = binding.plan,
           .key_sizes = sizes,
           .groups = GroupStages(*binding.plan, *sizes,
-                                {pool_.max_key_budget_bytes(), pool_.max_task_workspace_bytes()},
+                                {pool_.GetMaxKeyBudgetBytes(), pool_.GetMaxTaskWorkspaceBytes()},
                                 tuning_),
           .last_use_time = now};
   const ManifestIndex manifest = IndexManifest(binding.manifest);
@@ -85,7 +85,7 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan, const ManifestIndex& manifest)
     working_set.lease_mode = mode;
     keys = GetLeasedKeys(group.keys, manifest, mode);
     working_set.key_bytes = plan.key_sizes->GetTotalBytes(keys);
-    if (working_set.key_bytes <= pool_.max_key_budget_bytes()) break;
+    if (working_set.key_bytes <= pool_.GetMaxKeyBudgetBytes()) break;
   }
   uint32_t max_limb_count = 0;
   for (const auto& [label, limb_count] : keys) {

@@ -43,12 +43,12 @@ class Pool {
   // Returns nullptr for an unknown name.
   Worker* FindWorker(const std::string& name) const;
   // In the order of attachment.
-  const std::vector<Worker*>& workers() const { return workers_; }
-  uint32_t thread_count() const { return thread_count_; }
-  uint64_t max_key_budget_bytes() const { return max_key_budget_bytes_; }
-  uint64_t max_task_workspace_bytes() const { return max_task_workspace_bytes_; }
+  const std::vector<Worker*>& GetWorkers() const { return workers_; }
+  uint32_t GetThreadCount() const { return thread_count_; }
+  uint64_t GetMaxKeyBudgetBytes() const { return max_key_budget_bytes_; }
+  uint64_t GetMaxTaskWorkspaceBytes() const { return max_task_workspace_bytes_; }
   // Changes whenever a worker is added or removed.
-  uint64_t membership_version() const { return membership_version_; }
+  uint64_t GetMembershipVersion() const { return membership_version_; }
 
   // Applies everything in `report` that does not concern tasks.
   void ApplyReport(Worker& worker, const v1::WorkerReport& report);
@@ -63,15 +63,17 @@ class Pool {
   void Enqueue(WorkingSet& working_set, const ReadyTask& task);
   void Dequeue(WorkingSet& working_set, const ReadyTask& task);
   // The working sets with a queue, by id.
-  const absl::btree_map<uint64_t, WorkingSet*>& backlog() const { return backlog_; }
+  const absl::btree_map<uint64_t, WorkingSet*>& GetBacklog() const { return backlog_; }
   // Those of them that need no keys, and so are in no worker's `copies`.
-  const absl::btree_map<uint64_t, WorkingSet*>& keyless_backlog() const { return keyless_backlog_; }
+  const absl::btree_map<uint64_t, WorkingSet*>& GetKeylessBacklog() const {
+    return keyless_backlog_;
+  }
 
   // Whether `worker` is available and its budget suffices, or is the largest there is.
   bool CanRun(const Worker& worker, const WorkingSet& working_set) const;
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
-  CostEstimator& costs() { return costs_; }
+  CostEstimator& GetCosts() { return costs_; }
   // Adds the `elapsed_s` before `now` to the estimate of transfer time.
   void MeasureTransfers(double elapsed_s, TimePoint now);
 

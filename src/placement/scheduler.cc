@@ -96,7 +96,7 @@ class CellScheduler final : public Scheduler {
     runner_.HandleWorkerLoss(*worker);
     stall_detector_.ForgetWorker(*worker);
     pool_.RemoveWorker(*worker);
-    if (pool_.workers().empty()) attach_period_ = {};
+    if (pool_.GetWorkers().empty()) attach_period_ = {};
   }
 
   void SetWorkerDraining(const std::string& name, bool is_draining) override {
@@ -122,7 +122,7 @@ class CellScheduler final : public Scheduler {
     KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, record_count));
     KL_RETURN_IF_ERROR(CheckLargestSliceFits(plan));
     KL_RETURN_IF_ERROR(CheckWorkspaceFits(plan));
-    return ledger_.CheckAdmission(tenant, pool_.thread_count());
+    return ledger_.CheckAdmission(tenant, pool_.GetThreadCount());
   }
 
   void AddJob(JobSubmission submission) override {
@@ -161,7 +161,7 @@ class CellScheduler final : public Scheduler {
 
   SchedulerOutput Advance(TimePoint now) override {
     TimePoint wake_time = runner_.ResumeDelayedParts(now);
-    if (!pool_.workers().empty() && attach_period_.CheckEnded(now)) {
+    if (!pool_.GetWorkers().empty() && attach_period_.CheckEnded(now)) {
       const bool is_tick = now >= tick_time_ + kTickInterval;
       if (is_tick) RunPeriodicChecks(now);
       StartNewWork(now);
@@ -174,7 +174,7 @@ class CellScheduler final : public Scheduler {
         tick_time_ = now;
       }
     }
-    if (!pool_.workers().empty() && HasPendingWork()) {
+    if (!pool_.GetWorkers().empty() && HasPendingWork()) {
       wake_time =
           std::min(wake_time, (attach_period_.has_ended ? tick_time_ : now) + kTickInterval);
     }
@@ -190,7 +190,7 @@ class CellScheduler final : public Scheduler {
 
  private:
   absl::Status CheckLargestSliceFits(const v1::Plan& plan) const {
-    if (pool_.workers().empty()) return absl::OkStatus();
+    if (pool_.GetWorkers().empty()) return absl::OkStatus();
     uint32_t limb_count = 0;
     for (const v1::Stage& stage : plan.stages()) {
       for (const v1::KeySlice& key : stage.keys())
@@ -198,17 +198,17 @@ class CellScheduler final : public Scheduler {
     }
     KL_ASSIGN_OR_RETURN(const KeySizes* sizes, plans_.GetKeySizes(plan.parameters()));
     const uint64_t slice_bytes = sizes->GetSliceBytes(limb_count);
-    if (slice_bytes <= pool_.max_key_budget_bytes()) return absl::OkStatus();
+    if (slice_bytes <= pool_.GetMaxKeyBudgetBytes()) return absl::OkStatus();
     return MakeError(
         ErrorCode::kExceedsBudget,
         fmt::format("circuit {} reads a key slice of {} ({} limbs), and the largest key budget of "
                     "a worker is {}; use a smaller parameter set or ask for larger workers",
                     QuoteText(plan.circuit_name()), FormatByteSize(slice_bytes), limb_count,
-                    FormatByteSize(pool_.max_key_budget_bytes())));
+                    FormatByteSize(pool_.GetMaxKeyBudgetBytes())));
   }
 
   absl::Status CheckWorkspaceFits(const v1::Plan& plan) const {
-    const uint64_t budget_bytes = pool_.max_task_workspace_bytes();
+    const uint64_t budget_bytes = pool_.GetMaxTaskWorkspaceBytes();
     for (const v1::Stage& stage : plan.stages()) {
       if (budget_bytes == 0 || stage.workspace_bytes() <= budget_bytes) continue;
       return MakeError(
@@ -222,14 +222,14 @@ class CellScheduler final : public Scheduler {
   }
 
   bool HasPendingWork() const {
-    return !pool_.backlog().empty() || pool_.HasLoads() || !runner_.attempts().empty() ||
-           !runner_.isolated_tasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
+    return !pool_.GetBacklog().empty() || pool_.HasLoads() || !runner_.GetAttempts().empty() ||
+           !runner_.GetIsolatedTasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
   }
 
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
-      for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.attempts(), now)) {
+      for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
         runner_.Hedge(task_id);
       }
     }
@@ -258,7 +258,7 @@ class CellScheduler final : public Scheduler {
 
   void StartGenerationPrefetch(const v1::Manifest& manifest, const v1::ObjectReference& reference,
                                TimePoint now) {
-    const double threads_per_worker = 1.0 * pool_.thread_count() / pool_.workers().size();
+    const double threads_per_worker = 1.0 * pool_.GetThreadCount() / pool_.GetWorkers().size();
     for (const BoundPlan* current : plans_.ListTenantPlans(manifest.identity().tenant())) {
       if (current->identity.generation() >= manifest.identity().generation() ||
           current->working_sets.front()->task_demand.GetRate(now) < kMinPrefetchTaskRate) {
@@ -282,9 +282,9 @@ class CellScheduler final : public Scheduler {
   }
 
   void DispatchIsolatedTasks(TimePoint now) {
-    if (runner_.isolated_tasks().empty()) return;
+    if (runner_.GetIsolatedTasks().empty()) return;
     std::set<uint64_t> excluded_ids = runner_.ListWorkersWithSuspects();
-    for (const ReadyTask& ready : std::set(runner_.isolated_tasks())) {
+    for (const ReadyTask& ready : std::set(runner_.GetIsolatedTasks())) {
       const WorkingSet& working_set =
           *runner_.FindJob(ready.job_number)->plan->working_sets[ready.group_index];
       const auto get_cost = [&](const Worker& worker) {
@@ -293,7 +293,7 @@ class CellScheduler final : public Scheduler {
                              pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, working_set)));
       };
       Worker* best_worker = nullptr;
-      for (Worker* worker : pool_.workers()) {
+      for (Worker* worker : pool_.GetWorkers()) {
         if (pool_.CanRun(*worker, working_set) && !excluded_ids.contains(worker->id) &&
             (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker))) {
           best_worker = worker;
@@ -308,14 +308,14 @@ class CellScheduler final : public Scheduler {
   // Between ticks, only the queues that an event may have unblocked are examined.
   absl::btree_map<uint64_t, WorkingSet*> ListUnblockedSets(bool is_tick) {
     PoolChanges changes = pool_.TakeChanges();
-    if (is_tick) return pool_.backlog();
+    if (is_tick) return pool_.GetBacklog();
     if (changes.workers.empty()) return std::move(changes.working_sets);
     for (const auto& worker : changes.workers) {
       for (const auto& [id, copy] : worker.second->copies) {
         if (!copy.working_set->queue.empty()) changes.working_sets[id] = copy.working_set;
       }
     }
-    changes.working_sets.insert(pool_.keyless_backlog().begin(), pool_.keyless_backlog().end());
+    changes.working_sets.insert(pool_.GetKeylessBacklog().begin(), pool_.GetKeylessBacklog().end());
     return std::move(changes.working_sets);
   }
 

@@ -42,18 +42,18 @@ v1::PoolSnapshot DescribePool(const Pool& pool, const TenantLedger& ledger) {
   v1::PoolSnapshot snapshot;
   snapshot.set_prefetch_count(pool.prefetch_count());
   std::map<std::string_view, const Worker*> workers;
-  for (const Worker* worker : pool.workers()) workers[worker->name] = worker;
+  for (const Worker* worker : pool.GetWorkers()) workers[worker->name] = worker;
   for (const auto& entry : workers) *snapshot.add_workers() = DescribeWorker(*entry.second);
 
   std::map<std::string_view, v1::TenantSnapshot> tenants;
-  for (const auto& [name, account] : ledger.accounts()) {
+  for (const auto& [name, account] : ledger.GetAccounts()) {
     if (account.open_job_count == 0) continue;
     v1::TenantSnapshot& tenant = tenants[name];
     tenant.set_tenant(name);
     tenant.set_open_job_count(account.open_job_count);
     tenant.set_open_work_us(std::max(0.0, account.open_work_s) * 1e6);
   }
-  for (const auto& [id, working_set] : pool.backlog()) {
+  for (const auto& [id, working_set] : pool.GetBacklog()) {
     v1::TenantSnapshot& tenant = tenants[working_set->plan->identity.tenant()];
     tenant.set_queued_task_count(tenant.queued_task_count() + working_set->queue.size());
   }

@@ -70,7 +70,7 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
 void StallDetector::UpdateHistories(TimePoint now) {
   stalled_worker_count_ = 0;
   std::vector<Worker*> failing_workers;
-  for (Worker* worker : pool_.workers()) {
+  for (Worker* worker : pool_.GetWorkers()) {
     History& history = histories_[worker->id];
     const bool has_progress = std::exchange(history.has_new_progress, false);
     const bool is_failing = history.consecutive_error_count >= kMaxConsecutiveErrorCount;
@@ -89,7 +89,7 @@ void StallDetector::UpdateHistories(TimePoint now) {
 }
 
 void StallDetector::TryStall(Worker& worker, TimePoint now) {
-  const std::vector<Worker*>& workers = pool_.workers();
+  const std::vector<Worker*>& workers = pool_.GetWorkers();
   const size_t max_count = std::max<size_t>(1, workers.size() / kWorkersPerStalledWorker);
   if (worker.is_stalled || stalled_worker_count_ >= max_count) return;
   const bool has_substitute = std::any_of(workers.begin(), workers.end(), [&](const Worker* other) {

@@ -42,7 +42,7 @@ class TenantLedger {
   // `was_served` is false for work that was cancelled.
   void RemoveWork(const std::string& tenant, double work_s, bool was_served, uint32_t thread_count);
 
-  const absl::node_hash_map<std::string, Account>& accounts() const { return accounts_; }
+  const absl::node_hash_map<std::string, Account>& GetAccounts() const { return accounts_; }
 
  private:
   const Tuning& tuning_;

@@ -273,9 +273,9 @@ void KeyCache::ListResidentKeys(v1::WorkerHello& hello) const {
 }
 
 void KeyCache::FillUsage(v1::WorkerUsage& usage) const {
-  usage.set_resident_key_bytes(accounts_.charged_bytes());
-  usage.set_peak_key_bytes(accounts_.peak_bytes());
-  usage.set_leased_key_bytes(accounts_.leased_bytes());
+  usage.set_resident_key_bytes(accounts_.GetChargedBytes());
+  usage.set_peak_key_bytes(accounts_.GetPeakBytes());
+  usage.set_leased_key_bytes(accounts_.GetLeasedBytes());
   usage.set_total_store_key_bytes(total_traffic_.store_bytes);
   usage.set_total_peer_key_bytes(total_traffic_.peer_bytes);
 }

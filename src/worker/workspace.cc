@@ -112,8 +112,8 @@ void Workspace::ListResidentConstants(v1::WorkerHello& hello) const {
 }
 
 void Workspace::FillUsage(v1::WorkerUsage& usage) const {
-  usage.set_workspace_bytes(accounts_.charged_bytes());
-  usage.set_peak_workspace_bytes(accounts_.peak_bytes());
+  usage.set_workspace_bytes(accounts_.GetChargedBytes());
+  usage.set_peak_workspace_bytes(accounts_.GetPeakBytes());
 }
 
 }  // namespace keylease::worker

@@ -31,7 +31,7 @@ TEST(LeaseCacheTest, ReservesAllOrNothing) {
   UseEntry(cache, "cached", 2);
   ASSERT_TRUE(Reserve(cache, {MakeRequest("leased", 4)}));
   EXPECT_FALSE(Reserve(cache, {MakeRequest("first", 4), MakeRequest("second", 2)}));
-  EXPECT_EQ(cache.charged_bytes(), 26);
+  EXPECT_EQ(cache.GetChargedBytes(), 26);
   EXPECT_EQ(cache.GetDepth("cached"), 2);
   EXPECT_EQ(cache.GetDepth("first"), 0);
 }
@@ -41,7 +41,7 @@ TEST(LeaseCacheTest, ChargesASharedPrefixOnce) {
   const auto deep = Reserve(cache, {MakeRequest("key", 4)});
   ASSERT_TRUE(Reserve(cache, {MakeRequest("key", 2)}));
   cache.Release(deep.value().lease_id);
-  EXPECT_EQ(cache.leased_bytes(), 6);
+  EXPECT_EQ(cache.GetLeasedBytes(), 6);
   EXPECT_EQ(cache.Trim("key", 0), 2);
 }
 
@@ -66,7 +66,7 @@ TEST(LeaseCacheTest, ChoosesTheVictimByPolicy) {
     UseEntry(cache, "recent", 4, 1);
     UseEntry(cache, "new", 1, 10);
     EXPECT_EQ(cache.GetDepth(expected_victim), 0);
-    EXPECT_EQ(cache.charged_bytes(), 22);
+    EXPECT_EQ(cache.GetChargedBytes(), 22);
   }
 }
 
@@ -117,8 +117,8 @@ RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
       RC_ASSERT(depths[lease.first.id] >= lease.first.prefix_bytes.size());
       held_bytes += lease.second;
     }
-    RC_ASSERT(held_bytes == cache.charged_bytes());
-    RC_ASSERT(cache.peak_bytes() <= cache.budget_bytes());
+    RC_ASSERT(held_bytes == cache.GetChargedBytes());
+    RC_ASSERT(cache.GetPeakBytes() <= cache.GetBudgetBytes());
   }
 }
 

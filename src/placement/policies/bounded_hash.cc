@@ -16,9 +16,10 @@ class BoundedHashPolicy final : public Policy {
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint /*now*/) override {
     double backlog_s = 0;
-    for (const Worker* worker : pool_.workers()) backlog_s += worker->GetBacklogSeconds();
-    const double bound_s = std::max(tuning_.hash_min_backlog_s,
-                                    tuning_.hash_load_factor * backlog_s / pool_.workers().size());
+    for (const Worker* worker : pool_.GetWorkers()) backlog_s += worker->GetBacklogSeconds();
+    const double bound_s =
+        std::max(tuning_.hash_min_backlog_s,
+                 tuning_.hash_load_factor * backlog_s / pool_.GetWorkers().size());
     const std::vector<Worker*>& workers = GetWorkerOrder(working_set.plan->identity.tenant());
     for (Worker* worker : workers) {
       if (pool_.CanRun(*worker, working_set) && worker->GetBacklogSeconds() < bound_s &&
@@ -31,14 +32,14 @@ class BoundedHashPolicy final : public Policy {
 
  private:
   const std::vector<Worker*>& GetWorkerOrder(const std::string& tenant) {
-    if (membership_version_ != pool_.membership_version()) {
-      membership_version_ = pool_.membership_version();
+    if (membership_version_ != pool_.GetMembershipVersion()) {
+      membership_version_ = pool_.GetMembershipVersion();
       worker_orders_.clear();
     }
     std::vector<Worker*>& order = worker_orders_[tenant];
     if (!order.empty()) return order;
     std::map<std::pair<size_t, uint64_t>, Worker*> workers_by_hash;
-    for (Worker* worker : pool_.workers()) {
+    for (Worker* worker : pool_.GetWorkers()) {
       workers_by_hash[{std::hash<std::string>()(tenant + "/" + worker->name), worker->id}] = worker;
     }
     for (const auto& entry : workers_by_hash) order.push_back(entry.second);

@@ -24,7 +24,7 @@ class EvictionForecast {
   std::vector<std::string> ListVictims(uint64_t added_bytes, const WorkingSet& working_set) const;
 
   // The worker's share of the demand for its copies, in cores per thread.
-  double utilization() const { return utilization_; }
+  double GetUtilization() const { return utilization_; }
 
  private:
   struct Entry {

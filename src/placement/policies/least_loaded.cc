@@ -10,7 +10,7 @@ class LeastLoadedPolicy final : public Policy {
   explicit LeastLoadedPolicy(Pool& pool) : pool_(pool) {}
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint /*now*/) override {
-    return FindLeastLoadedWorker(pool_, pool_.workers(), working_set);
+    return FindLeastLoadedWorker(pool_, pool_.GetWorkers(), working_set);
   }
 
  private:

@@ -17,7 +17,7 @@ class PinnedPolicy final : public Policy {
     std::vector<std::string>& names = assignments_[working_set.plan->identity.tenant()];
     const size_t worker_count =
         std::ceil(tuning_.pinned_worker_factor *
-                  std::max<size_t>(1, pool_.workers().size() / assignments_.size()));
+                  std::max<size_t>(1, pool_.GetWorkers().size() / assignments_.size()));
     while (names.size() > worker_count) {
       --tenant_counts_[names.back()];
       names.pop_back();
@@ -30,7 +30,8 @@ class PinnedPolicy final : public Policy {
       if (worker != nullptr && pool_.CanRun(*worker, working_set)) workers.push_back(worker);
     }
     // While all of its workers are down, a tenant uses any.
-    return FindLeastLoadedWorker(pool_, workers.empty() ? pool_.workers() : workers, working_set);
+    return FindLeastLoadedWorker(pool_, workers.empty() ? pool_.GetWorkers() : workers,
+                                 working_set);
   }
 
  private:
@@ -38,7 +39,7 @@ class PinnedPolicy final : public Policy {
   bool AssignWorker(std::vector<std::string>& names) {
     const Worker* best_worker = nullptr;
     size_t best_count = 0;
-    for (const Worker* worker : pool_.workers()) {
+    for (const Worker* worker : pool_.GetWorkers()) {
       const size_t tenant_count = tenant_counts_[worker->name];
       if ((best_worker == nullptr || tenant_count < best_count) &&
           std::count(names.begin(), names.end(), worker->name) == 0) {

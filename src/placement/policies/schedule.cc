@@ -56,12 +56,12 @@ class SchedulePolicy final : public Policy {
   void Rebalance(double elapsed_s, TimePoint now) override {
     if (!tuning_.replication) return;
     double idle_thread_count = 0;
-    for (const Worker* worker : pool_.workers()) {
+    for (const Worker* worker : pool_.GetWorkers()) {
       if (worker->IsAvailable() && worker->IsIdle()) {
         idle_thread_count += worker->thread_count - worker->running_task_count;
       }
     }
-    for (const auto& [id, working_set] : pool_.backlog()) {
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
       const bool is_lagging = IsLagging(*working_set->queue.begin());
       const double wasted_thread_count =
@@ -94,7 +94,7 @@ class SchedulePolicy final : public Policy {
 
   // A working set without keys is held everywhere.
   const std::vector<Worker*>& GetHolders(const WorkingSet& working_set) const {
-    return working_set.needs.empty() ? pool_.workers() : working_set.holders;
+    return working_set.needs.empty() ? pool_.GetWorkers() : working_set.holders;
   }
 
   // Streamed keys do not stay, so a worker that loads them is no copy.
@@ -112,7 +112,7 @@ class SchedulePolicy final : public Policy {
     if (!tuning_.late_binding) return HasQueueSpace(worker);
     return worker.running_task_count < kMinTasksPerThread * worker.thread_count ||
            (worker.running_task_count < kMaxTasksPerThread * worker.thread_count &&
-            worker.running_s < pool_.costs().GetLookaheadSeconds() * worker.thread_count);
+            worker.running_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count);
   }
 
   Worker* ChooseHolder(const WorkingSet& working_set) const {
@@ -173,7 +173,7 @@ class SchedulePolicy final : public Policy {
     for (Placement candidate : candidates) {
       if (candidate.cost_s >= best.cost_s) break;
       const EvictionForecast& forecast = GetForecast(*candidate.worker, now);
-      candidate.cost_s += kFullUtilizationCostFactor * whole_fetch_s * forecast.utilization();
+      candidate.cost_s += kFullUtilizationCostFactor * whole_fetch_s * forecast.GetUtilization();
       if (tuning_.eviction_cost) {
         candidate.cost_s += tuning_.eviction_horizon_s * forecast.GetLossRate(Pool::GetMissingBytes(
                                                              *candidate.worker, working_set));
@@ -186,7 +186,7 @@ class SchedulePolicy final : public Policy {
   // Returns the workers with the least transfer time and delay, cheapest first. Ties are broken
   // from a rotating start, so that a large pool is sampled evenly.
   std::vector<Placement> ListLoaderCandidates(const WorkingSet& working_set) {
-    const std::vector<Worker*>& workers = pool_.workers();
+    const std::vector<Worker*>& workers = pool_.GetWorkers();
     std::vector<std::pair<double, size_t>> costs;
     scan_offset_ += kMaxCandidateCount;
     for (size_t position = 0; position < workers.size(); ++position) {
@@ -215,8 +215,8 @@ class SchedulePolicy final : public Policy {
   }
 
   const EvictionForecast& GetForecast(const Worker& worker, TimePoint now) {
-    if (membership_version_ != pool_.membership_version()) {
-      membership_version_ = pool_.membership_version();
+    if (membership_version_ != pool_.GetMembershipVersion()) {
+      membership_version_ = pool_.GetMembershipVersion();
       forecasts_.clear();
     }
     CachedForecast& cached = forecasts_[worker.id];

@@ -13,7 +13,7 @@ class EventQueue {
  public:
   using Callback = std::function<void()>;
 
-  TimePoint now() const { return now_; }
+  TimePoint GetTime() const { return now_; }
   // Since the start of the simulation.
   double GetSeconds() const { return ToSeconds(now_.time_since_epoch()); }
 

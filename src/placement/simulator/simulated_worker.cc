@@ -138,7 +138,7 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
     requests.push_back({digest, operation->program->sizes.GetPrefixBytes(limb_count)});
   }
   const std::optional<LeaseCache::Reservation> reservation =
-      key_cache_.Reserve(requests, 0, LeaseCache::Purpose::kUse, environment_.events.now());
+      key_cache_.Reserve(requests, 0, LeaseCache::Purpose::kUse, environment_.events.GetTime());
   if (!reservation) return false;
   operation->lease = reservation->lease_id;
   for (const LeaseCache::Eviction& eviction : reservation->evictions) {
@@ -193,7 +193,7 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
     return;
   }
   environment_.store_key_bytes += bytes;
-  environment_.store_idle_time = std::max(environment_.store_idle_time, events.now()) +
+  environment_.store_idle_time = std::max(environment_.store_idle_time, events.GetTime()) +
                                  FromSeconds(bytes / costs.store_key_bytes_per_s);
   events.AddAt(environment_.store_idle_time + FromSeconds(costs.read_delay_s), receive);
 }
@@ -251,7 +251,7 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
   }
   environment_.events.AddAfter(costs.read_delay_s, [=, this]() mutable {
     if (!IsOpen(*operation)) return;
-    operation->ready_time = environment_.events.now();
+    operation->ready_time = environment_.events.GetTime();
     if (!failure.missing_task_ids().empty()) {
       failure.set_task_id(operation->task.task_id());
       *failure.mutable_trace()->mutable_error() =
@@ -328,7 +328,7 @@ double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t sta
   const LeaseCache::Request request{std::to_string(stage_index) + "/" + plan_digest, {&bytes, 1}};
   const bool is_cached = constant_cache_.GetDepth(request.id) > 0;
   if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
-                                                       environment_.events.now())) {
+                                                       environment_.events.GetTime())) {
     constant_cache_.Release(reservation->lease_id);
     for (const auto& eviction : reservation->evictions) report_residency(eviction.id, 0);
     if (!is_cached) report_residency(request.id, bytes);
@@ -343,7 +343,7 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
   result.mutable_trace()->set_fetch_us(environment_.costs.read_delay_s * 1e6);
   result.mutable_trace()->set_queue_us(
-      std::max(0.0, ToSeconds(environment_.events.now() - operation->ready_time) -
+      std::max(0.0, ToSeconds(environment_.events.GetTime() - operation->ready_time) -
                         operation->compute_s) *
       1e6);
   if (operation->is_prefetch) {

@@ -64,8 +64,8 @@ class SimulatedWorker {
   // A paused worker computes and reports nothing.
   void SetPaused(bool is_paused);
 
-  const SimulatedCpu& cpu() const { return cpu_; }
-  const LeaseCache& key_cache() const { return key_cache_; }
+  const SimulatedCpu& GetCpu() const { return cpu_; }
+  const LeaseCache& GetKeyCache() const { return key_cache_; }
   // Tasks and prefetches in progress, and finished tasks whose values are kept.
   size_t CountOperations() const { return operations_.size() + kept_values_.size(); }
 

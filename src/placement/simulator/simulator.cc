@@ -75,7 +75,7 @@ class Simulation {
     const double end_s = clock_.GetSeconds() + (is_hopeless ? 0 : options_.drain_s);
     for (bool is_drained = false; !is_drained && clock_.GetSeconds() < end_s;) {
       is_drained = open_job_count_ == 0;
-      clock_.RunUntil(clock_.now() + std::chrono::seconds(1));
+      clock_.RunUntil(clock_.GetTime() + std::chrono::seconds(1));
     }
     if (GetSeconds() >= options_.warmup_s) AddTotals(1);
     for (const auto& worker : environment_.workers) {
@@ -257,7 +257,7 @@ class Simulation {
 
   void Advance() {
     is_advance_requested_ = false;
-    SchedulerOutput output = scheduler_.Advance(clock_.now());
+    SchedulerOutput output = scheduler_.Advance(clock_.GetTime());
     for (AddressedCommand& command : output.commands) {
       clock_.AddAfter(options_.costs.message_delay_s, [this, command = std::move(command)] {
         const auto worker = environment_.workers.find(command.worker);
@@ -265,7 +265,7 @@ class Simulation {
       });
     }
     for (const JobCompletion& completion : output.completions) CompleteJob(completion);
-    if (wake_time_ <= clock_.now()) wake_time_ = TimePoint::max();
+    if (wake_time_ <= clock_.GetTime()) wake_time_ = TimePoint::max();
     if (output.wake_time < wake_time_) {
       wake_time_ = output.wake_time;
       clock_.AddAt(wake_time_, [this] { RequestAdvance(); });
@@ -278,9 +278,10 @@ class Simulation {
     result_.peer_key_bytes += sign * environment_.peer_key_bytes;
     result_.intermediate_bytes += sign * environment_.intermediate_bytes;
     for (const SimulatedWorker& worker : workers_) {
-      result_.compute_core_s += sign * worker.cpu().GetBusySeconds(SimulatedCpu::kCompute);
-      result_.transfer_core_s += sign * worker.cpu().GetBusySeconds(SimulatedCpu::kTransfer);
-      result_.peak_key_bytes = std::max(result_.peak_key_bytes, worker.key_cache().peak_bytes());
+      result_.compute_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kCompute);
+      result_.transfer_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kTransfer);
+      result_.peak_key_bytes =
+          std::max(result_.peak_key_bytes, worker.GetKeyCache().GetPeakBytes());
     }
   }
 

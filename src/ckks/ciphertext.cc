@@ -75,15 +75,13 @@ std::string Serialize(const Context& context, std::span<const Polynomial> polyno
   return bytes;
 }
 
-// With a null `output`, only checks the residues.
 absl::Status UnpackPolynomials(const Context& context, const CiphertextShape& shape,
                                std::string_view bytes, Polynomial* output) {
   const bool is_canonical = VisitStoredLimbs(
       context, shape,
       [&](size_t polynomial, size_t limb, const LimbKernels& kernels, size_t offset) {
-        return kernels.Unpack(
-            reinterpret_cast<const uint8_t*>(bytes.data() + offset), context.GetRingDegree(),
-            output == nullptr ? nullptr : output[polynomial].GetLimb(limb).data());
+        return kernels.Unpack(reinterpret_cast<const uint8_t*>(bytes.data() + offset),
+                              context.GetRingDegree(), output[polynomial].GetLimb(limb).data());
       });
   if (is_canonical) return absl::OkStatus();
   return MakeArgumentError("the ciphertext has a residue that is not below its prime");
@@ -162,14 +160,6 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
                              expected_size);
   }
   return CiphertextHeader{shape, header.scale};
-}
-
-absl::StatusOr<CiphertextHeader> ValidateCiphertext(const Context& context,
-                                                    std::string_view bytes) {
-  KL_ASSIGN_OR_RETURN(const CiphertextHeader header,
-                      ParseCiphertextHeader(context.GetParameters(), bytes));
-  KL_RETURN_IF_ERROR(UnpackPolynomials(context, header.shape, bytes, nullptr));
-  return header;
 }
 
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes) {

@@ -51,9 +51,6 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
                                                        std::string_view bytes);
 
 // As ParseCiphertextHeader, and checks that each residue is below its prime.
-absl::StatusOr<CiphertextHeader> ValidateCiphertext(const Context& context, std::string_view bytes);
-
-// Accepts exactly what ValidateCiphertext accepts.
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes);
 
 }  // namespace keylease::ckks

@@ -203,18 +203,10 @@ absl::Status Evaluator::AddInPlace(Ciphertext& target, const Ciphertext& operand
   return AddCiphertext(*context_, operand, 1, 1, target);
 }
 
-absl::Status Evaluator::SubtractInPlace(Ciphertext& target, const Ciphertext& operand) const {
-  return AddCiphertext(*context_, operand, -1, 1, target);
-}
-
 absl::Status Evaluator::AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand,
                                            double value, double scale) const {
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, scale));
   return AddCiphertext(*context_, operand, integer, scale, target);
-}
-
-void Evaluator::NegateInPlace(Ciphertext& target) const {
-  for (Polynomial& polynomial : target.polynomials) NegatePolynomial(*context_, polynomial);
 }
 
 absl::Status Evaluator::AddPlaintextInPlace(Ciphertext& target, const Plaintext& plaintext) const {

@@ -54,11 +54,9 @@ class Evaluator {
   // The scales must be equal. The result has the smaller limb count and the larger polynomial
   // count, and is over QP if either operand is.
   absl::Status AddInPlace(Ciphertext& target, const Ciphertext& operand) const;
-  absl::Status SubtractInPlace(Ciphertext& target, const Ciphertext& operand) const;
   // Adds the operand as MultiplyScalarInPlace(operand, value, scale) would leave it, in one pass.
   absl::Status AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand, double value,
                                   double scale) const;
-  void NegateInPlace(Ciphertext& target) const;
 
   // The scales must be equal. A plaintext over Q serves for a target over either basis.
   absl::Status AddPlaintextInPlace(Ciphertext& target, const Plaintext& plaintext) const;

@@ -62,9 +62,7 @@ TEST_P(EvaluatorTest, AddsAcrossBasesAndLimbCounts) {
       Ciphertext result = left->Clone();
       ASSERT_OK(evaluator_.AddInPlace(result, *right));
       ExpectSlots(result, CombineSlots(left_slots, right_slots, std::plus()));
-      result = left->Clone();
-      ASSERT_OK(evaluator_.SubtractInPlace(result, *right));
-      evaluator_.NegateInPlace(result);
+      ASSERT_OK(evaluator_.AddMultipleInPlace(result, *left, -2, 1));
       ExpectSlots(result, CombineSlots(right_slots, left_slots, std::minus()));
       ASSERT_OK(evaluator_.AddMultipleInPlace(result, *right, -2, 1));
       ASSERT_OK(evaluator_.AddMultipleInPlace(result, *left, 1, 1));

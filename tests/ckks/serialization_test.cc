@@ -56,7 +56,8 @@ TEST_F(CiphertextFormatTest, RoundTripsEveryShape) {
        {ciphertext_.Clone(1), evaluator.Multiply(ciphertext_, ciphertext_).value(),
         evaluator.Rotate(ciphertext_, scheme_.MakeRotationKey(1, 3)).value()}) {
     const std::string bytes = SerializeCiphertext(*context_, original);
-    const CiphertextShape shape = ValidateCiphertext(*context_, bytes).value().shape;
+    const CiphertextShape shape =
+        ParseCiphertextHeader(context_->GetParameters(), bytes).value().shape;
     EXPECT_EQ(GetCiphertextBytes(context_->GetParameters(), shape), original.GetByteCount());
     EXPECT_EQ(scheme_.Decrypt(ParseCiphertext(*context_, bytes).value()),
               scheme_.Decrypt(original));
@@ -86,7 +87,6 @@ TEST_F(CiphertextFormatTest, RefusesMalformedBytes) {
   }
   for (const std::string& bytes : malformed) {
     EXPECT_FALSE(ParseCiphertext(*context_, bytes).ok());
-    EXPECT_FALSE(ValidateCiphertext(*context_, bytes).ok());
   }
 }
 

@@ -66,9 +66,8 @@ TEST_P(SealFormatTest, AChangedByteGivesAnErrorOrAValidCiphertext) {
     changed[offset] = static_cast<char>(~changed[offset]);
     const absl::StatusOr<ckks::Ciphertext> imported = ImportSealCiphertext(parameters_, changed);
     if (!imported.ok()) continue;
-    EXPECT_THAT(
-        ckks::ValidateCiphertext(*context_, ckks::SerializeCiphertext(*context_, *imported)),
-        IsOk())
+    EXPECT_THAT(ckks::ParseCiphertext(*context_, ckks::SerializeCiphertext(*context_, *imported)),
+                IsOk())
         << offset;
   }
 }

@@ -24,7 +24,6 @@ void FuzzCiphertext(FuzzInput input) {
   input.ApplyEdits(bytes);
   absl::StatusOr<ckks::Ciphertext> ciphertext = ckks::ParseCiphertext(context, bytes);
   const bool has_header = ckks::ParseCiphertextHeader(context.GetParameters(), bytes).ok();
-  Require(ciphertext.ok() == ckks::ValidateCiphertext(context, bytes).ok(), "validation agrees");
   if (!ciphertext.ok()) return;
   Require(has_header, "an accepted ciphertext has a valid header");
   const std::string serialized = ckks::SerializeCiphertext(context, *ciphertext);

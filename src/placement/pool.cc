@@ -195,10 +195,11 @@ void Pool::EndLoad(uint64_t operation_id) {
   loads_.erase(found);
 }
 
-void Pool::StartPrefetch(Worker& worker, WorkingSet& working_set) {
+void Pool::StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank) {
   const BoundPlan& plan = *working_set.plan;
   v1::Prefetch& prefetch = *GetCommand(worker).add_prefetches();
   prefetch.set_prefetch_id(AllocateOperationId());
+  prefetch.set_rank(rank);
   *prefetch.mutable_identity() = plan.identity;
   *prefetch.mutable_manifest() = plan.manifest_reference;
   for (const KeyNeed& need : working_set.needs) *prefetch.add_keys() = need.slice;

@@ -85,7 +85,7 @@ class Pool {
   bool HasLoads() const { return !loads_.empty(); }
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
-  void StartPrefetch(Worker& worker, WorkingSet& working_set);
+  void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);
   uint64_t prefetch_count() const { return prefetch_count_; }
 
   void NotifyWorkerFreed(Worker& worker) { changes_.workers[worker.id] = &worker; }

@@ -67,7 +67,7 @@ struct Tuning {
   // The period over which the misses that an eviction causes are counted.
   double eviction_horizon_s = 2;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
-  double replication_threshold = 1.5;
+  double replication_threshold = 2;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.

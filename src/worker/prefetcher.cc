@@ -27,13 +27,13 @@ void Prefetcher::LoadKeys(uint64_t id, const absl::StatusOr<Program>& program) {
   }
   prefetch.key_lease = caches_.keys.Reserve(keys);
   if (!prefetch.key_lease) return EndPrefetch(id);
-  prefetch.loading_key_count =
-      caches_.keys.Load(*prefetch.key_lease, kLastRank, prefetch.request.key_sources(),
-                        [this, id](const absl::Status& status, const KeyRequirement& /*key*/,
-                                   const KeyTraffic& /*traffic*/) {
-                          if (!status.ok()) return EndPrefetch(id);
-                          if (--prefetches_.at(id).loading_key_count == 0) EncodeNextStage(id);
-                        });
+  prefetch.loading_key_count = caches_.keys.Load(
+      *prefetch.key_lease, prefetch.request.rank(), prefetch.request.key_sources(),
+      [this, id](const absl::Status& status, const KeyRequirement& /*key*/,
+                 const KeyTraffic& /*traffic*/) {
+        if (!status.ok()) return EndPrefetch(id);
+        if (--prefetches_.at(id).loading_key_count == 0) EncodeNextStage(id);
+      });
   if (prefetch.loading_key_count == 0) EncodeNextStage(id);
 }
 

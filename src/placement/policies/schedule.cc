@@ -19,12 +19,14 @@ constexpr double kEncodeSecondsPerByte = 4e-9;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
 // The cost of placing a copy on a worker whose copies already demand all of its cores.
-constexpr double kFullUtilizationCostFactor = 2;
+constexpr double kFullUtilizationCostFactor = 4;
+// A transfer and the worker's backlog delay each other, and the tasks that arrive meanwhile.
+constexpr double kBacklogCostFactor = 3;
 // Workers whose evictions are evaluated for one placement.
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
-constexpr double kMaxLagSeconds = 0.1;
+constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
 
 class SchedulePolicy final : public Policy {
@@ -120,14 +122,20 @@ class SchedulePolicy final : public Policy {
     const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
                                      ? sets[working_set.group_index + 1].get()
                                      : nullptr;
+    // The jobs that wait for a transfer set the tail latency, so a worker that receives keys takes
+    // only the tasks that no other can.
+    const std::vector<Worker*>& holders = GetHolders(working_set);
+    const bool skips_loaders = std::any_of(
+        holders.begin(), holders.end(),
+        [](const Worker* worker) { return worker->IsAvailable() && worker->load_count == 0; });
     Placement best;
-    for (Worker* worker : GetHolders(working_set)) {
-      if (!worker->IsAvailable() || !NeedsWork(*worker)) continue;
+    for (Worker* worker : holders) {
+      if (!worker->IsAvailable() || !NeedsWork(*worker) ||
+          (skips_loaders && worker->load_count > 0))
+        continue;
       double cost_s = worker->running_task_count < worker->thread_count
                           ? 0
                           : worker->running_s / worker->thread_count;
-      // Transfers share the worker's cores with the task.
-      if (worker->load_count > 0) cost_s += (cost_s + working_set.chunk_s) / worker->thread_count;
       if (cost_s >= best.cost_s) continue;
       cost_s += GetEncodeSeconds(*worker, working_set);
       if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
@@ -202,8 +210,9 @@ class SchedulePolicy final : public Policy {
       if (has_copy && (copy->second.IsComplete() || copy->second.load_count > 0)) continue;
       const uint64_t missing_bytes =
           working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
-      costs.emplace_back(pool_.GetFetchSeconds(missing_bytes) + worker.GetBacklogSeconds(),
-                         position);
+      costs.emplace_back(
+          pool_.GetFetchSeconds(missing_bytes) + kBacklogCostFactor * worker.GetBacklogSeconds(),
+          position);
     }
     const size_t count = std::min(costs.size(), kMaxCandidateCount);
     std::partial_sort(costs.begin(), costs.begin() + count, costs.end());
@@ -238,7 +247,7 @@ class SchedulePolicy final : public Policy {
 
   void AddCopy(Worker& worker, WorkingSet& working_set, TimePoint now) {
     DemoteVictims(worker, working_set, now);
-    pool_.StartPrefetch(worker, working_set);
+    pool_.StartPrefetch(worker, working_set, mean_rank_);
   }
 
   // Returns the queued tasks that the copies, including those in transfer, would not have served by

@@ -1,7 +1,6 @@
 #include "placement/simulator/simulated_worker.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "common/status.h"
 #include "compiler/plan.h"
@@ -9,7 +8,6 @@
 namespace keylease::placement {
 namespace {
 
-constexpr uint64_t kPrefetchRank = std::numeric_limits<uint64_t>::max();
 // The share of the workspace budget that caches constants.
 constexpr double kConstantBudgetFraction = 0.5;
 
@@ -85,7 +83,7 @@ SimulatedWorker::OperationPointer SimulatedWorker::AddOperation(v1::Task task) {
 void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
   v1::Task task;
   task.set_task_id(prefetch.prefetch_id());
-  task.set_rank(kPrefetchRank);
+  task.set_rank(prefetch.rank());
   task.set_waits_for_all_keys(true);
   *task.mutable_header()->mutable_identity() = prefetch.identity();
   *task.mutable_plan() = prefetch.plan();

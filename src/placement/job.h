@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ struct Part {
   uint32_t chunk_count = 1;
   uint64_t rank = 0;
   // Charged to the tenant's ledger and not yet returned.
-  double open_work_s = 0;
+  std::optional<double> open_work_s;
   // Whether all its groups are done.
   bool is_finished = false;
   // Set while it waits for a retry.

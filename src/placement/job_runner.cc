@@ -79,8 +79,7 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
 JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
     StopPart(job, index, /*keeps_result_writer=*/false);
-    ledger_.RemoveWork(job.GetTenant(), job.parts[index].open_work_s, /*was_served=*/false,
-                       pool_.GetThreadCount());
+    ReturnWork(job, job.parts[index], /*was_served=*/false);
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
   ledger_.CloseJob(job.GetTenant());
@@ -259,9 +258,10 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
     const double work_s = working_set.chunk_s * chunk_count;
     working_set.task_demand.Add(1, now);
     working_set.work_demand.Add(work_s, now);
-    part.open_work_s += work_s;
+    part.open_work_s = part.open_work_s.value_or(0) + work_s;
   }
-  part.rank = ledger_.AddWork(job.GetTenant(), part.open_work_s, pool_.GetThreadCount());
+  part.rank =
+      ledger_.AddWork(job.GetTenant(), part.open_work_s.value_or(0), pool_.GetThreadCount());
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -414,8 +414,13 @@ void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
 void JobRunner::FinishPart(Job& job, Part& part) {
   part.is_finished = true;
   ++job.finished_part_count;
-  ledger_.RemoveWork(job.GetTenant(), std::exchange(part.open_work_s, 0), /*was_served=*/true,
-                     pool_.GetThreadCount());
+  ReturnWork(job, part, /*was_served=*/true);
+}
+
+void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
+  if (const std::optional<double> work_s = std::exchange(part.open_work_s, std::nullopt)) {
+    ledger_.RemoveWork(job.GetTenant(), part.rank, *work_s, was_served, pool_.GetThreadCount());
+  }
 }
 
 void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {

@@ -99,6 +99,7 @@ class JobRunner {
   void UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& trace);
   void ReleaseConsumedValues(Job& job, Part& part);
   void FinishPart(Job& job, Part& part);
+  void ReturnWork(const Job& job, Part& part, bool was_served);
   // Returns the part to its initial state without queueing it.
   void StopPart(Job& job, uint32_t part_index, bool keeps_result_writer);
   void RestartPart(Job& job, uint32_t part_index, Duration delay);

@@ -33,7 +33,8 @@ void TenantLedger::SetTenant(const std::string& tenant, const TenantOptions& opt
 
 absl::Status TenantLedger::CheckAdmission(const std::string& tenant, uint32_t thread_count) const {
   const auto found = accounts_.find(tenant);
-  const Account account = found == accounts_.end() ? Account() : found->second;
+  const Account new_account;
+  const Account& account = found == accounts_.end() ? new_account : found->second;
   const double pool_size = std::max(1U, thread_count);
   const auto refuse = [&](const std::string& reason) {
     const double retry_s =
@@ -92,13 +93,14 @@ uint64_t TenantLedger::AddWork(const std::string& tenant, double work_s, uint32_
   if (tuning_.short_tasks_first) rank_s += kWorkStretch * work_s / active_weight_;
   account.open_work_s += work_s;
   open_work_s_ += work_s;
-  return static_cast<uint64_t>(rank_s * 1e9);
+  return *account.open_ranks.insert(static_cast<uint64_t>(rank_s * 1e9));
 }
 
-void TenantLedger::RemoveWork(const std::string& tenant, double work_s, bool was_served,
-                              uint32_t thread_count) {
+void TenantLedger::RemoveWork(const std::string& tenant, uint64_t rank, double work_s,
+                              bool was_served, uint32_t thread_count) {
   Account& account = accounts_.at(tenant);
   const double pool_size = std::max(1U, thread_count);
+  account.open_ranks.erase(account.open_ranks.find(rank));
   account.open_work_s -= work_s;
   open_work_s_ -= work_s;
   if (was_served) {
@@ -107,9 +109,11 @@ void TenantLedger::RemoveWork(const std::string& tenant, double work_s, bool was
   }
   if (!backlogged_accounts_.contains(&account)) return;
   // Tenants without a backlog leave part of their shares unused, so the others advance faster.
+  // Virtual time must not pass their oldest work, which would then precede every new task.
   double earliest_s = account.virtual_time_s;
   for (const Account* other : backlogged_accounts_) {
-    earliest_s = std::min(earliest_s, other->virtual_time_s);
+    if (!other->open_ranks.empty())
+      earliest_s = std::min(earliest_s, *other->open_ranks.begin() / 1e9);
   }
   virtual_time_s_ = std::max(virtual_time_s_, earliest_s - kBurstAllowanceSeconds);
   if (account.open_work_s / account.options.weight / pool_size <= kBurstAllowanceSeconds) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/container/node_hash_map.h"
 #include "absl/status/status.h"
@@ -21,6 +22,7 @@ class TenantLedger {
     double open_work_s = 0;
     // While it has a backlog: the virtual time at which its oldest open work starts.
     double virtual_time_s = 0;
+    absl::btree_multiset<uint64_t> open_ranks;
   };
 
   explicit TenantLedger(const Tuning& tuning) : tuning_(tuning) {}
@@ -40,7 +42,8 @@ class TenantLedger {
   // ordinary bursts are served in order of arrival, which gives the lowest tail latency.
   uint64_t AddWork(const std::string& tenant, double work_s, uint32_t thread_count);
   // `was_served` is false for work that was cancelled.
-  void RemoveWork(const std::string& tenant, double work_s, bool was_served, uint32_t thread_count);
+  void RemoveWork(const std::string& tenant, uint64_t rank, double work_s, bool was_served,
+                  uint32_t thread_count);
 
   const absl::node_hash_map<std::string, Account>& GetAccounts() const { return accounts_; }
 

@@ -1,0 +1,71 @@
+# The placement policy
+
+## Problem
+
+A deep job reads about 100 MB of key slices. Fetching them takes 0.2 s of a core, several times the
+job itself, and the p99 limit is 0.6 s. A policy that moves keys whenever a queue is long collapses:
+the transfers lengthen the queues. In the simulator `bounded-hash-slices` at 72,000 jobs a minute
+spent 37% of the pool on transfers and its backlog grew without bound. `schedule` spent under 1%.
+
+## Choice
+
+Tasks wait centrally, per working set, and keys move by a rent-or-buy rule: a copy is added when the
+core time that idled while its tasks waited exceeds a multiple of the copy's cost. A saturated pool
+has no idle time and so starts no optional transfers. A per-task comparison of delay and transfer
+time was rejected on paper for the reason above; it was not built.
+
+The multiple, in simulated `starved` (three seeds): 0.6 collapsed at 48,000 (p99 1.1 to 3.7 s,
+against 0.64 to 0.70 s for 1.5). The highest rates were 45.7 to 46.6 thousand for 1.5, 44.1 to 46.6
+for 4 and 42.3 to 44.1 for 10. I chose 2, away from the collapse.
+
+## Wrong guesses
+
+- **Ranks in real time.** The first rank was the estimated finish time under fair sharing. A tenant
+  that arrived first kept ranks computed for an empty pool: with weights 1 and 3, the heavier tenant
+  finished last. Ranks are now in virtual time.
+- **Virtual time followed a noisy tenant's finished work.** Its cheap tasks ran ahead on every worker
+  while its deep ones lagged, and those then outranked everyone. A 10 s live run passed (0.47 s), but
+  over 65 simulated seconds the other tenants' p99 was 4.0 to 9.6 s. Virtual time now stops at the
+  oldest open task: 0.51, 0.57 and 0.73 s, so one seed of three still misses the limit.
+- **Fixed costs.** Plans underestimated compute five to six times on a machine without AVX-512, and
+  on 13 machines with 2 ms round trips, tasks queued in the coordinator while cores had capacity.
+  Compute, transfer and dispatch times are now learned.
+- **Eviction by frequency alone** lost to LRU: 59% against 54% of the pool computing, and p99 0.57
+  against 0.46 s (one seed). It evicted what had just been loaded. The last use now counts as 100
+  uses for half a second, after which the two are equal.
+- **Hedging without backoff** could restart a slow part forever. Found by reading; there is a test.
+- **Cuts ignored the workspace.** A split job keeps every crossing value, so a small workspace
+  refused a job that streaming could run.
+
+## Tail latency when keys are scarce
+
+The jobs that miss set the p99. Simulated `starved` at 48,000, p99 of three seeds, each change alone:
+
+| Change | p99, s |
+|---|---|
+| None | 0.64, 0.65, 0.70 |
+| A worker that receives keys takes only tasks that no other can | 0.58, 0.58, 0.83 |
+| A queue lags after 0.3 s instead of 0.1 s | 0.54, 0.57, 0.91 |
+| Utilization weight 6 instead of 2 (0.3: 0.70 to 0.76) | 0.57, 0.62, 0.64 |
+| Backlog weight 4 instead of 1 (0.3: 0.66 to 1.50) | 0.53, 0.62, 0.63 |
+
+I took all four at intermediate values. The highest rate rose from 45.7-46.6 to 48.0-49.4 thousand,
+on other seeds. The live `starved` figures (1.57, 1.57 and 1.53 times `bounded-hash-slices`) predate
+this change. The target of 2 was missed there.
+
+## Tuning the baselines
+
+Simulated highest rates in thousands, compute factor 3. With load counted in tasks (factor 2.5, one
+seed), `bounded-hash-slices` ranged from 11 to 64 with the minimum bound, so load is now estimated
+time, which is far less sensitive.
+
+| `bounded-hash-slices` | `scarce` | `starved` |
+|---|---|---|
+| Load factor 1.05 | 46.6 to 49.4 | 24.7 to 25.4 |
+| 1.25 (chosen), minimum backlog 0.02 to 0.15 s | 53.1 to 55.0 | 25.1 to 26.5 |
+| 1.25, minimum backlog 0.4 s | 50.5 to 51.4 | 24.3 to 26.0 |
+| 2.5, minimum backlog 0.02 to 0.15 s | 45.5 to 46.3 | 20.6 to 22.7 |
+
+`bounded-hash` gave 6.3 to 9.2 in `scarce` on two seeds under every setting, and at most 2.2 on the
+third, where the search fell into rates at which first uses exceed 1% of the jobs. `pinned` was
+better with one worker per tenant (6.8, 9.2) than with two (6.5, 6.6).

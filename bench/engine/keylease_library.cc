@@ -25,7 +25,9 @@ class KeyleaseLibrary final : public Library {
     return fmt::format("keylease-{}-{}", ckks::GetInstructionSetName(context_->GetInstructionSet()),
                        ckks::GetKeyStorageName(key_storage_));
   }
-  size_t GetBabyStepCount() const override { return 8; }
+  // A giant step needs its own decomposition, which exceeds the L2 cache at large ring degrees.
+  // See journal/key-switch-memory.md.
+  size_t GetBabyStepCount() const override { return parameters_.GetRingDegree() > 16384 ? 16 : 8; }
 
   void GenerateTrialKey() override {
     ThrowIfError(client::GenerateKey(secret_, identity_, GetRotationSlice(1)).status());

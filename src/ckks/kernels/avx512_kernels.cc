@@ -95,6 +95,36 @@ class IfmaArithmetic {
     size_t bit_count_;
   };
 
+  // Adjacent residues can share a byte, so the even and the odd lanes are permuted separately.
+  class Packer {
+   public:
+    explicit Packer(size_t bit_count)
+        : shifts_(kLaneIndices * bit_count % 8), bit_count_(bit_count) {
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        const size_t first_byte = lane * bit_count / 8;
+        for (size_t byte = first_byte; 8 * byte < (lane + 1) * bit_count; ++byte) {
+          byte_indices_[lane % 2][byte] = 8 * lane + byte - first_byte;
+          byte_masks_[lane % 2] |= uint64_t{1} << byte;
+        }
+      }
+    }
+    void Store(Lanes residues, uint8_t* packed, size_t index) const {
+      const auto select_bytes = [&](size_t parity) {
+        return _mm512_maskz_permutexvar_epi8(byte_masks_[parity],
+                                             _mm512_loadu_si512(byte_indices_[parity]),
+                                             ToRegister(residues << shifts_));
+      };
+      _mm512_mask_storeu_epi8(packed + index / 8 * bit_count_, byte_masks_[0] | byte_masks_[1],
+                              select_bytes(0) | select_bytes(1));
+    }
+
+   private:
+    Lanes shifts_;
+    uint8_t byte_indices_[2][sizeof(Lanes)] = {};
+    uint64_t byte_masks_[2] = {};
+    size_t bit_count_;
+  };
+
   explicit IfmaArithmetic(uint64_t prime)
       : prime_(Broadcast(prime)),
         twice_prime_(Broadcast(2 * prime)),

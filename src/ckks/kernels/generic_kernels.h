@@ -9,6 +9,8 @@
 //   Interleave, Deinterleave, Normalize, MakeLazy             the NTT itself
 //   Add, Subtract, Reverse, StartSum, AddProduct, Fold, Reduce, GetMaximum, IsCanonical
 //
+// It may also supply a `Packer` type, which replaces the scalar bit-packing.
+//
 // The Arithmetic type must have internal linkage, so that no instantiation is shared between files
 // compiled for different instruction sets.
 #pragma once
@@ -112,6 +114,17 @@ class GenericKernels final : public LimbKernels {
     Generate(count, output, [=](const Arithmetic& /*arithmetic*/, size_t index) {
       return Permutation(source_indices + index).Load(input);
     });
+  }
+
+  void Pack(const uint64_t* input, size_t count, uint8_t* packed) const override {
+    if constexpr (requires { typename Arithmetic::Packer; }) {
+      const typename Arithmetic::Packer packer(modulus_.GetBitCount());
+      for (size_t index = 0; index < count; index += kLaneCount) {
+        packer.Store(Arithmetic::Load(input + index), packed, index);
+      }
+    } else {
+      LimbKernels::Pack(input, count, packed);
+    }
   }
 
  private:

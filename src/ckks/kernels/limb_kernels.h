@@ -144,7 +144,7 @@ class LimbKernels {
 
   // Bit-packing: residue i is bits [i b, (i + 1) b) of a little-endian integer, for a prime of b
   // bits. These access no byte outside the packed range.
-  void Pack(const uint64_t* input, size_t count, uint8_t* packed) const;
+  virtual void Pack(const uint64_t* input, size_t count, uint8_t* packed) const;
   // Returns whether every residue is canonical. With a null `output` it only checks.
   bool Unpack(const uint8_t* packed, size_t count, uint64_t* output) const;
 

@@ -1,0 +1,62 @@
+# Sanitizers with uninstrumented libraries
+
+All runs used GCC 12 on a shared 32-core machine with a load average of 50 to 80.
+
+## Reports must not vanish
+
+A cluster is built to survive a node's death, so a test can pass while AddressSanitizer kills a
+node. Every process therefore writes to `log_path`, and the script fails on any file there. Three
+things defeated that at first:
+
+- With both shared runtimes, GCC's UndefinedBehaviorSanitizer ignores `log_path`: a planted signed
+  overflow went to stderr and left no file. With the static runtimes, it and a planted heap overflow
+  each left one.
+- The fault check replaced `ASAN_OPTIONS` for nodes with a skewed clock. The static runtime has no
+  link order to verify, so the override is gone.
+- The server detected a sanitizer with `dlsym` before it preloaded jemalloc, but the static runtime
+  does not export that symbol. CMake now decides.
+
+## ThreadSanitizer
+
+Debian's gRPC, Abseil and RocksDB synchronize with atomics that the sanitizer cannot see.
+
+| Option | Verdict |
+|---|---|
+| Build the libraries with instrumentation | Exact, but needs their sources in the build. Not tried |
+| `race:libgrpc++.so` | Every handler's stack starts in that library, so it would hide our races. Rejected |
+| Annotations in product code | Needed at every call and handler, and easy to forget. Rejected |
+| Wrap the libraries' primitives by symbol interposition | Chosen: one test-only file |
+
+| Step | Remaining reports |
+|---|---|
+| Wrap Abseil's locks, batch start and completion, and the `Status` count; `called_from_lib` for gRPC, OpenSSL and RocksDB | 335, and 36 of the 59 common and store tests failed |
+| Ignore Abseil's deadlock graph; replace RocksDB's `called_from_lib` by `race:` | 21 in 5 tests. Replacing was wrong: a memtable's writer had often left the history, so nothing matched |
+| Both lines for RocksDB, a longer history, Abseil's time zones, and wrap gRPC's lock-free queue | None in those 5 tests; 16 in the first 14 live-cluster tests |
+| Wrap `ScheduleOnDone`; ignore the allocations of Abseil's `Status` and `Cord` | None |
+
+The counts include each process's summary line. The last step's reports looked real: a stream's
+tag was destroyed while a handler had read it. But the library, not the instrumented header, drops
+the call's last reference, so the acquire was invisible.
+
+### Does it still catch our races?
+
+The planted race was an unsynchronized counter in a gRPC callback handler.
+
+| Test | Caught |
+|---|---|
+| `GetNodeStatus` with 4 concurrent clients, 50 calls each | 9 of 10 runs |
+| The same with a mutex (control) | No report on the counter in 6 runs |
+| The gateway's and the status handlers, in three live-cluster tests with one client | **Missed** |
+
+Calls that do not overlap are ordered by gRPC's own locks, as they would be with an instrumented
+gRPC. So a clean run says little about handlers that no test calls concurrently.
+
+## The callback queue abort
+
+Clients aborted with `ref_counted.h:183 assertion failed: prior > 0`, and one such abort was seen
+after `RetainCallbackQueue` was added. In gRPC's source, each channel that has made a callback call
+holds one reference to a global queue, and the last release joins the queue's threads and deletes
+it, even on one of those threads. A program that destroys its only channel in a callback, 200 times,
+aborted with that assertion in 3 of 5 runs without the retained call and in 0 of 5 with it, and
+kept all 16 queue threads. So the retention works, and `CallbackQueueTest` now guards it. The later
+abort has no backtrace, did not recur in any sanitizer run, and remains unexplained.

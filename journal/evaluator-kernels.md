@@ -1,6 +1,6 @@
 # Evaluator kernels
 
-Unless a figure says otherwise it is from a 32-vCPU Zen 5 guest that other builds kept at a load of
+Unless a figure says otherwise it is from a 32-vCPU Zen 5 guest that other work kept at a load of
 10 to 140. Medians there vary by a factor of two, so short kernels are quoted by their best time over
 at least three alternating runs.
 

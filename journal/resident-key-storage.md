@@ -22,7 +22,7 @@ cipher plus one comparison per vector. The cipher then decides:
 | Libgcrypt 1.10, AES-128-CTR | 0.84–0.88 |
 
 The seed is public and only has to look uniform, so AES-128 is enough. OpenSSL 3.0 has no VAES code for
-CTR. The design takes all cryptography from OpenSSL; this one public stream comes from Libgcrypt
+CTR. OpenSSL is the default for cryptography; this one public stream comes from Libgcrypt
 instead, which made seven hoisted rotations with seeded keys 19–24% faster.
 
 Prefetching the stored half in bursts between 2 KB pieces of the stream gained 7–22% on hoisted

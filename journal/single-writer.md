@@ -24,7 +24,7 @@ These were compared on paper; only the last was built.
 
 ## Decision
 
-Option 3. The design asked for a guard on the tenant's generation state in each transaction. The
+Option 3. The first design called for a guard on the tenant's generation state in each transaction. The
 sequence number subsumes it: if the number matches, every record of the cell is exactly what the
 event loop assumed, the generation included.
 

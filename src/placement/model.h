@@ -51,6 +51,7 @@ struct StageConstants {
 
 // One group of one part of a job, whose inputs are ready. The lowest rank goes first.
 struct ReadyTask {
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const ReadyTask&) const = default;
 
   uint64_t rank = 0;

@@ -93,3 +93,6 @@ twiddle factors and the accumulators besides the key, about 1.4 MB for 0.37 MB o
 cache holds them. Transforming half a limb at a time with a repeated first stage would cut that to
 about 0.9 MB if 640 KB of L2 were reliably ours; with a busy sibling thread it is not, and this was not
 built. Fewer, larger digits would gain more, but SEAL could not produce such keys.
+
+[engine-comparison.md](engine-comparison.md) supersedes these ratios. It has the comparison on idle
+guests, where key generation also misses its target, the choice of baby steps, and half limbs.

@@ -154,6 +154,15 @@ def test_circuit_object_runs_even_if_its_name_was_reused(client):
     assert_within_bound(client.run(SCORE, make_records(2)), SCORE, make_records(2))
 
 
+@pytest.fixture
+def _default_interrupt_handler():
+    # A shell starts background commands with SIGINT ignored, and Python then installs no handler.
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+@pytest.mark.usefixtures("_default_interrupt_handler")
 def test_interrupted_key_upload_resumes(client):
     def interrupt_upload(phase, completed_count, total_count):
         if phase == "uploading_keys" and completed_count > total_count / 2:

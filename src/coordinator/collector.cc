@@ -64,6 +64,8 @@ void Collector::WriteBatch(const std::shared_ptr<std::vector<Archival>>& batch) 
     if (!first_error.ok())
       LogEvent(LogLevel::kWarning, "archival_postponed", {{"error", first_error}});
     for (const Archival& archival : *batch) FinishArchival(archival);
+    // Frees the records outside the event loop.
+    store_loop_.Post([garbage = std::move(*batch)] {});
   }));
   for (Archival& archival : *batch) {
     ArchiveJob(context_.GetStores(), archival.home_group, std::move(archival.snapshot),

@@ -31,29 +31,6 @@ void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& refer
   for (v1::ObjectReference& reference : references) reference.clear_digest();
 }
 
-void ReportOutcome(const v1::JobRecord& job) {
-  const auto get_counter = [](const char* state) {
-    return &GetCounter("jobs_finished_total", "Jobs with an outcome", {{"state", state}});
-  };
-  static const std::map<v1::JobState, prometheus::Counter*> kCounters = {
-      {v1::JOB_STATE_SUCCEEDED, get_counter("succeeded")},
-      {v1::JOB_STATE_FAILED, get_counter("failed")},
-      {v1::JOB_STATE_CANCELLED, get_counter("cancelled")}};
-  static auto& durations =
-      GetDurationHistogram("job_duration_seconds", "Time from acceptance to outcome");
-  const double duration_s =
-      static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms()) / 1000.0;
-  kCounters.at(job.state())->Increment();
-  durations.Observe(duration_s);
-  LogEvent(job.state() == v1::JOB_STATE_FAILED ? LogLevel::kWarning : LogLevel::kInfo,
-           "job_finished",
-           {{"tenant", job.header().identity().tenant()},
-            {"job_id", job.header().job_id()},
-            {"duration_s", duration_s},
-            {"code", job.error().code()},
-            {"error", job.error().message()}});
-}
-
 }  // namespace
 
 JobManager::JobManager(const Dependencies& dependencies)
@@ -140,7 +117,7 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
       waiter.reply(job->deleted() ? MakeErrorResponse(MakeDeletedError(GetJobKey(*job)))
                                   : DescribeJob(*job));
     }
-    ReportOutcome(*job);
+    reporter_.AddOutcome(*job);
     collector_.ScheduleArchival(job);
   });
 }
@@ -215,6 +192,7 @@ v1::TenantResponse JobManager::DescribeJob(const v1::JobRecord& job) const {
 void JobManager::ExpireDeadlines() {
   static auto& open_job_count = GetGauge("open_jobs", "Accepted jobs without an outcome");
   open_job_count.Set(static_cast<double>(open_jobs_.size()));
+  reporter_.Flush();
   const Clock::time_point now = Clock::now();
   std::vector<JobPointer> expired_jobs;
   for (auto& entry : open_jobs_) {

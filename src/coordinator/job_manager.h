@@ -10,6 +10,7 @@
 #include "coordinator/collector.h"
 #include "coordinator/job_loader.h"
 #include "coordinator/job_table.h"
+#include "coordinator/outcome_reporter.h"
 #include "coordinator/term_context.h"
 #include "coordinator/ticket_book.h"
 #include "placement/scheduler.h"
@@ -77,6 +78,7 @@ class JobManager {
   TicketBook& tickets_;
   Collector& collector_;
   placement::Scheduler& scheduler_;
+  OutcomeReporter reporter_;
   std::map<JobKey, OpenJob> open_jobs_;
   // By tenant and generation.
   std::map<std::pair<std::string, uint64_t>, size_t> open_job_counts_;

@@ -63,6 +63,7 @@ class StreamSet {
       });
       auto post_message = context_.BindToLoop([this, peer](Incoming message) {
         if (peers_.contains(peer)) handlers_.on_message(peer, message);
+        handled_messages_.push_back(std::move(message));
       });
       return typename Stream::Handlers{
           [peer, post_message = std::move(post_message)](Incoming& message) {
@@ -92,13 +93,13 @@ class StreamSet {
   }
 
   void Flush() {
-    if (dirty_peers_.empty()) return;
+    if (dirty_peers_.empty() && handled_messages_.size() < kMaxHandledMessageCount) return;
     std::vector<std::pair<PeerPointer, Outgoing>> writes;
     for (const PeerPointer& peer : std::exchange(dirty_peers_, {})) {
       writes.emplace_back(peer, std::exchange(peer->outbox, {}));
       peer->is_dirty = false;
     }
-    writer_.Post([writes = std::move(writes)] {
+    writer_.Post([writes = std::move(writes), garbage = std::exchange(handled_messages_, {})] {
       for (const auto& write : writes) {
         write.first->stream->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
         write.first->is_greeted = write.first->has_sent = true;
@@ -115,6 +116,7 @@ class StreamSet {
   // the cause is more likely this node or its network, and detaching them would add to the load.
   static constexpr int kFailureIntervals = 5;
   static constexpr size_t kMaxIndependentFailureCount = 4;
+  static constexpr size_t kMaxHandledMessageCount = 64;
 
   std::vector<PeerPointer> ListOpenPeers() {
     const std::lock_guard lock(open_peers_mutex_);
@@ -145,6 +147,8 @@ class StreamSet {
   const Handlers handlers_;
   std::unordered_set<PeerPointer> peers_;
   std::vector<PeerPointer> dirty_peers_;
+  // `writer_` destroys these, to save the loop's time.
+  std::vector<Incoming> handled_messages_;
 
   // Includes streams whose attachment the loop has not processed yet.
   std::mutex open_peers_mutex_;

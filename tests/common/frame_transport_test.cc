@@ -78,11 +78,13 @@ TEST_F(FrameTransportTest, AnswersABurstThatExceedsEveryBuffer) {
   std::latch remaining(kCallCount);
   for (int index = 0; index < kCallCount; ++index) {
     const std::string header = std::to_string(index);
-    ASSERT_TRUE(channel_.Call(header, payload, payload->size(),
-                              [&, header](const absl::StatusOr<Frame>& response) {
-                                EXPECT_TRUE(response.ok() && response->header == header);
-                                remaining.count_down();
-                              }).ok());
+    ASSERT_TRUE(channel_
+                    .Call(header, payload, payload->size(),
+                          [&, header](const absl::StatusOr<Frame>& response) {
+                            EXPECT_TRUE(response.ok() && response->header == header);
+                            remaining.count_down();
+                          })
+                    .ok());
   }
   remaining.wait();
 }

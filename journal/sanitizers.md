@@ -51,6 +51,19 @@ The planted race was an unsynchronized counter in a gRPC callback handler.
 Calls that do not overlap are ordered by gRPC's own locks, as they would be with an instrumented
 gRPC. So a clean run says little about handlers that no test calls concurrently.
 
+## Results
+
+No run found a defect in Keylease's code.
+
+| Build | Result |
+|---|---|
+| AddressSanitizer and UndefinedBehaviorSanitizer | All 572 tests passed with no report |
+| ThreadSanitizer | The 571 tests other than the fault check passed, two of them in a repeat after the last wrapper was added |
+| ThreadSanitizer, fault check | **Not completed.** Two runs were stopped, with no report so far. The first reached the fourth of eight cases; its second case, which searches for secret keys, took 394 s (85 s with AddressSanitizer). A sixth of the job rate did not help in the second run, so that change was dropped |
+
+These builds preceded the last fixes to the servers. After those, 31 live-cluster tests were
+repeated against a newer ThreadSanitizer server and passed with no report.
+
 ## The callback queue abort
 
 Clients aborted with `ref_counted.h:183 assertion failed: prior > 0`, and one such abort was seen

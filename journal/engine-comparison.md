@@ -96,6 +96,18 @@ of 19.7–20.3 at N = 32768, and 0.21 instead of 1.25–1.28 at N = 2048. That i
 key, and the target needs 13. The largest item remains SHA-256, about half of the user time of
 generating and loading a key.
 
+## The smaller sets, twice
+
+The second run had vector bit-packing and a 2-vCPU guest, and is the one in the manual. Its `full`
+comparison ended without output, so `full` was not measured again after that change.
+
+| Ratio to SEAL, first and second run | `small` | `medium` | `model-2048` |
+|---|---|---|---|
+| Rotation, top level | 2.5, 2.0 | 1.6, 1.3 | 2.5, 3.5 |
+| 64 × 64 matrix, top level | 3.5, 2.8 | 2.9, 3.1 | 3.0 (16 baby steps), 3.1 |
+| Encryption, top level | 7.9, 13.3 | 7.6, 7.7 | 10.9, 15.0 |
+| Rotation key | 4.4, 5.8 | 3.5, 3.7 | 5.1, 4.4 |
+
 ## The first comparison
 
 Medians of seven rounds on the loaded guest, where one core read 6 to 13 GB/s, with 8 baby steps and

@@ -1,0 +1,31 @@
+# The manual, run from a fresh clone
+
+On a shared 32-vCPU Debian 12 guest that already had the Debian dependencies and a warm compiler
+cache. Times are single runs.
+
+| Run | Result |
+|---|---|
+| `make demo`, the README's example, every command of the tutorial | Passed as written |
+| The circuit of circuits.md; the commands of commands.md, with a byte-order mark, semicolons, decimal commas, a pipe, and missing and out-of-range values | As documented |
+| `cluster top`, `status`, `drain`, `undrain`, `up` with one more worker, `down` and `start` of a node, `replace-store`, `renew-certificates`, the `tenant` commands, `capacity` | Passed. `recover-metadata` was refused under a quorum, as documented |
+| `/health` and `/metrics` of 15 nodes | Every documented metric, except three counters that appear with their first event |
+| `cluster configure` on `deploy/topology.json` | 13 nodes. `systemd-analyze verify` accepts a worker's unit |
+| `make package`, `apt-get install`, the risk score outside the checkout, `apt-get purge` | Passed. No service starts; the user `keylease` stays |
+| `pip install ".[sklearn]"`, then the code of python.md and the three programs in `examples/python`, SEAL's included, outside the checkout | Passed |
+| `pip install git+file://...`, then `numpy_circuit.py` | Passed |
+| The code in client.md | Compiles; not run |
+
+## What was wrong
+
+- python.md's `pip install "keylease[sklearn] @ git+file:///..."` is an invalid requirement for the
+  pip 23.2 of a new virtual environment. The tests use the bare URL, so they missed it. The page now
+  gives the bare URL.
+- After `make`, pip compiled everything again: 10.5 minutes with 4 jobs. It selects Python's `g++`
+  where CMake selects `c++`, and ccache hashes the compiler's name. With `CXX=c++`, as the tests set
+  it, the installation from a git URL took 64 s with 6 jobs. The README and python.md now set it.
+- commands.md lacked five error codes, and did not say that `run` leaves its result in the cluster.
+- operations.md did not lead to `capacity`, and a job's log has only its outcome at the default level.
+- The Python example prints a probability of -0.0001. That is within the bound, and now documented.
+
+Not run: `make test`, the benchmarks, the installation of missing dependencies, `cmake --install`,
+and the generated units under systemd.

@@ -194,7 +194,7 @@ absl::Status CommitKeys(Backend& backend, const Identity& caller,
   v1::Manifest& manifest = *response.mutable_manifest();
   KL_ASSIGN_OR_RETURN(manifest, LoadBaseManifest(backend, upload, identity));
   KL_ASSIGN_OR_RETURN(const Entries entries, ListUploadedKeys(backend, upload.tenant, identity));
-  if (const absl::Status status = AddKeys(request, entries, manifest); !status.ok()) {
+  if (absl::Status status = AddKeys(request, entries, manifest); !status.ok()) {
     // Keys are also missing if another upload has won since OpenUpload and these were collected.
     KL_RETURN_IF_ERROR(OpenUpload(backend, caller, identity, request.parameters()).status());
     return status;

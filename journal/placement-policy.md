@@ -69,3 +69,13 @@ time, which is far less sensitive.
 `bounded-hash` gave 6.3 to 9.2 in `scarce` on two seeds under every setting, and at most 2.2 on the
 third, where the search fell into rates at which first uses exceed 1% of the jobs. `pinned` was
 better with one worker per tenant (6.8, 9.2) than with two (6.5, 6.6).
+
+## Why 5 times was missed
+
+Live, in 8 s runs without a hot-set shift, `schedule` passed 64,000 to 72,000 jobs a minute and
+`bounded-hash` 19,000. An earlier series on one seed gave 63,000 to 71,000 against at least 16,000
+(one of its three `bounded-hash` runs timed out during set-up or measurement and has no figure).
+Placement has little left to gain: it moves under 3 kB of keys per job and is within one step of the
+ceiling, on AVX2 kernels. The baseline improved more than I expected. An early version had p99 1.08 s
+at 2,000 jobs a minute; after its bound was measured in time and the worker's transfers became
+cheaper, it passed nine times that rate. I did not separate those causes.

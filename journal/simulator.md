@@ -19,6 +19,9 @@ The factor was 3 and was not fitted. The machine had no AVX-512.
 | Its key bytes per job | 1.03 MB | 0.73 to 0.93 MB |
 | `starved`, `bounded-hash-slices`, highest rate | 24,000 to 26,200 | 22,600 to 25,200 |
 | Its key bytes per job | 3.1 MB | 3.1 to 3.3 MB |
+| `scarce`, `schedule`, highest rate (live: 8 s, no shift) | 71,800 to 74,000 | 64,000 to 72,000 |
+| `scarce`, `bounded-hash-slices`, the same | 53,900 | 45,000 to 52,000 |
+| `scarce`, `bounded-hash`, the same | 6,400 to 7,100 | 19,000 |
 | `scarce`, `bounded-hash`, key bytes per job near 6,000 | 6.3 MB | 6.6 to 7.9 MB |
 
 Key traffic is predicted within about 30%. Rates are optimistic for a policy that is bound by

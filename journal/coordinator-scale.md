@@ -68,3 +68,32 @@ allocates and another frees. Linking jemalloc into `keyleased` would put workers
 retention of freed pages does not follow their budgets. So only the coordinator restarts itself with
 it preloaded. Protobuf arenas would remove the allocations instead, but records outlive their messages,
 and we did not try them.
+
+## Attempt 3: the rate and latency are met, the busy share is not
+
+With the smaller records, and with gateways of 4 cores:
+
+| Offered | p50 | p99 | Acceptance to outcome | Loop busy |
+|---|---|---|---|---|
+| 200,000, two runs of 40 s | 0.16 s | 0.36 and 0.43 s | 0.07 to 0.10 s | 55% and 57% |
+| The same with log lines written and handled messages freed off the loop, three runs of 22 s | 0.15 to 0.16 s | 0.33 to 0.35 s | | 51%, 53% and 52% |
+
+These were other machines than in attempt 2, so the smaller records cannot claim the whole gain.
+
+The loop spends about 155 microseconds per job, where half busy allows 150. The floor is far lower: the
+scheduler's `Advance` and reports are about a fifth of the samples, and most of the rest is copying and
+freeing protobuf strings. The figure includes the benchmark's snapshot of the pool once a second. The
+share grows more slowly than the rate (33% at 100,000, 81% at 312,000), because batches grow.
+
+Several cells would halve it, and the gateway already routes by tenant. We did not build the assignment
+of tenants or the movement of workers between cells.
+
+## `full-size`: the driver was the bottleneck
+
+With one driver, 10,000 jobs a minute gave p99 of 33 s and about 6,900 finished, while workers were mostly
+under 20% busy and acceptance to outcome stayed near 1 s for the deep network. The driver's link was
+full. Five drivers reached 20,000 with p99 under 7 s.
+
+The first attempt at faults, at 14,000, killed the coordinator in the last seconds of the arrivals, so
+its p99 of 3.8 to 4.3 s says little. The second, at 20,000, is in docs/scale.md: no job failed, but the
+pool has too little spare capacity at that rate to recover within the limit.

@@ -76,3 +76,11 @@ high rate would do. By bytes alone we estimate 14 to 17 ms.
   profile at `full`, so this is the next thing to try.
 - **A faster digest for inputs and results.** SHA-256 is about 2 ms per job at `full`, and one kind of
   reference for all objects is simpler.
+
+## CPU per job on separate machines
+
+On the shared machine, at about 20 jobs a second, the servers other than workers used 93 to 106 core-ms
+per job at `full`: stores 29 to 36, gateways 12 to 13, coordinators 11 to 13, metadata 38 to 45. Much of
+that was idle cost. In `full-size` on separate machines the sum was 72 at 2,000 jobs a minute, 47 at about
+7,000, and 35 to 37 at 20,000. Stores and gateways, whose cost follows the bytes, are 31 of those, so the
+goal of 15 needs cheaper bytes or fewer links, not a higher rate.

@@ -81,3 +81,9 @@ whose read repair could copy the object to the replica that must lack it. It now
 reference itself. The test is as strict as before: its five assertions, its timeout and its final
 check are unchanged, and the state that it names is now reached every time. The constructed reference
 has the name, size, digest and group 0 that `Stat` returned.
+
+## After the last fixes
+
+The full check ran again at commit 048ea5b, after both reviews and the fix of the regeneration race:
+120,138 accepted jobs, 245 faults, 226,141 decryptions, and every promise kept. The run before the
+reviews had 103,220 jobs and 257 faults. The seven-host run and the broken builds were not repeated.

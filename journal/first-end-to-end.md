@@ -17,3 +17,15 @@ first version would be.
 - A store aborted on a full disk in two of five runs of the suite, in RocksDB's text log.
 - One store test was wrong: its set-up read the object, and read repair gave it to the replica that the
   test needed to lack it. The assertions are unchanged.
+
+## `scarce` at the tag
+
+On a 32-core machine without AVX-512, with 16 pinned workers, in three runs that alternated with the
+later version. Each rate ran for 8 s, which has no hot-set shift. Every result was verified.
+
+| Run | Highest rate within 0.6 s, jobs a minute |
+|---|---|
+| One run | 50,000 |
+| Two runs | 58,000, the highest rate tried |
+
+Key traffic at those rates was 21 to 48 kB per job. docs/placement.md compares later versions with it.

@@ -97,3 +97,11 @@ full. Five drivers reached 20,000 with p99 under 7 s.
 The first attempt at faults, at 14,000, killed the coordinator in the last seconds of the arrivals, so
 its p99 of 3.8 to 4.3 s says little. The second, at 20,000, is in docs/scale.md: no job failed, but the
 pool has too little spare capacity at that rate to recover within the limit.
+
+## Soak
+
+A store's directory grew from 2.76 to 3.43 GB over 25 minutes and 1.1 million deleted jobs. Near the end,
+the index was 0.8 GB of it. We had expected about 100 bytes per job for its two tombstones; it is about
+600, presumably with the change log and uncompacted levels. Reclaiming them needs a horizon below which
+job identifiers are refused, so that whole ranges can merge, and that is not built. The rising descriptor
+counts may only be connection lanes, which open on demand and are bounded, but we did not confirm it.

@@ -73,3 +73,7 @@ it, even on one of those threads. A program that destroys its only channel in a 
 aborted with that assertion in 3 of 5 runs without the retained call and in 0 of 5 with it, and
 kept all 16 queue threads. So the retention works, and `CallbackQueueTest` now guards it. The later
 abort has no backtrace, did not recur in any sanitizer run, and remains unexplained.
+
+## The short fault run under ThreadSanitizer
+
+On the code after the last fixes it ran to the end and passed in 1,435 s, with no report.

@@ -15,6 +15,9 @@ test_packages=(
 )
 
 packages=("${build_packages[@]}")
+if [[ "$(dpkg --print-architecture)" == amd64 ]]; then
+  packages+=(libipsec-mb-dev)
+fi
 if [[ "${1:-build}" == test ]]; then
   packages+=("${test_packages[@]}")
 fi

@@ -4,6 +4,7 @@
 
 #include "bench/store/benchmarks.h"
 #include "common/process_tuning.h"
+#include "common/transport/gcm_provider.h"
 
 int main(int argument_count, char** arguments) {
   using keylease::store::LoadOptions;
@@ -30,11 +31,14 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seconds", options.duration_s, "Duration")->check(CLI::Range(0.1, 3600.0));
   bool keeps_deadlock_detection = false;
   bool keeps_malloc_defaults = false;
+  bool keeps_openssl_gcm = false;
+  app.add_flag("--openssl-gcm", keeps_openssl_gcm, "Keep the AES-GCM of OpenSSL");
   app.add_flag("--deadlock-detection", keeps_deadlock_detection, "Keep Abseil's default");
   app.add_flag("--default-malloc", keeps_malloc_defaults, "Keep the defaults of malloc");
   CLI11_PARSE(app, argument_count, arguments);
   if (!keeps_deadlock_detection) keylease::DisableDeadlockDetection();
   if (!keeps_malloc_defaults) keylease::RetainFreedMemory();
+  if (!keeps_openssl_gcm) keylease::transport::InstallGcmProvider();
   try {
     std::cout << benchmarks.at(name)(name, options) << "\n";
   } catch (const std::exception& error) {

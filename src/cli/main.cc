@@ -5,11 +5,13 @@
 
 #include "cli/commands.h"
 #include "common/process_tuning.h"
+#include "common/transport/gcm_provider.h"
 
 int main(int argument_count, char** arguments) {
   // A failed call reports its own cause, so gRPC's log is printed only on request.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   keylease::DisableDeadlockDetection();
+  keylease::transport::InstallGcmProvider();
   keylease::cli::CommandRegistry registry;
   keylease::cli::RegisterCircuitCommands(registry);
   keylease::cli::RegisterKeyCommands(registry);

@@ -15,6 +15,7 @@
 #include "common/machine.h"
 #include "common/process_tuning.h"
 #include "common/status.h"
+#include "common/transport/gcm_provider.h"
 
 namespace {
 
@@ -78,6 +79,7 @@ absl::StatusOr<std::function<void()>> Detach() {
 
 absl::Status PrepareProcess(const v1::NodeDescription& node) {
   DisableDeadlockDetection();
+  transport::InstallGcmProvider();
   // A worker has its own settings, which respect its budgets.
   if (node.role() != GetRoleName(Role::kWorker)) RetainFreedMemory();
   KL_RETURN_IF_ERROR(ApplyAffinity(node));

@@ -56,16 +56,17 @@ std::shared_ptr<const PooledBatch> BenchTenant::GetBatch(const Event& job, size_
   return pools_[job.circuit_index].GetBatch(job.record_count, selector);
 }
 
-absl::Status BenchTenant::RotateKeys(const std::function<void()>& before_activation) {
+absl::Status BenchTenant::RotateKeys(const std::function<absl::Status()>& before_activation) {
   ++rotation_count_;
   const absl::Cleanup end_rotation = [this] { --rotation_count_; };
   const std::lock_guard lock(rotation_mutex_);
   std::once_flag activation;
   KL_RETURN_IF_ERROR(GenerateKeys([&](const client::Progress& progress) {
+    absl::Status status;
     if (progress.phase == client::Phase::kActivatingKeys) {
-      std::call_once(activation, before_activation);
+      std::call_once(activation, [&] { status = before_activation(); });
     }
-    return absl::OkStatus();
+    return status;
   }));
   return EncryptBatches();
 }

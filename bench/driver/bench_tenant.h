@@ -54,7 +54,7 @@ class BenchTenant {
 
   // Creates the next generation and encrypts new batches. `before_activation` runs once the keys
   // are uploaded.
-  absl::Status RotateKeys(const std::function<void()>& before_activation);
+  absl::Status RotateKeys(const std::function<absl::Status()>& before_activation);
   bool IsRotatingKeys() const { return rotation_count_ > 0; }
 
   // Decrypts with the client's checks, and compares with the cleartext reference.

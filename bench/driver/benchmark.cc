@@ -12,6 +12,22 @@ bool HasWrongResult(const std::vector<Json>& reports) {
   return !reports.empty() && reports.back()["wrong_count"] > 0;
 }
 
+// A shorter warm-up suffices for a probe, because the caches stay warm.
+v1::Scenario Shorten(v1::Scenario scenario, double duration_s) {
+  scenario.set_duration_s(std::min(scenario.duration_s(), duration_s));
+  scenario.set_warmup_s(scenario.warmup_s() / 4);
+  return scenario;
+}
+
+Json SummarizeProbe(const Json& report) {
+  Json summary;
+  for (const char* field : {"offered_jobs_per_minute", "duration_s", "meets_limit", "stopped_early",
+                            "p50_s", "p99_s", "key_bytes_per_job", "verified_count"}) {
+    summary[field] = report[field];
+  }
+  return summary;
+}
+
 // Appends the reports of one repetition under the selected policy.
 using PolicyRunner =
     std::function<absl::Status(const std::string& policy, uint32_t repetition, std::vector<Json>&)>;
@@ -33,10 +49,38 @@ absl::StatusOr<std::vector<Json>> InterleavePolicies(Testbed& testbed,
   return reports;
 }
 
+absl::Status ValidateOptions(const v1::Scenario& scenario, const BenchmarkOptions& options) {
+  const auto make_error = [](const std::string& message) {
+    return MakeError(ErrorCode::kInvalidArgument, message);
+  };
+  const size_t rate_count = options.rates.size();
+  if (options.find_max_rate && rate_count > 1 && rate_count != options.policies.size()) {
+    return make_error(
+        fmt::format("--find-max-rate takes one --rate, or one for each of the {} "
+                    "policies, but got {}",
+                    options.policies.size(), rate_count));
+  }
+  const bool has_search =
+      options.find_max_rate || (rate_count == 0 && scenario.max_rate_fraction() > 0);
+  const bool has_several_runs =
+      has_search || rate_count > 1 || options.policies.size() * options.repetition_count > 1;
+  if (has_several_runs && (options.start_unix_s > 0 || !options.record_path.empty())) {
+    return make_error(
+        "--start-at and --record require a single run: one --rate, one policy, and "
+        "neither --repeat nor --find-max-rate");
+  }
+  return absl::OkStatus();
+}
+
 class ScenarioRunner {
  public:
   ScenarioRunner(const v1::Scenario& scenario, const BenchmarkOptions& options, Testbed& testbed)
-      : scenario_(scenario), options_(options), testbed_(testbed), rates_(options.rates) {}
+      : scenario_(scenario), options_(options), testbed_(testbed), rates_(options.rates) {
+    for (size_t index = 0; index < options.policies.size(); ++index) {
+      start_rates_[options.policies[index]] =
+          rates_.empty() ? scenario.jobs_per_minute() : rates_[index % rates_.size()];
+    }
+  }
 
   absl::Status RunPolicy(const std::string& policy, uint32_t repetition,
                          std::vector<Json>& reports) {
@@ -49,12 +93,18 @@ class ScenarioRunner {
     }
     if (rates_.empty()) KL_RETURN_IF_ERROR(ChooseDefaultRate(reports));
     for (size_t i = 0; i < rates_.size() && !HasWrongResult(reports); ++i) {
-      KL_ASSIGN_OR_RETURN(reports.emplace_back(), RunAtRate(scenario_, rates_[i], false));
+      KL_ASSIGN_OR_RETURN(reports.emplace_back(), RunAtRate(scenario_, rates_[i], {}));
     }
     return absl::OkStatus();
   }
 
  private:
+  struct RunOptions {
+    bool stop_early = false;
+    // Selects other arrivals and hot-set shifts.
+    uint64_t probe_index = 0;
+  };
+
   // All policies then run at the rate that the first one determines.
   absl::Status ChooseDefaultRate(std::vector<Json>& reports) {
     double rate = scenario_.jobs_per_minute();
@@ -71,47 +121,56 @@ class ScenarioRunner {
     return absl::OkStatus();
   }
 
-  // Returns the report of the last probe, which is the passing one if any rate passes.
+  // Returns the report of the full-length run at the highest rate that passed. If none did, returns
+  // that of a run to the end at the lowest rate of the search.
   absl::StatusOr<Json> SearchRate(const v1::Scenario& scenario) {
-    Json report;
+    double& start_rate = start_rates_[policy_];
     Json probes = Json::array();
+    std::map<double, Json> passing_reports;
+    Json report;
+    const auto run_probe = [&](const v1::Scenario& probed, double rate, bool stop_early) {
+      KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, {stop_early, probes.size()}));
+      probes.push_back(SummarizeProbe(report));
+      return report["wrong_count"] > 0 ? MakeError(ErrorCode::kVerificationFailed, "wrong result")
+                                       : absl::OkStatus();
+    };
     const RateProbe probe = [&](double rate, ProbeLength length) -> absl::StatusOr<bool> {
-      v1::Scenario probed = scenario;
-      if (length == ProbeLength::kShort) {
-        probed.set_duration_s(std::min(scenario.duration_s(), options_.probe_duration_s));
+      if (are_caches_empty_ && scenario.warmup_s() > 0) {
+        // With empty caches, the first probe would fail and cap the whole search.
+        KL_RETURN_IF_ERROR(run_probe(Shorten(scenario, scenario.warmup_s()), rate / 2, false));
+        probes.back()["is_priming"] = true;
       }
-      const bool is_cold = are_caches_empty_ && scenario.warmup_s() > 0;
-      KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, true));
-      // Only the first probe starts with empty caches. Its failure would cap the whole search.
-      if (is_cold && report["meets_limit"] == false && report["wrong_count"] == 0) {
-        KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, true));
-      }
-      Json& summary = probes.emplace_back();
-      for (const char* field : {"offered_jobs_per_minute", "duration_s", "meets_limit",
-                                "stopped_early", "p50_s", "p99_s", "key_bytes_per_job"}) {
-        summary[field] = report[field];
-      }
-      if (report["wrong_count"] > 0) {
-        return MakeError(ErrorCode::kVerificationFailed, "wrong result");
-      }
+      if (passing_reports.contains(rate)) return true;
+      const bool is_short =
+          length == ProbeLength::kShort && options_.probe_duration_s < scenario.duration_s();
+      KL_RETURN_IF_ERROR(run_probe(
+          is_short ? Shorten(scenario, options_.probe_duration_s) : scenario, rate, true));
+      if (!is_short && report["meets_limit"] == true) passing_reports[rate] = report;
       return report["meets_limit"].get<bool>();
     };
-    double& start_rate =
-        start_rates_.try_emplace(policy_, rates_.empty() ? scenario.jobs_per_minute() : rates_[0])
-            .first->second;
     const absl::StatusOr<double> rate = FindMaxRate(start_rate, options_.rate_resolution, probe);
-    if (!rate.ok() && !HasErrorCode(rate.status(), ErrorCode::kVerificationFailed)) {
-      return rate.status();
+    const auto is_complete = [&] {
+      return report["duration_s"] == scenario.duration_s() && report["stopped_early"] == false;
+    };
+    absl::Status status = rate.status();
+    if (rate.value_or(0) > 0) {
+      start_rate = *rate;
+      report = passing_reports[*rate];
+    } else if (rate.ok() && !is_complete()) {
+      status = run_probe(scenario, report["offered_jobs_per_minute"], /*stop_early=*/false);
     }
-    if (rate.value_or(0) > 0) start_rate = *rate;
-    report["max_rate"] = rate.value_or(0);
+    if (!HasErrorCode(status, ErrorCode::kVerificationFailed)) KL_RETURN_IF_ERROR(status);
+    const double last_rate = report["offered_jobs_per_minute"];
+    report["max_rate"] = report["meets_limit"] == true ? last_rate : 0;
     report["probes"] = probes;
     return report;
   }
 
-  absl::StatusOr<Json> RunAtRate(v1::Scenario scenario, double rate, bool stop_early) {
+  absl::StatusOr<Json> RunAtRate(v1::Scenario scenario, double rate, const RunOptions& run) {
     scenario.set_jobs_per_minute(rate);
-    KL_ASSIGN_OR_RETURN(const std::vector<Event> events, GenerateEvents(scenario, seed_));
+    // Caches stay warm between probes, so a repeated shift would find its keys in place.
+    KL_ASSIGN_OR_RETURN(const std::vector<Event> events,
+                        GenerateEvents(scenario, seed_ + (run.probe_index << 32)));
     if (!std::exchange(are_caches_empty_, false) && scenario.warmup_s() == 0) {
       KL_RETURN_IF_ERROR(testbed_.SelectVariant(policy_));
     }
@@ -120,13 +179,19 @@ class ScenarioRunner {
                    .end_s = scenario.warmup_s() + scenario.duration_s(),
                    .p99_limit_s = scenario.p99_limit_s(),
                    .first_tenant_index = scenario.noisy_tenant_factor() > 1 ? 1U : 0U},
-        .stop_early = stop_early,
+        .stop_early = run.stop_early,
+        .shard = options_.shard,
+        .start_unix_s = options_.start_unix_s,
         .progress_label = fmt::format("Running {:.0f} jobs a minute", rate),
         .progress = options_.testbed.progress};
-    KL_ASSIGN_OR_RETURN(const Json measured, testbed_.Run(events, load));
-    Json report = {
-        {"offered_jobs_per_minute", rate}, {"seed", seed_}, {"duration_s", scenario.duration_s()}};
-    report.update(measured);
+    KL_ASSIGN_OR_RETURN(ShardRecord record, testbed_.Run(events, load));
+    record.setup.update({{"offered_jobs_per_minute", rate},
+                         {"seed", seed_},
+                         {"duration_s", scenario.duration_s()}});
+    if (!options_.record_path.empty()) {
+      KL_RETURN_IF_ERROR(WriteShardRecord(record, options_.record_path));
+    }
+    Json report = BuildShardReport(record);
     options_.on_report(report);
     return report;
   }
@@ -146,6 +211,7 @@ class ScenarioRunner {
 
 absl::StatusOr<std::vector<Json>> RunScenario(const v1::Scenario& scenario,
                                               const BenchmarkOptions& options) {
+  KL_RETURN_IF_ERROR(ValidateOptions(scenario, options));
   KL_ASSIGN_OR_RETURN(const auto testbed,
                       Testbed::Create(scenario, GenerateTenants(scenario, options.testbed.seed), {},
                                       options.testbed));
@@ -167,8 +233,8 @@ absl::StatusOr<std::vector<Json>> ReplayTrace(const v1::Scenario& scenario,
   return InterleavePolicies(
       *testbed, options,
       [&](const std::string& /*policy*/, uint32_t /*repetition*/, std::vector<Json>& reports) {
-        KL_ASSIGN_OR_RETURN(reports.emplace_back(), testbed->Run(events, load));
-        options.on_report(reports.back());
+        KL_ASSIGN_OR_RETURN(const ShardRecord record, testbed->Run(events, load));
+        options.on_report(reports.emplace_back(BuildShardReport(record)));
         return absl::OkStatus();
       });
 }

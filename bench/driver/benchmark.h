@@ -13,12 +13,18 @@ struct BenchmarkOptions {
   // As for Testbed::ParseVariant. Each repetition runs all of them in turn.
   std::vector<std::string> policies = {""};
   uint32_t repetition_count = 1;
-  // Jobs per minute; empty for the scenario's. With `find_max_rate`, where the search starts.
+  // Jobs per minute; empty for the scenario's. With `find_max_rate`, where the search starts:
+  // one rate for all policies, or one for each.
   std::vector<double> rates;
   bool find_max_rate = false;
-  // The measured period of the search's short probes.
+  // The measured period of the search's short probes. They are left out if it is the full length.
   double probe_duration_s = 10;
   double rate_resolution = 0.05;
+  // These three require a single run at a given rate, and the first two are as in LoadOptions.
+  Shard shard;
+  double start_unix_s = 0;
+  // Where the ShardRecord is written. Empty for nowhere.
+  std::filesystem::path record_path;
   // Receives each run's report as it ends, the search's probes included.
   std::function<void(const Json&)> on_report;
 };

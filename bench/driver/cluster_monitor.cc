@@ -7,38 +7,49 @@ namespace keylease::bench {
 namespace {
 
 constexpr double kStatusCallsPerSecond = 100;
+// The pool's snapshot visits every resident key on the coordinator's event loop.
+constexpr size_t kMaxSnapshotNodeCount = 100;
 
 double GetDriverCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 }  // namespace
 
-ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster)
-    : cluster_(cluster), initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {
-  TakeSample(0);
+ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster, bool is_driver_only)
+    : cluster_(cluster),
+      is_driver_only_(is_driver_only),
+      initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {
+  TakeSample(0, /*includes_cell=*/true);
 }
 
-void ClusterMonitor::Start(const RunClock& clock) {
-  thread_ = std::jthread([this, clock](const std::stop_token& stop) {
-    const double interval_s =
-        std::max(1.0, cluster_.GetDirectory().GetNodes().size() / kStatusCallsPerSecond);
-    for (double time_s = interval_s; clock.SleepUntil(time_s, stop);
-         time_s = std::max(time_s + interval_s, clock.GetSeconds())) {
-      TakeSample(time_s);
+void ClusterMonitor::Start(const RunClock& clock, double measurement_start_s) {
+  thread_ = std::jthread([this, clock, measurement_start_s](const std::stop_token& stop) {
+    const size_t node_count = cluster_.GetDirectory().GetNodes().size();
+    const double interval_s = std::max(1.0, node_count / kStatusCallsPerSecond);
+    for (double time_s = 0;;) {
+      const double next_s = std::max(time_s + interval_s, clock.GetSeconds());
+      const bool is_start = time_s < measurement_start_s && next_s >= measurement_start_s;
+      time_s = is_start ? measurement_start_s : next_s;
+      if (!clock.SleepUntil(time_s, stop)) return;
+      TakeSample(time_s, is_start || node_count <= kMaxSnapshotNodeCount);
     }
   });
 }
 
 std::vector<ClusterSample> ClusterMonitor::Stop(const RunClock& clock) {
   thread_ = {};
-  TakeSample(clock.GetSeconds());
+  TakeSample(clock.GetSeconds(), /*includes_cell=*/true);
   const std::lock_guard lock(mutex_);
   return samples_;
 }
 
-void ClusterMonitor::TakeSample(double time_s) {
-  const std::vector<deployment::NodeReport> reports = cluster_.GetNodeReports();
+void ClusterMonitor::TakeSample(double time_s, bool includes_cell) {
+  absl::StatusOr<v1::GetCellResponse> cell;
+  std::vector<deployment::NodeReport> reports;
+  if (!is_driver_only_) {
+    if (includes_cell) cell = cluster_.GetCell();
+    reports = cluster_.GetNodeReports();
+  }
   const double driver_cpu_seconds = GetDriverCpuSeconds() - initial_driver_cpu_seconds_;
-  const absl::StatusOr<v1::GetCellResponse> cell = cluster_.GetCell();
   const std::lock_guard lock(mutex_);
   ClusterSample sample{.time_s = time_s};
   if (!samples_.empty()) {

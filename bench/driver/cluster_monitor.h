@@ -17,11 +17,13 @@ namespace keylease::bench {
 // Thread-safe.
 class ClusterMonitor {
  public:
-  // Takes the sample of time zero. `cluster` must outlive the monitor.
-  explicit ClusterMonitor(const deployment::ClusterClient& cluster);
+  // Takes the sample of time zero. `cluster` must outlive the monitor. With `is_driver_only` it is
+  // never called, and a sample has only this process's CPU time.
+  ClusterMonitor(const deployment::ClusterClient& cluster, bool is_driver_only);
 
-  // Samples about once a second, or less often in a large cluster.
-  void Start(const RunClock& clock);
+  // Samples about once a second, or less often in a large cluster, and at `measurement_start_s`.
+  // In a large cluster, only that sample, the first and the last have the coordinator's figures.
+  void Start(const RunClock& clock, double measurement_start_s);
   // Takes a last sample and returns all.
   std::vector<ClusterSample> Stop(const RunClock& clock);
 
@@ -36,10 +38,11 @@ class ClusterMonitor {
     bool is_serving = false;
   };
 
-  void TakeSample(double time_s);
+  void TakeSample(double time_s, bool includes_cell);
   void AddNodeReport(const deployment::NodeReport& report, ClusterSample& sample);
 
   const deployment::ClusterClient& cluster_;
+  const bool is_driver_only_;
   const double initial_driver_cpu_seconds_;
 
   // Guards the members below.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <latch>
 
 #include "client/parallel.h"
 #include "common/status.h"
@@ -10,9 +11,15 @@
 namespace keylease::bench {
 namespace {
 
+using Calls = client::GatewayPool::Calls;
+
 constexpr size_t kMaxOpenBytes = size_t{4} << 30;
 constexpr size_t kConcurrentCallCount = 8;
-constexpr double kDeletionIntervalSeconds = 0.5;
+// Each tenant's jobs are deleted once in this many intervals, so that deletions form an even load.
+constexpr size_t kDeletionSlotCount = 20;
+constexpr double kDeletionIntervalSeconds = 0.1;
+// Results are verified in groups, because waking a thread costs as much as a decryption.
+using VerificationInterval = std::chrono::duration<int64_t, std::ratio<1, 50>>;
 constexpr std::chrono::milliseconds kRotationPollInterval{20};
 
 TaskTotals SumTasks(const v1::JobRecord& job) {
@@ -33,13 +40,35 @@ uint64_t GetGeneration(const PooledBatch& pooled) {
   return pooled.batch.GetHeader().identity().generation();
 }
 
+// Returns the request that submits `batch` without any payload.
+absl::StatusOr<v1::SubmitJobRequest> UploadInputs(client::GatewayPool& gateways,
+                                                  const client::MemoryBatch& batch) {
+  v1::SubmitJobRequest submission;
+  *submission.mutable_header() = batch.GetHeader();
+  for (const std::string& part : batch.GetParts()) {
+    v1::UploadJobPartRequest upload;
+    *upload.mutable_header() = batch.GetHeader();
+    upload.set_payload(part);
+    KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response,
+                        gateways.Call(&Calls::UploadJobPart, std::move(upload)));
+    *submission.add_receipts() = response.receipt();
+  }
+  return submission;
+}
+
 }  // namespace
 
 JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
                        const LatencyTarget& target)
-    : tenants_(tenants), clock_(clock), target_(target), submitters_(tenants.size()) {
+    : tenants_(tenants),
+      clock_(clock),
+      target_(target),
+      submitters_(tenants.size()),
+      deletions_by_tenant_(tenants.size()) {
   deleter_ = std::jthread([this](const std::stop_token& stop) {
-    while (RunClock().SleepUntil(kDeletionIntervalSeconds, stop)) DeleteJobs();
+    for (size_t step = 0; RunClock().SleepUntil(kDeletionIntervalSeconds, stop); ++step) {
+      DeleteJobs(step % kDeletionSlotCount, kDeletionSlotCount);
+    }
   });
 }
 
@@ -51,39 +80,77 @@ absl::Status JobTracker::Connect() {
   });
 }
 
-void JobTracker::Submit(const Event& event, std::function<void()> on_accepted) {
-  OpenJob job{.event = event,
-              .sample = {event.tenant_index, event.circuit_index, event.time_s},
-              .batch = tenants_[event.tenant_index]->GetBatch(event, batch_selector_++),
-              .on_accepted = std::move(on_accepted)};
-  job.charged_bytes = job.batch->byte_count;
+void JobTracker::Submit(const Event& event) {
   std::unique_lock lock(mutex_);
   const bool is_dropped =
       event.tenant_index < target_.first_tenant_index && open_bytes_ > kMaxOpenBytes / 2;
   job_closed_.wait(lock, [&] { return is_dropped || open_bytes_ < kMaxOpenBytes; });
-  open_bytes_ += job.charged_bytes;
-  job.sample.submit_s = clock_.GetSeconds();
-  const JobHandle handle = open_jobs_.insert(open_jobs_.end(), std::move(job));
   lock.unlock();
-  if (!is_dropped) return SendJob(handle);
-  CloseJob(handle, JobOutcome::kRefused,
+  const auto job =
+      AddOpenJob(event, tenants_[event.tenant_index]->GetBatch(event, batch_selector_++));
+  if (!is_dropped) return SendJob(job);
+  CloseJob(job, JobOutcome::kRefused,
            MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("the driver dropped a noisy tenant's job, because the open jobs "
                                  "hold more than {} bytes",
                                  kMaxOpenBytes / 2)));
 }
 
+absl::StatusOr<double> JobTracker::SubmitTogether(Event event, uint32_t job_count) {
+  client::Client& submitter = *submitters_[event.tenant_index];
+  std::vector<std::shared_ptr<const PooledBatch>> batches(job_count);
+  std::vector<v1::SubmitJobRequest> requests(job_count);
+  KL_RETURN_IF_ERROR(client::RunInParallel(job_count, kConcurrentCallCount, [&](size_t index) {
+    batches[index] = tenants_[event.tenant_index]->GetBatch(event, index);
+    KL_ASSIGN_OR_RETURN(requests[index], UploadInputs(submitter.GetGatewayPool(),
+                                                      batches[index]->batch.CopyWithNewJobId()));
+    return absl::OkStatus();
+  }));
+  event.time_s = clock_.GetSeconds();
+  const auto acceptances = std::make_shared<std::latch>(job_count);
+  for (size_t index = 0; index < job_count; ++index) {
+    const auto job = AddOpenJob(event, batches[index]);
+    job->job_id = requests[index].header().job_id();
+    std::jthread waiter([this, job, acceptances, &submitter, request = requests[index]] {
+      const absl::Status acceptance =
+          submitter.GetGatewayPool().Call(&Calls::SubmitJob, request).status();
+      acceptances->count_down();
+      if (!acceptance.ok()) return ScheduleVerification(job, acceptance);
+      ScheduleVerification(job, submitter.GetJobService().Wait(job->job_id));
+    });
+    const std::lock_guard lock(mutex_);
+    waiters_.push_back(std::move(waiter));
+  }
+  acceptances->wait();
+  return event.time_s;
+}
+
+JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event,
+                                             std::shared_ptr<const PooledBatch> batch) {
+  const size_t byte_count = batch->byte_count;
+  const std::lock_guard lock(mutex_);
+  open_bytes_ += byte_count;
+  return open_jobs_.insert(open_jobs_.end(), {.event = event,
+                                              .sample = {event.tenant_index, event.circuit_index,
+                                                         event.time_s, clock_.GetSeconds()},
+                                              .batch = std::move(batch),
+                                              .charged_bytes = byte_count});
+}
+
 void JobTracker::SendJob(JobHandle job) {
   const client::MemoryBatch batch = job->batch->batch.CopyWithNewJobId();
   job->job_id = batch.GetHeader().job_id();
-  client::JobCallbacks callbacks;
-  if (job->on_accepted) callbacks.on_accepted = [job] { std::exchange(job->on_accepted, {})(); };
-  callbacks.on_finished = [this, job](absl::StatusOr<client::JobResult> result) {
+  submitters_[job->event.tenant_index]->GetJobService().SubmitAndWaitAsync(
+      batch, {.on_finished = std::bind_front(&JobTracker::ScheduleVerification, this, job)});
+}
+
+void JobTracker::ScheduleVerification(JobHandle job, absl::StatusOr<client::JobResult> result) {
+  {
+    const std::lock_guard lock(mutex_);
     job->sample.finish_s = clock_.GetSeconds();
-    PickVerifier().Post([this, job, result = std::move(result)] { HandleOutcome(job, result); });
-  };
-  submitters_[job->event.tenant_index]->GetJobService().SubmitAndWaitAsync(batch,
-                                                                           std::move(callbacks));
+  }
+  PickVerifier().PostAt(std::chrono::ceil<VerificationInterval>(EventLoop::Clock::now()),
+                        [this, job, result = std::move(result)] { HandleOutcome(job, result); });
 }
 
 void JobTracker::HandleOutcome(JobHandle job, const absl::StatusOr<client::JobResult>& result) {
@@ -130,7 +197,6 @@ void JobTracker::ResubmitJob(JobHandle job, const absl::Status& refusal) {
 }
 
 void JobTracker::CloseJob(JobHandle job, JobOutcome outcome, const absl::Status& status) {
-  if (job->on_accepted) job->on_accepted();
   if (!status.ok()) RecordError(std::string(GetErrorCodeName(GetErrorCode(status))), status);
   JobSample& sample = job->sample;
   sample.outcome = outcome;
@@ -155,18 +221,12 @@ size_t JobTracker::CountOpenJobs() const {
   return open_jobs_.size();
 }
 
-size_t JobTracker::CountOpenJobs(uint32_t tenant_index) const {
-  const std::lock_guard lock(mutex_);
-  return std::count_if(open_jobs_.begin(), open_jobs_.end(),
-                       [&](const OpenJob& job) { return job.event.tenant_index == tenant_index; });
-}
-
 size_t JobTracker::CountLateJobs() const {
-  const double late_arrival_s = clock_.GetSeconds() - target_.p99_limit_s;
+  const double now_s = clock_.GetSeconds();
   const std::lock_guard lock(mutex_);
   return late_closed_count_ +
          std::count_if(open_jobs_.begin(), open_jobs_.end(), [&](const OpenJob& job) {
-           return job.event.time_s < late_arrival_s &&
+           return job.event.time_s < std::min(now_s, job.sample.finish_s) - target_.p99_limit_s &&
                   target_.Covers(job.event.time_s, job.event.tenant_index);
          });
 }
@@ -180,8 +240,9 @@ void JobTracker::Finish(RunRecord& record) {
     std::unique_lock lock(mutex_);
     job_closed_.wait(lock, [this] { return open_jobs_.empty(); });
   }
+  waiters_.clear();
   deleter_ = {};
-  DeleteJobs();
+  DeleteJobs(0, 1);
   for (const auto& submitter : submitters_) {
     record.overloaded_count += submitter->GetGatewayPool().GetOverloadedCount();
   }
@@ -195,12 +256,13 @@ void JobTracker::ScheduleDeletion(const OpenJob& job) {
   deletions_by_tenant_[job.event.tenant_index].push_back(job.job_id);
 }
 
-void JobTracker::DeleteJobs() {
+void JobTracker::DeleteJobs(size_t slot_index, size_t slot_count) {
+  std::vector<std::pair<size_t, std::vector<std::string>>> deletions;
   std::unique_lock lock(mutex_);
-  const std::vector<std::pair<uint32_t, std::vector<std::string>>> deletions(
-      std::move_iterator(deletions_by_tenant_.begin()),
-      std::move_iterator(deletions_by_tenant_.end()));
-  deletions_by_tenant_.clear();
+  for (size_t index = slot_index; index < tenants_.size(); index += slot_count) {
+    if (deletions_by_tenant_[index].empty()) continue;
+    deletions.emplace_back(index, std::exchange(deletions_by_tenant_[index], {}));
+  }
   lock.unlock();
   const absl::Status status =
       client::RunInParallel(deletions.size(), kConcurrentCallCount, [&](size_t index) {

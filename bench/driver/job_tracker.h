@@ -31,13 +31,15 @@ class JobTracker {
 
   // Starts the job, whose latency counts from `event.time_s`. Blocks only while the open jobs hold
   // more than 4 GiB. So that a noisy tenant cannot block the others, its jobs are dropped above 2
-  // GiB. A job that a new generation invalidates is resubmitted. `on_accepted` is optional, and
-  // runs at the latest when the job ends.
-  void Submit(const Event& event, std::function<void()> on_accepted = {});
+  // GiB. A job that a new generation invalidates is resubmitted.
+  void Submit(const Event& event);
+  // Uploads the inputs of `job_count` jobs like `event`, and only then submits them, so that they
+  // are in flight together however slow the link is. Their latency counts from the submission.
+  // Returns its time, once all are accepted or have ended.
+  absl::StatusOr<double> SubmitTogether(Event event, uint32_t job_count);
 
   size_t CountClosedJobs() const;
   size_t CountOpenJobs() const;
-  size_t CountOpenJobs(uint32_t tenant_index) const;
   // The jobs under the target that have failed or exceeded its limit, open ones included.
   size_t CountLateJobs() const;
 
@@ -53,17 +55,20 @@ class JobTracker {
     std::shared_ptr<const PooledBatch> batch;
     std::string job_id;
     size_t charged_bytes = 0;
-    std::function<void()> on_accepted;
   };
-  // Only one thread at a time works on a job, and `event` is constant.
+  // Only one thread at a time works on a job. `event` is constant, and `sample.finish_s` is written
+  // under the lock.
   using JobHandle = std::list<OpenJob>::iterator;
 
+  JobHandle AddOpenJob(const Event& event, std::shared_ptr<const PooledBatch> batch);
   void SendJob(JobHandle job);
+  void ScheduleVerification(JobHandle job, absl::StatusOr<client::JobResult> result);
   void HandleOutcome(JobHandle job, const absl::StatusOr<client::JobResult>& result);
   void ResubmitJob(JobHandle job, const absl::Status& refusal);
   void CloseJob(JobHandle job, JobOutcome outcome, const absl::Status& status);
   void ScheduleDeletion(const OpenJob& job);
-  void DeleteJobs();
+  // Deletes the finished jobs of the tenants whose index is `slot_index` modulo `slot_count`.
+  void DeleteJobs(size_t slot_index, size_t slot_count);
   void RecordError(const std::string& code, const absl::Status& status);
   EventLoop& PickVerifier();
 
@@ -83,7 +88,9 @@ class JobTracker {
   std::vector<JobSample> closed_jobs_;
   size_t late_closed_count_ = 0;
   std::map<std::string, ErrorSummary> errors_by_code_;
-  std::map<uint32_t, std::vector<std::string>> deletions_by_tenant_;
+  std::vector<std::vector<std::string>> deletions_by_tenant_;
+  // They wait for the jobs of SubmitTogether.
+  std::vector<std::jthread> waiters_;
 
   std::array<EventLoop, 4> verifiers_;
   std::jthread deleter_;

@@ -1,8 +1,10 @@
 #include "bench/driver/load_generator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
 #include <future>
-#include <latch>
 
 #include "absl/cleanup/cleanup.h"
 #include "bench/driver/fault_injector.h"
@@ -11,9 +13,11 @@
 namespace keylease::bench {
 namespace {
 
-// Several, because the submitting thread copies and serializes each request.
-constexpr size_t kDispatcherCount = 4;
+// Arrivals wait for the next multiple of this, so that one wake-up submits several. The wait counts
+// as latency.
+constexpr double kDispatchIntervalSeconds = 0.002;
 constexpr double kSupervisionIntervalSeconds = 0.1;
+constexpr double kFirstSampleLeadSeconds = 5;
 constexpr double kIdleTimeoutSeconds = 30;
 constexpr double kMinStallTimeoutSeconds = 60;
 
@@ -23,24 +27,22 @@ class LoadRun {
           const std::vector<Event>& events, const LoadOptions& options)
       : cluster_(cluster),
         tenants_(tenants),
-        events_(events),
+        events_(SelectShardEvents(events, options.shard)),
         options_(options),
         tracker_(tenants, clock_, options.target) {}
 
   absl::StatusOr<RunRecord> Run() {
     KL_RETURN_IF_ERROR(tracker_.Connect());
-    monitor_.emplace(cluster_.GetClient());
-    clock_ = RunClock();
-    monitor_->Start(clock_);
-    std::vector<std::jthread> dispatchers;
-    for (size_t i = 0; i < kDispatcherCount; ++i) dispatchers.emplace_back([this] { Dispatch(); });
+    KL_RETURN_IF_ERROR(StartClock());
+    monitor_->Start(clock_, options_.target.start_s);
+    std::jthread dispatcher([this] { Dispatch(); });
 
     RunRecord record;
     absl::Status status = Supervise(record);
     record.samples = monitor_->Stop(clock_);
     stop_.request_stop();
     tracker_.Abort();
-    dispatchers.clear();
+    dispatcher.join();
     for (auto& action : actions_) {
       const absl::StatusOr<EventRecord> event = action.get();
       if (event.ok()) record.events.push_back(*event);
@@ -53,6 +55,26 @@ class LoadRun {
   }
 
  private:
+  // Takes the first sample shortly before the start.
+  absl::Status StartClock() {
+    const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+    if (options_.start_unix_s > 0) clock_ = RunClock(options_.start_unix_s - now.count());
+    while (clock_.GetSeconds() < -kFirstSampleLeadSeconds) {
+      KL_RETURN_IF_ERROR(options_.progress("Waiting for the start time", 0, 0));
+      RunClock().SleepUntil(kSupervisionIntervalSeconds);
+    }
+    monitor_.emplace(cluster_.GetClient(), /*is_driver_only=*/options_.shard.index > 0);
+    if (options_.start_unix_s == 0) {
+      clock_ = RunClock();
+    } else if (clock_.GetSeconds() > 0) {
+      return MakeError(ErrorCode::kDeadlineExceeded,
+                       fmt::format("the set-up ended {:.1f} s after the start time; give a later "
+                                   "--start-at to every shard",
+                                   clock_.GetSeconds()));
+    }
+    return absl::OkStatus();
+  }
+
   // Returns when all jobs have ended, or the run is to be cut short.
   absl::Status Supervise(RunRecord& record) {
     const LatencyTarget& target = options_.target;
@@ -64,7 +86,7 @@ class LoadRun {
     double last_activity_s = 0;
     while (active_count_ > 0 || tracker_.CountOpenJobs() > 0) {
       RunClock().SleepUntil(kSupervisionIntervalSeconds);
-      const double now_s = clock_.GetSeconds();
+      const double now_s = std::max(0.0, clock_.GetSeconds());
       KL_RETURN_IF_ERROR(options_.progress(options_.progress_label, now_s * 10, target.end_s * 10));
       const size_t previous_count = std::exchange(closed_count, tracker_.CountClosedJobs());
       if (closed_count > previous_count || tracker_.CountOpenJobs() == 0) last_activity_s = now_s;
@@ -86,16 +108,16 @@ class LoadRun {
   }
 
   void Dispatch() {
-    for (size_t index = next_index_++; index < events_.size(); index = next_index_++) {
-      const Event& event = events_[index];
-      if (!clock_.SleepUntil(event.time_s, stop_.get_token())) break;
+    for (const Event& event : events_) {
+      const double time_s =
+          std::ceil(event.time_s / kDispatchIntervalSeconds) * kDispatchIntervalSeconds;
+      if (!clock_.SleepUntil(time_s, stop_.get_token())) break;
       if (event.kind == EventKind::kJob) {
         tracker_.Submit(event);
         continue;
       }
       // A fault may outlast the jobs, but a new generation brings jobs of its own.
       if (event.kind == EventKind::kRotateKeys) ++active_count_;
-      const std::lock_guard lock(actions_mutex_);
       actions_.push_back(
           std::async(std::launch::async, [this, &event] { return RunAction(event); }));
     }
@@ -112,40 +134,35 @@ class LoadRun {
     const absl::Cleanup end_action = [this] { --active_count_; };
     BenchTenant& tenant = *tenants_[event.tenant_index];
     record.target = tenant.GetName();
-    KL_RETURN_IF_ERROR(tenant.RotateKeys([&] {
-      record.time_s = clock_.GetSeconds();
-      SubmitInFlightJobs(event);
-      record.in_flight_job_count = tracker_.CountOpenJobs(event.tenant_index);
-    }));
+    KL_RETURN_IF_ERROR(tenant.RotateKeys([&] { return SubmitInFlightJobs(event, record); }));
     return record;
   }
 
   // Uses the tenant's last circuit, which is the slowest, and returns once the jobs are accepted.
-  void SubmitInFlightJobs(const Event& rotation) {
-    const Event job{.time_s = clock_.GetSeconds(),
-                    .tenant_index = rotation.tenant_index,
-                    .circuit_index = static_cast<uint32_t>(
-                        tenants_[rotation.tenant_index]->GetCircuitCount() - 1)};
-    const auto acceptances = std::make_shared<std::latch>(rotation.in_flight_job_count);
-    for (uint32_t i = 0; i < rotation.in_flight_job_count; ++i) {
-      tracker_.Submit(job, [acceptances] { acceptances->count_down(); });
+  absl::Status SubmitInFlightJobs(const Event& rotation, EventRecord& record) {
+    const BenchTenant& tenant = *tenants_[rotation.tenant_index];
+    const Event job{.tenant_index = rotation.tenant_index,
+                    .circuit_index = static_cast<uint32_t>(tenant.GetCircuitCount() - 1)};
+    KL_ASSIGN_OR_RETURN(record.time_s, tracker_.SubmitTogether(job, rotation.in_flight_job_count));
+    // The driver's own count would include the results that are still on the link.
+    const v1::GetCellResponse cell = cluster_.GetClient().GetCell().value_or(v1::GetCellResponse());
+    for (const v1::TenantSnapshot& entry : cell.pool().tenants()) {
+      if (entry.tenant() == tenant.GetName()) record.in_flight_job_count = entry.open_job_count();
     }
-    acceptances->wait();
+    return absl::OkStatus();
   }
 
   const BenchCluster& cluster_;
   const BenchTenants& tenants_;
-  const std::vector<Event>& events_;
+  const std::vector<Event> events_;
   const LoadOptions& options_;
   RunClock clock_;
   JobTracker tracker_;
   std::optional<ClusterMonitor> monitor_;
   std::stop_source stop_;
-  std::atomic<size_t> next_index_ = 0;
-  // The dispatchers and rotations that may still submit jobs.
-  std::atomic<size_t> active_count_ = kDispatcherCount;
-
-  std::mutex actions_mutex_;
+  // The dispatcher and rotations that may still submit jobs.
+  std::atomic<size_t> active_count_ = 1;
+  // Written by the dispatcher, and read after it has ended.
   std::vector<std::future<absl::StatusOr<EventRecord>>> actions_;
 };
 

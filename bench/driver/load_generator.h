@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/driver/job_tracker.h"
+#include "bench/driver/shard.h"
 
 namespace keylease::bench {
 
@@ -12,6 +13,10 @@ struct LoadOptions {
   LatencyTarget target;
   // Ends the run once more than 1% of its measured jobs are late.
   bool stop_early = false;
+  // Only this part of the events runs.
+  Shard shard;
+  // When the schedule starts, in seconds since the Unix epoch. Zero for at once.
+  double start_unix_s = 0;
   std::string progress_label;
   ProgressReporter progress;
 };

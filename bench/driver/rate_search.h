@@ -13,7 +13,8 @@ enum class ProbeLength { kShort, kFull };
 using RateProbe = std::function<absl::StatusOr<bool>(double rate, ProbeLength length)>;
 
 // Brackets the rate with short probes to within `resolution`, a fraction, and then lowers it until
-// a probe of full length passes. Returns that rate, or zero if no rate passes.
+// a probe of full length passes. Returns that rate, or zero if no rate passes down to a sixteenth
+// of `initial_rate` or 1,000, whichever is lower.
 absl::StatusOr<double> FindMaxRate(double initial_rate, double resolution, const RateProbe& probe);
 
 }  // namespace keylease::bench

@@ -83,6 +83,8 @@ struct ErrorSummary {
 };
 
 struct RunRecord {
+  // By tenant, then circuit.
+  std::vector<std::vector<std::string>> circuit_names;
   std::vector<JobSample> jobs;
   std::vector<ClusterSample> samples;
   std::vector<EventRecord> events;

@@ -67,10 +67,10 @@ Json DescribeTaskMeans(const Jobs& verified) {
           {"store_s", compute_mean(&TaskTotals::store_s)}};
 }
 
-Json DescribeCircuits(const Jobs& jobs, const std::vector<WorkloadTenant>& tenants) {
+Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
   std::map<std::string, Jobs> jobs_by_circuit;
   for (const JobSample* job : jobs) {
-    jobs_by_circuit[tenants[job->tenant_index].circuits[job->circuit_index].name].push_back(job);
+    jobs_by_circuit[record.circuit_names[job->tenant_index][job->circuit_index]].push_back(job);
   }
   Json circuits = Json::object();
   for (const auto& [name, selected] : jobs_by_circuit) {
@@ -97,9 +97,10 @@ void AddResourceUse(const RunRecord& record, const Jobs& verified, const Latency
                                                }).size());
   report["key_bytes_per_job"] = (last.fetched_key_bytes - first->fetched_key_bytes) / job_count;
   report["peak_key_budget_fraction"] = peak_fraction;
+  std::map<std::string, double> initial_seconds = first->cpu_seconds_by_role;
   double server_seconds = 0;
   for (const auto& [role, total_seconds] : last.cpu_seconds_by_role) {
-    const double seconds = (total_seconds - first->cpu_seconds_by_role.at(role)) / job_count;
+    const double seconds = (total_seconds - initial_seconds[role]) / job_count;
     report["core_seconds_per_job_by_role"][role] = seconds;
     if (role != "driver") server_seconds += seconds;
   }
@@ -156,8 +157,7 @@ double ComputePercentile(std::vector<double> values, double fraction) {
   return values[rank - 1];
 }
 
-Json BuildRunReport(const RunRecord& record, const std::vector<WorkloadTenant>& tenants,
-                    const LatencyTarget& target) {
+Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
   Jobs all;
   for (const JobSample& job : record.jobs) all.push_back(&job);
   const Jobs verified = SelectOutcome(all, JobOutcome::kVerified);
@@ -174,8 +174,8 @@ Json BuildRunReport(const RunRecord& record, const std::vector<WorkloadTenant>& 
       {"p50_s", ComputeLatency(measured, 0.5)},
       {"p99_s", p99_s},
       {"max_latency_s", ComputeLatency(measured, 1)},
-      {"meets_limit", wrong_count == 0 && !record.stopped_early && p99_s <= target.p99_limit_s &&
-                          !HasGrowingBacklog(measured, target)},
+      {"meets_limit", !measured.empty() && wrong_count == 0 && !record.stopped_early &&
+                          p99_s <= target.p99_limit_s && !HasGrowingBacklog(measured, target)},
       {"stopped_early", record.stopped_early},
       {"submitted_count", all.size()},
       {"verified_count", verified.size()},
@@ -195,7 +195,7 @@ Json BuildRunReport(const RunRecord& record, const std::vector<WorkloadTenant>& 
   for (const auto& [code, summary] : record.errors_by_code) {
     report["errors"][code] = {{"count", summary.count}, {"first_message", summary.first_message}};
   }
-  report["circuits"] = DescribeCircuits(measured, tenants);
+  report["circuits"] = DescribeCircuits(measured, record);
   report["events"] = DescribeEvents(record.events, measured);
   report["time_series"] = DescribeTimeSeries(record.samples, all);
   return report;

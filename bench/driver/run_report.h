@@ -16,7 +16,6 @@ double ComputePercentile(std::vector<double> values, double fraction);
 
 // Returns the fields that docs/benchmark.md lists. An infinite latency is serialized as null.
 // Requires at least one cluster sample.
-Json BuildRunReport(const RunRecord& record, const std::vector<WorkloadTenant>& tenants,
-                    const LatencyTarget& target);
+Json BuildRunReport(const RunRecord& record, const LatencyTarget& target);
 
 }  // namespace keylease::bench

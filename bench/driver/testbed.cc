@@ -129,7 +129,8 @@ absl::StatusOr<BenchTenants> Testbed::CreateTenants() const {
   return tenants;
 }
 
-absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOptions& options) {
+absl::StatusOr<ShardRecord> Testbed::Run(const std::vector<Event>& events,
+                                         const LoadOptions& options) {
   const bool has_faults = std::any_of(events.begin(), events.end(), [](const Event& event) {
     return event.kind == EventKind::kKill || event.kind == EventKind::kPause;
   });
@@ -141,10 +142,14 @@ absl::StatusOr<Json> Testbed::Run(const std::vector<Event>& events, const LoadOp
   const BenchTenants& tenants = tenants_.at(objective_);
   KL_ASSIGN_OR_RETURN(RunRecord record, GenerateLoad(*cluster_, tenants, events, options));
   RenameTenants(tenants, workload_, record);
-  Json report = DescribeSetup();
-  report["p99_limit_s"] = options.target.p99_limit_s;
-  report.update(BuildRunReport(record, workload_, options.target));
-  return report;
+  for (const WorkloadTenant& tenant : workload_) {
+    std::vector<std::string>& names = record.circuit_names.emplace_back();
+    for (const WorkloadCircuit& circuit : tenant.circuits) names.push_back(circuit.name);
+  }
+  Json setup = DescribeSetup();
+  setup["p99_limit_s"] = options.target.p99_limit_s;
+  if (options.start_unix_s > 0) setup["start_unix_s"] = options.start_unix_s;
+  return ShardRecord{options.shard, std::move(setup), options.target, std::move(record)};
 }
 
 Json Testbed::DescribeSetup() const {

@@ -35,8 +35,8 @@ class Testbed {
   // Starts or restarts the cluster as that variant, and sets up the tenants for its kind of plan.
   absl::Status SelectVariant(const std::string& label);
 
-  // Returns the run's report. Requires SelectVariant.
-  absl::StatusOr<Json> Run(const std::vector<Event>& events, const LoadOptions& options);
+  // Requires SelectVariant.
+  absl::StatusOr<ShardRecord> Run(const std::vector<Event>& events, const LoadOptions& options);
 
  private:
   KeysetKind GetKeysetKind(size_t tenant_index) const;

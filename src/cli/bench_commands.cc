@@ -1,7 +1,9 @@
-// `keylease bench run|replay|scenarios`.
+// `keylease bench run|replay|merge|scenarios`.
 #include <algorithm>
 #include <cmath>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "bench/driver/benchmark.h"
 #include "bench/workload/scenario.h"
 #include "cli/bench/report_format.h"
@@ -26,6 +28,11 @@ struct BenchOptions {
   std::string trace_path;
   std::string circuit_directory;
   double time_scale = 1;
+};
+
+struct MergeOptions {
+  std::vector<std::string> record_paths;
+  std::vector<double> event_times_s;
 };
 
 struct NoOptions {};
@@ -83,6 +90,18 @@ CommandResult RunReplay(const BenchOptions& options) {
   return FormatReports(reports);
 }
 
+CommandResult RunMerge(const MergeOptions& options) {
+  std::vector<bench::ShardRecord> shards;
+  for (const std::string& path : options.record_paths) {
+    KL_ASSIGN_OR_RETURN(shards.emplace_back(), bench::ReadShardRecord(path));
+  }
+  KL_ASSIGN_OR_RETURN(bench::ShardRecord merged, bench::MergeShardRecords(std::move(shards)));
+  for (const double time_s : options.event_times_s) {
+    merged.record.events.push_back({.time_s = time_s, .name = "external", .target = "event"});
+  }
+  return FormatReports({bench::BuildShardReport(merged)});
+}
+
 CommandResult ListScenarios(const NoOptions& /*options*/) {
   CommandOutput output;
   std::vector<TableRow> rows;
@@ -136,6 +155,45 @@ void AddClusterOptions(CLI::App& app, BenchOptions& options) {
       ->excludes(running);
 }
 
+bench::Shard ParseShard(const std::string& text) {
+  constexpr uint32_t kMaxShardCount = 1000;
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, absl::MaxSplits('/', 1));
+  bench::Shard shard;
+  if (!absl::SimpleAtoi(fields.first, &shard.index) ||
+      !absl::SimpleAtoi(fields.second, &shard.count) || shard.index >= shard.count ||
+      shard.count > kMaxShardCount) {
+    throw CLI::ValidationError("--shard", "expected INDEX/COUNT with 0 <= INDEX < COUNT <= " +
+                                              std::to_string(kMaxShardCount) + ", but got " + text);
+  }
+  return shard;
+}
+
+void AddShardOptions(CLI::App& app, bench::BenchmarkOptions& options) {
+  CLI::Option* start =
+      app.add_option("--start-at", options.start_unix_s, "Start the arrivals at this time")
+          ->type_name("UNIX_SECONDS")
+          ->check(CLI::Range(1.0, 4e9).description(""));
+  CLI::Option* record =
+      app.add_option("--record", options.record_path, "Write every job's times, for `bench merge`")
+          ->type_name("FILE");
+  app.add_option_function<std::string>(
+         "--shard", [&options](const std::string& text) { options.shard = ParseShard(text); },
+         "Submit only this part of the arrivals; other drivers submit the rest")
+      ->type_name("INDEX/COUNT")
+      ->needs(start, record, app.get_option("--cluster"));
+}
+
+void AddMergeCommand(CommandRegistry& registry) {
+  auto [app, options] = registry.AddCommand(
+      "bench", "merge", "Report one run from the records of its drivers", RunMerge);
+  app.add_option("RECORD", options.record_paths, "Files of `bench run --record`")->required();
+  app.add_option("--event-at", options.event_times_s,
+                 "Also report p99 over the 10 s after these seconds from the start")
+      ->type_name("SECONDS,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
 void AddRunCommand(CommandRegistry& registry) {
   auto [app, options] = registry.AddCommand(
       "bench", "run", "Run a scenario on a cluster and verify every result", RunScenario);
@@ -147,7 +205,8 @@ void AddRunCommand(CommandRegistry& registry) {
       ->delimiter(',')
       ->check(CLI::Range(1.0, 1e7).description(""));
   app.add_flag("--find-max-rate", options.benchmark.find_max_rate,
-               "Search for the highest rate that meets the limit, starting at --rate");
+               "Search for the highest rate that meets the limit, starting at --rate, which may "
+               "give one rate per policy");
   app.add_option("--probe-duration", options.benchmark.probe_duration_s,
                  "Measured seconds of the search's short probes; default 10")
       ->check(CLI::Range(0.1, 86400.0).description(""));
@@ -159,6 +218,7 @@ void AddRunCommand(CommandRegistry& registry) {
   AddOverride(app, "--tenants", "Tenants", overrides, &v1::Scenario::set_tenant_count);
   AddParametersOption(app, options.parameters);
   AddClusterOptions(app, options);
+  AddShardOptions(app, options.benchmark);
 }
 
 void AddReplayCommand(CommandRegistry& registry) {
@@ -182,6 +242,7 @@ void RegisterBenchCommands(CommandRegistry& registry) {
   registry.AddGroup("bench", "Measure a cluster or the CKKS engine");
   AddRunCommand(registry);
   AddReplayCommand(registry);
+  AddMergeCommand(registry);
   registry.AddCommand("bench", "scenarios", "List the built-in scenarios", ListScenarios);
 }
 

@@ -1,20 +1,22 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <set>
 
 #include "bench/driver/rate_search.h"
 #include "bench/driver/run_report.h"
+#include "bench/driver/shard.h"
 #include "client/reference_rows.h"
+#include "tests/common/test_authority.h"
 
 namespace keylease::bench {
 namespace {
 
-const std::vector<WorkloadTenant> kTenants = {{"tenant", {{"circuit", ""}}}};
 const LatencyTarget kTarget{.start_s = 10, .end_s = 70, .p99_limit_s = 1};
 
 // Ten jobs a second for 70 s, each with a latency of 0.1 s.
 RunRecord MakeSteadyRecord() {
-  RunRecord record;
+  RunRecord record{.circuit_names = {{"circuit"}}};
   for (int i = 0; i < 700; ++i) {
     record.jobs.push_back({.arrival_s = i / 10.0,
                            .submit_s = i / 10.0,
@@ -29,7 +31,7 @@ RunRecord MakeSteadyRecord() {
 TEST(RunReportTest, ExcludesTheWarmUp) {
   RunRecord record = MakeSteadyRecord();
   for (int i = 0; i < 50; ++i) record.jobs[i].finish_s = 9;
-  const Json report = BuildRunReport(record, kTenants, kTarget);
+  const Json report = BuildRunReport(record, kTarget);
   EXPECT_NEAR(report["jobs_per_minute"], 600, 1e-6);
   EXPECT_NEAR(report["p99_s"], 0.1, 1e-6);
   EXPECT_NEAR(report["key_bytes_per_job"], 10, 1e-6);
@@ -41,9 +43,9 @@ TEST(RunReportTest, ExcludesTheWarmUp) {
 TEST(RunReportTest, RefusedAndFailedJobsHaveInfiniteLatency) {
   RunRecord record = MakeSteadyRecord();
   for (int i = 0; i < 6; ++i) record.jobs[300 + i].outcome = JobOutcome::kRefused;
-  EXPECT_EQ(BuildRunReport(record, kTenants, kTarget)["meets_limit"], true);
+  EXPECT_EQ(BuildRunReport(record, kTarget)["meets_limit"], true);
   record.jobs[400].outcome = JobOutcome::kFailed;
-  const Json report = BuildRunReport(record, kTenants, kTarget);
+  const Json report = BuildRunReport(record, kTarget);
   EXPECT_TRUE(std::isinf(report["p99_s"].get<double>()));
   EXPECT_EQ(report["meets_limit"], false);
   EXPECT_EQ(report["refused_count"], 6);
@@ -53,13 +55,19 @@ TEST(RunReportTest, RefusedAndFailedJobsHaveInfiniteLatency) {
 TEST(RunReportTest, OneWrongResultFailsTheRun) {
   RunRecord record = MakeSteadyRecord();
   record.jobs[0].outcome = JobOutcome::kWrong;
-  EXPECT_EQ(BuildRunReport(record, kTenants, kTarget)["meets_limit"], false);
+  EXPECT_EQ(BuildRunReport(record, kTarget)["meets_limit"], false);
+}
+
+TEST(RunReportTest, RunWithoutMeasuredJobsDoesNotMeetTheLimit) {
+  RunRecord record = MakeSteadyRecord();
+  record.jobs.resize(50);
+  EXPECT_EQ(BuildRunReport(record, kTarget)["meets_limit"], false);
 }
 
 TEST(RunReportTest, GrowingBacklogFailsTheRunWithinTheLimit) {
   RunRecord record = MakeSteadyRecord();
   for (JobSample& job : record.jobs) job.finish_s += job.arrival_s / 100;
-  const Json report = BuildRunReport(record, kTenants, kTarget);
+  const Json report = BuildRunReport(record, kTarget);
   EXPECT_LT(report["p99_s"], 1);
   EXPECT_EQ(report["meets_limit"], false);
 }
@@ -93,6 +101,72 @@ TEST(RateSearchTest, ReturnsARateThatPassedAtFullLength) {
     EXPECT_GT(rate, 8300);
   }
   EXPECT_EQ(FindMaxRate(1000, 0.05, [](double, ProbeLength) { return false; }).value(), 0);
+}
+
+TEST(RateSearchTest, FindsPassingRatesAboveFailingLowOnes) {
+  const auto probe = [](double rate, ProbeLength) { return rate >= 5000 && rate <= 8000; };
+  EXPECT_GT(FindMaxRate(60000, 0.05, probe).value(), 7500);
+}
+
+TEST(RateSearchTest, DoesNotDescendToVeryLowRates) {
+  double lowest_rate = kInfinity;
+  const auto probe = [&](double rate, ProbeLength) {
+    lowest_rate = std::min(lowest_rate, rate);
+    return false;
+  };
+  EXPECT_EQ(FindMaxRate(32000, 0.05, probe).value(), 0);
+  EXPECT_GE(lowest_rate, 1000);
+  EXPECT_LT(lowest_rate, 1500);
+}
+
+std::vector<ShardRecord> SplitRecord(const RunRecord& whole, uint32_t shard_count) {
+  std::vector<ShardRecord> shards;
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    RunRecord record{.circuit_names = whole.circuit_names, .samples = {{}}};
+    if (index == 0) record.samples = whole.samples;
+    for (size_t i = index; i < whole.jobs.size(); i += shard_count) {
+      record.jobs.push_back(whole.jobs[i]);
+    }
+    shards.push_back({{index, shard_count}, {{"seed", 1}}, kTarget, record});
+  }
+  return shards;
+}
+
+TEST(ShardTest, MergedFilesGiveTheReportOfTheWholeRun) {
+  RunRecord whole = MakeSteadyRecord();
+  for (size_t i = 0; i < whole.jobs.size(); ++i) whole.jobs[i].finish_s += i % 97 / 100.0;
+  whole.jobs[301] = {.arrival_s = 30.1, .outcome = JobOutcome::kFailed};
+  const test::TemporaryDirectory directory;
+  std::vector<ShardRecord> shards;
+  for (const ShardRecord& shard : SplitRecord(whole, 3)) {
+    ASSERT_TRUE(WriteShardRecord(shard, directory.GetPath() / "record").ok());
+    shards.insert(shards.begin(), ReadShardRecord(directory.GetPath() / "record").value());
+  }
+  const ShardRecord merged = MergeShardRecords(shards).value();
+  EXPECT_EQ(BuildRunReport(merged.record, merged.target), BuildRunReport(whole, kTarget));
+}
+
+TEST(ShardTest, RefusesMissingRepeatedAndForeignShards) {
+  std::vector<ShardRecord> shards = SplitRecord(MakeSteadyRecord(), 2);
+  EXPECT_FALSE(MergeShardRecords({shards[0]}).ok());
+  EXPECT_FALSE(MergeShardRecords({shards[0], shards[0]}).ok());
+  shards[1].setup["seed"] = 2;
+  EXPECT_FALSE(MergeShardRecords(shards).ok());
+}
+
+TEST(ShardTest, EachEventGoesToOneShardAndARotatingTenantToTheFirst) {
+  std::vector<Event> events = {{.kind = EventKind::kRotateKeys, .tenant_index = 2}};
+  for (uint32_t i = 1; i < 300; ++i) events.push_back({.time_s = 1.0 * i, .tenant_index = i % 5});
+  std::set<double> times;
+  for (uint32_t index = 0; index < 3; ++index) {
+    const std::vector<Event> selected = SelectShardEvents(events, {index, 3});
+    EXPECT_NEAR(selected.size(), 100, 1);
+    for (const Event& event : selected) {
+      EXPECT_TRUE(times.insert(event.time_s).second);
+      EXPECT_TRUE(index == 0 || event.tenant_index != 2);
+    }
+  }
+  EXPECT_EQ(times.size(), events.size());
 }
 
 }  // namespace

@@ -1,3 +1,6 @@
+#include <ctime>
+#include <future>
+
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -33,6 +36,45 @@ TEST_F(CommandTest, BenchUsesARunningClusterAndLeavesItRunning) {
   EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), 0);
 }
 
+TEST_F(CommandTest, BenchMergesTheShardsOfOneArrivalStream) {
+  const test::TestCluster cluster;
+  const std::string command =
+      kSmallRun + ("--cluster " + cluster.GetDirectory().GetPath().string());
+  const nlohmann::json whole = RunJson(command + " --record whole");
+  EXPECT_EQ(RunJson("bench merge whole")["p99_s"], whole["p99_s"]);
+  const std::string shard_command =
+      fmt::format("{} --start-at {}", command, std::time(nullptr) + 15);
+  auto other_shard = std::async(
+      std::launch::async, [&] { return RunJson(shard_command + " --shard 1/2 --record second"); });
+  EXPECT_LT(RunJson(shard_command + " --shard 0/2 --record first")["submitted_count"],
+            whole["submitted_count"]);
+  other_shard.get();
+  const nlohmann::json merged = RunJson("bench merge second first --event-at 1");
+  EXPECT_EQ(merged["verified_count"], whole["submitted_count"]);
+  EXPECT_EQ(merged["events"].size(), 1);
+  ExpectFailure("bench merge first", "INVALID_ARGUMENT", "expected shard 0/1, but got 0/2");
+  ExpectFailure(command + " --start-at 1", "DEADLINE_EXCEEDED", "later --start-at");
+}
+
+TEST_F(CommandTest, BenchRegeneratesKeysWithUploadedJobsInFlight) {
+  WriteText("scenario.json", R"({"format_version": 1, "events": [
+      {"time_s": 0.5, "event": "rotate_keys", "in_flight_job_count": 50}]})");
+  const nlohmann::json report =
+      RunJson(std::string(kSmallRun) + "--workers 1 --scenario scenario.json");
+  ExpectAllVerified(report);
+  EXPECT_GT(report["submitted_count"], 50);
+  EXPECT_EQ(report["events"].size(), 1);
+}
+
+TEST_F(CommandTest, BenchReportsACompleteRunIfNoRateMeetsTheLimit) {
+  const nlohmann::json report = RunJson(
+      "bench run --parameters model-512 --tenants 1 --workers 1 --rate 400 --warmup 0.1 "
+      "--duration 2 --p99-limit 0.001 --resolution 1 --find-max-rate --seed 2");
+  EXPECT_EQ(report["max_rate"], 0);
+  EXPECT_EQ(report["stopped_early"], false);
+  EXPECT_EQ(report["failed_count"], 0);
+}
+
 TEST_F(CommandTest, BenchReplaysATraceWithFaultsAndANewGeneration) {
   WriteText("score.json", kScoreCircuit);
   std::string trace =
@@ -65,7 +107,10 @@ TEST_F(CommandTest, BenchReplayCreatesTheTargetsOfSwitchKey) {
 TEST_F(CommandTest, BenchRefusesInvalidArgumentsBeforeStartingACluster) {
   ExpectFailure("bench run --scenario absent", "NOT_FOUND", "scarce");
   ExpectFailure("bench run --policy random", "INVALID_ARGUMENT", "bounded-hash");
+  ExpectFailure("bench run --find-max-rate --rate 10,20", "INVALID_ARGUMENT", "one for each");
+  ExpectFailure("bench run --repeat 2 --record file", "INVALID_ARGUMENT", "a single run");
   WriteText("trace.csv", "arrival_s,tenant,circuit,record_count,event\n0,a,absent,1,job\n");
+  ExpectFailure("bench merge trace.csv", "INVALID_ARGUMENT", "bench run --record");
   ExpectFailure(
       "bench replay trace.csv --circuits . --workers 1 --key-budget 1GB --parameters small",
       "NOT_FOUND", "row 2, column \"circuit\"");

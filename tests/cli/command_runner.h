@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -28,14 +29,15 @@ class CommandTest : public ::testing::Test {
   }
   std::string ReadText(const std::string& name) const { return ReadFile(GetPath(name)).value(); }
 
-  // Returns standard output.
+  // Returns standard output. Thread-safe.
   std::string RunText(const std::string& arguments, bool expect_success = true) const {
+    const std::string output_name = fmt::format("standard-output-{}", gettid());
     const int status =
-        std::system(fmt::format("cd '{}' && KEYLEASE_HOME='{}' '{}/keylease' {} > standard-output",
+        std::system(fmt::format("cd '{}' && KEYLEASE_HOME='{}' '{}/keylease' {} > {}",
                                 directory_.GetPath().string(), home_.string(),
-                                KEYLEASE_PROGRAM_DIRECTORY, arguments)
+                                KEYLEASE_PROGRAM_DIRECTORY, arguments, output_name)
                         .c_str());
-    std::string output = ReadText("standard-output");
+    std::string output = ReadText(output_name);
     EXPECT_EQ(status == 0, expect_success) << arguments << "\n" << output;
     return output;
   }

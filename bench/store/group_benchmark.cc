@@ -28,7 +28,7 @@ nlohmann::ordered_json MeasureJobs(StoreClient& client, const LoadOptions& optio
   Collector collector([&](uint64_t begin, uint64_t end) {
     ThrowIfError(client.DeleteRange(0, "cells/", GetIndexedName("cells/", end)));
     for (uint64_t index = begin; index < end; ++index) {
-      client.DeleteAsync(0, GetIndexedName("tenants/results/", index), ignore);
+      client.DeleteAsync(0, GetIndexedName("tenants/t/results/", index), ignore);
       client.DeleteAsync(0, GetIndexedName("tenants/jobs/", index), ignore);
     }
   });
@@ -38,7 +38,7 @@ nlohmann::ordered_json MeasureJobs(StoreClient& client, const LoadOptions& optio
                     ignore);
     PutAndGet(client, GetIndexedName("cells/", index), input, [&, index, done](const auto& status) {
       if (!status.ok()) return done(status);
-      PutAndGet(client, GetIndexedName("tenants/results/", index),
+      PutAndGet(client, GetIndexedName("tenants/t/results/", index),
                 input.substr(0, input.size() / kResultSizeDivisor), done);
     });
   });

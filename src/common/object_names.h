@@ -29,6 +29,9 @@ std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::
 // Followed by a suffix that is unique to the part and the attempt.
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
 
+// Returns whether `name` is that of an input or a result.
+bool IsJobPayloadName(std::string_view name);
+
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);
 

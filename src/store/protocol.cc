@@ -69,6 +69,12 @@ absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t of
       fmt::format("has {} bytes, but offset is {} and length is {}", size, offset, length));
 }
 
+StreamedPayload StreamBytes(SharedBytes bytes, uint64_t offset, uint64_t length) {
+  return {length, [bytes = std::move(bytes), offset](size_t piece_offset, std::span<char> piece) {
+            bytes->copy(piece.data(), piece.size(), offset + piece_offset);
+          }};
+}
+
 v1::ObjectReference MakeReference(uint32_t group, const v1::StoredObject& object) {
   v1::ObjectReference reference;
   reference.set_group(group);

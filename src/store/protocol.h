@@ -39,6 +39,12 @@ absl::Status ValidateRange(const v1::NameRange& range);
 absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t offset,
                                uint64_t length);
 
+// Selects the replica that clients ask first for the start of an object.
+inline size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
+
+// Requires [offset, offset + length) to lie inside `bytes`.
+StreamedPayload StreamBytes(SharedBytes bytes, uint64_t offset, uint64_t length);
+
 v1::ObjectReference MakeReference(uint32_t group, const v1::StoredObject& object);
 v1::NameRange MakeRange(std::string begin, std::string end);
 // Returns the range that holds only `name`.

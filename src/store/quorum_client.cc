@@ -20,8 +20,14 @@ namespace {
 constexpr std::chrono::milliseconds kTickInterval{10};
 // Consecutive ranges of an object alternate between replicas at this granularity.
 constexpr uint64_t kStripeSize = uint64_t{1} << 20;
+// AwaitAsync waits this long for a write to reach a replica.
+constexpr std::chrono::seconds kMaxPutDelay{1};
 
-size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
+RangeVerifier MakeDigestVerifier(const v1::ObjectReference& reference) {
+  return [digest = reference.digest()](std::string_view bytes) {
+    return ComputeDigest(bytes) == digest;
+  };
+}
 
 QuorumOperation::Request MakeScanRequest(v1::NameRange range, size_t limit, bool include_content) {
   QuorumOperation::Request request{.affinity = HashName(range.begin())};
@@ -71,11 +77,10 @@ class QuorumClient final : public StoreClient {
     return indexes;
   }
 
-  void PutAsync(uint32_t group, std::string name, std::string content,
-                Callback<v1::ObjectReference> done) override {
+  v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
+                               Callback<v1::ObjectReference> done) override {
     absl::Status status = ValidateObjectName(name);
     status.Update(ValidateObjectSize(name, content.size()));
-    if (!status.ok()) return done(status);
     const std::string& prefix = options_.short_lived_prefix;
     QuorumOperation::Request request{.affinity = HashName(name),
                                      .is_broadcast = prefix.empty() || !name.starts_with(prefix)};
@@ -84,35 +89,28 @@ class QuorumClient final : public StoreClient {
     object.set_size(content.size());
     object.set_digest(ComputeDigest(content));
     request.payload = std::make_shared<std::string>(std::move(content));
-    auto finish = [reference = MakeReference(group, object), done = std::move(done)](
-                      const absl::Status& result) { result.ok() ? done(reference) : done(result); };
-    StartOperation(group, std::make_shared<WriteOperation>(std::move(request), std::move(finish)));
+    v1::ObjectReference reference = MakeReference(group, object);
+    auto finish = [reference, done = std::move(done)](const absl::Status& result) {
+      result.ok() ? done(reference) : done(result);
+    };
+    status.ok() ? StartOperation(group, std::make_shared<WriteOperation>(std::move(request),
+                                                                         std::move(finish)))
+                : finish(status);
+    return reference;
   }
 
   void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
-    GetRangeAsync(
-        reference, 0, reference.size(),
-        [digest = reference.digest()](std::string_view bytes) {
-          return ComputeDigest(bytes) == digest;
-        },
-        std::move(done));
+    StartRead(reference, 0, reference.size(), {MakeDigestVerifier(reference)}, std::move(done));
+  }
+
+  void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
+    StartRead(reference, 0, reference.size(),
+              {MakeDigestVerifier(reference), Clock::now() + kMaxPutDelay}, std::move(done));
   }
 
   void GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
                      RangeVerifier verify, Callback<std::string> done) override {
-    absl::Status status = ValidateObjectSize(reference.name(), reference.size());
-    status.Update(ValidateByteRange(reference.name(), reference.size(), offset, length));
-    if (!status.ok()) return done(status);
-    const size_t stripe_index = offset / std::max(length, kStripeSize);
-    QuorumOperation::Request request{.affinity = HashName(reference.name()) + stripe_index,
-                                     .required_reply_count = 1};
-    v1::ReadObjectRequest& read = *request.header.mutable_read();
-    read.set_name(reference.name());
-    read.set_digest(reference.digest());
-    read.set_offset(offset);
-    read.set_length(length);
-    StartOperation(reference.group(), std::make_shared<ReadOperation>(
-                                          std::move(request), std::move(verify), std::move(done)));
+    StartRead(reference, offset, length, {std::move(verify)}, std::move(done));
   }
 
   void StatAsync(uint32_t group, std::string name, Callback<v1::ObjectReference> done) override {
@@ -162,6 +160,23 @@ class QuorumClient final : public StoreClient {
 
   static absl::Status MakeStoppedError() {
     return MakeError(ErrorCode::kCancelled, "the store client was destroyed");
+  }
+
+  void StartRead(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
+                 ReadOperation::Options options, Callback<std::string> done) {
+    absl::Status status = ValidateObjectSize(reference.name(), reference.size());
+    status.Update(ValidateByteRange(reference.name(), reference.size(), offset, length));
+    if (!status.ok()) return done(status);
+    const size_t stripe_index = offset / std::max(length, kStripeSize);
+    QuorumOperation::Request request{.affinity = HashName(reference.name()) + stripe_index,
+                                     .required_reply_count = 1};
+    v1::ReadObjectRequest& read = *request.header.mutable_read();
+    read.set_name(reference.name());
+    read.set_digest(reference.digest());
+    read.set_offset(offset);
+    read.set_length(length);
+    StartOperation(reference.group(), std::make_shared<ReadOperation>(
+                                          std::move(request), std::move(options), std::move(done)));
   }
 
   void FindName(uint32_t group, const std::string& name, bool include_content,

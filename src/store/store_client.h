@@ -63,14 +63,19 @@ class StoreClient {
   // Succeeds once 2 of 3 replicas have synchronized `content` to disk. Repeating it with equal
   // content succeeds. Fails with ALREADY_EXISTS if the name has other content, DELETED if the name
   // has a tombstone, DISK_FULL, and LIMIT_EXCEEDED above kMaxObjectSize. The digest is computed on
-  // the calling thread.
-  virtual void PutAsync(uint32_t group, std::string name, std::string content,
-                        Callback<v1::ObjectReference> done) = 0;
+  // the calling thread. Returns the reference that `done` gets if the write succeeds.
+  virtual v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
+                                       Callback<v1::ObjectReference> done) = 0;
 
   // Returns the content from one replica, verified against `reference.digest`. Fails with DELETED,
   // with NOT_FOUND, or with DATA_LOSS if no replica has content with that digest. A replica that
   // missed a deletion may still return the content.
   virtual void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
+
+  // Like GetAsync for an input or a result whose Put may be in progress. A replica answers as soon
+  // as it has received the content, so success does not mean that it is durable. NOT_FOUND takes
+  // about 1 s.
+  virtual void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
 
   // Like GetAsync for bytes [offset, offset + length), which only `verify` checks. If it returns
   // false, that replica is told to scrub the object and another replica is read. Concurrent calls

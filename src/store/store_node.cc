@@ -48,15 +48,15 @@ class StoreNode final : public Node {
     absl::Status status = OpenReplica();
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kDiskFull)) return status;
     KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-    KL_ASSIGN_OR_RETURN(server_,
-                        transport::SharedPortServer::Start(
-                            config, tls, *this, {}, std::move(listener),
-                            {.credentials = config_.credentials,
-                             .allowed_roles = {Role::kGateway, Role::kCoordinator, Role::kWorker,
-                                               Role::kStore, Role::kOperator},
-                             .handle_request = [this](const auto& connection, const auto& request) {
-                               HandleFrame(connection, request);
-                             }}));
+    KL_ASSIGN_OR_RETURN(
+        server_, transport::SharedPortServer::Start(
+                     config, tls, *this, {}, std::move(listener),
+                     {.credentials = config_.credentials,
+                      .allowed_roles = {Role::kGateway, Role::kCoordinator, Role::kWorker,
+                                        Role::kStore, Role::kOperator},
+                      .handle_request = [this](const auto& connection, transport::Frame request) {
+                        HandleFrame(connection, std::move(request));
+                      }}));
     health_thread_ = StartPeriodicThread([this](const std::stop_token&) {
       MaybeReopenReplica();
       return kHealthInterval;
@@ -115,7 +115,7 @@ class StoreNode final : public Node {
   }
 
   void HandleFrame(const std::shared_ptr<transport::FrameConnection>& connection,
-                   const transport::Frame& frame) const {
+                   transport::Frame frame) const {
     auto respond = [connection, call_id = frame.call_id](const v1::StoreResponse& response,
                                                          StreamedPayload payload) {
       connection->SendStreamed(call_id, response.SerializeAsString(), std::move(payload));
@@ -123,7 +123,9 @@ class StoreNode final : public Node {
     v1::StoreRequest request;
     if (!request.ParseFromString(frame.header)) return connection->Close();
     const auto replica = GetReplica();
-    if (replica.ok()) return (*replica)->HandleRequest(request, frame.payload, std::move(respond));
+    if (replica.ok()) {
+      return (*replica)->HandleRequest(request, std::move(frame.payload), std::move(respond));
+    }
     v1::StoreResponse response;
     const bool is_disk_full = HasErrorCode(replica.status(), ErrorCode::kDiskFull);
     *response.mutable_error() =

@@ -18,8 +18,8 @@ std::vector<uint32_t> InMemoryStore::GetGroupIndexes() const {
   return indexes;
 }
 
-void InMemoryStore::PutAsync(uint32_t group, std::string name, std::string content,
-                             Callback<v1::ObjectReference> done) {
+v1::ObjectReference InMemoryStore::PutAsync(uint32_t group, std::string name, std::string content,
+                                            Callback<v1::ObjectReference> done) {
   Object object;
   object.reference.set_group(group);
   object.reference.set_name(std::move(name));
@@ -27,6 +27,7 @@ void InMemoryStore::PutAsync(uint32_t group, std::string name, std::string conte
   object.reference.set_digest(ComputeDigest(content));
   object.content = std::move(content);
   done(InsertObject(object));
+  return object.reference;
 }
 
 void InMemoryStore::GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) {

@@ -16,9 +16,13 @@ class InMemoryStore : public StoreClient {
  public:
   void SetGroups(const std::vector<v1::StoreGroup>& groups) override;
   std::vector<uint32_t> GetGroupIndexes() const override;
-  void PutAsync(uint32_t group, std::string name, std::string content,
-                Callback<v1::ObjectReference> done) override;
+  v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
+                               Callback<v1::ObjectReference> done) override;
   void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) override;
+  // Does not wait, because PutAsync completes before it returns.
+  void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
+    GetAsync(reference, std::move(done));
+  }
   void GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
                      RangeVerifier verify, Callback<std::string> done) override;
   void StatAsync(uint32_t group, std::string name, Callback<v1::ObjectReference> done) override;

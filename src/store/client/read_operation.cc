@@ -20,7 +20,8 @@ QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply)
   if (!reply.response.is_serving()) return nullptr;
   if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
     findings_[slot] = Finding::kCorrupt;
-  } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
+  } else if (HasErrorCode(reply.status, ErrorCode::kNotFound) &&
+             Clock::now() >= latest_arrival_time_) {
     findings_[slot] = Finding::kAbsent;
   }
 

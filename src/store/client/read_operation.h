@@ -7,8 +7,17 @@ namespace keylease::store {
 
 class ReadOperation final : public QuorumOperation {
  public:
-  ReadOperation(Request request, RangeVerifier verify, StoreClient::Callback<std::string> done)
-      : QuorumOperation(std::move(request)), verify_(std::move(verify)), done_(std::move(done)) {}
+  struct Options {
+    RangeVerifier verify;
+    // Until this time, a replica that lacks the object is asked again.
+    Clock::time_point latest_arrival_time;
+  };
+
+  ReadOperation(Request request, Options options, StoreClient::Callback<std::string> done)
+      : QuorumOperation(std::move(request)),
+        verify_(std::move(options.verify)),
+        latest_arrival_time_(options.latest_arrival_time),
+        done_(std::move(done)) {}
 
  private:
   enum class Finding { kUnknown, kAbsent, kCorrupt };
@@ -19,6 +28,7 @@ class ReadOperation final : public QuorumOperation {
   bool PrepareRetry(size_t /*slot*/) override { return true; }
 
   RangeVerifier verify_;
+  const Clock::time_point latest_arrival_time_;
   StoreClient::Callback<std::string> done_;
   std::array<Finding, kReplicaCount> findings_{};
 };

@@ -13,7 +13,11 @@ namespace {
 constexpr size_t kMaxInlineSize = 2048;
 constexpr int64_t kUncheckedAllowance = int64_t{8} << 20;
 constexpr int64_t kEntryOverhead = 4096;
-constexpr uint64_t kVerifyBlockSize = uint64_t{256} << 10;
+// A payload that is not read within these bounds is read from the disk.
+constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
+constexpr std::chrono::seconds kMaxCachedPayloadAge{10};
+// Bounds the payload bytes that wait for the next commit.
+constexpr size_t kMaxUnwrittenBytes = size_t{32} << 20;
 // Bounds the size of a log entry.
 constexpr ptrdiff_t kMaxCommitChangeCount = 4096;
 constexpr std::chrono::milliseconds kReclaimInterval{500};
@@ -35,9 +39,11 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
     : directory_(std::move(directory)),
       index_(std::move(index)),
       segments_(std::move(segments)),
+      payloads_(kPayloadCacheBytes),
       commit_thread_([this](const std::stop_token& stop) { RunCommits(stop); }),
       reclaim_thread_(StartPeriodicThread([this](const std::stop_token&) {
         MaintainDiskSpace();
+        payloads_.RemoveOlderThan(Clock::now() - kMaxCachedPayloadAge);
         return kReclaimInterval;
       })) {}
 
@@ -45,25 +51,37 @@ void LocalStore::PutAsync(const v1::StoredObject& object, std::optional<std::str
                           ConflictPolicy policy, StatusCallback done) {
   const absl::Status space_status = CheckFreeSpace(object.size());
   if (!space_status.ok()) return done(space_status);
-  v1::ObjectEntry entry;
-  entry.set_size(object.size());
-  entry.set_digest(object.digest());
-  Change change;
-  if (content && content->size() > kMaxInlineSize) {
-    absl::StatusOr<AppendedContent> appended = segments_->Append(object.name(), *content);
-    if (!appended.ok()) return done(appended.status());
-    change.content = *std::move(appended);
-    entry.set_segment(change.content.extent.segment);
-    entry.set_offset(change.content.extent.offset);
-  } else if (content) {
-    entry.set_inline_content(content->data(), content->size());
+  const std::string_view bytes = content.value_or("");
+  if (bytes.size() <= kMaxInlineSize) {
+    return EnqueuePut(object, bytes, policy, {.done = std::move(done)});
   }
-  change.apply = [name = object.name(), entry = std::move(entry),
-                  policy](IndexBatch& batch) mutable {
-    return batch.PutObject(name, std::move(entry), policy);
+  absl::StatusOr<AppendedContent> appended = segments_->Append(object.name(), bytes);
+  if (!appended.ok()) return done(appended.status());
+  EnqueuePut(object, "", policy, {.done = std::move(done), .content = *std::move(appended)});
+}
+
+void LocalStore::PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
+                                 bool expects_read, StatusCallback done) {
+  payloads_.Insert(object.name(), object.digest(), content);
+  StatusCallback finish = [this, object, expects_read,
+                           done = std::move(done)](const absl::Status& status) {
+    if (!status.ok() || !expects_read) payloads_.Take(object.name(), object.digest());
+    done(status);
   };
-  change.done = std::move(done);
-  EnqueueChange(std::move(change));
+  if (content->size() <= kMaxInlineSize || content->size() >= SegmentFiles::kMinDedicatedSize) {
+    return PutAsync(object, *content, ConflictPolicy::kKeepExisting, std::move(finish));
+  }
+  std::unique_lock lock(mutex_);
+  changes_taken_.wait(lock, [this] { return unwritten_byte_count_ < kMaxUnwrittenBytes; });
+  lock.unlock();
+  const absl::Status space_status = CheckFreeSpace(object.size());
+  if (!space_status.ok()) return finish(space_status);
+  absl::StatusOr<AppendedContent> allocated =
+      segments_->AllocateDirectExtent(object.name(), content->size());
+  if (!allocated.ok()) return finish(allocated.status());
+  EnqueuePut(
+      object, "", ConflictPolicy::kKeepExisting,
+      {.done = std::move(finish), .content = *std::move(allocated), .unwritten_content = content});
 }
 
 void LocalStore::DeleteRangeAsync(v1::NameRange range, StatusCallback done) {
@@ -87,10 +105,7 @@ absl::StatusOr<StreamedPayload> LocalStore::OpenContent(const v1::ObjectEntry& e
   if (entry.inline_content().size() != entry.size()) {
     return MakeError(ErrorCode::kDataLoss, "this replica has no copy of the content");
   }
-  return StreamedPayload{length, [bytes = entry.inline_content().substr(offset, length)](
-                                     size_t piece_offset, std::span<char> piece) {
-                           bytes.copy(piece.data(), piece.size(), piece_offset);
-                         }};
+  return StreamBytes(std::make_shared<std::string>(entry.inline_content()), offset, length);
 }
 
 absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry) const {
@@ -101,19 +116,17 @@ absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry
 }
 
 absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {
-  if (entry.segment() != 0) {
-    segments_->EvictFromCache({entry.segment(), entry.offset(), entry.size()});
-  }
-  KL_ASSIGN_OR_RETURN(const StreamedPayload content, OpenContent(entry, 0, entry.size()));
-  Hasher hasher;
-  std::string block;
-  for (uint64_t offset = 0; offset < entry.size(); offset += block.size()) {
-    block.resize(std::min(kVerifyBlockSize, entry.size() - offset));
-    content.read_piece(offset, block);
-    hasher.Update(block);
-  }
-  if (hasher.Finish() == entry.digest()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::string digest,
+                      entry.segment() != 0
+                          ? segments_->HashExtent({entry.segment(), entry.offset(), entry.size()})
+                          : ComputeDigest(entry.inline_content()));
+  if (digest == entry.digest()) return absl::OkStatus();
   return MakeError(ErrorCode::kDataLoss, "the content does not match its digest");
+}
+
+void LocalStore::EvictFromPageCache(const v1::ObjectEntry& entry) const {
+  if (entry.segment() == 0) return;
+  segments_->EvictFromCache({entry.segment(), entry.offset(), entry.size()});
 }
 
 absl::Status LocalStore::CheckFreeSpace(uint64_t size) {
@@ -140,8 +153,24 @@ void LocalStore::MaintainDiskSpace() {
   writable_bytes.Set(static_cast<double>(directory_.GetWritableBytes()));
 }
 
+void LocalStore::EnqueuePut(const v1::StoredObject& object, std::string_view inline_content,
+                            ConflictPolicy policy, Change change) {
+  v1::ObjectEntry entry;
+  entry.set_size(object.size());
+  entry.set_digest(object.digest());
+  entry.set_inline_content(inline_content.data(), inline_content.size());
+  entry.set_segment(change.content.extent.segment);
+  entry.set_offset(change.content.extent.offset);
+  change.apply = [name = object.name(), entry = std::move(entry),
+                  policy](IndexBatch& batch) mutable {
+    return batch.PutObject(name, std::move(entry), policy);
+  };
+  EnqueueChange(std::move(change));
+}
+
 void LocalStore::EnqueueChange(Change change) {
   std::unique_lock lock(mutex_);
+  if (change.unwritten_content) unwritten_byte_count_ += change.unwritten_content->size();
   changes_.push_back(std::move(change));
   const bool is_first = changes_.size() == 1;
   lock.unlock();
@@ -159,8 +188,13 @@ void LocalStore::RunCommits(const std::stop_token& stop) {
     std::vector<Change> changes(std::make_move_iterator(changes_.begin()),
                                 std::make_move_iterator(end));
     changes_.erase(changes_.begin(), end);
+    for (const Change& change : changes) {
+      if (change.unwritten_content) unwritten_byte_count_ -= change.unwritten_content->size();
+    }
     lock.unlock();
+    changes_taken_.notify_all();
     const Clock::time_point start_time = Clock::now();
+    WritePayloads(changes);
     CommitChanges(changes);
     durations.Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
     change_count.Increment(static_cast<double>(changes.size()));
@@ -168,6 +202,14 @@ void LocalStore::RunCommits(const std::stop_token& stop) {
     changes.clear();
     lock.lock();
   }
+}
+
+void LocalStore::WritePayloads(const std::vector<Change>& changes) {
+  std::vector<DirectWrite> writes;
+  for (const Change& change : changes) {
+    if (change.unwritten_content) writes.push_back({change.content, *change.unwritten_content});
+  }
+  segments_->WriteDirectly(std::move(writes));
 }
 
 void LocalStore::CommitChanges(std::vector<Change>& changes) {

@@ -10,6 +10,7 @@
 
 #include "store/node/data_directory.h"
 #include "store/node/index_batch.h"
+#include "store/node/payload_cache.h"
 #include "store/node/segment_files.h"
 
 namespace keylease::store {
@@ -30,6 +31,15 @@ class LocalStore {
   // records only that the object exists.
   void PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
                 ConflictPolicy policy, StatusCallback done);
+  // Like PutAsync with kKeepExisting, for an input or a result. The commit writes it without the
+  // page cache, and this blocks while many bytes wait for that. TakePayload has the content until
+  // the commit, and also afterwards if `expects_read`.
+  void PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
+                       bool expects_read, StatusCallback done);
+  // Returns the content at most once, or null. The object may be deleted or not durable yet.
+  SharedBytes TakePayload(std::string_view name, std::string_view digest) {
+    return payloads_.Take(name, digest);
+  }
   void DeleteRangeAsync(v1::NameRange range, StatusCallback done);
   void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
 
@@ -39,6 +49,9 @@ class LocalStore {
   absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry) const;
   // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
+
+  // Makes the next read of the object with `entry` use the disk.
+  void EvictFromPageCache(const v1::ObjectEntry& entry) const;
 
   const ObjectIndex& GetIndex() const { return *index_; }
   // Fails with DISK_FULL unless `size` more bytes fit.
@@ -54,12 +67,18 @@ class LocalStore {
     StatusCallback done;
     // Its segment is null unless the change refers to new content.
     AppendedContent content;
+    // What the commit still has to write to `content`, or null.
+    SharedBytes unwritten_content;
     absl::Status status;
   };
 
+  // Completes `change`, whose `content` says where the object is unless it is inline.
+  void EnqueuePut(const v1::StoredObject& object, std::string_view inline_content,
+                  ConflictPolicy policy, Change change);
   void MaintainDiskSpace();
   void EnqueueChange(Change change);
   void RunCommits(const std::stop_token& stop);
+  void WritePayloads(const std::vector<Change>& changes);
   void CommitChanges(std::vector<Change>& changes);
 
   const DataDirectory directory_;
@@ -67,11 +86,14 @@ class LocalStore {
   const std::unique_ptr<SegmentFiles> segments_;
   // How many bytes may be written before the file system is queried again.
   std::atomic<int64_t> unchecked_allowance_ = 0;
+  PayloadCache payloads_;
 
-  std::mutex mutex_;
   std::condition_variable_any changes_added_;
-  // Guarded by `mutex_`.
+  std::condition_variable changes_taken_;
+  // Guards the next two members.
+  std::mutex mutex_;
   std::vector<Change> changes_;
+  size_t unwritten_byte_count_ = 0;
 
   std::jthread commit_thread_;
   std::jthread reclaim_thread_;

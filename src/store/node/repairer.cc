@@ -70,6 +70,8 @@ void Repairer::RepairRequestedObjects(const std::stop_token& stop) {
 absl::Status Repairer::RepairObject(const std::string& name) {
   KL_ASSIGN_OR_RETURN(const NameState local, store_.GetIndex().FindName(name));
   if (local.is_deleted) return absl::OkStatus();
+  // A reader may have found bytes that are corrupt only in the page cache.
+  if (local.entry) store_.EvictFromPageCache(*local.entry);
   if (local.entry && HasErrorCode(store_.VerifyContent(*local.entry), ErrorCode::kDataLoss)) {
     return CopyFromAnyPeer(DescribeObject(name, *local.entry), ConflictPolicy::kKeepExisting);
   }

@@ -6,6 +6,7 @@
 #include "common/digest.h"
 #include "common/identifiers.h"
 #include "common/metrics.h"
+#include "common/object_names.h"
 
 namespace keylease::store {
 namespace {
@@ -44,7 +45,7 @@ Replica::~Replica() {
   }).IgnoreError();
 }
 
-void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view payload,
+void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload,
                             Responder respond) {
   static prometheus::Counter& written_bytes =
       GetCounter("store_written_bytes_total", "Content bytes received in writes");
@@ -57,8 +58,7 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string_view pa
       respond(MakeResponse(result, is_serving), {});
     };
     written_bytes.Increment(static_cast<double>(payload.size()));
-    return request.has_put() ? store_->PutAsync(request.put(), payload,
-                                                ConflictPolicy::kKeepExisting, std::move(done))
+    return request.has_put() ? PutObject(request.put(), std::move(payload), std::move(done))
                              : store_->DeleteRangeAsync(request.delete_range(), std::move(done));
   }
   if (request.has_read()) {
@@ -121,18 +121,32 @@ absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t pa
   return ValidateObjectName(object.name());
 }
 
+void Replica::PutObject(const v1::StoredObject& object, std::string content,
+                        LocalStore::StatusCallback done) {
+  if (!IsJobPayloadName(object.name())) {
+    return store_->PutAsync(object, content, ConflictPolicy::kKeepExisting, std::move(done));
+  }
+  const bool expects_read = HashName(object.name()) % kReplicaCount == follower_context_.slot;
+  store_->PutPayloadAsync(object, std::make_shared<std::string>(std::move(content)), expects_read,
+                          std::move(done));
+}
+
 absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request) {
   static prometheus::Counter& read_bytes =
       GetCounter("store_read_bytes_total", "Content bytes sent in reads");
+  // Taken first, because a commit adds the object to the index before it drops this copy.
+  const SharedBytes payload = store_->TakePayload(request.name(), request.digest());
   KL_ASSIGN_OR_RETURN(const NameState state, store_->GetIndex().FindName(request.name()));
   if (state.is_deleted) return MakeDeletedError(request.name());
-  if (!state.entry || state.entry->digest() != request.digest()) {
+  if (!payload && (!state.entry || state.entry->digest() != request.digest())) {
     return MakeNotFoundError(request.name());
   }
-  KL_RETURN_IF_ERROR(
-      ValidateByteRange(request.name(), state.entry->size(), request.offset(), request.length()));
+  KL_RETURN_IF_ERROR(ValidateByteRange(request.name(),
+                                       payload ? payload->size() : state.entry->size(),
+                                       request.offset(), request.length()));
   absl::StatusOr<StreamedPayload> bytes =
-      store_->OpenContent(*state.entry, request.offset(), request.length());
+      payload ? StreamBytes(payload, request.offset(), request.length())
+              : store_->OpenContent(*state.entry, request.offset(), request.length());
   if (!bytes.ok()) repairer_.RequestRepair(request.name());
   read_bytes.Increment(static_cast<double>(request.length()));
   return bytes;

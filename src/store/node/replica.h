@@ -31,7 +31,7 @@ class Replica {
   ~Replica();
 
   // Blocks for disk reads and writes, but not for a commit.
-  void HandleRequest(const v1::StoreRequest& request, std::string_view payload, Responder respond);
+  void HandleRequest(const v1::StoreRequest& request, std::string payload, Responder respond);
 
   // Returns why the replica does not serve, or OK.
   absl::Status CheckServing() const;
@@ -41,6 +41,8 @@ class Replica {
   bool IsServing() const { return followers_[0].IsCaughtUp() && followers_[1].IsCaughtUp(); }
   v1::StoreResponse MakeResponse(const absl::Status& status, bool is_serving) const;
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
+  void PutObject(const v1::StoredObject& object, std::string content,
+                 LocalStore::StatusCallback done);
   absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request);
   absl::StatusOr<v1::StorePage> ScanObjects(const v1::ScanRequest& request);
 

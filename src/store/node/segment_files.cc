@@ -6,21 +6,17 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/digest.h"
 #include "common/file_io.h"
 #include "common/identifiers.h"
 
 namespace keylease::store {
 namespace {
 
-constexpr uint64_t kBlockSize = 4096;
 constexpr uint64_t kSegmentSize = uint64_t{64} << 20;
-// Such content gets its own file, synchronized by the caller's thread so that commits stay short.
-constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
 // The writeback of such content starts at once, on the caller's thread.
 constexpr uint64_t kMinEarlyWritebackSize = uint64_t{256} << 10;
 constexpr size_t kInheritedSegmentsPerPass = 256;
-
-uint64_t AlignToBlock(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize * kBlockSize; }
 
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, kPrivateFileMode));
@@ -37,6 +33,22 @@ int TransferAll(size_t size, const Transfer& transfer) {
     if (result > 0) done_size += result;
   }
   return 0;
+}
+
+// Returns the error number or 0.
+int WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+  return TransferAll(bytes.size(), [&](size_t done_size) {
+    return pwrite(file.Get(), bytes.data() + done_size, bytes.size() - done_size,
+                  static_cast<off_t>(offset + done_size));
+  });
+}
+
+// Fills the first `min_size` bytes of `buffer` or more. Returns the error number or 0.
+int ReadAt(const FileDescriptor& file, uint64_t offset, std::span<char> buffer, size_t min_size) {
+  return TransferAll(min_size, [&](size_t done_size) {
+    return pread(file.Get(), buffer.data() + done_size, buffer.size() - done_size,
+                 static_cast<off_t>(offset + done_size));
+  });
 }
 
 // If the file system cannot punch holes, the space returns when the file is removed.
@@ -58,10 +70,8 @@ void PunchHoles(const std::filesystem::path& path, std::vector<Extent> extents) 
 }  // namespace
 
 absl::Status WritableSegment::Sync() {
-  const int error_number = fdatasync(file_.Get()) == 0 ? 0 : errno;
-  if (error_number != 0) has_failed_ = true;
-  if (!has_failed_) return absl::OkStatus();
-  return MakeFileError("synchronize", path_, error_number != 0 ? error_number : EIO);
+  if (error_number_ == 0 && fdatasync(file_.Get()) != 0) error_number_ = errno;
+  return error_number_ == 0 ? absl::OkStatus() : MakeFileError("write", path_, error_number_);
 }
 
 absl::StatusOr<std::unique_ptr<SegmentFiles>> SegmentFiles::Open(
@@ -87,13 +97,10 @@ absl::StatusOr<std::unique_ptr<SegmentFiles>> SegmentFiles::Open(
 absl::StatusOr<AppendedContent> SegmentFiles::Append(std::string_view name,
                                                      std::string_view content) {
   std::unique_lock lock(mutex_);
-  KL_ASSIGN_OR_RETURN(AppendedContent appended, AllocateExtent(name, content.size()));
+  KL_ASSIGN_OR_RETURN(AppendedContent appended, AllocateExtent(name, content.size(), kBuffered));
   lock.unlock();
   WritableSegment& segment = *appended.segment;
-  const int error_number = TransferAll(content.size(), [&](size_t done_size) {
-    return pwrite(segment.file_.Get(), content.data() + done_size, content.size() - done_size,
-                  static_cast<off_t>(appended.extent.offset + done_size));
-  });
+  const int error_number = WriteAt(segment.file_, appended.extent.offset, content);
   absl::Status status;
   if (error_number != 0) status = MakeFileError("write", segment.path_, error_number);
   if (status.ok() && content.size() >= kMinDedicatedSize) status = segment.Sync();
@@ -106,23 +113,73 @@ absl::StatusOr<AppendedContent> SegmentFiles::Append(std::string_view name,
   return status;
 }
 
-absl::StatusOr<StreamedPayload> SegmentFiles::OpenExtent(const Extent& extent) const {
-  const std::filesystem::path path = GetPath(extent.segment);
-  const auto file = std::make_shared<FileDescriptor>(OpenFile(path, O_RDONLY));
-  if (!file->IsOpen()) {
-    const int error_number = errno;
-    const absl::Status status = MakeFileError("open", path, error_number);
-    if (error_number == EMFILE || error_number == ENFILE) return status;
-    return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
+absl::StatusOr<AppendedContent> SegmentFiles::AllocateDirectExtent(std::string_view name,
+                                                                   size_t size) {
+  const std::lock_guard lock(mutex_);
+  return AllocateExtent(name, size, kDirect);
+}
+
+void SegmentFiles::WriteDirectly(std::vector<DirectWrite> writes) {
+  std::sort(writes.begin(), writes.end(), [](const DirectWrite& left, const DirectWrite& right) {
+    return std::tie(left.destination.extent.segment, left.destination.extent.offset) <
+           std::tie(right.destination.extent.segment, right.destination.extent.offset);
+  });
+  const std::span<char> buffer = write_buffer_.GetBytes();
+  // The first `buffered_size` bytes of `buffer` belong at `offset` of `segment`.
+  WritableSegment* segment = nullptr;
+  uint64_t offset = 0;
+  size_t buffered_size = 0;
+  const auto flush_buffer = [&] {
+    if (buffered_size == 0) return;
+    const int error_number = WriteAt(segment->file_, offset, {buffer.data(), buffered_size});
+    if (error_number != 0) segment->error_number_ = error_number;
+    offset += std::exchange(buffered_size, 0);
+  };
+  for (auto& [destination, content] : writes) {
+    if (destination.segment.get() != segment ||
+        destination.extent.offset != offset + buffered_size) {
+      flush_buffer();
+      segment = destination.segment.get();
+      offset = destination.extent.offset;
+    }
+    while (!content.empty()) {
+      char* const piece = buffer.data() + buffered_size;
+      const size_t size = content.copy(piece, buffer.size() - buffered_size);
+      std::fill(piece + size, piece + AlignToBlock(size), '\0');
+      content.remove_prefix(size);
+      buffered_size += AlignToBlock(size);
+      if (buffered_size == buffer.size()) flush_buffer();
+    }
   }
-  return StreamedPayload{
-      extent.size, [file, begin = extent.offset](size_t offset, std::span<char> piece) {
-        const int error_number = TransferAll(piece.size(), [&](size_t done_size) {
-          return pread(file->Get(), piece.data() + done_size, piece.size() - done_size,
-                       static_cast<off_t>(begin + offset + done_size));
-        });
-        if (error_number != 0) std::fill(piece.begin(), piece.end(), '\0');
-      }};
+  flush_buffer();
+}
+
+absl::StatusOr<StreamedPayload> SegmentFiles::OpenExtent(const Extent& extent) const {
+  KL_ASSIGN_OR_RETURN(FileDescriptor file, OpenForReading(extent.segment));
+  return StreamedPayload{extent.size,
+                         [file = std::make_shared<FileDescriptor>(std::move(file)),
+                          begin = extent.offset](size_t offset, std::span<char> piece) {
+                           if (ReadAt(*file, begin + offset, piece, piece.size()) != 0) {
+                             std::fill(piece.begin(), piece.end(), '\0');
+                           }
+                         }};
+}
+
+absl::StatusOr<std::string> SegmentFiles::HashExtent(const Extent& extent) const {
+  KL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenForReading(extent.segment));
+  EnableDirectIo(file);
+  thread_local DirectIoBuffer buffer;
+  Hasher hasher;
+  for (uint64_t offset = 0; offset < extent.size; offset += DirectIoBuffer::kSize) {
+    const size_t size = std::min(DirectIoBuffer::kSize, extent.size - offset);
+    const std::span<char> blocks = buffer.GetBytes().first(AlignToBlock(size));
+    if (const int error_number = ReadAt(file, extent.offset + offset, blocks, size)) {
+      const absl::Status status = MakeFileError("read", GetPath(extent.segment), error_number);
+      return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
+    }
+    hasher.Update({blocks.data(), size});
+  }
+  return hasher.Finish();
 }
 
 void SegmentFiles::EvictFromCache(const Extent& extent) const {
@@ -167,6 +224,16 @@ std::filesystem::path SegmentFiles::GetPath(uint64_t segment) const {
   return directory_ / fmt::format("{:016x}.segment", segment);
 }
 
+absl::StatusOr<FileDescriptor> SegmentFiles::OpenForReading(uint64_t segment) const {
+  const std::filesystem::path path = GetPath(segment);
+  FileDescriptor file = OpenFile(path, O_RDONLY);
+  if (file.IsOpen()) return file;
+  const int error_number = errno;
+  const absl::Status status = MakeFileError("open", path, error_number);
+  if (error_number == EMFILE || error_number == ENFILE) return status;
+  return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
+}
+
 absl::StatusOr<std::shared_ptr<WritableSegment>> SegmentFiles::CreateSegment() {
   // Random, so that an index restored from an old disk never refers to a newer file.
   const uint64_t id = GenerateNonzeroNumber();
@@ -179,14 +246,17 @@ absl::StatusOr<std::shared_ptr<WritableSegment>> SegmentFiles::CreateSegment() {
   return segment;
 }
 
-absl::StatusOr<AppendedContent> SegmentFiles::AllocateExtent(std::string_view name, size_t size) {
+absl::StatusOr<AppendedContent> SegmentFiles::AllocateExtent(std::string_view name, size_t size,
+                                                             WriteMode mode) {
   std::shared_ptr<WritableSegment> dedicated_segment;
   const size_t stream_hash = std::hash<std::string_view>()(name.substr(0, name.find('/')));
   std::shared_ptr<WritableSegment>& segment =
-      size >= kMinDedicatedSize ? dedicated_segment
-                                : active_segments_[stream_hash % active_segments_.size()];
-  if (!segment || segment->has_failed_ || segment->allocated_size_ + size > kSegmentSize) {
+      size >= kMinDedicatedSize
+          ? dedicated_segment
+          : active_segments_[mode][stream_hash % active_segments_[mode].size()];
+  if (!segment || segment->error_number_ != 0 || segment->allocated_size_ + size > kSegmentSize) {
     KL_ASSIGN_OR_RETURN(segment, CreateSegment());
+    if (mode == kDirect) EnableDirectIo(segment->file_);
   }
   const Extent extent{segment->id_, segment->allocated_size_, size};
   segment->allocated_size_ += AlignToBlock(size);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "store/node/direct_io.h"
 #include "store/node/object_index.h"
 #include "store/protocol.h"
 
@@ -33,7 +34,8 @@ class WritableSegment {
   const FileDescriptor file_;
   // Guarded by SegmentFiles::mutex_.
   uint64_t allocated_size_ = 0;
-  std::atomic<bool> has_failed_ = false;
+  // The first failure of a direct write or of Sync.
+  std::atomic<int> error_number_ = 0;
 };
 
 // Content that is written and must be synchronized before the index refers to it.
@@ -42,11 +44,20 @@ struct AppendedContent {
   Extent extent;
 };
 
+// Content whose extent comes from SegmentFiles::AllocateDirectExtent.
+struct DirectWrite {
+  AppendedContent destination;
+  std::string_view content;
+};
+
 // Content is written once and never moved. Extents are aligned to file system blocks, so the space
 // of a deleted object is returned by punching a hole, or by removing a file without objects.
 // Thread-safe.
 class SegmentFiles {
  public:
+  // Such content gets its own file, synchronized by Append so that commits stay short.
+  static constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
+
   // `index` says which extents are occupied, and must outlive this.
   static absl::StatusOr<std::unique_ptr<SegmentFiles>> Open(const std::filesystem::path& directory,
                                                             const ObjectIndex& index);
@@ -56,9 +67,16 @@ class SegmentFiles {
   // Names with the same first component share segments, as they tend to be deleted together.
   absl::StatusOr<AppendedContent> Append(std::string_view name, std::string_view content);
 
+  // These two append content below kMinDedicatedSize without the page cache, and adjacent extents
+  // with one system call. The segment's Sync reports a failed write. Only one thread may write.
+  absl::StatusOr<AppendedContent> AllocateDirectExtent(std::string_view name, size_t size);
+  void WriteDirectly(std::vector<DirectWrite> writes);
+
   // Fails with DATA_LOSS if the file is missing. What cannot be read later is zero-filled, so that
   // it fails verification.
   absl::StatusOr<StreamedPayload> OpenExtent(const Extent& extent) const;
+  // Returns the digest of what the disk holds, and leaves the page cache as it is.
+  absl::StatusOr<std::string> HashExtent(const Extent& extent) const;
   // Makes the next read of `extent` use the disk.
   void EvictFromCache(const Extent& extent) const;
 
@@ -72,10 +90,14 @@ class SegmentFiles {
   bool HasMissingFiles() const { return has_missing_files_; }
 
  private:
+  enum WriteMode { kBuffered, kDirect, kWriteModeCount };
+
   std::filesystem::path GetPath(uint64_t segment) const;
+  absl::StatusOr<FileDescriptor> OpenForReading(uint64_t segment) const;
   // These two require `mutex_`.
   absl::StatusOr<std::shared_ptr<WritableSegment>> CreateSegment();
-  absl::StatusOr<AppendedContent> AllocateExtent(std::string_view name, size_t size);
+  absl::StatusOr<AppendedContent> AllocateExtent(std::string_view name, size_t size,
+                                                 WriteMode mode);
   absl::Status ReclaimSegment(uint64_t segment, std::vector<Extent> released_extents);
   absl::Status ReclaimInheritedSegment(uint64_t segment);
 
@@ -84,10 +106,11 @@ class SegmentFiles {
   bool has_missing_files_ = false;
   // The files of earlier processes that ReclaimSpace has not examined yet.
   std::vector<uint64_t> inherited_segments_;
+  DirectIoBuffer write_buffer_;
 
   // Guards the members below.
   std::mutex mutex_;
-  std::array<std::shared_ptr<WritableSegment>, 8> active_segments_;
+  std::array<std::array<std::shared_ptr<WritableSegment>, 8>, kWriteModeCount> active_segments_;
   std::map<uint64_t, std::weak_ptr<WritableSegment>> writable_segments_;
   std::deque<std::pair<Clock::time_point, Extent>> released_extents_;
 };

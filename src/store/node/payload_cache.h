@@ -1,0 +1,47 @@
+// The inputs and results that a replica has received and that nobody has read yet.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "absl/container/flat_hash_map.h"
+#include "store/protocol.h"
+
+namespace keylease::store {
+
+// Payloads bypass the page cache, and each is normally read once, soon after its write or during
+// it. The oldest entries make room for a new one. Thread-safe.
+class PayloadCache {
+ public:
+  explicit PayloadCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Does nothing if the entry exists or `content` exceeds the capacity.
+  void Insert(std::string_view name, std::string_view digest, SharedBytes content);
+  // Removes the entry and returns its content, or null.
+  SharedBytes Take(std::string_view name, std::string_view digest);
+  void RemoveOlderThan(Clock::time_point time);
+
+ private:
+  struct Entry {
+    std::string key;
+    SharedBytes content;
+    Clock::time_point insertion_time;
+  };
+  using EntryList = std::list<Entry>;
+
+  // Requires `mutex_`.
+  SharedBytes RemoveEntry(EntryList::iterator entry);
+
+  const size_t capacity_bytes_;
+
+  // Guards the members below.
+  std::mutex mutex_;
+  // The oldest is first.
+  EntryList entries_;
+  absl::flat_hash_map<std::string_view, EntryList::iterator> entries_by_key_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace keylease::store

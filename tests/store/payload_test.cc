@@ -1,0 +1,115 @@
+// Inputs and results, which bypass the page cache and have a cache of their own.
+#include <fmt/format.h>
+
+#include <future>
+#include <latch>
+
+#include "common/object_names.h"
+#include "store/node/payload_cache.h"
+#include "tests/store_fakes/test_group.h"
+
+namespace keylease::store {
+namespace {
+
+class PayloadTest : public testing::Test {
+ protected:
+  void SetUp() override { group_.StartAllNodes(); }
+
+  TestGroup group_{kNoBackgroundRepair};
+  StoreClient& client_ = group_.GetClient();
+  const std::string name_ = GetResultPrefix("tenant", "job") + "0";
+  const std::string content_ = GenerateRandomBytes(50'000);
+};
+
+TEST(PayloadNameTest, MatchesOnlyInputsAndResults) {
+  EXPECT_TRUE(IsJobPayloadName(GetInputPrefix("cell", "ticket", "tenant", "job") + "0"));
+  EXPECT_TRUE(IsJobPayloadName(GetResultPrefix("tenant", "job") + "0"));
+  EXPECT_FALSE(IsJobPayloadName(GetKeyName("results", "secret", "key")));
+  EXPECT_FALSE(IsJobPayloadName("tenants/tenant"));
+}
+
+TEST_F(PayloadTest, ConcurrentWritesOfEverySizeSurviveARestart) {
+  constexpr std::array kSizes = {0,       2048,          2049, 4096,    4097,
+                                 300'000, 70'000,        8192, 2 << 20, (2 << 20) + 1,
+                                 70'001,  (8 << 20) - 1, 5000, 8 << 20};
+  // Their sum exceeds the bytes that may wait for a commit, and one segment.
+  constexpr size_t kObjectCount = 10 * kSizes.size();
+  const std::string bytes = GenerateRandomBytes(9 << 20);
+  const auto get_content = [&](size_t index) {
+    return bytes.substr(index, kSizes[index % kSizes.size()]);
+  };
+  std::vector<v1::ObjectReference> references(kObjectCount);
+  std::latch remaining(kObjectCount);
+  const auto client = group_.CreateClient(std::chrono::minutes(2));
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    const std::string name = fmt::format("{}{}", index % 3 == 0 ? name_ : kInputRoot, index);
+    references[index] = client->PutAsync(0, name, get_content(index), [&](const auto& reference) {
+      EXPECT_EQ(GetOutcome(reference), "OK");
+      remaining.count_down();
+    });
+  }
+  remaining.wait();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) group_.StopNode(slot);
+  group_.StartAllNodes();
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      EXPECT_TRUE(group_.ReplicaHas(slot, references[index].name(), get_content(index))) << index;
+    }
+  }
+}
+
+TEST_F(PayloadTest, OnlyTheFirstReadComesFromMemory) {
+  const v1::ObjectReference reference = group_.PutEverywhere(name_, content_);
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    CorruptFiles(group_.GetDataDirectory(slot) / "segments");
+  }
+  EXPECT_TRUE(group_.ReplicaHas(HashName(name_) % kReplicaCount, name_, content_));
+  EXPECT_EQ(GetOutcome(client_.Get(reference)), "DATA_LOSS");
+}
+
+TEST_F(PayloadTest, DeletedAndRefusedContentIsNotReturned) {
+  const v1::ObjectReference reference = group_.PutEverywhere(name_, content_);
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    EXPECT_EQ(GetOutcome(group_.PutAtReplica(slot, name_, content_ + "x")), "ALREADY_EXISTS");
+    EXPECT_FALSE(group_.ReplicaHas(slot, name_, content_ + "x"));
+    ASSERT_EQ(group_.DeleteAtReplica(slot, name_), absl::OkStatus());
+  }
+  EXPECT_EQ(GetOutcome(client_.Get(reference)), "DELETED");
+}
+
+TEST_F(PayloadTest, AwaitOutlastsAnAbsenceThatFailsGet) {
+  v1::ObjectReference reference;
+  reference.set_name(name_);
+  reference.set_size(content_.size());
+  reference.set_digest(ComputeDigest(content_));
+  const auto await_content = [&] {
+    const auto content = std::make_shared<std::promise<absl::StatusOr<std::string>>>();
+    client_.AwaitAsync(reference, [content](auto result) { content->set_value(result); });
+    return content->get_future();
+  };
+  EXPECT_EQ(GetOutcome(await_content().get()), "NOT_FOUND");
+
+  auto content = await_content();
+  EXPECT_EQ(GetOutcome(client_.Get(reference)), "NOT_FOUND");
+  client_.PutAsync(0, name_, content_, [](const auto& /*reference*/) {});
+  EXPECT_TRUE(content.get().value() == content_);
+}
+
+TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {
+  PayloadCache cache(10);
+  for (const char* name : {"a", "b", "b", "c"}) {
+    cache.Insert(name, "digest", std::make_shared<std::string>(4, *name));
+  }
+  cache.Insert("large", "digest", std::make_shared<std::string>(11, 'x'));
+  EXPECT_EQ(cache.Take("large", "digest"), nullptr);
+  EXPECT_EQ(cache.Take("a", "digest"), nullptr);
+  EXPECT_EQ(cache.Take("b", "other"), nullptr);
+  cache.RemoveOlderThan(Clock::now() - std::chrono::hours(1));
+  EXPECT_THAT(cache.Take("b", "digest"), testing::Pointee(std::string("bbbb")));
+  EXPECT_EQ(cache.Take("b", "digest"), nullptr);
+  cache.RemoveOlderThan(Clock::time_point::max());
+  EXPECT_EQ(cache.Take("c", "digest"), nullptr);
+}
+
+}  // namespace
+}  // namespace keylease::store

@@ -18,6 +18,9 @@ using Clock = CellStorage::Clock;
 
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr size_t kSessionIdBytes = 16;
+// Exceeds the number of elections that a recovered log can have lost. The stores keep tombstones
+// and results of those epochs, so an epoch must never be used twice.
+constexpr uint64_t kRecoveryEpochIncrement = 100'000;
 
 // Measures how long the leader record has been unchanged while etcd was answering. The time that
 // etcd was unavailable or this process was paused says nothing about the leader.
@@ -41,14 +44,14 @@ class StallTimer {
   Clock::duration stall_duration_{};
 };
 
-absl::StatusOr<std::unique_ptr<CellSession>> TakeOver(const CampaignConfig& config,
-                                                      CellStorage& storage,
-                                                      const std::string& stored_record,
-                                                      uint64_t epoch, StatusCallback on_lost,
-                                                      const std::stop_token& stop_token) {
+absl::StatusOr<std::unique_ptr<CellSession>> TakeOver(
+    const CampaignConfig& config, CellStorage& storage, const std::string& stored_record,
+    const v1::LeaderRecord& leader, StatusCallback on_lost, const std::stop_token& stop_token) {
   v1::LeaderRecord record;
   record.set_format_version(kFormatVersion);
-  record.set_epoch(epoch);
+  KL_ASSIGN_OR_RETURN(*record.mutable_recovery_marker(), storage.ReadRecoveryMarker());
+  const bool was_recovered = record.recovery_marker() != leader.recovery_marker();
+  record.set_epoch(leader.epoch() + (was_recovered ? kRecoveryEpochIncrement : 1));
   record.set_node_name(config.node_name);
   record.set_session_id(GenerateRandomBytes(kSessionIdBytes));
   KL_RETURN_IF_ERROR(storage.Advance(stored_record, record.SerializeAsString(), {},
@@ -79,8 +82,7 @@ absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& conf
                           ParseVersioned<v1::LeaderRecord>("leader record", *stored_record));
       if (!is_stalled && !leader.resigned() && leader.node_name() != config.node_name) continue;
     }
-    auto session =
-        TakeOver(config, storage, *stored_record, leader.epoch() + 1, on_lost, stop_token);
+    auto session = TakeOver(config, storage, *stored_record, leader, on_lost, stop_token);
     if (session.ok()) return session;
     LogEvent(LogLevel::kInfo, "takeover_failed", {{"error", session.status()}});
   }

@@ -81,9 +81,9 @@ auto CellStorage::Retry(const RetryLimit& limit, size_t request_bytes, Attempt a
   }
 }
 
-absl::StatusOr<std::string> CellStorage::ReadLeaderRecord() {
+absl::StatusOr<std::string> CellStorage::ReadValue(const std::string& key) {
   etcd::RangeRequest request;
-  request.set_key(leader_key_);
+  request.set_key(key);
   KL_ASSIGN_OR_RETURN(const etcd::RangeResponse response,
                       Retry({}, 0, [&](const EtcdClient& member, milliseconds timeout) {
                         return member.ReadRange(request, 2 * timeout);

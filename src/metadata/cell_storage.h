@@ -13,6 +13,10 @@
 
 namespace keylease::metadata {
 
+// Holds a random value, which a metadata node replaces whenever it restarts etcd from its own log
+// alone. That log may lack the latest leader records.
+inline constexpr char kRecoveryMarkerKey[] = "/keylease/recovery";
+
 // The final value of each written key. No value means a delete.
 using WriteSet = std::map<std::string, std::optional<std::string>>;
 
@@ -30,8 +34,9 @@ class CellStorage {
 
   explicit CellStorage(const CampaignConfig& config);
 
-  // Makes one attempt.
-  absl::StatusOr<std::string> ReadLeaderRecord();
+  // Each makes one attempt.
+  absl::StatusOr<std::string> ReadLeaderRecord() { return ReadValue(leader_key_); }
+  absl::StatusOr<std::string> ReadRecoveryMarker() { return ReadValue(kRecoveryMarkerKey); }
 
   // If the leader record is `expected`, replaces it with `next` and applies `writes`, atomically.
   // `next` must differ from every other record ever written. That makes the transaction
@@ -45,6 +50,8 @@ class CellStorage {
   absl::StatusOr<Snapshot> ReadRecords(const RetryLimit& limit);
 
  private:
+  absl::StatusOr<std::string> ReadValue(const std::string& key);
+
   // Calls `attempt(member, timeout)` on the members in turn until it succeeds.
   template <typename Attempt>
   auto Retry(const RetryLimit& limit, size_t request_bytes, Attempt attempt);

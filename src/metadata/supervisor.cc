@@ -13,6 +13,7 @@
 #include "common/metrics.h"
 #include "common/node.h"
 #include "common/unary_call.h"
+#include "metadata/cell_storage.h"
 #include "metadata/restart_plan.h"
 #include "metadata/write_ahead_log.h"
 
@@ -31,6 +32,7 @@ constexpr int kMaxStallDoublings = 5;
 // A log on which etcd exits this many times in a row counts as a damaged disk.
 constexpr int kMaxCrashCount = 3;
 constexpr size_t kStopTokenBytes = 16;
+constexpr size_t kRecoveryMarkerBytes = 16;
 
 absl::Status MakeWaitingStatus(std::string_view reason) {
   return MakeError(ErrorCode::kUnavailable, reason);
@@ -47,6 +49,15 @@ std::vector<std::string> GetStopTokens(const std::vector<v1::MemberState>& membe
     if (!member.stop_token().empty()) tokens.push_back(member.stop_token());
   }
   return tokens;
+}
+
+// A sole voter accepts this transaction, because it has one operation.
+absl::Status ReplaceRecoveryMarker(const EtcdClient& member) {
+  etcd::TxnRequest request;
+  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
+  put.set_key(kRecoveryMarkerKey);
+  put.set_value(GenerateRandomBytes(kRecoveryMarkerBytes));
+  return member.RunTransaction(request, kRequestTimeout).status();
 }
 
 }  // namespace
@@ -225,6 +236,8 @@ absl::Status Supervisor::HandleQuorum() {
         KL_RETURN_IF_ERROR(local_etcd_.RemoveMember(member.id()));
       }
     }
+    // No other member joins, and so no coordinator writes, until `has_quorum` is published.
+    if (!run_->had_quorum) KL_RETURN_IF_ERROR(ReplaceRecoveryMarker(local_etcd_));
   }
   run_->had_quorum = true;
   run_->stall_start_time = Clock::now();

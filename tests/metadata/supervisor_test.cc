@@ -139,6 +139,22 @@ TEST_F(SupervisorTest, TwoEmptyDisksNeedTheOverrideWhichKeepsTheLastWrite) {
                            ErrorCode::kFailedPrecondition));
 }
 
+TEST_F(SupervisorTest, TheOverrideNeverRepeatsAnEpochThatItLost) {
+  WriteRecord("base");
+  KillMembers({"metadata-0"});
+  uint64_t lost_epoch = 0;
+  for (int count = 0; count < 3; ++count) lost_epoch = BecomeLeader("coordinator-0")->GetEpoch();
+  KillMembers({"metadata-1", "metadata-2"});
+  EraseDisk("metadata-1");
+  EraseDisk("metadata-2");
+  StartMembers(members_);
+  WaitForDetail("metadata-0", "only 1 of 3 voters");
+  ASSERT_TRUE(cluster_.GetClient().ForceMetadataRecovery().ok());
+  const uint64_t recovered_epoch = BecomeLeader("coordinator-0")->GetEpoch();
+  EXPECT_GT(recovered_epoch, lost_epoch);
+  EXPECT_LT(BecomeLeader("coordinator-0")->GetEpoch(), recovered_epoch + 100);
+}
+
 TEST_F(SupervisorTest, SoleVoterRefusesWritesUntilASecondMemberJoins) {
   WriteToTwoMembersAndCrash();
   StartMembers({"metadata-0"});

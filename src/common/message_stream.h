@@ -11,6 +11,7 @@
 #include <mutex>
 #include <utility>
 
+#include "common/message_splitter.h"
 #include "common/rpc.h"
 
 namespace keylease {
@@ -41,7 +42,7 @@ class MessageStream {
       if (has_pending_) return true;
       in_flight_.Swap(&pending_);
     }
-    StartWriting(&in_flight_);
+    WriteInFlight();
     return true;
   }
 
@@ -89,12 +90,12 @@ class MessageStream {
     in_flight_ = Outgoing();
     std::unique_lock lock(mutex_);
     if (!ok) closed_ = true;
-    writing_ = !closed_ && std::exchange(has_pending_, false);
-    if (writing_) in_flight_.Swap(&pending_);
+    writing_ = !closed_ && (has_remainder_ || std::exchange(has_pending_, false));
+    if (writing_) in_flight_.Swap(has_remainder_ ? &remainder_ : &pending_);
     const bool has_next_message = writing_;
     const bool is_idle = !writing_ && !reading_;
     lock.unlock();
-    if (has_next_message) StartWriting(&in_flight_);
+    if (has_next_message) WriteInFlight();
     if (is_idle) EndCall();
   }
 
@@ -112,10 +113,19 @@ class MessageStream {
   }
 
  private:
+  // The receiver would close the stream at a message above kMaxMessageBytes.
+  void WriteInFlight() {
+    has_remainder_ = SplitMessage(in_flight_, kMaxMessageBytes / 4, remainder_);
+    StartWriting(&in_flight_);
+  }
+
   std::shared_ptr<MessageStream> self_;
   Handlers handlers_;
   Incoming incoming_;
   Outgoing in_flight_;
+  // What was split off `in_flight_`. It is written next.
+  Outgoing remainder_;
+  bool has_remainder_ = false;
 
   // Guards the members below.
   std::mutex mutex_;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <latch>
+#include <list>
 #include <thread>
 
 #include "common/await.h"
@@ -15,6 +16,8 @@ namespace keylease::transport {
 namespace {
 
 using testing::HasSubstr;
+
+constexpr size_t kMaxHandshakeCount = 16;
 
 // The server returns each request's header and payload. The header "streamed" selects SendStreamed.
 class FrameTransportTest : public testing::Test {
@@ -38,7 +41,8 @@ class FrameTransportTest : public testing::Test {
     };
     server_ = std::make_unique<FrameServer>(
         ListenOnAddress(address_).value(),
-        FrameServer::Options{IssueCredentials(Role::kStore), {Role::kWorker}, echo});
+        FrameServer::Options{
+            IssueCredentials(Role::kStore), {Role::kWorker}, echo, {}, kMaxHandshakeCount});
   }
 
   static absl::StatusOr<Frame> Call(FrameChannel& channel, std::string_view header,
@@ -55,6 +59,32 @@ class FrameTransportTest : public testing::Test {
   std::unique_ptr<FrameServer> server_;
   FrameChannel channel_{IssueCredentials(Role::kWorker), address_, Role::kStore};
 };
+
+size_t CountThreads() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+}
+
+TEST_F(FrameTransportTest, SilentConnectionsOccupyALimitedNumberOfThreads) {
+  const size_t initial_count = CountThreads();
+  std::vector<FileDescriptor> sockets;
+  for (int count = 0; count < 100; ++count) sockets.push_back(StartConnecting(address_).value());
+  ASSERT_TRUE(
+      test::WaitUntil([&] { return CountThreads() >= initial_count + kMaxHandshakeCount / 2; }));
+  EXPECT_FALSE(
+      test::WaitUntil([&] { return CountThreads() > initial_count + 2 * kMaxHandshakeCount; },
+                      std::chrono::seconds(1)));
+  sockets.clear();
+  EXPECT_EQ(Call(channel_, "header").status(), absl::OkStatus());
+}
+
+TEST_F(FrameTransportTest, EstablishedConnectionsAreNotCountedAsHandshakes) {
+  const std::shared_ptr<TlsCredentials> credentials = IssueCredentials(Role::kWorker);
+  std::list<FrameChannel> channels;
+  while (channels.size() < 2 * kMaxHandshakeCount) {
+    ASSERT_EQ(Call(channels.emplace_back(credentials, address_, Role::kStore), "header").status(),
+              absl::OkStatus());
+  }
+}
 
 TEST_F(FrameTransportTest, MatchesConcurrentResponsesOfEverySize) {
   const std::string bytes = GenerateRandomBytes(17 << 20);

@@ -30,19 +30,21 @@ FrameServer::FrameServer(FileDescriptor listener, Options options)
 FrameServer::~FrameServer() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
+  slot_released_.notify_one();
   eventfd_write(stop_event_.Get(), 1);
   for (const std::shared_ptr<FrameConnection>& connection : connections_) connection->Close();
 }
 
 void FrameServer::AcceptConnections() {
   while (WaitUntilReadable(listener_.Get(), -1)) {
+    HandshakeSlot slot = AcquireHandshakeSlot();
     const int socket = accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (socket < 0) {
       std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
     }
-    connection_threads_.Start([this, socket] {
-      const absl::Status status = ServeConnection(FileDescriptor(socket));
+    connection_threads_.Start([this, socket, slot = std::move(slot)]() mutable {
+      const absl::Status status = ServeConnection(FileDescriptor(socket), std::move(slot));
       if (status.ok()) return;
       LogEvent(HasErrorCode(status, ErrorCode::kPermissionDenied) ? LogLevel::kWarning
                                                                   : LogLevel::kDebug,
@@ -51,7 +53,19 @@ void FrameServer::AcceptConnections() {
   }
 }
 
-absl::Status FrameServer::ServeConnection(FileDescriptor socket) {
+FrameServer::HandshakeSlot FrameServer::AcquireHandshakeSlot() {
+  std::unique_lock lock(mutex_);
+  slot_released_.wait(
+      lock, [this] { return is_stopped_ || handshake_count_ < options_.max_handshake_count; });
+  ++handshake_count_;
+  return {this, [this](const void* /*server*/) {
+            const std::lock_guard release_lock(mutex_);
+            --handshake_count_;
+            slot_released_.notify_one();
+          }};
+}
+
+absl::Status FrameServer::ServeConnection(FileDescriptor socket, HandshakeSlot slot) {
   ConfigureConnection(socket.Get());
   std::string preface(kPreface.size(), '\0');
   if (!WaitUntilReadable(socket.Get(), kHandshakeTimeout.count()) ||
@@ -75,18 +89,19 @@ absl::Status FrameServer::ServeConnection(FileDescriptor socket) {
   if (is_stopped_) return absl::OkStatus();
   connections_.insert(connection);
   lock.unlock();
-  absl::Status status = ServeFrames(std::move(socket), connection);
+  absl::Status status = ServeFrames(std::move(socket), std::move(slot), connection);
   connection->Close();
   lock.lock();
   connections_.erase(connection);
   return status;
 }
 
-absl::Status FrameServer::ServeFrames(FileDescriptor socket,
+absl::Status FrameServer::ServeFrames(FileDescriptor socket, HandshakeSlot slot,
                                       const std::shared_ptr<FrameConnection>& connection) const {
   TlsSession session(*options_.credentials, std::move(socket), std::nullopt);
   connection->SetDeadline(Clock::now() + kHandshakeTimeout);
   KL_RETURN_IF_ERROR(connection->Handshake(session));
+  slot.reset();
   connection->SetDeadline(Clock::time_point::max());
   const std::optional<Identity> peer = session.GetPeerIdentity();
   const std::vector<Role>& roles = options_.allowed_roles;

@@ -1,6 +1,7 @@
 // The server end of request and response frames, on a port that it shares with gRPC.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -27,6 +28,8 @@ class FrameServer {
         handle_request;
     // Takes over a connection that does not start with kPreface. No byte has been read from it.
     std::function<void(FileDescriptor socket)> handle_other_protocol;
+    // While this many connections have not presented a certificate, new ones wait in the backlog.
+    size_t max_handshake_count = 256;
   };
 
   // `listener` comes from ListenOnAddress.
@@ -34,9 +37,14 @@ class FrameServer {
   ~FrameServer();
 
  private:
+  // Counts as a handshake until it is destroyed.
+  using HandshakeSlot = std::shared_ptr<const void>;
+
   void AcceptConnections();
-  absl::Status ServeConnection(FileDescriptor socket);
-  absl::Status ServeFrames(FileDescriptor socket,
+  // Blocks while no slot is free, unless the server is stopping.
+  HandshakeSlot AcquireHandshakeSlot();
+  absl::Status ServeConnection(FileDescriptor socket, HandshakeSlot slot);
+  absl::Status ServeFrames(FileDescriptor socket, HandshakeSlot slot,
                            const std::shared_ptr<FrameConnection>& connection) const;
   // Returns false if `timeout_ms` passed or the server is stopping.
   bool WaitUntilReadable(int descriptor, int timeout_ms) const;
@@ -45,11 +53,13 @@ class FrameServer {
   const Options options_;
   const FileDescriptor stop_event_;
 
-  // Guards the next two members.
+  // Guards the next three members.
   std::mutex mutex_;
+  size_t handshake_count_ = 0;
   std::set<std::shared_ptr<FrameConnection>> connections_;
   bool is_stopped_ = false;
 
+  std::condition_variable slot_released_;
   ThreadSet connection_threads_;
   std::jthread accept_thread_;
 };

@@ -172,14 +172,18 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
     }
   }
   Json& tenants = output.json["tenants"] = Json::array();
-  std::vector<TableRow> rows = {{"TENANT", "OPEN JOBS", "QUEUED TASKS", "KEYS", "ON WORKERS"}};
+  std::vector<TableRow> rows = {
+      {"TENANT", "OPEN JOBS", "OPEN WORK", "QUEUED TASKS", "KEYS", "ON WORKERS"}};
   for (const auto& [name, totals] : totals_by_name) {
+    const double open_work_s = static_cast<double>(totals.queue.open_work_us()) / 1e6;
     tenants.push_back({{"name", name},
                        {"open_job_count", totals.queue.open_job_count()},
+                       {"open_work_s", open_work_s},
                        {"queued_task_count", totals.queue.queued_task_count()},
                        {"resident_key_bytes", totals.key_bytes},
                        {"worker_count", totals.worker_count}});
     rows.push_back({name, std::to_string(totals.queue.open_job_count()),
+                    fmt::format("{:.1f} s", open_work_s),
                     std::to_string(totals.queue.queued_task_count()),
                     FormatByteSize(totals.key_bytes), std::to_string(totals.worker_count)});
   }
@@ -204,11 +208,13 @@ CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
        {"gateway_count", cell.gateway_count()},
        {"store_group_count", cell.cell().store_groups_size()},
        {"open_job_count", cell.open_job_count()},
-       {"tasks_per_s", task_rate}},
+       {"tasks_per_s", task_rate},
+       {"retried_task_count", cell.pool().retried_task_count()}},
       fmt::format("{}, epoch {}, policy {}; gateways: {}, store groups: {}, open jobs: {}, "
-                  "tasks: {:.0f}/s\n",
+                  "tasks: {:.0f}/s, retried: {}\n",
                   cell.coordinator(), cell.epoch(), cell.pool().policy(), cell.gateway_count(),
-                  cell.cell().store_groups_size(), cell.open_job_count(), task_rate)};
+                  cell.cell().store_groups_size(), cell.open_job_count(), task_rate,
+                  cell.pool().retried_task_count())};
   AppendWorkers(interval, output);
   AppendTenants(cell.pool(), output);
   return output;

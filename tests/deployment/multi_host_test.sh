@@ -12,7 +12,8 @@ if [[ "${KEYLEASE_TEST_ISOLATED:-}" != 1 ]]; then
   KEYLEASE_TEST_ISOLATED=1 exec "${isolate[@]}" bash "$0" "$@"
 fi
 
-PATH=$1:$PATH
+programs=$1
+PATH=$programs:$PATH
 examples=$2
 hosts=(1 2 3)
 directory=$(mktemp --directory)
@@ -62,9 +63,22 @@ write_topology() {
   echo ']}'
 }
 
-# The argument is a node's name, ROLE-HOST.
+# systemd looks for a unit's program in fixed directories. Any message counts as a failure.
+verify_units() {
+  local messages
+  messages=$(unshare --mount sh -c 'mount --bind "$0" /usr/local/sbin && systemd-analyze verify "$@"' \
+    "$programs" installed/*/*.service 2>&1 | grep keylease || true)
+  echo "$messages"
+  [[ -z $messages ]]
+}
+
+# Runs the ExecStart line of a node's unit from the root directory, as systemd does. The argument is
+# the node's name, ROLE-HOST.
 start_node() {
-  ip netns exec "host-${1#*-}" keyleased "${1%-*}" --config "cluster/nodes/$1/config.json" 2>>"$1.log" &
+  local command
+  read -ra command < <(sed -n "s|/etc/keylease|$directory/installed|; s/^ExecStart=//p" \
+    "installed/$1/keylease-$1.service")
+  ip netns exec "host-${1#*-}" env --chdir=/ "${command[@]}" 2>>"$1.log" &
   pids[$1]=$!
 }
 
@@ -114,7 +128,9 @@ check_writes() {
 create_network
 write_topology >topology.json
 keylease cluster configure cluster --topology topology.json
-for node in cluster/nodes/*; do start_node "${node##*/}"; done
+cp --recursive cluster/nodes installed
+if command -v systemd-analyze; then verify_units; fi
+for node in installed/*; do start_node "${node##*/}"; done
 keylease cluster init cluster
 confirm_write
 export KEYLEASE_HOME=home-1

@@ -101,10 +101,17 @@ int CommandRegistry::Run(int argument_count, const char* const* arguments) {
 
 CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name, uint64_t& byte_count,
                                const std::string& description) {
-  const auto parse = [name, &byte_count](const std::string& text) {
+  return AddByteSizeOption(
+      app, name, [&byte_count](uint64_t size) { byte_count = size; }, description);
+}
+
+CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name,
+                               const std::function<void(uint64_t)>& set_byte_count,
+                               const std::string& description) {
+  const auto parse = [name, set_byte_count](const std::string& text) {
     const absl::StatusOr<uint64_t> size = ParseByteSize(text);
     if (!size.ok()) throw CLI::ValidationError(name, std::string(size.status().message()));
-    byte_count = *size;
+    set_byte_count(*size);
   };
   return app.add_option_function<std::string>(name, parse, description)->type_name("SIZE");
 }

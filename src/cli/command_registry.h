@@ -70,6 +70,9 @@ class CommandRegistry {
 // Adds an option that takes a byte count or a value such as 64MiB.
 CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name, uint64_t& byte_count,
                                const std::string& description);
+CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name,
+                               const std::function<void(uint64_t)>& set_byte_count,
+                               const std::string& description);
 
 // Adds --parameters, which takes the name of a parameter set.
 CLI::Option* AddParametersOption(CLI::App& app, std::string& name);

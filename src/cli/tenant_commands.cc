@@ -6,6 +6,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/text_format.h"
+#include "common/byte_size.h"
 #include "common/status.h"
 #include "deployment/tenants.h"
 
@@ -45,18 +46,25 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"weight", settings.has_weight() ? Json(settings.weight()) : Json()},
       {"open_job_quota", settings.has_open_job_quota() ? Json(settings.open_job_quota()) : Json()},
       {"retention_s", settings.has_retention_s() ? Json(settings.retention_s()) : Json()},
+      {"call_rate_quota", settings.call_rate_quota()},
+      {"result_bytes", tenant.result_bytes()},
+      {"result_quota_bytes", settings.result_quota_bytes()},
+      {"key_quota_bytes", settings.key_quota_bytes()},
+      {"circuit_quota_bytes", settings.circuit_quota_bytes()},
       {"serials", serials}};
 }
 
 std::string FormatTenants(const Json& tenants) {
-  std::vector<TableRow> rows = {
-      {"TENANT", "GENERATION", "CIRCUITS", "WEIGHT", "QUOTA", "RETENTION (S)", "CERTIFICATES"}};
+  std::vector<TableRow> rows = {{"TENANT", "GENERATION", "CIRCUITS", "WEIGHT", "QUOTA",
+                                 "RETENTION (S)", "RESULTS", "CERTIFICATES"}};
   for (const Json& tenant : tenants) {
     TableRow& row = rows.emplace_back(TableRow{tenant["name"].get<std::string>()});
     for (const char* key :
          {"generation", "circuit_count", "weight", "open_job_quota", "retention_s"}) {
       row.push_back(tenant[key].is_null() ? "default" : tenant[key].dump());
     }
+    row.push_back(fmt::format("{} of {}", FormatByteSize(tenant["result_bytes"]),
+                              FormatByteSize(tenant["result_quota_bytes"])));
     row.push_back(fmt::format("{}", fmt::join(tenant["serials"].get<TableRow>(), " ")));
   }
   return FormatTable(rows);
@@ -139,6 +147,21 @@ void AddSettingsOptions(const Command<TenantOptions>& command) {
   command.app.add_option_function<uint32_t>(
       "--retention", [settings](uint32_t seconds) { settings->set_retention_s(seconds); },
       "Seconds after which finished jobs are deleted (default 0: never)");
+  command.app.add_option_function<uint32_t>(
+      "--call-rate", [settings](uint32_t rate) { settings->set_call_rate_quota(rate); },
+      "Most calls per second on each gateway (default 20000)");
+  AddByteSizeOption(
+      command.app, "--result-quota",
+      [settings](uint64_t size) { settings->set_result_quota_bytes(size); },
+      "Most stored bytes of finished jobs (default 10TB)");
+  AddByteSizeOption(
+      command.app, "--key-quota",
+      [settings](uint64_t size) { settings->set_key_quota_bytes(size); },
+      "Most stored bytes of one generation's keys (default 64GB)");
+  AddByteSizeOption(
+      command.app, "--circuit-quota",
+      [settings](uint64_t size) { settings->set_circuit_quota_bytes(size); },
+      "Most stored bytes of circuits and plans (default 16GB)");
 }
 
 }  // namespace
@@ -151,7 +174,7 @@ void RegisterTenantCommands(CommandRegistry& registry) {
   AddSettingsOptions(create);
   AddTenantCommand(registry, "list", "Show the tenants and their valid certificates", RunList);
   AddSettingsOptions(AddTenantCommand(registry, "update",
-                                      "Change a tenant's weight, quota or retention", RunUpdate));
+                                      "Change a tenant's weight, quotas or retention", RunUpdate));
 
   const auto issue = AddTenantCommand(
       registry, "issue-certificate",

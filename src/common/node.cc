@@ -39,15 +39,17 @@ class StatusService final : public v1::NodeService::CallbackService {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(
-    const v1::NodeConfig& config, const TlsContext& tls, const Node& node,
-    std::vector<grpc::Service*> services, std::unique_ptr<ConnectionAcceptor>* acceptor) {
+absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(const v1::NodeConfig& config,
+                                                              const TlsContext& tls,
+                                                              const Node& node,
+                                                              std::vector<grpc::Service*> services,
+                                                              const ServerOptions& options) {
   auto server = std::make_unique<NodeServer>();
   server->status_service_ = std::make_unique<StatusService>(config.node(), node);
   services.push_back(server->status_service_.get());
   KL_ASSIGN_OR_RETURN(
       server->server_,
-      tls.StartServer(GetBindAddress(config, config.node().address()), services, acceptor));
+      tls.StartServer(GetBindAddress(config, config.node().address()), services, options));
   return server;
 }
 

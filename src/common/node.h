@@ -23,11 +23,10 @@ class Node {
 // member, so that it stops first. Its destructor cancels calls and waits for their handlers.
 class NodeServer {
  public:
-  // `acceptor` is as in TlsContext::StartServer.
-  static absl::StatusOr<std::unique_ptr<NodeServer>> Start(
-      const v1::NodeConfig& config, const TlsContext& tls, const Node& node,
-      std::vector<grpc::Service*> services,
-      std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr);
+  static absl::StatusOr<std::unique_ptr<NodeServer>> Start(const v1::NodeConfig& config,
+                                                           const TlsContext& tls, const Node& node,
+                                                           std::vector<grpc::Service*> services,
+                                                           const ServerOptions& options = {});
   ~NodeServer();
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <grpc/grpc.h>
 #include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/resource_quota.h>
 #include <grpcpp/security/tls_certificate_provider.h>
 #include <grpcpp/security/tls_credentials_options.h>
 
@@ -109,17 +110,23 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& addr
 
 absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
     const std::string& address, const std::vector<grpc::Service*>& services,
-    std::unique_ptr<ConnectionAcceptor>* acceptor) const {
+    const ServerOptions& options) const {
   grpc::ServerBuilder builder;
   int port = 0;
-  if (acceptor == nullptr) {
+  if (options.acceptor == nullptr) {
     builder.AddListeningPort(address, server_credentials_, &port);
   } else {
-    *acceptor = builder.experimental().AddExternalConnectionAcceptor(
+    *options.acceptor = builder.experimental().AddExternalConnectionAcceptor(
         grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
         server_credentials_);
   }
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  // gRPC would decompress a message before it checks its size.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  if (options.max_buffered_bytes != 0) {
+    builder.SetResourceQuota(grpc::ResourceQuota().Resize(options.max_buffered_bytes));
+  }
   // A second process on the same port must fail instead of sharing its connections.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
@@ -128,7 +135,7 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
-  if (!server || (acceptor == nullptr && port == 0)) {
+  if (!server || (options.acceptor == nullptr && port == 0)) {
     return MakeError(
         ErrorCode::kUnavailable,
         fmt::format("cannot listen on {}: the address is in use or not local", address));
@@ -176,6 +183,12 @@ absl::Status FromGrpcStatus(const grpc::Status& status) {
   if (error.ParseFromString(status.error_details()) && !error.code().empty()) {
     error.set_message(status.error_message());
     return FromErrorProto(error);
+  }
+  // A server at its ServerOptions::max_buffered_bytes resets streams. Only the text tells that from
+  // a message that is too large.
+  if (status.error_code() == grpc::StatusCode::RESOURCE_EXHAUSTED &&
+      status.error_message().find("RST_STREAM") != std::string::npos) {
+    return MakeError(ErrorCode::kOverloaded, "the server's receive buffers are full");
   }
   switch (status.error_code()) {
     case grpc::StatusCode::CANCELLED:

@@ -20,6 +20,14 @@ inline constexpr int kMaxMessageBytes = 128 << 20;
 
 using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
 
+struct ServerOptions {
+  // If set, the server does not listen, and serves the sockets that are passed to `*acceptor`.
+  std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr;
+  // Unless zero, bounds the received bytes that no handler has taken yet. Above it, gRPC cancels
+  // calls, which FromGrpcStatus reports as OVERLOADED.
+  size_t max_buffered_bytes = 0;
+};
+
 // One process's certificate and the authority that it trusts. The files are read again every few
 // seconds, so new connections use a renewed certificate. Thread-safe and cheap to copy.
 class TlsContext {
@@ -31,11 +39,10 @@ class TlsContext {
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const;
 
   // Starts a server that requires a client certificate. Each handler must call Authorize.
-  // `services` must outlive the server. With `acceptor` the server does not listen, and serves the
-  // sockets that the caller passes to `*acceptor`.
+  // `services` must outlive the server.
   absl::StatusOr<std::unique_ptr<grpc::Server>> StartServer(
       const std::string& address, const std::vector<grpc::Service*>& services,
-      std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr) const;
+      const ServerOptions& options = {}) const;
 
  private:
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/byte_size.h"
 #include "common/digest.h"
 #include "common/format_version.h"
 #include "common/generation_identity.h"
@@ -141,6 +142,13 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
                      fmt::format("tenant {} has reached its quota of {} unfinished jobs",
                                  tenant.name(), tenant.settings().open_job_quota()),
                      kRetryHint);
+  }
+  if (tenant.result_bytes() >= tenant.settings().result_quota_bytes()) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the finished jobs of tenant {} hold {}, and its result quota is "
+                                 "{}; delete jobs, or ask an operator to raise the quota",
+                                 tenant.name(), FormatByteSize(tenant.result_bytes()),
+                                 FormatByteSize(tenant.settings().result_quota_bytes())));
   }
   if (table_.GetRecentJobs().size() >= kMaxRecentJobCount) {
     return MakeError(

@@ -31,10 +31,20 @@ void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& refer
   for (v1::ObjectReference& reference : references) reference.clear_digest();
 }
 
+// What a finished job adds to its tenant's `result_bytes`. Release 0.1.0 counted nothing.
+int64_t GetStoredBytes(const v1::JobRecord& job) {
+  constexpr uint64_t kRecordBytes = 1000;
+  if (job.deleted() || job.finished_cell_time_ms() == 0) return 0;
+  uint64_t byte_count = kRecordBytes;
+  for (const v1::ObjectReference& result : job.results()) byte_count += result.size();
+  return static_cast<int64_t>(byte_count);
+}
+
 }  // namespace
 
 JobManager::JobManager(const Dependencies& dependencies)
     : context_(dependencies.context),
+      registry_(dependencies.registry),
       caches_(dependencies.caches),
       table_(dependencies.table),
       tickets_(dependencies.tickets),
@@ -108,6 +118,7 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
   ClearDigests(*job->mutable_inputs());
   job->set_state(GetOutcomeState(completion.status));
   job->set_finished_unix_ms(GetUnixMilliseconds());
+  job->set_finished_cell_time_ms(registry_.GetCellTimeMs());
   if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
   if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
   for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
@@ -120,6 +131,7 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
     reporter_.AddOutcome(*job);
     collector_.ScheduleArchival(job);
   });
+  registry_.AddResultBytes(job->header().identity().tenant(), GetStoredBytes(*job));
 }
 
 void JobManager::FailJob(const JobKey& key, const absl::Status& error) {
@@ -141,6 +153,7 @@ void JobManager::CancelJob(const JobPointer& job) {
 void JobManager::DeleteJob(const JobPointer& job) {
   CancelJob(job);
   const bool was_archived = !table_.GetRecentJobs().contains(GetJobKey(*job));
+  registry_.AddResultBytes(job->header().identity().tenant(), -GetStoredBytes(*job));
   job->set_deleted(true);
   job->clear_tasks();
   ClearDigests(*job->mutable_results());

@@ -11,6 +11,7 @@
 #include "coordinator/job_loader.h"
 #include "coordinator/job_table.h"
 #include "coordinator/outcome_reporter.h"
+#include "coordinator/registry.h"
 #include "coordinator/term_context.h"
 #include "coordinator/ticket_book.h"
 #include "placement/scheduler.h"
@@ -21,6 +22,7 @@ class JobManager {
  public:
   struct Dependencies {
     TermContext& context;
+    Registry& registry;
     ObjectCaches& caches;
     JobTable& table;
     TicketBook& tickets;
@@ -73,6 +75,7 @@ class JobManager {
   v1::TenantResponse DescribeJob(const v1::JobRecord& job) const;
 
   TermContext& context_;
+  Registry& registry_;
   ObjectCaches& caches_;
   JobTable& table_;
   TicketBook& tickets_;

@@ -13,7 +13,7 @@ namespace {
 
 constexpr char kCellKey[] = "cell";
 constexpr char kTenantKeyPrefix[] = "tenants/";
-constexpr uint32_t kDefaultOpenJobQuota = 10'000;
+constexpr uint64_t kResultBytesPerCommit = 16 << 20;
 constexpr double kMinWeight = 0.001;
 constexpr double kMaxWeight = 1000;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
@@ -21,6 +21,19 @@ constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 template <typename Strings>
 bool Contains(const Strings& strings, const std::string& value) {
   return std::find(strings.begin(), strings.end(), value) != strings.end();
+}
+
+v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
+  constexpr uint64_t kGigabyte = 1'000'000'000;
+  v1::TenantSettings complete;
+  complete.set_weight(1);
+  complete.set_open_job_quota(10'000);
+  complete.set_call_rate_quota(20'000);
+  complete.set_result_quota_bytes(10'000 * kGigabyte);
+  complete.set_key_quota_bytes(64 * kGigabyte);
+  complete.set_circuit_quota_bytes(16 * kGigabyte);
+  complete.MergeFrom(settings);
+  return complete;
 }
 
 absl::Status ValidateSettings(const v1::TenantSettings& settings) {
@@ -32,6 +45,9 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
   }
   if (settings.has_open_job_quota() && settings.open_job_quota() == 0) {
     return MakeError(ErrorCode::kInvalidArgument, "open_job_quota must be at least 1");
+  }
+  if (settings.has_call_rate_quota() && settings.call_rate_quota() == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "call_rate_quota must be at least 1");
   }
   if (settings.retention_s() > kMaxRetentionSeconds) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -49,6 +65,8 @@ absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
   if (const auto record = snapshot.find(kCellKey); record != snapshot.end()) {
     KL_ASSIGN_OR_RETURN(cell_, ParseVersioned<v1::CellRecord>("cell record", record->second));
   }
+  cell_time_origin_ = EventLoop::Clock::now() -
+                      std::chrono::milliseconds(std::max<uint64_t>(cell_.cell_time_ms(), 1));
   for (const v1::StoreGroup& group : configured_groups) {
     const auto has_index = [&](const v1::StoreGroup& known) {
       return known.index() == group.index();
@@ -59,7 +77,9 @@ absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
   }
   CommitCell();
   return VisitRecords(snapshot, kTenantKeyPrefix, [this](const auto& name, const auto& value) {
-    KL_ASSIGN_OR_RETURN(tenants_[name], ParseVersioned<v1::TenantRecord>("tenant record", value));
+    v1::TenantRecord& tenant = tenants_[name];
+    KL_ASSIGN_OR_RETURN(tenant, ParseVersioned<v1::TenantRecord>("tenant record", value));
+    *tenant.mutable_settings() = AddDefaults(tenant.settings());
     return absl::OkStatus();
   });
 }
@@ -121,9 +141,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
   tenant.set_format_version(kFormatVersion);
   tenant.set_name(request.name());
   tenant.set_home_group(context_.GetStores().ChooseGroup(request.name()));
-  tenant.mutable_settings()->set_weight(1);
-  tenant.mutable_settings()->set_open_job_quota(kDefaultOpenJobQuota);
-  tenant.mutable_settings()->MergeFrom(request.settings());
+  *tenant.mutable_settings() = AddDefaults(request.settings());
   CommitTenant(tenant);
   LogEvent(LogLevel::kInfo, "tenant_created", {{"tenant", tenant.name()}});
   return &tenant;
@@ -159,7 +177,21 @@ void Registry::CommitTenant(const v1::TenantRecord& tenant, EventLoop::Task on_d
       std::move(on_durable));
 }
 
+void Registry::AddResultBytes(const std::string& tenant_name, int64_t byte_count) {
+  v1::TenantRecord& tenant = tenants_.at(tenant_name);
+  const uint64_t old_bytes = tenant.result_bytes();
+  tenant.set_result_bytes(std::max<int64_t>(static_cast<int64_t>(old_bytes) + byte_count, 0));
+  if (tenant.result_bytes() / kResultBytesPerCommit != old_bytes / kResultBytesPerCommit) {
+    CommitTenant(tenant);
+  }
+}
+
+uint64_t Registry::GetCellTimeMs() const {
+  return (EventLoop::Clock::now() - cell_time_origin_) / std::chrono::milliseconds(1);
+}
+
 void Registry::CommitCell() {
+  cell_.set_cell_time_ms(GetCellTimeMs());
   // An object reference to a new group is committed after this record, never without it.
   context_.GetStores().SetGroups({cell_.store_groups().begin(), cell_.store_groups().end()});
   context_.Commit({metadata::Mutation::Put(kCellKey, cell_.SerializeAsString())});

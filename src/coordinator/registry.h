@@ -27,6 +27,13 @@ class Registry {
   absl::Status PutStoreGroup(const v1::StoreGroup& group);
   absl::Status SetWorkerDraining(const std::string& worker, bool draining);
 
+  // The cell time is at least 1. A term continues it from the last committed value with a monotonic
+  // clock, so between two readings it never advances by more than the real time, whatever the
+  // coordinators' wall clocks say.
+  uint64_t GetCellTimeMs() const;
+  // Also commits the cell time.
+  void CommitCell();
+
   std::map<std::string, v1::TenantRecord>& GetTenants() { return tenants_; }
   absl::StatusOr<v1::TenantRecord*> FindTenant(const std::string& name);
   // Also refuses a revoked certificate.
@@ -36,10 +43,13 @@ class Registry {
   absl::Status PutCircuit(v1::TenantRecord& tenant, const v1::TenantRequest::PutCircuit& request);
   void CommitTenant(const v1::TenantRecord& tenant, EventLoop::Task on_durable = {});
 
- private:
-  void CommitCell();
+  // Changes the tenant's `result_bytes`, but commits only one change in many.
+  void AddResultBytes(const std::string& tenant_name, int64_t byte_count);
 
+ private:
   TermContext& context_;
+  // The time at which the cell time was zero, had this term lasted since.
+  EventLoop::Clock::time_point cell_time_origin_;
   v1::CellRecord cell_;
   std::map<std::string, v1::TenantRecord> tenants_;
 };

@@ -16,6 +16,7 @@ RetentionSweeper::RetentionSweeper(TermContext& context, Registry& registry, Job
 }
 
 void RetentionSweeper::StartSweeps() {
+  registry_.CommitCell();
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     if (tenant.settings().retention_s() != 0 && sweeping_tenants_.insert(name).second) {
       SweepPage(tenant, "");
@@ -39,8 +40,12 @@ bool RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
   const uint64_t retention_ms = tenant.settings().retention_s() * 1000;
   if (page.empty() || retention_ms == 0) return false;
   const uint64_t now_ms = GetUnixMilliseconds();
+  const uint64_t cell_time_ms = registry_.GetCellTimeMs();
   for (const v1::JobRecord& job : page) {
-    if (job.finished_unix_ms() + retention_ms <= now_ms &&
+    // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
+    // protects a record that has no cell time.
+    if (job.finished_cell_time_ms() + retention_ms <= cell_time_ms &&
+        job.finished_unix_ms() + retention_ms <= now_ms &&
         !table_.GetRecentJobs().contains(GetJobKey(job))) {
       jobs_.DeleteJob(std::make_shared<v1::JobRecord>(job));
     }

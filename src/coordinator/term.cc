@@ -13,6 +13,10 @@ std::chrono::seconds GetDrainTimeout(const v1::ClusterSettings& settings) {
                                          : kDefaultDrainTimeout;
 }
 
+void AddCallRateQuota(const v1::TenantRecord& tenant, v1::CoordinatorToGateway& message) {
+  (*message.mutable_call_rate_quotas())[tenant.name()] = tenant.settings().call_rate_quota();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<placement::Scheduler>> CreateScheduler(
@@ -40,7 +44,7 @@ Term::Term(const v1::NodeConfig& config, metadata::CellSession& session, store::
     : config_(config),
       scheduler_(std::move(scheduler)),
       context_(config.node().cell(), session, stores, [this] { FinishBatch(); }),
-      dependencies_{context_, caches, table_, tickets_, collector_, *scheduler_},
+      dependencies_{context_, registry_, caches, table_, tickets_, collector_, *scheduler_},
       generations_(dependencies_, registry_, jobs_, workers_, GetDrainTimeout(config.settings())),
       gateways_(context_, {std::bind_front(&Term::GreetGateway, this),
                            std::bind_front(&Term::HandleGatewayMessage, this),
@@ -67,6 +71,9 @@ absl::StatusOr<v1::TenantRecord> Term::PublishTenant(
     const absl::StatusOr<v1::TenantRecord*>& tenant) {
   KL_RETURN_IF_ERROR(tenant.status());
   scheduler_->SetTenant((*tenant)->name(), {.weight = (*tenant)->settings().weight()});
+  for (const GatewayStreams::PeerPointer& peer : gateways_.GetPeers()) {
+    AddCallRateQuota(**tenant, gateways_.GetOutbox(peer));
+  }
   return **tenant;
 }
 
@@ -113,6 +120,8 @@ void Term::GreetGateway(const GatewayStreams::PeerPointer& peer) {
   v1::CoordinatorToGateway& message = gateways_.GetOutbox(peer);
   message.set_epoch(context_.GetEpoch());
   *message.mutable_store_groups() = registry_.GetCell().store_groups();
+  message.set_receipt_key(receipt_key_);
+  for (const auto& entry : registry_.GetTenants()) AddCallRateQuota(entry.second, message);
 }
 
 void Term::HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,

@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 
+#include "common/digest.h"
+#include "common/identifiers.h"
 #include "coordinator/admission_control.h"
 #include "coordinator/collector.h"
 #include "coordinator/generation_manager.h"
@@ -59,6 +61,7 @@ class Term {
   void FinishBatch();
 
   const v1::NodeConfig& config_;
+  const std::string receipt_key_ = GenerateRandomBytes(kDigestSize);
   const std::unique_ptr<placement::Scheduler> scheduler_;
   TermContext context_;
   Registry registry_{context_};

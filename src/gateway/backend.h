@@ -10,6 +10,7 @@
 #include "gateway/cell_router.h"
 #include "gateway/memory_quota.h"
 #include "gateway/plan_index.h"
+#include "gateway/rate_limiter.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/plan.pb.h"
@@ -33,6 +34,7 @@ class Backend {
   store::StoreClient& GetStores() { return *stores_; }
   CellRouter& GetCells() { return cells_; }
   MemoryQuota& GetQuota() { return quota_; }
+  RateLimiter& GetRateLimiter() { return rate_limiter_; }
   PlanIndex& GetPlanIndex() { return plan_index_; }
 
   void LoadPlan(const v1::ObjectReference& reference,
@@ -56,6 +58,7 @@ class Backend {
  private:
   const v1::ClusterSettings settings_;
   MemoryQuota quota_;
+  RateLimiter rate_limiter_;
   PlanIndex plan_index_;
   store::MessageCache<LoadedPlan> plans_;
   store::MessageCache<v1::Manifest> manifests_;

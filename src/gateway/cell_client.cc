@@ -17,8 +17,9 @@ absl::Status MakeDetachedError() {
 }  // namespace
 
 CellClient::CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
-                       store::StoreClient& stores)
+                       store::StoreClient& stores, RateLimiter& rate_limiter)
     : stores_(stores),
+      rate_limiter_(rate_limiter),
       link_(tls, coordinator_addresses,
             &v1::Coordinator::StubInterface::async_interface::AttachGateway,
             {[this] { timer_.Post([this] { FlushQueue(); }); },
@@ -35,6 +36,11 @@ void CellClient::Stop() {
     is_stopped_ = true;
   }
   FlushQueue();
+}
+
+std::string CellClient::GetReceiptKey() {
+  const std::lock_guard lock(mutex_);
+  return receipt_key_;
 }
 
 void CellClient::Call(v1::TenantRequest request, ResponseCallback done) {
@@ -79,6 +85,13 @@ void CellClient::FlushQueue() {
 void CellClient::HandleMessage(v1::CoordinatorToGateway& message) {
   if (!message.store_groups().empty()) {
     stores_.SetGroups({message.store_groups().begin(), message.store_groups().end()});
+  }
+  for (const auto& quota : message.call_rate_quotas()) {
+    rate_limiter_.SetQuota(quota.first, quota.second);
+  }
+  if (!message.receipt_key().empty()) {
+    const std::lock_guard lock(mutex_);
+    receipt_key_ = message.receipt_key();
   }
   for (v1::TenantResponse& response : *message.mutable_responses()) {
     std::unique_lock lock(mutex_);

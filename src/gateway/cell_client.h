@@ -10,6 +10,7 @@
 
 #include "common/coordinator_link.h"
 #include "common/event_loop.h"
+#include "gateway/rate_limiter.h"
 #include "store/store_client.h"
 
 namespace keylease::gateway {
@@ -19,11 +20,14 @@ using ResponseCallback = std::function<void(absl::StatusOr<v1::TenantResponse>)>
 // Thread-safe.
 class CellClient {
  public:
-  // Passes the cell's store groups on to `stores`.
+  // Passes the cell's store groups on to `stores`, and its tenants' quotas to `rate_limiter`.
   CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
-             store::StoreClient& stores);
+             store::StoreClient& stores, RateLimiter& rate_limiter);
 
   bool IsAttached() const { return link_.IsAttached(); }
+
+  // That of the coordinator which attached last.
+  std::string GetReceiptKey();
 
   // Calls `done` once, on any thread; it must not block. During a failover the request waits a few
   // seconds for the next coordinator. After UNAVAILABLE it may or may not have taken effect.
@@ -44,12 +48,14 @@ class CellClient {
   void FlushQueue();
 
   store::StoreClient& stores_;
+  RateLimiter& rate_limiter_;
 
   // Guards the members below.
   std::mutex mutex_;
   uint64_t next_request_id_ = 0;
   std::unordered_map<uint64_t, ResponseCallback> sent_calls_;
   std::vector<QueuedCall> queued_calls_;
+  std::string receipt_key_;
   bool is_stopped_ = false;
 
   CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link_;

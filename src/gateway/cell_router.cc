@@ -10,12 +10,12 @@
 namespace keylease::gateway {
 
 CellRouter::CellRouter(const v1::NodeConfig& config, const TlsContext& tls,
-                       store::StoreClient& stores) {
+                       store::StoreClient& stores, RateLimiter& rate_limiter) {
   std::set<std::string> cell_names;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
     if (cell_names.insert(peer.cell()).second) {
-      cells_.push_back(
-          std::make_unique<CellClient>(tls, GetCoordinatorAddresses(config, peer.cell()), stores));
+      cells_.push_back(std::make_unique<CellClient>(
+          tls, GetCoordinatorAddresses(config, peer.cell()), stores, rate_limiter));
     }
   }
 }
@@ -28,14 +28,22 @@ void CellRouter::Stop() {
   for (const auto& cell : cells_) cell->Stop();
 }
 
+CellClient* CellRouter::FindCell(const std::string& tenant) {
+  const std::lock_guard lock(mutex_);
+  const auto route = cells_by_tenant_.find(tenant);
+  return route == cells_by_tenant_.end() ? nullptr : route->second;
+}
+
+std::string CellRouter::GetReceiptKey(const std::string& tenant) {
+  CellClient* const cell = FindCell(tenant);
+  return cell == nullptr ? std::string() : cell->GetReceiptKey();
+}
+
 void CellRouter::CallAsync(const Identity& caller, v1::TenantRequest request,
                            ResponseCallback done) {
   request.set_tenant(caller.name);
   request.set_certificate_serial(caller.serial);
-  std::unique_lock lock(mutex_);
-  const auto route = cells_by_tenant_.find(caller.name);
-  CellClient* const cell = route == cells_by_tenant_.end() ? nullptr : route->second;
-  lock.unlock();
+  CellClient* const cell = FindCell(caller.name);
   if (cell != nullptr) return cell->Call(std::move(request), std::move(done));
   SearchCells(0, absl::OkStatus(), std::move(request), std::move(done));
 }

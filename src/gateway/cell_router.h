@@ -16,7 +16,8 @@ namespace keylease::gateway {
 // A tenant belongs to the cell that has its record, and never moves. Thread-safe.
 class CellRouter {
  public:
-  CellRouter(const v1::NodeConfig& config, const TlsContext& tls, store::StoreClient& stores);
+  CellRouter(const v1::NodeConfig& config, const TlsContext& tls, store::StoreClient& stores,
+             RateLimiter& rate_limiter);
 
   bool IsAttached() const;
   void Stop();
@@ -27,7 +28,11 @@ class CellRouter {
 
   absl::StatusOr<v1::TenantRecord> ReadTenant(const Identity& caller);
 
+  // The key of the cell that has last answered for `tenant`.
+  std::string GetReceiptKey(const std::string& tenant);
+
  private:
+  CellClient* FindCell(const std::string& tenant);
   // Asks the cells from `cell_index` on for the tenant, and sends `request` to the one that has it.
   void SearchCells(size_t cell_index, absl::Status error, v1::TenantRequest request,
                    ResponseCallback done);

@@ -1,19 +1,18 @@
 // The gateway's calls for the tenant, its circuits and their plans. They block.
 #pragma once
 
-#include "gateway/backend.h"
+#include "gateway/call.h"
 #include "keylease/v1/gateway.pb.h"
 
 namespace keylease::gateway {
 
-absl::Status GetTenant(Backend& backend, const Identity& caller,
-                       const v1::GetTenantRequest& request, v1::GetTenantResponse& response);
-absl::Status RegisterCircuit(Backend& backend, const Identity& caller,
-                             const v1::RegisterCircuitRequest& request,
+absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& request,
+                       v1::GetTenantResponse& response);
+absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitRequest& request,
                              v1::RegisterCircuitResponse& response);
-absl::Status GetCircuit(Backend& backend, const Identity& caller,
-                        const v1::GetCircuitRequest& request, v1::GetCircuitResponse& response);
-absl::Status GetPlan(Backend& backend, const Identity& caller, const v1::GetPlanRequest& request,
+absl::Status GetCircuit(const CallContext& call, const v1::GetCircuitRequest& request,
+                        v1::GetCircuitResponse& response);
+absl::Status GetPlan(const CallContext& call, const v1::GetPlanRequest& request,
                      v1::GetPlanResponse& response);
 
 }  // namespace keylease::gateway

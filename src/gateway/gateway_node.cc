@@ -8,6 +8,9 @@
 namespace keylease::gateway {
 namespace {
 
+// For requests that have arrived in part. The call quota cannot know their sizes yet.
+constexpr size_t kMaxBufferedBytes = size_t{2} << 30;
+
 class GatewayNode final : public Node {
  public:
   GatewayNode(const v1::NodeConfig& config, const TlsContext& tls,
@@ -19,7 +22,8 @@ class GatewayNode final : public Node {
   ~GatewayNode() override { backend_->GetCells().Stop(); }
 
   absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
-    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {service_.get()}));
+    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {service_.get()},
+                                                   {.max_buffered_bytes = kMaxBufferedBytes}));
     return absl::OkStatus();
   }
 

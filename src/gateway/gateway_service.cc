@@ -1,166 +1,137 @@
 #include "gateway/gateway_service.h"
 
-#include "common/metrics.h"
-#include "common/rpc.h"
+#include <grpcpp/impl/codegen/server_callback_handlers.h>
+
+#include <list>
+
+#include "common/await.h"
+#include "common/transport/thread_set.h"
+#include "gateway/call_reactor.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
-#include "keylease/v1/gateway.grpc.pb.h"
 
 namespace keylease::gateway {
 namespace {
 
-// Charged besides the request. The first also bounds the number of threads.
+// Charged besides the request. They also bound the numbers of threads and of open streams.
 constexpr uint64_t kBlockingCallBytes = 8 << 20;
 constexpr uint64_t kAsyncCallBytes = 32 << 10;
+// As long as one attempt of the client library.
+constexpr std::chrono::seconds kDefaultTransferTimeout{600};
 
-// Job calls are many and wait long, so they hold no thread.
-using ServiceBase =
-    v1::Gateway::WithCallbackMethod_UploadJobPart<v1::Gateway::WithCallbackMethod_SubmitJob<
-        v1::Gateway::WithCallbackMethod_GetJob<v1::Gateway::WithCallbackMethod_GetResultPart<
-            v1::Gateway::WithCallbackMethod_CancelJob<v1::Gateway::WithCallbackMethod_DeleteJobs<
-                v1::Gateway::WithCallbackMethod_ListJobs<v1::Gateway::Service>>>>>>>;
-
-grpc::Status RecordStatus(const absl::Status& status) {
-  static auto& call_count = GetCounter("gateway_calls_total", "Finished tenant calls");
-  call_count.Increment();
-  if (!status.ok()) {
-    GetCounter("gateway_errors_total", "Failed tenant calls",
-               {{"code", std::string(GetErrorCodeName(GetErrorCode(status)))}})
-        .Increment();
-  }
-  return ToGrpcStatus(status);
+std::chrono::seconds GetTransferTimeout(const v1::ClusterSettings& settings) {
+  return settings.transfer_timeout_s() != 0 ? std::chrono::seconds(settings.transfer_timeout_s())
+                                            : kDefaultTransferTimeout;
 }
 
-// Holds a call's charges until its response has been sent, however slowly the client reads.
-class ChargedReactor final : public grpc::ServerUnaryReactor {
+absl::Status RequireMessage(const absl::StatusOr<bool>& has_message) {
+  KL_RETURN_IF_ERROR(has_message.status());
+  if (*has_message) return absl::OkStatus();
+  return MakeError(ErrorCode::kInvalidArgument, "the call has no request message");
+}
+
+class GatewayService final : public grpc::Service {
  public:
-  absl::Status ChargeBytes(MemoryQuota& quota, const std::string& tenant, uint64_t byte_count) {
-    KL_ASSIGN_OR_RETURN(MemoryQuota::Charge charge, quota.ChargeBytes(tenant, byte_count));
-    charges_.push_back(std::move(charge));
-    return absl::OkStatus();
+  explicit GatewayService(Backend& backend)
+      : backend_(backend), watchdog_(GetTransferTimeout(backend.GetSettings())) {
+    AddBlockingMethod("GetTenant", GetTenant);
+    AddBlockingMethod("RegisterCircuit", RegisterCircuit);
+    AddBlockingMethod("GetCircuit", GetCircuit);
+    AddBlockingMethod("GetPlan", GetPlan);
+    AddBlockingMethod("BeginKeyUpload", BeginKeyUpload);
+    AddBlockingMethod("CommitKeys", CommitKeys);
+    AddUploadKeyMethod();
+    // Job calls are many and wait long, so they hold no thread.
+    AddAsyncMethod("UploadJobPart", UploadJobPart);
+    AddAsyncMethod("SubmitJob", SubmitJob);
+    AddAsyncMethod("GetJob", GetJob);
+    AddAsyncMethod("GetResultPart", GetResultPart);
+    AddAsyncMethod("CancelJob", CancelJob);
+    AddAsyncMethod("DeleteJobs", DeleteJobs);
+    AddAsyncMethod("ListJobs", ListJobs);
   }
 
  private:
-  void OnDone() override { delete this; }
+  template <typename Context, typename Request, typename Response>
+  using Handler = absl::Status (*)(const Context&, const Request&, Response&);
 
-  std::vector<MemoryQuota::Charge> charges_;
-};
-
-class GatewayService final : public ServiceBase {
- public:
-  explicit GatewayService(Backend& backend) : backend_(backend) {}
-
-  grpc::Status GetTenant(grpc::ServerContext* context, const v1::GetTenantRequest* request,
-                         v1::GetTenantResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::GetTenant, *context, *request, *response));
+  template <typename Request, typename Response>
+  void AddAsyncMethod(const char* name, Handler<Call, Request, Response> handle) {
+    AddTenantMethod<Request, Response>(
+        name, kAsyncCallBytes, [handle](CallReactor& reactor, auto& request, auto& response) {
+          const absl::Status status = handle(Call(reactor.GetCall()), request, response);
+          if (!status.ok()) reactor.FinishCall(status);
+        });
   }
 
-  grpc::Status RegisterCircuit(grpc::ServerContext* context,
-                               const v1::RegisterCircuitRequest* request,
-                               v1::RegisterCircuitResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::RegisterCircuit, *context, *request, *response));
+  template <typename Request, typename Response>
+  void AddBlockingMethod(const char* name, Handler<CallContext, Request, Response> handle) {
+    AddTenantMethod<Request, Response>(
+        name, kBlockingCallBytes,
+        [this, handle](CallReactor& reactor, auto& request, auto& response) {
+          threads_.Start([handle, &reactor, &request, &response] {
+            reactor.FinishCall(handle(reactor.GetCall(), request, response));
+          });
+        });
   }
 
-  grpc::Status GetCircuit(grpc::ServerContext* context, const v1::GetCircuitRequest* request,
-                          v1::GetCircuitResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::GetCircuit, *context, *request, *response));
+  void AddUploadKeyMethod() {
+    AddTenantMethod<v1::UploadKeyRequest, v1::ManifestEntry>(
+        "UploadKey", kBlockingCallBytes,
+        [this](CallReactor& reactor, auto& request, auto& response) {
+          threads_.Start([&reactor, &request, &response] {
+            const auto read_next = [&reactor] {
+              return AwaitResult<absl::StatusOr<bool>>(
+                  [&](auto done) { reactor.ReadRequest(std::move(done)); });
+            };
+            reactor.FinishCall(UploadKey(reactor.GetCall(), request, read_next, response));
+          });
+        });
   }
 
-  grpc::Status GetPlan(grpc::ServerContext* context, const v1::GetPlanRequest* request,
-                       v1::GetPlanResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::GetPlan, *context, *request, *response));
+  // `start(reactor, request, response)` runs once the first message is parsed, and must not block.
+  template <typename Request, typename Response, typename Start>
+  void AddTenantMethod(const char* name, uint64_t call_bytes, Start start) {
+    AddRawMethod(name, [this, call_bytes, start](grpc::CallbackServerContext* context) {
+      auto request = std::make_unique<Request>();
+      auto response = std::make_unique<Response>();
+      const auto start_call = [start, &typed_request = *request,
+                               &typed_response = *response](CallReactor& reactor) {
+        start(reactor, typed_request, typed_response);
+      };
+      auto* const reactor =
+          new CallReactor(backend_, watchdog_, *context, std::move(request), std::move(response));
+      if (const absl::Status status = reactor->AdmitCall(call_bytes); !status.ok()) {
+        reactor->FinishCall(status);
+        return reactor;
+      }
+      reactor->ReadRequest([reactor, start_call](const absl::StatusOr<bool>& has_message) {
+        const absl::Status status = RequireMessage(has_message);
+        status.ok() ? start_call(*reactor) : reactor->FinishCall(status);
+      });
+      return reactor;
+    });
   }
 
-  grpc::Status BeginKeyUpload(grpc::ServerContext* context,
-                              const v1::BeginKeyUploadRequest* request,
-                              v1::BeginKeyUploadResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::BeginKeyUpload, *context, *request, *response));
-  }
-
-  grpc::Status CommitKeys(grpc::ServerContext* context, const v1::CommitKeysRequest* request,
-                          v1::CommitKeysResponse* response) override {
-    return RecordStatus(RunBlocking(gateway::CommitKeys, *context, *request, *response));
-  }
-
-  grpc::Status UploadKey(grpc::ServerContext* context,
-                         grpc::ServerReader<v1::UploadKeyRequest>* reader,
-                         v1::ManifestEntry* response) override {
-    return RecordStatus(RunBlocking(gateway::UploadKey, *context, *reader, *response));
-  }
-
-  grpc::ServerUnaryReactor* UploadJobPart(grpc::CallbackServerContext* context,
-                                          const v1::UploadJobPartRequest* request,
-                                          v1::UploadJobPartResponse* response) override {
-    return StartAsync(gateway::UploadJobPart, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* SubmitJob(grpc::CallbackServerContext* context,
-                                      const v1::SubmitJobRequest* request,
-                                      v1::JobResponse* response) override {
-    return StartAsync(gateway::SubmitJob, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* GetJob(grpc::CallbackServerContext* context,
-                                   const v1::GetJobRequest* request,
-                                   v1::JobResponse* response) override {
-    return StartAsync(gateway::GetJob, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* GetResultPart(grpc::CallbackServerContext* context,
-                                          const v1::GetResultPartRequest* request,
-                                          v1::GetResultPartResponse* response) override {
-    return StartAsync(gateway::GetResultPart, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* CancelJob(grpc::CallbackServerContext* context,
-                                      const v1::CancelJobRequest* request,
-                                      v1::JobResponse* response) override {
-    return StartAsync(gateway::CancelJob, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* DeleteJobs(grpc::CallbackServerContext* context,
-                                       const v1::DeleteJobsRequest* request,
-                                       v1::DeleteJobsResponse* response) override {
-    return StartAsync(gateway::DeleteJobs, *context, *request, *response);
-  }
-
-  grpc::ServerUnaryReactor* ListJobs(grpc::CallbackServerContext* context,
-                                     const v1::ListJobsRequest* request,
-                                     v1::ListJobsResponse* response) override {
-    return StartAsync(gateway::ListJobs, *context, *request, *response);
-  }
-
- private:
-  template <typename Handler, typename Request, typename Response>
-  absl::Status RunBlocking(Handler handle, const grpc::ServerContext& context, Request& request,
-                           Response& response) {
-    KL_ASSIGN_OR_RETURN(const Identity caller, Authorize(context, {Role::kTenant}));
-    KL_ASSIGN_OR_RETURN(const auto charge,
-                        backend_.GetQuota().ChargeBytes(caller.name, kBlockingCallBytes));
-    return handle(backend_, caller, request, response);
-  }
-
-  template <typename Handler, typename Request, typename Response>
-  grpc::ServerUnaryReactor* StartAsync(Handler handle, grpc::CallbackServerContext& context,
-                                       const Request& request, Response& response) {
-    auto* const reactor = new ChargedReactor;
-    const auto start = [&]() -> absl::Status {
-      KL_ASSIGN_OR_RETURN(const Identity caller, Authorize(context, {Role::kTenant}));
-      const Call call{
-          backend_, caller,
-          [reactor](const absl::Status& status) { reactor->Finish(RecordStatus(status)); },
-          std::bind_front(&ChargedReactor::ChargeBytes, reactor, std::ref(backend_.GetQuota()),
-                          caller.name)};
-      KL_RETURN_IF_ERROR(call.charge_bytes(kAsyncCallBytes + request.ByteSizeLong()));
-      return handle(call, request, response);
-    };
-    if (const absl::Status status = start(); !status.ok()) reactor->Finish(RecordStatus(status));
-    return reactor;
+  // Does what generated code does for a raw bidirectional callback method.
+  void AddRawMethod(const char* name,
+                    std::function<RawReactor*(grpc::CallbackServerContext*)> create_reactor) {
+    const std::string& path = paths_.emplace_back(std::string("/keylease.v1.Gateway/") + name);
+    AddMethod(new grpc::internal::RpcServiceMethod(
+        path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING, nullptr));
+    MarkMethodRawCallback(
+        static_cast<int>(paths_.size()) - 1,
+        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
+            std::move(create_reactor)));
   }
 
   Backend& backend_;
+  // gRPC keeps pointers to these.
+  std::list<std::string> paths_;
+  TransferWatchdog watchdog_;
+  transport::ThreadSet threads_;
 };
 
 }  // namespace

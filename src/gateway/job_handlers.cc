@@ -95,6 +95,10 @@ absl::Status DeleteJobs(const Call& call, const v1::DeleteJobsRequest& request,
                                  request.job_ids_size(), kMaxDeletionCount));
   }
   for (const std::string& job_id : request.job_ids()) KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  // Each deletion is a request to the coordinator, and the call has paid for one.
+  if (request.job_ids_size() > 1) {
+    call.backend.GetRateLimiter().AddCalls(call.caller.name, request.job_ids_size() - 1);
+  }
   KL_RETURN_IF_ERROR(call.charge_bytes(kDeletionBytes * request.job_ids_size()));
   StatusJoin join(call.finish);
   for (const std::string& job_id : request.job_ids()) {

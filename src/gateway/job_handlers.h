@@ -1,23 +1,12 @@
 // The gateway's calls for accepted jobs. They do not block.
 #pragma once
 
-#include <functional>
 #include <string>
 
-#include "gateway/backend.h"
+#include "gateway/call.h"
 #include "keylease/v1/gateway.pb.h"
 
 namespace keylease::gateway {
-
-// A call in progress. Its request and response stay valid until `finish` is called, once.
-struct Call {
-  Backend& backend;
-  Identity caller;
-  std::function<void(const absl::Status&)> finish;
-  // Charges more bytes to the tenant until the response has been sent. Not for concurrent use, nor
-  // for use after `finish`.
-  std::function<absl::Status(uint64_t)> charge_bytes;
-};
 
 // The longest wait for an outcome in one call.
 inline constexpr uint32_t kMaxWaitMs = 30'000;

@@ -16,6 +16,8 @@ namespace keylease::gateway {
 namespace {
 
 constexpr size_t kMaxKeyCount = 4096;
+// Includes keys that no commit lists.
+constexpr size_t kMaxUploadedKeyCount = 2 * kMaxKeyCount;
 
 // By key digest.
 using Entries = std::map<std::string, v1::ManifestEntry>;
@@ -69,7 +71,7 @@ absl::StatusOr<Entries> ListUploadedKeys(Backend& backend, const v1::TenantRecor
       .prefix = GetManifestEntryPrefix(tenant.name(), identity.secret_key_id()),
       .include_content = true};
   Entries entries;
-  while (entries.size() <= 2 * kMaxKeyCount) {
+  while (entries.size() <= kMaxUploadedKeyCount) {
     KL_ASSIGN_OR_RETURN(const auto objects, backend.GetStores().List(tenant.home_group(), request));
     for (const store::Object& object : objects) {
       KL_ASSIGN_OR_RETURN(const auto record,
@@ -82,16 +84,35 @@ absl::StatusOr<Entries> ListUploadedKeys(Backend& backend, const v1::TenantRecor
   return MakeKeyCountError(entries.size());
 }
 
-absl::StatusOr<std::string> ReceiveKey(grpc::ServerReader<v1::UploadKeyRequest>& reader,
-                                       const v1::UploadKeyRequest& first_message,
+// Committed keys count too, because an extension adds to the objects of its generation.
+absl::Status CheckKeyQuota(Backend& backend, const v1::TenantRecord& tenant,
+                           const v1::GenerationIdentity& identity, const v1::ManifestEntry& key) {
+  KL_ASSIGN_OR_RETURN(const Entries entries, ListUploadedKeys(backend, tenant, identity));
+  if (entries.contains(key.key_digest())) return absl::OkStatus();
+  if (entries.size() >= kMaxUploadedKeyCount) return MakeKeyCountError(entries.size() + 1);
+  uint64_t byte_count = key.object().size();
+  for (const auto& entry : entries) byte_count += entry.second.object().size();
+  const v1::TenantSettings& settings = tenant.settings();
+  if (!settings.has_key_quota_bytes() || byte_count <= settings.key_quota_bytes()) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kLimitExceeded,
+                   fmt::format("the keys of {} would hold {}, above the tenant's key quota of {}; "
+                               "generate fewer keys, or ask an operator to raise the quota",
+                               DescribeGeneration(identity), FormatByteSize(byte_count),
+                               FormatByteSize(settings.key_quota_bytes())));
+}
+
+absl::StatusOr<std::string> ReceiveKey(const v1::UploadKeyRequest& request,
+                                       const MessageReader& read_next,
                                        ckks::KeyValidator& validator) {
   std::string bytes;
-  bytes.reserve(first_message.entry().object().size());
-  v1::UploadKeyRequest message = first_message;
-  do {
-    KL_RETURN_IF_ERROR(validator.Update(message.data()));
-    bytes += message.data();
-  } while (reader.Read(&message));
+  bytes.reserve(request.entry().object().size());
+  for (bool has_message = true; has_message;) {
+    KL_RETURN_IF_ERROR(validator.Update(request.data()));
+    bytes += request.data();
+    KL_ASSIGN_OR_RETURN(has_message, read_next());
+  }
   KL_RETURN_IF_ERROR(validator.Finish());
   return bytes;
 }
@@ -131,43 +152,41 @@ absl::Status AddKeys(const v1::CommitKeysRequest& request, const Entries& upload
 
 }  // namespace
 
-absl::Status BeginKeyUpload(Backend& backend, const Identity& caller,
-                            const v1::BeginKeyUploadRequest& request,
+absl::Status BeginKeyUpload(const CallContext& call, const v1::BeginKeyUploadRequest& request,
                             v1::BeginKeyUploadResponse& response) {
-  KL_ASSIGN_OR_RETURN(const Upload upload,
-                      OpenUpload(backend, caller, request.identity(), request.parameters()));
+  KL_ASSIGN_OR_RETURN(const Upload upload, OpenUpload(call.backend, call.caller, request.identity(),
+                                                      request.parameters()));
   KL_ASSIGN_OR_RETURN(const Entries entries,
-                      ListUploadedKeys(backend, upload.tenant, request.identity()));
+                      ListUploadedKeys(call.backend, upload.tenant, request.identity()));
   for (const auto& entry : entries) *response.add_uploaded_keys() = entry.second;
   return absl::OkStatus();
 }
 
-absl::Status UploadKey(Backend& backend, const Identity& caller,
-                       grpc::ServerReader<v1::UploadKeyRequest>& reader,
-                       v1::ManifestEntry& response) {
-  v1::UploadKeyRequest request;
-  if (!reader.Read(&request)) return MakeError(ErrorCode::kInvalidArgument, "the upload is empty");
-  const v1::GenerationIdentity& identity = request.identity();
-  const uint64_t size = request.entry().object().size();
+absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& request,
+                       const MessageReader& read_next, v1::ManifestEntry& response) {
+  // The next message replaces the request.
+  const v1::GenerationIdentity identity = request.identity();
+  response = request.entry();
+  const uint64_t size = response.object().size();
   if (size > store::kMaxObjectSize) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("a key of {} exceeds the limit of {}", FormatByteSize(size),
                                  FormatByteSize(store::kMaxObjectSize)));
   }
-  KL_ASSIGN_OR_RETURN(const auto charge, backend.GetQuota().ChargeBytes(caller.name, size));
+  KL_RETURN_IF_ERROR(call.charge_bytes(size));
   KL_ASSIGN_OR_RETURN(const Upload upload,
-                      OpenUpload(backend, caller, identity, request.parameters()));
+                      OpenUpload(call.backend, call.caller, identity, request.parameters()));
   KL_ASSIGN_OR_RETURN(
       ckks::KeyValidator validator,
-      ckks::KeyValidator::Create(ckks::Context::Get(upload.parameters), identity, request.entry()));
-  KL_ASSIGN_OR_RETURN(std::string bytes, ReceiveKey(reader, request, validator));
+      ckks::KeyValidator::Create(ckks::Context::Get(upload.parameters), identity, response));
+  KL_RETURN_IF_ERROR(CheckKeyQuota(call.backend, upload.tenant, identity, response));
+  KL_ASSIGN_OR_RETURN(std::string bytes, ReceiveKey(request, read_next, validator));
 
-  store::StoreClient& stores = backend.GetStores();
-  const std::string& digest = request.entry().key_digest();
-  const std::string name = GetKeyName(caller.name, identity.secret_key_id(), digest);
+  store::StoreClient& stores = call.backend.GetStores();
+  const std::string& digest = response.key_digest();
+  const std::string name = GetKeyName(call.caller.name, identity.secret_key_id(), digest);
   const auto object = stores.Put(stores.ChooseGroup(name), name, std::move(bytes));
   KL_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
-  response = request.entry();
   response.DiscardUnknownFields();
   *response.mutable_object() = *object;
 
@@ -178,7 +197,8 @@ absl::Status UploadKey(Backend& backend, const Identity& caller,
   const absl::Status status =
       stores
           .Put(upload.tenant.home_group(),
-               GetManifestEntryPrefix(caller.name, identity.secret_key_id()) + EncodeHex(digest),
+               GetManifestEntryPrefix(call.caller.name, identity.secret_key_id()) +
+                   EncodeHex(digest),
                record.SerializeAsString())
           .status();
   // An earlier upload of this key may have gone to another group.
@@ -186,24 +206,26 @@ absl::Status UploadKey(Backend& backend, const Identity& caller,
   return ExplainDeletion(status, identity);
 }
 
-absl::Status CommitKeys(Backend& backend, const Identity& caller,
-                        const v1::CommitKeysRequest& request, v1::CommitKeysResponse& response) {
+absl::Status CommitKeys(const CallContext& call, const v1::CommitKeysRequest& request,
+                        v1::CommitKeysResponse& response) {
   const v1::GenerationIdentity& identity = request.identity();
   KL_ASSIGN_OR_RETURN(const Upload upload,
-                      OpenUpload(backend, caller, identity, request.parameters()));
+                      OpenUpload(call.backend, call.caller, identity, request.parameters()));
   v1::Manifest& manifest = *response.mutable_manifest();
-  KL_ASSIGN_OR_RETURN(manifest, LoadBaseManifest(backend, upload, identity));
-  KL_ASSIGN_OR_RETURN(const Entries entries, ListUploadedKeys(backend, upload.tenant, identity));
+  KL_ASSIGN_OR_RETURN(manifest, LoadBaseManifest(call.backend, upload, identity));
+  KL_ASSIGN_OR_RETURN(const Entries entries,
+                      ListUploadedKeys(call.backend, upload.tenant, identity));
   if (absl::Status status = AddKeys(request, entries, manifest); !status.ok()) {
     // Keys are also missing if another upload has won since OpenUpload and these were collected.
-    KL_RETURN_IF_ERROR(OpenUpload(backend, caller, identity, request.parameters()).status());
+    KL_RETURN_IF_ERROR(
+        OpenUpload(call.backend, call.caller, identity, request.parameters()).status());
     return status;
   }
 
   const std::string bytes = manifest.SerializeAsString();
-  const auto object = backend.GetStores().Put(
+  const auto object = call.backend.GetStores().Put(
       upload.tenant.home_group(),
-      GetManifestName(caller.name, identity.secret_key_id(), ComputeDigest(bytes)), bytes);
+      GetManifestName(call.caller.name, identity.secret_key_id(), ComputeDigest(bytes)), bytes);
   KL_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
 
   v1::TenantRequest commit_request;
@@ -214,7 +236,7 @@ absl::Status CommitKeys(Backend& backend, const Identity& caller,
   if (IsSameGeneration(identity, upload.tenant.current().identity())) {
     commit.set_base_manifest_digest(upload.tenant.current().manifest().digest());
   }
-  return backend.GetCells().Call(caller, std::move(commit_request)).status();
+  return call.backend.GetCells().Call(call.caller, std::move(commit_request)).status();
 }
 
 }  // namespace keylease::gateway

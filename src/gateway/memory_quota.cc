@@ -11,8 +11,7 @@ absl::StatusOr<MemoryQuota::Charge> MemoryQuota::ChargeBytes(const std::string& 
                                                              uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
   uint64_t& tenant_bytes = bytes_by_tenant_[tenant];
-  if (total_bytes_ + byte_count > capacity_bytes_ ||
-      tenant_bytes + byte_count > capacity_bytes_ / 2) {
+  if (tenant_bytes + byte_count > (capacity_bytes_ - (total_bytes_ - tenant_bytes)) / 2) {
     return MakeError(
         ErrorCode::kOverloaded,
         fmt::format("the gateway's calls hold {} of {}, and those of tenant {} hold {}",

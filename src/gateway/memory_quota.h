@@ -11,7 +11,8 @@
 
 namespace keylease::gateway {
 
-// One tenant may use half of the capacity. Thread-safe.
+// A tenant may use half of the capacity that the other tenants leave, so no set of tenants can hold
+// all of it. Thread-safe.
 class MemoryQuota {
  public:
   // Releases its bytes when the last copy is destroyed, which must precede the quota's end.

@@ -1,4 +1,4 @@
-// Remembers which stored plan a compilation gave.
+// Remembers which stored plan, or which refusal, a compilation gave.
 #pragma once
 
 #include <mutex>
@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "absl/status/statusor.h"
 #include "keylease/v1/common.pb.h"
 
 namespace keylease::gateway {
@@ -13,13 +14,15 @@ namespace keylease::gateway {
 // A key names every input of the compiler. Thread-safe.
 class PlanIndex {
  public:
-  std::optional<v1::ObjectReference> FindPlan(const std::string& key) const {
+  using Outcome = absl::StatusOr<v1::ObjectReference>;
+
+  std::optional<Outcome> FindPlan(const std::string& key) const {
     const std::lock_guard lock(mutex_);
     const auto plan = plans_.find(key);
-    return plan == plans_.end() ? std::nullopt : std::optional(plan->second);
+    return plan == plans_.end() ? std::nullopt : std::optional<Outcome>(plan->second);
   }
 
-  void AddPlan(const std::string& key, const v1::ObjectReference& plan) {
+  void AddPlan(const std::string& key, const Outcome& plan) {
     const std::lock_guard lock(mutex_);
     if (plans_.size() >= kMaxPlanCount) plans_.clear();
     plans_[key] = plan;
@@ -29,7 +32,7 @@ class PlanIndex {
   static constexpr size_t kMaxPlanCount = 50'000;
 
   mutable std::mutex mutex_;
-  std::unordered_map<std::string, v1::ObjectReference> plans_;
+  std::unordered_map<std::string, Outcome> plans_;
 };
 
 }  // namespace keylease::gateway

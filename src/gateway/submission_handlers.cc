@@ -8,6 +8,7 @@
 #include "common/identifiers.h"
 #include "compiler/plan.h"
 #include "gateway/part_parser.h"
+#include "gateway/receipts.h"
 
 namespace keylease::gateway {
 namespace {
@@ -94,14 +95,15 @@ absl::Status StorePart(const Call& call, const Admission& admission, const v1::J
   return absl::OkStatus();
 }
 
-// A receipt is trusted only for the tenant's own job: the worker verifies what it names.
+std::string GetReceiptKey(const Call& call) {
+  return call.backend.GetCells().GetReceiptKey(call.caller.name);
+}
+
 absl::Status ValidateReceipts(const Admission& admission, const v1::SubmitJobRequest& request,
-                              const std::vector<uint32_t>& groups) {
+                              std::string_view key) {
   for (int index = 0; index < request.receipts_size(); ++index) {
     const v1::ObjectReference& receipt = request.receipts(index);
-    if (receipt.name() != GetPartName(admission, index) || receipt.size() > kMaxMessageBytes ||
-        receipt.digest().size() != kDigestSize ||
-        !std::binary_search(groups.begin(), groups.end(), receipt.group())) {
+    if (receipt.name() != GetPartName(admission, index) || !IsReceiptAuthentic(key, receipt)) {
       return MakeError(ErrorCode::kFailedPrecondition,
                        fmt::format("the receipt of part {} of job {} has expired or is not that "
                                    "part's; upload the parts again",
@@ -117,6 +119,9 @@ void AcceptJob(const Call& call, const v1::SubmitJobRequest& request,
   *acceptance.mutable_accept_job()->mutable_header() = request.header();
   acceptance.mutable_accept_job()->mutable_inputs()->Add(inputs.begin(), inputs.end());
   acceptance.mutable_accept_job()->set_wait_ms(std::min(request.wait_ms(), kMaxWaitMs));
+  for (v1::ObjectReference& input : *acceptance.mutable_accept_job()->mutable_inputs()) {
+    input.clear_signature();
+  }
   acceptance.DiscardUnknownFields();
   FinishWithJob(call, std::move(acceptance), request.include_result(), response);
 }
@@ -138,8 +143,7 @@ absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& req
                        AcceptJob(call, request, {input}, response);
                      });
   }
-  KL_RETURN_IF_ERROR(
-      ValidateReceipts(admission, request, call.backend.GetStores().GetGroupIndexes()));
+  KL_RETURN_IF_ERROR(ValidateReceipts(admission, request, GetReceiptKey(call)));
   AcceptJob(call, request, {request.receipts().begin(), request.receipts().end()}, response);
   return absl::OkStatus();
 }
@@ -158,7 +162,7 @@ absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& req
         }
         return StorePart(call, admission, request.header(), TakePayload(request),
                          [call, &response](const v1::ObjectReference& input) {
-                           *response.mutable_receipt() = input;
+                           *response.mutable_receipt() = SignReceipt(GetReceiptKey(call), input);
                            call.finish(absl::OkStatus());
                          });
       },

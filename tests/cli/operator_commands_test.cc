@@ -132,6 +132,9 @@ TEST_F(OperatorCommandTest, WorkersAreAddedDrainedAndShownByTop) {
            "hospital";
   }));
   EXPECT_THAT(RunText("cluster top c --interval 0.1"), HasSubstr("worker-0 (draining)"));
+  const json sample = RunJson("cluster top c --interval 0.1");
+  EXPECT_TRUE(sample["retried_task_count"].is_number());
+  EXPECT_NEAR(sample["tenants"][0]["open_work_s"], 0, 1e-3);
   RunJson("cluster undrain c worker-0");
   RunJson("cluster drain c worker-2");
   EXPECT_EQ(RunJobAndGetWorker(), "worker-0");
@@ -160,7 +163,13 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   ExpectFailure("tenant update clinic --cluster c --weight 2", "NOT_FOUND");
   ExpectFailure("tenant update hospital --cluster c --weight -1", "INVALID_ARGUMENT", "weight");
   RunJson("tenant update hospital --cluster c --weight 2.5 --quota 7");
+  ExpectFailure("tenant update hospital --cluster c --call-rate 0", "INVALID_ARGUMENT", "rate");
+  RunJson("tenant update hospital --cluster c --call-rate 50 --result-quota 2GB --key-quota 1MiB");
   const json tenant = RunJson("tenant update hospital --cluster c --retention 60");
+  EXPECT_EQ(tenant["call_rate_quota"], 50);
+  EXPECT_EQ(tenant["result_quota_bytes"], 2e9);
+  EXPECT_EQ(tenant["key_quota_bytes"], 1 << 20);
+  EXPECT_EQ(tenant["circuit_quota_bytes"], 16e9);
   EXPECT_EQ(tenant["weight"], 2.5);
   EXPECT_EQ(tenant["open_job_quota"], 7);
   EXPECT_EQ(tenant["retention_s"], 60);

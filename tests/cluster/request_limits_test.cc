@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <list>
 
 #include "common/identifiers.h"
 #include "common/unary_call.h"
@@ -12,22 +13,29 @@ namespace keylease::test {
 namespace {
 
 constexpr std::chrono::seconds kCallTimeout{60};
+// A streaming call to a unary method lets a test withhold the request or leave the response unread.
+constexpr auto kStreaming = grpc::internal::RpcMethod::BIDI_STREAMING;
 
 class RequestLimitsTest : public testing::Test {
  protected:
-  std::unique_ptr<v1::Gateway::Stub> ConnectToGateway() const {
+  explicit RequestLimitsTest(const deployment::LocalClusterOptions& options = {})
+      : cluster_(options) {}
+
+  std::shared_ptr<grpc::Channel> ConnectToGateway(size_t gateway_index) const {
     v1::TlsFiles files;
     files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
     files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
     cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value();
-    return v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
-        cluster_.GetDirectory().GetNodes(Role::kGateway).front().address(), Role::kGateway));
+    return TlsContext::Load(files).value().CreateChannel(
+        cluster_.GetDirectory().GetNodes(Role::kGateway).at(gateway_index).address(),
+        Role::kGateway);
   }
 
   TestCluster cluster_;
   TestTenant tenant_{cluster_, "north"};
   const TestBatch batch_ = tenant_.EncryptRecords(2);
-  const std::unique_ptr<v1::Gateway::Stub> gateway_ = ConnectToGateway();
+  const std::shared_ptr<grpc::Channel> channel_ = ConnectToGateway(0);
+  const std::unique_ptr<v1::Gateway::Stub> gateway_ = v1::Gateway::NewStub(channel_);
 };
 
 TEST_F(RequestLimitsTest, APartWithExcessFieldsIsRefusedBeforeItIsParsed) {
@@ -83,6 +91,137 @@ TEST_F(RequestLimitsTest, PendingListingsAreChargedToTheTenant) {
   int refusal_count = 0;
   for (auto& call : calls) refusal_count += HasErrorCode(call.get(), ErrorCode::kOverloaded);
   EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(RequestLimitsTest, ARequestWithExcessFieldsIsRefusedBeforeItIsParsed) {
+  v1::SubmitJobRequest submission;
+  v1::BeginKeyUploadRequest upload;
+  for (int count = 0; count < 100'000; ++count) {
+    submission.add_receipts();
+    upload.mutable_parameters()->add_data_primes(0);
+  }
+  // A handler would call these requests invalid.
+  EXPECT_THAT(
+      CallUnary(*gateway_, &v1::Gateway::Stub::SubmitJob, submission, kCallTimeout).status(),
+      HasCode(ErrorCode::kLimitExceeded));
+  EXPECT_THAT(
+      CallUnary(*gateway_, &v1::Gateway::Stub::BeginKeyUpload, upload, kCallTimeout).status(),
+      HasCode(ErrorCode::kLimitExceeded));
+}
+
+TEST_F(RequestLimitsTest, ACompressedRequestIsRefused) {
+  grpc::ClientContext context;
+  context.set_compression_algorithm(GRPC_COMPRESS_GZIP);
+  v1::RegisterCircuitRequest request;
+  request.set_circuit_json(kRiskCircuit + std::string(1 << 20, ' '));
+  v1::RegisterCircuitResponse response;
+  EXPECT_EQ(gateway_->RegisterCircuit(&context, request, &response).error_code(),
+            grpc::StatusCode::UNIMPLEMENTED);
+}
+
+TEST_F(RequestLimitsTest, CallsThatSendNoRequestAreChargedToTheTenant) {
+  std::list<grpc::ClientContext> contexts(200);
+  std::vector<std::unique_ptr<grpc::ClientReaderWriter<v1::GetPlanRequest, v1::GetPlanResponse>>>
+      calls;
+  for (grpc::ClientContext& context : contexts) {
+    calls.emplace_back(
+        grpc::internal::ClientReaderWriterFactory<v1::GetPlanRequest, v1::GetPlanResponse>::Create(
+            channel_.get(), {"/keylease.v1.Gateway/GetPlan", kStreaming}, &context));
+  }
+  const auto get_status = [&] {
+    return CallUnary(*gateway_, &v1::Gateway::Stub::GetTenant, {}, kCallTimeout).status();
+  };
+  EXPECT_TRUE(WaitUntil([&] { return HasErrorCode(get_status(), ErrorCode::kOverloaded); }));
+  for (grpc::ClientContext& context : contexts) context.TryCancel();
+  EXPECT_TRUE(WaitUntil([&] { return get_status().ok(); }));
+}
+
+TEST_F(RequestLimitsTest, OnlyASignedReceiptIsAcceptedAndByEveryGateway) {
+  v1::UploadJobPartRequest upload;
+  *upload.mutable_header() = batch_.ciphertexts.GetHeader();
+  upload.set_payload(batch_.ciphertexts.GetParts().at(0));
+  const v1::ObjectReference receipt =
+      CallUnary(*gateway_, &v1::Gateway::Stub::UploadJobPart, upload, kCallTimeout)
+          .value()
+          .receipt();
+  const auto other_gateway = v1::Gateway::NewStub(ConnectToGateway(1));
+  const auto submit = [&](const v1::ObjectReference& input) {
+    v1::SubmitJobRequest request;
+    *request.mutable_header() = upload.header();
+    *request.add_receipts() = input;
+    return CallUnary(*other_gateway, &v1::Gateway::Stub::SubmitJob, request, kCallTimeout).status();
+  };
+  std::vector<v1::ObjectReference> altered_receipts(3, receipt);
+  altered_receipts[0].set_size(receipt.size() + 1);
+  altered_receipts[1].mutable_digest()->front() ^= 1;
+  altered_receipts[2].clear_signature();
+  for (const v1::ObjectReference& altered : altered_receipts) {
+    EXPECT_THAT(submit(altered), HasCode(ErrorCode::kFailedPrecondition));
+  }
+  EXPECT_EQ(submit(receipt), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+}
+
+TEST_F(RequestLimitsTest, ACircuitThatWasRefusedIsNotCompiledAgain) {
+  std::string json = kRiskCircuit;
+  ASSERT_TRUE(
+      tenant_.GetClient().RegisterCircuit(json.replace(json.find("0.001"), 5, "1e-14")).ok());
+  v1::GetPlanRequest request;
+  request.set_circuit_name("risk");
+  const auto get_status = [&] {
+    return CallUnary(*gateway_, &v1::Gateway::Stub::GetPlan, request, kCallTimeout).status();
+  };
+  const absl::Status refusal = get_status();
+  ASSERT_FALSE(refusal.ok() || IsRetryable(refusal)) << refusal;
+  // A compilation would have to read the circuit.
+  ASSERT_EQ(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kStore)),
+            absl::OkStatus());
+  EXPECT_EQ(get_status(), refusal);
+}
+
+class TransferTimeoutTest : public RequestLimitsTest {
+ protected:
+  TransferTimeoutTest() : RequestLimitsTest(MakeOptions()) {}
+
+  static deployment::LocalClusterOptions MakeOptions() {
+    deployment::LocalClusterOptions options;
+    options.settings.set_transfer_timeout_s(3);
+    return options;
+  }
+
+  // Sends the first message of a key, and returns when the gateway has ended the call.
+  grpc::StatusCode StallKeyUpload() const {
+    const v1::Manifest manifest = tenant_.GetClient().GetTenant().value().manifest();
+    v1::UploadKeyRequest request;
+    *request.mutable_identity() = manifest.identity();
+    *request.mutable_parameters() = manifest.parameters();
+    *request.mutable_entry() = manifest.keys(0);
+    grpc::ClientContext context;
+    SetTimeout(context, kCallTimeout);
+    v1::ManifestEntry entry;
+    const auto writer = gateway_->UploadKey(&context, &entry);
+    writer->Write(request);
+    return writer->Finish().error_code();
+  }
+};
+
+TEST_F(TransferTimeoutTest, AStalledUploadAndAnUnreadResponseAreCancelled) {
+  // The response exceeds the client's flow control window.
+  ASSERT_TRUE(tenant_.GetClient().RegisterCircuit(kRiskCircuit + std::string(24 << 20, ' ')).ok());
+  v1::GetCircuitRequest request;
+  request.set_circuit_name("risk");
+  grpc::ClientContext context;
+  const std::unique_ptr<grpc::ClientReader<v1::GetCircuitResponse>> reader(
+      grpc::internal::ClientReaderFactory<v1::GetCircuitResponse>::Create(
+          channel_.get(), {"/keylease.v1.Gateway/GetCircuit", kStreaming}, &context, request));
+  reader->WaitForInitialMetadata();
+
+  // These time out after the response does.
+  EXPECT_EQ(StallKeyUpload(), grpc::StatusCode::CANCELLED);
+  EXPECT_EQ(StallKeyUpload(), grpc::StatusCode::CANCELLED);
+  v1::GetCircuitResponse response;
+  EXPECT_FALSE(reader->Read(&response));
+  EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::CANCELLED);
 }
 
 }  // namespace

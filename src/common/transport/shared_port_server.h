@@ -20,7 +20,7 @@ class SharedPortServer {
     auto server = std::make_unique<SharedPortServer>();
     KL_ASSIGN_OR_RETURN(
         server->grpc_server_,
-        NodeServer::Start(config, tls, node, std::move(services), &server->grpc_acceptor_));
+        NodeServer::Start(config, tls, node, std::move(services), {&server->grpc_acceptor_}));
     options.handle_other_protocol = [acceptor = server->grpc_acceptor_.get(),
                                      listener_descriptor = listener.Get()](FileDescriptor socket) {
       ConnectionAcceptor::NewConnectionParameters parameters{listener_descriptor, socket.Release()};

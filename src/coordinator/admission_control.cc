@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "common/byte_size.h"
-#include "common/digest.h"
 #include "common/format_version.h"
 #include "common/generation_identity.h"
 #include "common/identifiers.h"
@@ -22,7 +21,6 @@ constexpr std::chrono::seconds kRetryHint{1};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
 // Bounds etcd while archival cannot keep up, as when a store group is down.
 constexpr size_t kMaxRecentJobCount = 250'000;
-constexpr size_t kMaxCoveredPlanCount = 100'000;
 
 absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader& header) {
   KL_RETURN_IF_ERROR(CheckTenantHasKeys(tenant));
@@ -47,90 +45,90 @@ absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submi
                                submitted.job_id()));
 }
 
+// Moves the inputs out of `request`.
+JobPointer MakeJobRecord(v1::JobHeader header, const JobDefinition& definition,
+                         v1::TenantRequest::AcceptJob& request) {
+  auto job = std::make_shared<v1::JobRecord>();
+  job->set_format_version(kFormatVersion);
+  *job->mutable_header() = std::move(header);
+  job->set_circuit_name(definition.plan.message->circuit_name());
+  job->set_state(v1::JOB_STATE_QUEUED);
+  *job->mutable_plan() = definition.plan.reference;
+  *job->mutable_manifest() = definition.manifest.reference;
+  job->mutable_inputs()->Swap(request.mutable_inputs());
+  return job;
+}
+
 }  // namespace
 
 AdmissionControl::AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs)
     : context_(dependencies.context),
-      caches_(dependencies.caches),
       table_(dependencies.table),
       tickets_(dependencies.tickets),
       scheduler_(dependencies.scheduler),
-      jobs_(jobs) {
+      jobs_(jobs),
+      definitions_(dependencies.context, dependencies.caches) {
   context_.GetLoop().PostPeriodically(kExpiryCheckInterval, [this] { ExpireAdmissions(); });
 }
 
-void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, const v1::JobHeader& header,
-                                Reply reply) {
+void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, Reply reply) {
   if (!tenant.has_current()) {
     return context_.FailWhenDurable(std::move(reply), CheckGeneration(tenant, header));
   }
-  v1::ObjectReference plan;
-  plan.set_group(tenant.home_group());
-  plan.set_name(GetPlanName(tenant.name(), header.plan_digest()));
-  plan.set_digest(header.plan_digest());
+  const auto request =
+      std::make_shared<Request>(Request{tenant, std::move(header), std::move(reply)});
   // The lookup comes last, because its answer is exact only while its callback runs.
-  auto on_loaded = [this, &tenant, header,
-                    reply = std::move(reply)](absl::StatusOr<JobDefinition> definition) {
-    table_.Find(tenant, header.job_id(),
-                [this, &tenant, header, reply,
-                 definition = std::move(definition)](const absl::StatusOr<JobPointer>& job) {
-                  if (job.ok()) return ReplyWithKnownJob(*job, header, reply);
-                  if (!HasErrorCode(job.status(), ErrorCode::kNotFound)) {
-                    return context_.FailWhenDurable(reply, job.status());
-                  }
-                  const auto admission = GrantAdmission(tenant, header, definition);
-                  if (!admission.ok()) return context_.FailWhenDurable(reply, admission.status());
-                  v1::TenantResponse response;
-                  response.mutable_admission()->set_input_prefix(FormatInputPrefix(**admission));
-                  *response.mutable_admission()->mutable_plan() =
-                      (*admission)->definition.plan.reference;
-                  reply(std::move(response));
-                });
-  };
-  LoadJobDefinition(context_, caches_, plan, tenant.current().manifest(), std::move(on_loaded));
+  definitions_.Get(tenant, request->header.plan_digest(),
+                   [this, request](absl::StatusOr<JobDefinitionPointer> definition) {
+                     request->definition = std::move(definition);
+                     table_.Find(request->tenant, request->header.job_id(),
+                                 [this, request](const absl::StatusOr<JobPointer>& job) {
+                                   AnswerRequest(*request, job);
+                                 });
+                   });
+}
+
+void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobPointer>& job) {
+  if (job.ok()) return ReplyWithKnownJob(*job, request.header, std::move(request.reply));
+  const absl::StatusOr<const Admission*> admission =
+      HasErrorCode(job.status(), ErrorCode::kNotFound) ? GrantAdmission(request) : job.status();
+  if (!admission.ok())
+    return context_.FailWhenDurable(std::move(request.reply), admission.status());
+  v1::TenantResponse response;
+  response.mutable_admission()->set_input_prefix((*admission)->input_prefix);
+  *response.mutable_admission()->mutable_plan() = (*admission)->definition->plan.reference;
+  request.reply(std::move(response));
 }
 
 absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmission(
-    const v1::TenantRecord& tenant, const v1::JobHeader& header,
-    const absl::StatusOr<JobDefinition>& definition) {
+    Request& request) {
+  const v1::TenantRecord& tenant = request.tenant;
+  const v1::JobHeader& header = request.header;
   KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
-  const JobKey key(tenant.name(), header.job_id());
+  JobKey key(tenant.name(), header.job_id());
   const auto now = EventLoop::Clock::now();
   if (const auto known = admissions_.find(key); known != admissions_.end()) {
     KL_RETURN_IF_ERROR(CheckSameJob(known->second.header, header));
     known->second.expiry = std::min(now + kAdmissionLifetime, known->second.last_expiry);
     return &known->second;
   }
-  if (HasErrorCode(definition.status(), ErrorCode::kNotFound)) {
-    return MakeError(ErrorCode::kPlanMismatch,
-                     fmt::format("tenant {} has no plan {}; encrypt the batch again", tenant.name(),
-                                 EncodeHex(header.plan_digest())));
-  }
-  KL_RETURN_IF_ERROR(definition.status());
+  KL_ASSIGN_OR_RETURN(JobDefinitionPointer definition, std::move(request.definition));
   if (!IsSameGeneration(definition->manifest.message->identity(), header.identity())) {
     return MakeError(ErrorCode::kUnavailable, "the generation changed during admission");
   }
   const v1::Plan& plan = *definition->plan.message;
   KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, header.record_count()));
-  KL_RETURN_IF_ERROR(CheckKeyCoverage(*definition));
   if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
     static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
     refused_count.Increment();
     return capacity;
   }
   ++admission_counts_[tenant.name()];
-  return &(admissions_[key] = {header, *definition, tickets_.IssueTicket(),
-                               now + kAdmissionLifetime, now + kMaxAdmissionLifetime});
-}
-
-absl::Status AdmissionControl::CheckKeyCoverage(const JobDefinition& definition) {
-  std::string digests = definition.plan.reference.digest() + definition.manifest.reference.digest();
-  if (covered_digests_.contains(digests)) return absl::OkStatus();
-  KL_RETURN_IF_ERROR(
-      compiler::CheckKeysCoverPlan(*definition.plan.message, *definition.manifest.message));
-  if (covered_digests_.size() >= kMaxCoveredPlanCount) covered_digests_.clear();
-  covered_digests_.insert(std::move(digests));
-  return absl::OkStatus();
+  std::string ticket = tickets_.IssueTicket();
+  std::string prefix = GetInputPrefix(context_.GetCellName(), ticket, key.first, key.second);
+  return &(admissions_[std::move(key)] = {std::move(request.header), std::move(definition),
+                                          std::move(ticket), std::move(prefix),
+                                          now + kAdmissionLifetime, now + kMaxAdmissionLifetime});
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
@@ -160,46 +158,37 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
 }
 
 void AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
-                                 const v1::TenantRequest::AcceptJob& request, Reply reply) {
+                                 v1::TenantRequest::AcceptJob& request, Reply reply) {
   const absl::StatusOr<JobPointer> job = StartAdmittedJob(tenant, request);
   if (!job.ok()) return context_.FailWhenDurable(std::move(reply), job.status());
   jobs_.ReplyWithJob(*job, request.wait_ms(), std::move(reply));
 }
 
 absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
-    const v1::TenantRecord& tenant, const v1::TenantRequest::AcceptJob& request) {
+    const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request) {
   // Another submission may have used the admission. Either way, a retry finds out.
   const auto make_expired_error = [&] {
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("the admission of job {} has ended", request.header().job_id()));
   };
-  const auto entry = admissions_.find({tenant.name(), request.header().job_id()});
+  const auto entry = admissions_.find(JobKey(tenant.name(), request.header().job_id()));
   if (entry == admissions_.end()) return make_expired_error();
-  const std::string prefix = FormatInputPrefix(entry->second);
   for (const v1::ObjectReference& input : request.inputs()) {
-    if (!input.name().starts_with(prefix)) return make_expired_error();
+    if (!input.name().starts_with(entry->second.input_prefix)) return make_expired_error();
   }
-  const Admission admission = std::move(entry->second);
-  EraseAdmission(entry);
+  Admission admission = TakeAdmission(entry);
   if (absl::Status status = CheckGeneration(tenant, admission.header); !status.ok()) {
     tickets_.ReleaseTicket(admission.ticket);
     return status;
   }
 
-  const auto job = std::make_shared<v1::JobRecord>();
-  job->set_format_version(kFormatVersion);
-  *job->mutable_header() = admission.header;
-  job->set_circuit_name(admission.definition.plan.message->circuit_name());
-  job->set_state(v1::JOB_STATE_QUEUED);
-  *job->mutable_plan() = admission.definition.plan.reference;
-  *job->mutable_manifest() = admission.definition.manifest.reference;
-  *job->mutable_inputs() = request.inputs();
-  job->set_ticket(admission.ticket);
+  const JobPointer job = MakeJobRecord(std::move(admission.header), *admission.definition, request);
+  job->set_ticket(std::move(admission.ticket));
   job->set_accepted_unix_ms(GetUnixMilliseconds());
   const uint64_t timeout_s =
-      admission.header.timeout_s() != 0 ? admission.header.timeout_s() : kDefaultTimeoutSeconds;
+      job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;
   job->set_deadline_unix_ms(job->accepted_unix_ms() + timeout_s * 1000);
-  jobs_.StartJob(job, admission.definition);
+  jobs_.StartJob(job, std::move(admission.definition));
   return job;
 }
 
@@ -211,26 +200,16 @@ void AdmissionControl::ReplyWithKnownJob(const JobPointer& job, const v1::JobHea
   jobs_.ReplyWithJob(job, 0, std::move(reply));
 }
 
-std::string AdmissionControl::FormatInputPrefix(const Admission& admission) const {
-  return GetInputPrefix(context_.GetCellName(), admission.ticket,
-                        admission.header.identity().tenant(), admission.header.job_id());
-}
-
-AdmissionControl::Admissions::iterator AdmissionControl::EraseAdmission(
-    Admissions::iterator admission) {
+AdmissionControl::Admission AdmissionControl::TakeAdmission(Admissions::iterator admission) {
   --admission_counts_[admission->first.first];
-  return admissions_.erase(admission);
+  return std::move(admissions_.extract(admission).mapped());
 }
 
 void AdmissionControl::ExpireAdmissions() {
   const auto now = EventLoop::Clock::now();
-  for (auto entry = admissions_.begin(); entry != admissions_.end();) {
-    if (entry->second.expiry > now) {
-      ++entry;
-      continue;
-    }
-    tickets_.ReleaseTicket(entry->second.ticket);
-    entry = EraseAdmission(entry);
+  for (auto next = admissions_.begin(); next != admissions_.end();) {
+    const auto entry = next++;
+    if (entry->second.expiry <= now) tickets_.ReleaseTicket(TakeAdmission(entry).ticket);
   }
 }
 

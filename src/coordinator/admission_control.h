@@ -1,11 +1,11 @@
 // Decides which jobs may store their inputs, and accepts them afterwards.
 #pragma once
 
-#include <map>
 #include <string>
-#include <unordered_map>
-#include <unordered_set>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "coordinator/definition_cache.h"
 #include "coordinator/job_manager.h"
 
 namespace keylease::coordinator {
@@ -15,48 +15,50 @@ class AdmissionControl {
   AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs);
 
   // Replies with an admission, or with the job if its identifier is known.
-  void AdmitJob(const v1::TenantRecord& tenant, const v1::JobHeader& header, Reply reply);
+  void AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, Reply reply);
 
-  // Replies as JobManager::ReplyWithJob does.
-  void AcceptJob(const v1::TenantRecord& tenant, const v1::TenantRequest::AcceptJob& request,
+  // Replies as JobManager::ReplyWithJob does. Moves the inputs out of `request`.
+  void AcceptJob(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request,
                  Reply reply);
 
  private:
+  struct Request {
+    const v1::TenantRecord& tenant;
+    v1::JobHeader header;
+    Reply reply;
+    absl::StatusOr<JobDefinitionPointer> definition = nullptr;
+  };
   // Exists only for an identifier that no job has.
   struct Admission {
     v1::JobHeader header;
-    JobDefinition definition;
+    JobDefinitionPointer definition;
     std::string ticket;
+    std::string input_prefix;
     EventLoop::Clock::time_point expiry;
     // No renewal moves `expiry` beyond this.
     EventLoop::Clock::time_point last_expiry;
   };
-  using Admissions = std::map<JobKey, Admission>;
+  using Admissions = absl::node_hash_map<JobKey, Admission>;
 
-  absl::StatusOr<const Admission*> GrantAdmission(const v1::TenantRecord& tenant,
-                                                  const v1::JobHeader& header,
-                                                  const absl::StatusOr<JobDefinition>& definition);
-  absl::Status CheckKeyCoverage(const JobDefinition& definition);
+  void AnswerRequest(Request& request, const absl::StatusOr<JobPointer>& job);
+  absl::StatusOr<const Admission*> GrantAdmission(Request& request);
   absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header,
                              const v1::Plan& plan);
   absl::StatusOr<JobPointer> StartAdmittedJob(const v1::TenantRecord& tenant,
-                                              const v1::TenantRequest::AcceptJob& request);
+                                              v1::TenantRequest::AcceptJob& request);
   void ReplyWithKnownJob(const JobPointer& job, const v1::JobHeader& header, Reply reply);
-  std::string FormatInputPrefix(const Admission& admission) const;
-  Admissions::iterator EraseAdmission(Admissions::iterator admission);
+  Admission TakeAdmission(Admissions::iterator admission);
   void ExpireAdmissions();
 
   TermContext& context_;
-  ObjectCaches& caches_;
   JobTable& table_;
   TicketBook& tickets_;
   placement::Scheduler& scheduler_;
   JobManager& jobs_;
+  DefinitionCache definitions_;
   Admissions admissions_;
   // By tenant.
-  std::unordered_map<std::string, size_t> admission_counts_;
-  // The digest of a plan, followed by that of a manifest which is known to cover it.
-  std::unordered_set<std::string> covered_digests_;
+  absl::flat_hash_map<std::string, size_t> admission_counts_;
 };
 
 }  // namespace keylease::coordinator

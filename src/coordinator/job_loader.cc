@@ -22,12 +22,12 @@ ObjectCaches::ObjectCaches()
 
 void LoadJobDefinition(TermContext& context, ObjectCaches& caches, const v1::ObjectReference& plan,
                        const v1::ObjectReference& manifest,
-                       std::function<void(absl::StatusOr<JobDefinition>)> done) {
+                       std::function<void(absl::StatusOr<JobDefinitionPointer>)> done) {
   const auto definition = std::make_shared<JobDefinition>();
   StatusJoin join(
       context.BindToLoop([definition, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
-        done(std::move(*definition));
+        done(definition);
       }));
   caches.plans.Load(context.GetStores(), plan, definition->plan, join);
   caches.manifests.Load(context.GetStores(), manifest, definition->manifest, join);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "coordinator/term_context.h"
@@ -23,10 +24,11 @@ struct JobDefinition {
   store::StoredMessage<v1::Plan> plan;
   store::StoredMessage<v1::Manifest> manifest;
 };
+using JobDefinitionPointer = std::shared_ptr<const JobDefinition>;
 
 // Calls `done` on the loop. Of each reference, only the group, name and digest are used.
 void LoadJobDefinition(TermContext& context, ObjectCaches& caches, const v1::ObjectReference& plan,
                        const v1::ObjectReference& manifest,
-                       std::function<void(absl::StatusOr<JobDefinition>)> done);
+                       std::function<void(absl::StatusOr<JobDefinitionPointer>)> done);
 
 }  // namespace keylease::coordinator

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "common/identifiers.h"
 #include "common/logging.h"
@@ -54,7 +55,10 @@ JobManager::JobManager(const Dependencies& dependencies)
 }
 
 void JobManager::Recover() {
-  for (const auto& [key, job] : table_.GetRecentJobs()) {
+  // Identifiers start with the creation time, so the oldest job resumes first.
+  std::multimap<std::string_view, JobPointer> jobs;
+  for (const auto& [key, job] : table_.GetRecentJobs()) jobs.emplace(job->header().job_id(), job);
+  for (const auto& [job_id, job] : jobs) {
     if (HasOutcome(*job)) {
       collector_.ScheduleArchival(job);
       continue;
@@ -78,8 +82,8 @@ void JobManager::OpenRecord(const JobPointer& job) {
 void JobManager::ResumeJob(const JobPointer& job) {
   if (HasOutcome(*job)) return;
   LoadJobDefinition(context_, caches_, job->plan(), job->manifest(),
-                    [this, job](const absl::StatusOr<JobDefinition>& definition) {
-                      if (definition.ok()) return ScheduleJob(job, *definition);
+                    [this, job](const absl::StatusOr<JobDefinitionPointer>& definition) {
+                      if (definition.ok()) return ScheduleJob(job, **definition);
                       if (!IsRetryable(definition.status())) {
                         return FailJob(GetJobKey(*job), definition.status());
                       }
@@ -88,14 +92,14 @@ void JobManager::ResumeJob(const JobPointer& job) {
                     });
 }
 
-void JobManager::StartJob(const JobPointer& job, const JobDefinition& definition) {
+void JobManager::StartJob(const JobPointer& job, JobDefinitionPointer definition) {
   static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
   OpenRecord(job);
-  table_.Save(job, [this, job, definition] {
+  table_.Save(job, [this, job, definition = std::move(definition)] {
     accepted_count.Increment();
     LogEvent(LogLevel::kDebug, "job_accepted",
              {{"tenant", job->header().identity().tenant()}, {"job_id", job->header().job_id()}});
-    ScheduleJob(job, definition);
+    ScheduleJob(job, *definition);
   });
 }
 
@@ -105,7 +109,7 @@ void JobManager::ScheduleJob(const JobPointer& job, const JobDefinition& definit
 }
 
 void JobManager::CompleteJob(placement::JobCompletion completion) {
-  auto entry = open_jobs_.extract({completion.tenant, completion.job_id});
+  auto entry = open_jobs_.extract(JobKey(completion.tenant, completion.job_id));
   if (entry.empty()) return;
   const JobPointer job = entry.mapped().record;
   const auto count = open_job_counts_.find(GetGenerationKey(*job));
@@ -151,7 +155,7 @@ void JobManager::CancelJob(const JobPointer& job) {
 }
 
 void JobManager::DeleteJob(const JobPointer& job) {
-  CancelJob(job);
+  if (!HasOutcome(*job)) CancelJob(job);
   const bool was_archived = !table_.GetRecentJobs().contains(GetJobKey(*job));
   registry_.AddResultBytes(job->header().identity().tenant(), -GetStoredBytes(*job));
   job->set_deleted(true);
@@ -166,17 +170,16 @@ void JobManager::DeleteJob(const JobPointer& job) {
 void JobManager::FailGeneration(const std::string& tenant, uint64_t generation,
                                 const absl::Status& error) {
   std::vector<JobKey> keys;
-  for (auto entry = open_jobs_.lower_bound({tenant, ""});
-       entry != open_jobs_.end() && entry->first.first == tenant; ++entry) {
-    if (entry->second.record->header().identity().generation() == generation) {
-      keys.push_back(entry->first);
+  for (const auto& [key, job] : open_jobs_) {
+    if (key.first == tenant && job.record->header().identity().generation() == generation) {
+      keys.push_back(key);
     }
   }
   for (const JobKey& key : keys) FailJob(key, error);
 }
 
 size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation) const {
-  const auto count = open_job_counts_.find({tenant, generation});
+  const auto count = open_job_counts_.find(std::pair(tenant, generation));
   return count == open_job_counts_.end() ? 0 : count->second;
 }
 
@@ -192,7 +195,8 @@ v1::TenantResponse JobManager::DescribeJob(const v1::JobRecord& job) const {
   v1::TenantResponse response;
   v1::JobRecord& description = *response.mutable_job() = job;
   description.clear_inputs();
-  const auto [tenant, job_id] = GetJobKey(job);
+  const std::string& tenant = job.header().identity().tenant();
+  const std::string& job_id = job.header().job_id();
   if (!HasOutcome(job) && scheduler_.IsJobRunning(tenant, job_id)) {
     description.set_state(v1::JOB_STATE_RUNNING);
     for (v1::TaskTrace& trace : scheduler_.GetJobTraces(tenant, job_id)) {

@@ -2,9 +2,7 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "coordinator/collector.h"
@@ -36,7 +34,7 @@ class JobManager {
   void Recover();
 
   // Commits the acceptance of `job`, which holds a ticket, and then schedules it.
-  void StartJob(const JobPointer& job, const JobDefinition& definition);
+  void StartJob(const JobPointer& job, JobDefinitionPointer definition);
 
   // Commits the outcome, unless the job already has one.
   void CompleteJob(placement::JobCompletion completion);
@@ -82,9 +80,9 @@ class JobManager {
   Collector& collector_;
   placement::Scheduler& scheduler_;
   OutcomeReporter reporter_;
-  std::map<JobKey, OpenJob> open_jobs_;
+  JobMap<OpenJob> open_jobs_;
   // By tenant and generation.
-  std::map<std::pair<std::string, uint64_t>, size_t> open_job_counts_;
+  absl::flat_hash_map<std::pair<std::string, uint64_t>, size_t> open_job_counts_;
 };
 
 }  // namespace keylease::coordinator

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
 #include "common/format_version.h"
 #include "common/object_names.h"
 #include "common/status_join.h"
@@ -17,12 +20,12 @@ constexpr size_t kListPageSize = 500;
 using JobPage = std::map<std::string, v1::JobRecord>;
 
 std::string FormatRecordKey(const JobKey& key) {
-  return kJobKeyPrefix + key.first + "/" + key.second;
+  return absl::StrCat(kJobKeyPrefix, key.first, "/", key.second);
 }
 
 absl::Status MakeNotFoundError(const JobKey& key) {
   return MakeError(ErrorCode::kNotFound,
-                   fmt::format("tenant {} has no job {}", key.first, key.second));
+                   absl::StrCat("tenant ", key.first, " has no job ", key.second));
 }
 
 absl::StatusOr<JobPointer> ParseArchivedJob(const JobKey& key,
@@ -126,10 +129,11 @@ void JobTable::ReadArchive(const v1::TenantRecord& tenant, const JobKey& key) {
 }
 
 void JobTable::Save(const JobPointer& job, EventLoop::Task on_durable) {
-  const JobKey key = GetJobKey(*job);
-  recent_jobs_[key] = job;
-  context_.Commit({metadata::Mutation::Put(FormatRecordKey(key), job->SerializeAsString())},
-                  std::move(on_durable));
+  JobKey key = GetJobKey(*job);
+  std::vector<metadata::Mutation> mutations;
+  mutations.push_back(metadata::Mutation::Put(FormatRecordKey(key), job->SerializeAsString()));
+  recent_jobs_.insert_or_assign(std::move(key), job);
+  context_.Commit(std::move(mutations), std::move(on_durable));
 }
 
 void JobTable::RemoveArchived(const JobKey& key) {
@@ -148,13 +152,18 @@ void JobTable::RemoveArchived(const JobKey& key) {
 void JobTable::List(const v1::TenantRecord& tenant, const std::string& start_after_job_id,
                     Reply reply) {
   // Memory is read first: a job that leaves it afterwards is already in the archive.
-  JobPage page;
-  for (auto entry = recent_jobs_.upper_bound({tenant.name(), start_after_job_id});
-       entry != recent_jobs_.end() && entry->first.first == tenant.name() &&
-       page.size() < kListPageSize;
-       ++entry) {
-    page[entry->first.second] = SummarizeJob(*entry->second);
+  std::vector<std::pair<std::string_view, const v1::JobRecord*>> jobs;
+  for (const auto& [key, job] : recent_jobs_) {
+    if (key.first == tenant.name() && key.second > start_after_job_id) {
+      jobs.emplace_back(key.second, job.get());
+    }
   }
+  if (jobs.size() > kListPageSize) {
+    std::nth_element(jobs.begin(), jobs.begin() + kListPageSize, jobs.end());
+    jobs.resize(kListPageSize);
+  }
+  JobPage page;
+  for (const auto& [job_id, job] : jobs) page.emplace(job_id, SummarizeJob(*job));
   ListArchived(
       tenant, start_after_job_id,
       [this, page = std::move(page),

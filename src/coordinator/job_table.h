@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "coordinator/term_context.h"
 #include "keylease/v1/job.pb.h"
 #include "keylease/v1/tenant.pb.h"
@@ -18,6 +19,8 @@ namespace keylease::coordinator {
 // Tenant and job identifier.
 using JobKey = std::pair<std::string, std::string>;
 using JobPointer = std::shared_ptr<v1::JobRecord>;
+template <typename Value>
+using JobMap = absl::flat_hash_map<JobKey, Value>;
 
 JobKey GetJobKey(const v1::JobRecord& job);
 absl::Status MakeDeletedError(const JobKey& key);
@@ -32,7 +35,7 @@ class JobTable {
 
   absl::Status Recover(const metadata::Snapshot& snapshot);
 
-  const std::map<JobKey, JobPointer>& GetRecentJobs() const { return recent_jobs_; }
+  const JobMap<JobPointer>& GetRecentJobs() const { return recent_jobs_; }
 
   // Calls `done` on the loop with the job, DELETED, NOT_FOUND or a store's error. The answer is
   // exact at the time of that call, so `done` may accept a job that was not found.
@@ -62,7 +65,7 @@ class JobTable {
   void ReadArchive(const v1::TenantRecord& tenant, const JobKey& key);
 
   TermContext& context_;
-  std::map<JobKey, JobPointer> recent_jobs_;
+  JobMap<JobPointer> recent_jobs_;
   // By tenant. A greater identifier is not archived, so a new job needs no store read.
   std::unordered_map<std::string, std::string> greatest_archived_ids_;
   std::map<JobKey, Lookup> lookups_;

@@ -126,7 +126,7 @@ void Term::GreetGateway(const GatewayStreams::PeerPointer& peer) {
 
 void Term::HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
                                 v1::GatewayToCoordinator& message) {
-  for (const v1::TenantRequest& request : message.requests()) {
+  for (v1::TenantRequest& request : *message.mutable_requests()) {
     HandleRequest(request, [this, peer, id = request.id()](v1::TenantResponse response) {
       response.set_id(id);
       *gateways_.GetOutbox(peer).add_responses() = std::move(response);
@@ -134,7 +134,7 @@ void Term::HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
   }
 }
 
-void Term::HandleRequest(const v1::TenantRequest& request, Reply reply) {
+void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
   const absl::StatusOr<v1::TenantRecord*> authorized = registry_.AuthorizeTenant(request);
   if (!authorized.ok()) return context_.FailWhenDurable(std::move(reply), authorized.status());
   v1::TenantRecord& tenant = **authorized;
@@ -150,9 +150,10 @@ void Term::HandleRequest(const v1::TenantRequest& request, Reply reply) {
     case v1::TenantRequest::kCommitManifest:
       return generations_.CommitManifest(tenant, request.commit_manifest(), std::move(reply));
     case v1::TenantRequest::kAdmitJob:
-      return admissions_.AdmitJob(tenant, request.admit_job(), std::move(reply));
+      return admissions_.AdmitJob(tenant, std::move(*request.mutable_admit_job()),
+                                  std::move(reply));
     case v1::TenantRequest::kAcceptJob:
-      return admissions_.AcceptJob(tenant, request.accept_job(), std::move(reply));
+      return admissions_.AcceptJob(tenant, *request.mutable_accept_job(), std::move(reply));
     case v1::TenantRequest::kReadJob:
       return VisitJob(
           tenant, request.read_job().job_id(), std::move(reply),
@@ -192,9 +193,9 @@ void Term::VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, R
                     std::function<void(const JobPointer&, Reply)> handle) {
   table_.Find(tenant, job_id,
               [this, reply = std::move(reply),
-               handle = std::move(handle)](const absl::StatusOr<JobPointer>& job) {
-                if (!job.ok()) return context_.FailWhenDurable(reply, job.status());
-                handle(*job, reply);
+               handle = std::move(handle)](const absl::StatusOr<JobPointer>& job) mutable {
+                if (!job.ok()) return context_.FailWhenDurable(std::move(reply), job.status());
+                handle(*job, std::move(reply));
               });
 }
 

@@ -53,7 +53,7 @@ class Term {
   void GreetGateway(const GatewayStreams::PeerPointer& peer);
   void HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
                             v1::GatewayToCoordinator& message);
-  void HandleRequest(const v1::TenantRequest& request, Reply reply);
+  void HandleRequest(v1::TenantRequest& request, Reply reply);
   void ReplyWithTenant(const absl::Status& status, const v1::TenantRecord& tenant, Reply reply);
   // Calls `handle` with the job, or replies with the reason why there is none.
   void VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, Reply reply,

@@ -18,6 +18,8 @@ constexpr std::chrono::minutes kAdmissionLifetime{5};
 constexpr std::chrono::hours kMaxAdmissionLifetime{24};
 constexpr std::chrono::seconds kExpiryCheckInterval{5};
 constexpr std::chrono::seconds kRetryHint{1};
+// An early start costs two more messages, so a busy event loop grants few.
+constexpr std::chrono::milliseconds kMinEarlyStartInterval{5};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
 // Bounds etcd while archival cannot keep up, as when a store group is down.
 constexpr size_t kMaxRecentJobCount = 250'000;
@@ -97,6 +99,7 @@ void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobP
   v1::TenantResponse response;
   response.mutable_admission()->set_input_prefix((*admission)->input_prefix);
   *response.mutable_admission()->mutable_plan() = (*admission)->definition->plan.reference;
+  response.mutable_admission()->set_invites_early_start(InviteEarlyStart());
   request.reply(std::move(response));
 }
 
@@ -157,6 +160,32 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
   return scheduler_.CheckAdmission(tenant.name(), plan, header.record_count());
 }
 
+bool AdmissionControl::InviteEarlyStart() {
+  const auto now = EventLoop::Clock::now();
+  if (now < next_early_start_time_ || !scheduler_.CanStartJobEarly()) return false;
+  next_early_start_time_ = now + kMinEarlyStartInterval;
+  return true;
+}
+
+AdmissionControl::Admissions::iterator AdmissionControl::FindAdmission(
+    const v1::TenantRecord& tenant, const v1::TenantRequest::AcceptJob& request) {
+  const auto entry = admissions_.find(JobKey(tenant.name(), request.header().job_id()));
+  if (entry == admissions_.end()) return entry;
+  for (const v1::ObjectReference& input : request.inputs()) {
+    if (!input.name().starts_with(entry->second.input_prefix)) return admissions_.end();
+  }
+  return entry;
+}
+
+void AdmissionControl::StartJobEarly(const v1::TenantRecord& tenant,
+                                     v1::TenantRequest::AcceptJob& request) {
+  const auto entry = FindAdmission(tenant, request);
+  if (entry == admissions_.end() || !CheckGeneration(tenant, entry->second.header).ok()) return;
+  const JobDefinition& definition = *entry->second.definition;
+  scheduler_.StartJobEarly({MakeJobRecord(entry->second.header, definition, request),
+                            definition.plan.message, definition.manifest.message});
+}
+
 void AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
                                  v1::TenantRequest::AcceptJob& request, Reply reply) {
   const absl::StatusOr<JobPointer> job = StartAdmittedJob(tenant, request);
@@ -166,15 +195,11 @@ void AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
 
 absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
     const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request) {
-  // Another submission may have used the admission. Either way, a retry finds out.
-  const auto make_expired_error = [&] {
+  const auto entry = FindAdmission(tenant, request);
+  if (entry == admissions_.end()) {
+    // Another submission may have used the admission. Either way, a retry finds out.
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("the admission of job {} has ended", request.header().job_id()));
-  };
-  const auto entry = admissions_.find(JobKey(tenant.name(), request.header().job_id()));
-  if (entry == admissions_.end()) return make_expired_error();
-  for (const v1::ObjectReference& input : request.inputs()) {
-    if (!input.name().starts_with(entry->second.input_prefix)) return make_expired_error();
   }
   Admission admission = TakeAdmission(entry);
   if (absl::Status status = CheckGeneration(tenant, admission.header); !status.ok()) {

@@ -17,6 +17,9 @@ class AdmissionControl {
   // Replies with an admission, or with the job if its identifier is known.
   void AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, Reply reply);
 
+  // Lets an admitted job compute while its inputs are being stored. Moves them out of `request`.
+  void StartJobEarly(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request);
+
   // Replies as JobManager::ReplyWithJob does. Moves the inputs out of `request`.
   void AcceptJob(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request,
                  Reply reply);
@@ -44,6 +47,10 @@ class AdmissionControl {
   absl::StatusOr<const Admission*> GrantAdmission(Request& request);
   absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header,
                              const v1::Plan& plan);
+  bool InviteEarlyStart();
+  // Returns the admission under which the inputs were stored, or the end.
+  Admissions::iterator FindAdmission(const v1::TenantRecord& tenant,
+                                     const v1::TenantRequest::AcceptJob& request);
   absl::StatusOr<JobPointer> StartAdmittedJob(const v1::TenantRecord& tenant,
                                               v1::TenantRequest::AcceptJob& request);
   void ReplyWithKnownJob(const JobPointer& job, const v1::JobHeader& header, Reply reply);
@@ -59,6 +66,7 @@ class AdmissionControl {
   Admissions admissions_;
   // By tenant.
   absl::flat_hash_map<std::string, size_t> admission_counts_;
+  EventLoop::Clock::time_point next_early_start_time_;
 };
 
 }  // namespace keylease::coordinator

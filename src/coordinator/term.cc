@@ -152,6 +152,9 @@ void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
     case v1::TenantRequest::kAdmitJob:
       return admissions_.AdmitJob(tenant, std::move(*request.mutable_admit_job()),
                                   std::move(reply));
+    case v1::TenantRequest::kStartJobEarly:
+      admissions_.StartJobEarly(tenant, *request.mutable_start_job_early());
+      return reply({});
     case v1::TenantRequest::kAcceptJob:
       return admissions_.AcceptJob(tenant, *request.mutable_accept_job(), std::move(reply));
     case v1::TenantRequest::kReadJob:

@@ -18,6 +18,7 @@ constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
 struct Admission {
   std::string input_prefix;
   std::shared_ptr<const LoadedPlan> loaded;
+  bool invites_early_start;
 };
 
 // Each finishes the call itself, unless it returns an error.
@@ -54,10 +55,11 @@ void RequestAdmission(const Call& call, const v1::JobHeader& header, AdmissionHa
         if (reply->has_job()) return on_known(reply->job());
         call.backend.LoadPlan(
             reply->admission().plan(),
-            call.backend.BindToPool([call, on_admitted, prefix = reply->admission().input_prefix()](
+            call.backend.BindToPool([call, on_admitted, prefix = reply->admission().input_prefix(),
+                                     is_invited = reply->admission().invites_early_start()](
                                         const store::MessageCache<LoadedPlan>::Result& plan) {
               const absl::Status status =
-                  plan.ok() ? on_admitted({prefix, plan->message}) : plan.status();
+                  plan.ok() ? on_admitted({prefix, plan->message, is_invited}) : plan.status();
               if (!status.ok()) call.finish(status);
             }));
       });
@@ -74,16 +76,16 @@ std::string TakePayload(const Request& request) {
   return std::move(*const_cast<Request&>(request).mutable_payload());
 }
 
-// `on_stored` finishes the call.
-absl::Status StorePart(const Call& call, const Admission& admission, const v1::JobHeader& header,
-                       std::string payload,
-                       std::function<void(const v1::ObjectReference&)> on_stored) {
+// Returns the reference once the write has been sent. `on_stored` finishes the call.
+absl::StatusOr<v1::ObjectReference> StorePart(
+    const Call& call, const Admission& admission, const v1::JobHeader& header, std::string payload,
+    std::function<void(const v1::ObjectReference&)> on_stored) {
   KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseJobPart(admission.loaded->plan, payload));
   KL_RETURN_IF_ERROR(compiler::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan,
                                                header, part));
   const std::string name = GetPartName(admission, part.part_index());
   store::StoreClient& stores = call.backend.GetStores();
-  stores.PutAsync(
+  return stores.PutAsync(
       stores.ChooseGroup(name), name, std::move(payload),
       [call, on_stored = std::move(on_stored)](const absl::StatusOr<v1::ObjectReference>& object) {
         if (object.ok()) return on_stored(*object);
@@ -92,7 +94,6 @@ absl::Status StorePart(const Call& call, const Admission& admission, const v1::J
         call.finish(has_ended ? MakeError(ErrorCode::kUnavailable, "the job's admission has ended")
                               : object.status());
       });
-  return absl::OkStatus();
 }
 
 std::string GetReceiptKey(const Call& call) {
@@ -126,6 +127,22 @@ void AcceptJob(const Call& call, const v1::SubmitJobRequest& request,
   FinishWithJob(call, std::move(acceptance), request.include_result(), response);
 }
 
+absl::Status SubmitPayload(const Call& call, const v1::SubmitJobRequest& request,
+                           v1::JobResponse& response, const Admission& admission) {
+  // The call may have ended, and `request` with it, by the time StorePart returns.
+  v1::TenantRequest start;
+  start.mutable_start_job_early()->mutable_header()->set_job_id(request.header().job_id());
+  KL_ASSIGN_OR_RETURN(*start.mutable_start_job_early()->add_inputs(),
+                      StorePart(call, admission, request.header(), TakePayload(request),
+                                [call, &request, &response](const v1::ObjectReference& input) {
+                                  AcceptJob(call, request, {input}, response);
+                                }));
+  if (admission.invites_early_start) {
+    call.backend.GetCells().CallAsync(call.caller, std::move(start), [](const auto& /*reply*/) {});
+  }
+  return absl::OkStatus();
+}
+
 absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& request,
                                v1::JobResponse& response, const Admission& admission) {
   const size_t expected_count =
@@ -137,12 +154,7 @@ absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& req
                                  "part, or the receipts of all parts",
                                  request.header().record_count(), expected_count));
   }
-  if (!request.payload().empty()) {
-    return StorePart(call, admission, request.header(), TakePayload(request),
-                     [call, &request, &response](const v1::ObjectReference& input) {
-                       AcceptJob(call, request, {input}, response);
-                     });
-  }
+  if (!request.payload().empty()) return SubmitPayload(call, request, response, admission);
   KL_RETURN_IF_ERROR(ValidateReceipts(admission, request, GetReceiptKey(call)));
   AcceptJob(call, request, {request.receipts().begin(), request.receipts().end()}, response);
   return absl::OkStatus();
@@ -164,7 +176,8 @@ absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& req
                          [call, &response](const v1::ObjectReference& input) {
                            *response.mutable_receipt() = SignReceipt(GetReceiptKey(call), input);
                            call.finish(absl::OkStatus());
-                         });
+                         })
+            .status();
       },
       [call, &response](const v1::JobRecord& job) {
         *response.mutable_job() = job;

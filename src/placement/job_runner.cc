@@ -76,6 +76,16 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
   for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) QueueReadyGroups(job, index);
 }
 
+void JobRunner::AcceptJob(Job& job) {
+  job.is_accepted = true;
+  for (const Part& part : job.parts) {
+    for (const uint64_t task_id : part.task_ids) {
+      const Attempt& attempt = attempts_.at(task_id);
+      if (attempt.writes_result) pool_.GetCommand(*attempt.worker).add_accepted_task_ids(task_id);
+    }
+  }
+}
+
 JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
     StopPart(job, index, /*keeps_result_writer=*/false);
@@ -97,7 +107,9 @@ JobCompletion JobRunner::CloseJob(Job& job) {
 
 void JobRunner::CompleteJob(Job& job, absl::Status status) {
   job.completion.status = std::move(status);
-  completions_.push_back(CloseJob(job));
+  const bool is_accepted = job.is_accepted;
+  JobCompletion completion = CloseJob(job);
+  if (is_accepted) completions_.push_back(std::move(completion));
 }
 
 void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {

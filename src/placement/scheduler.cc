@@ -12,6 +12,7 @@
 #include "common/identifiers.h"
 #include "common/status.h"
 #include "compiler/plan.h"
+#include "placement/early_jobs.h"
 #include "placement/job_runner.h"
 #include "placement/plan_registry.h"
 #include "placement/policies/policy.h"
@@ -126,16 +127,22 @@ class CellScheduler final : public Scheduler {
   }
 
   void AddJob(JobSubmission submission) override {
-    if (const Job* job = runner_.OpenJob(submission.record)) {
-      new_jobs_.emplace(job->number, std::move(submission));
-    }
+    early_jobs_.HandleAcceptance(*submission.record);
+    OpenJob(std::move(submission));
+  }
+
+  bool CanStartJobEarly() const override {
+    return tuning_.early_start && ledger_.CountOpenJobs() < pool_.GetThreadCount();
+  }
+
+  void StartJobEarly(JobSubmission submission) override {
+    if (Job* job = OpenJob(std::move(submission))) early_jobs_.AddJob(*job);
   }
 
   std::optional<JobCompletion> RemoveJob(const std::string& tenant,
                                          const std::string& job_id) override {
     Job* job = runner_.FindJob(tenant, job_id);
     if (job == nullptr) return std::nullopt;
-    new_jobs_.erase(job->number);
     return runner_.CloseJob(*job);
   }
 
@@ -156,6 +163,7 @@ class CellScheduler final : public Scheduler {
   }
 
   void DropGeneration(const std::string& tenant, uint64_t generation) override {
+    early_jobs_.DropTenantJobs(tenant);
     plans_.RemoveGenerations(tenant, generation);
   }
 
@@ -189,6 +197,13 @@ class CellScheduler final : public Scheduler {
   }
 
  private:
+  // Returns nullptr if the job is open already.
+  Job* OpenJob(JobSubmission submission) {
+    Job* job = runner_.OpenJob(submission.record);
+    if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
+    return job;
+  }
+
   absl::Status CheckLargestSliceFits(const v1::Plan& plan) const {
     if (pool_.GetWorkers().empty()) return absl::OkStatus();
     uint32_t limb_count = 0;
@@ -229,6 +244,7 @@ class CellScheduler final : public Scheduler {
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
+      early_jobs_.DropOverdueJobs(now);
       for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
         runner_.Hedge(task_id);
       }
@@ -244,6 +260,7 @@ class CellScheduler final : public Scheduler {
       StartGenerationPrefetch(*manifest, reference, now);
     }
     for (const auto& [job_number, submission] : std::exchange(new_jobs_, {})) {
+      if (runner_.FindJob(job_number) == nullptr) continue;
       Job& job = *runner_.FindJob(job_number);
       const absl::StatusOr<BoundPlan*> plan = plans_.BindPlan(
           {submission.plan, job.record->plan(), *submission.manifest, job.record->manifest()}, now);
@@ -346,10 +363,11 @@ class CellScheduler final : public Scheduler {
   PlanRegistry plans_;
   TenantLedger ledger_;
   JobRunner runner_;
+  EarlyJobs early_jobs_{runner_};
   StallDetector stall_detector_;
   const std::unique_ptr<Policy> policy_;
 
-  // Events that wait for the next Advance. The jobs are by number.
+  // Events that wait for the next Advance. The jobs are by number, and may have been closed.
   std::map<uint64_t, JobSubmission> new_jobs_;
   std::vector<std::pair<std::shared_ptr<const v1::Manifest>, v1::ObjectReference>> new_manifests_;
   // The plans of the jobs that this Advance started, whose later groups are to be prefetched.

@@ -107,8 +107,13 @@ class Scheduler {
   virtual absl::Status CheckAdmission(const std::string& tenant, const v1::Plan& plan,
                                       uint64_t record_count) const = 0;
 
-  // Never refuses. A job that is already open is ignored.
+  // Never refuses. A job that is already open is ignored, unless StartJobEarly opened it.
   virtual void AddJob(JobSubmission submission) = 0;
+  // Whether cores are idle, so that StartJobEarly would shorten a job's latency.
+  virtual bool CanStartJobEarly() const = 0;
+  // Computes a job that is not accepted yet. It stores no result and has no completion until AddJob
+  // names the same inputs. Otherwise it is dropped: soon, or by DropGeneration.
+  virtual void StartJobEarly(JobSubmission submission) = 0;
   // Cancels the job's tasks. No completion follows. Returns the traces so far and
   // `has_losing_attempts`, with an OK status and no results, or nullopt if the job is not open.
   virtual std::optional<JobCompletion> RemoveJob(const std::string& tenant,

@@ -92,6 +92,7 @@ void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_
   task.set_part_index(input_index);
   task.set_lease_mode(plan.working_sets[groups.front()]->lease_mode);
   task.set_rank(part.rank);
+  task.set_awaits_acceptance(!job.is_accepted);
   for (const uint32_t group_index : groups) {
     const StageGroup& group = plan.groups[group_index];
     task.mutable_stages()->Add(group.stages.begin(), group.stages.end());

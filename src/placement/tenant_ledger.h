@@ -46,6 +46,7 @@ class TenantLedger {
                   uint32_t thread_count);
 
   const absl::node_hash_map<std::string, Account>& GetAccounts() const { return accounts_; }
+  uint64_t CountOpenJobs() const { return open_job_count_; }
 
  private:
   const Tuning& tuning_;

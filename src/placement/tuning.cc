@@ -62,6 +62,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"batching", MakeSetter(tuning.batching)},
       {"fair_queueing", MakeSetter(tuning.fair_queueing)},
       {"short_tasks_first", MakeSetter(tuning.short_tasks_first)},
+      {"early_start", MakeSetter(tuning.early_start)},
       {"hedging", MakeSetter(tuning.hedging)},
       {"eviction",
        MakeChoiceSetter(tuning.eviction, {{"reuse-trim", v1::EVICTION_POLICY_REUSE_WITH_TRIMMING},

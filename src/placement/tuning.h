@@ -50,6 +50,8 @@ struct Tuning {
   bool short_tasks_first = true;
   // The tasks of a worker that stops making progress also run elsewhere.
   bool hedging = true;
+  // While cores are idle, a job computes at the same time as its input is stored.
+  bool early_start = true;
   // "reuse-trim", "reuse" or "lru".
   v1::EvictionPolicy eviction = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
   // "least-loaded", "peer" or "store".

@@ -33,6 +33,10 @@ struct TaskRunner::Task : Computation {
   // Whether the task is in the compute queue.
   bool is_computing = false;
   bool is_storing = false;
+  // Compute threads read this.
+  std::atomic<bool> is_accepted = false;
+  // A result that was computed before the job's acceptance.
+  std::string held_result;
 };
 
 TaskRunner::TaskRunner(const Environment& environment, Caches& caches,
@@ -45,6 +49,7 @@ TaskRunner::TaskRunner(const Environment& environment, Caches& caches,
 void TaskRunner::StartTask(v1::Task request) {
   const auto task = std::make_shared<Task>();
   task->request = std::move(request);
+  task->is_accepted = !task->request.awaits_acceptance();
   if (!tasks_.emplace(task->request.task_id(), task).second) return;
   caches_.catalog.Load(
       task->request.header().identity(), task->request.manifest(), task->request.plan(),
@@ -135,11 +140,19 @@ void TaskRunner::FetchInputs(const TaskPointer& task) {
   };
   if (task->request.has_input()) {
     ++task->pending_read_count;
-    environment_.stores.GetAsync(task->request.input(),
-                                 [task, post_status](absl::StatusOr<std::string> part) {
-                                   if (part.ok()) task->inputs.part = std::move(*part);
-                                   post_status(part.status());
-                                 });
+    auto on_read = [task, post_status](absl::StatusOr<std::string> part) {
+      if (part.ok()) task->inputs.part = std::move(*part);
+      // A write that had not finished says nothing about the job's data.
+      const bool is_transient = !part.ok() && task->request.awaits_acceptance();
+      post_status(is_transient
+                      ? MakeError(ErrorCode::kUnavailable, std::string(part.status().message()))
+                      : part.status());
+    };
+    if (task->request.awaits_acceptance()) {
+      environment_.stores.AwaitAsync(task->request.input(), std::move(on_read));
+    } else {
+      environment_.stores.GetAsync(task->request.input(), std::move(on_read));
+    }
   }
   if (!task->request.intermediates().empty() || task->schedule.steps.back().is_per_batch) {
     ++task->pending_read_count;
@@ -185,8 +198,29 @@ void TaskRunner::MaybeCompute(const TaskPointer& task) {
 
 void TaskRunner::HandlePause(const TaskPointer& task) {
   std::string result = std::exchange(task->outputs.result, {});
-  environment_.strand.Post([this, task] { FinishCompute(task); });
-  if (!result.empty()) StoreResult(task, std::move(result));
+  if (result.empty() || task->is_accepted) {
+    environment_.strand.Post([this, task] { FinishCompute(task); });
+    if (!result.empty()) StoreResult(task, std::move(result));
+    return;
+  }
+  environment_.strand.Post([this, task, result = std::move(result)]() mutable {
+    FinishCompute(task);
+    task->held_result = std::move(result);
+    MaybeStoreHeldResult(task);
+  });
+}
+
+void TaskRunner::AcceptTask(uint64_t task_id) {
+  const auto found = tasks_.find(task_id);
+  if (found == tasks_.end()) return;
+  found->second->is_accepted = true;
+  MaybeStoreHeldResult(found->second);
+}
+
+// StoreResult discards the result of a task that has ended, and then releases its memory.
+void TaskRunner::MaybeStoreHeldResult(const TaskPointer& task) {
+  if (task->held_result.empty() || !(task->is_accepted || task->is_ended)) return;
+  StoreResult(task, std::exchange(task->held_result, {}));
 }
 
 void TaskRunner::StoreResult(const TaskPointer& task, std::string result) {
@@ -244,6 +278,7 @@ void TaskRunner::EndTask(const TaskPointer& task) {
     waiting_.erase(task->GetQueueKey());
     streaming_.erase(task->GetQueueKey());
     tasks_.erase(task->request.task_id());
+    MaybeStoreHeldResult(task);
   }
   ReleaseMemory(*task);
 }

@@ -38,6 +38,8 @@ class TaskRunner {
   TaskRunner(const Environment& environment, Caches& caches, const std::string& own_address);
 
   void StartTask(v1::Task request);
+  // Lets a task with `awaits_acceptance` store its result.
+  void AcceptTask(uint64_t task_id);
   // Cancelled tasks report nothing, and their kept values are dropped.
   void CancelTask(uint64_t task_id);
   void CancelAllTasks();
@@ -62,9 +64,11 @@ class TaskRunner {
   void FetchInputs(const TaskPointer& task);
   void FinishInput(const TaskPointer& task, const absl::Status& status);
   void MaybeCompute(const TaskPointer& task);
-  // These two run on a compute thread.
+  // Runs on a compute thread.
   void HandlePause(const TaskPointer& task);
+  // Runs on any thread.
   void StoreResult(const TaskPointer& task, std::string result);
+  void MaybeStoreHeldResult(const TaskPointer& task);
   void FinishCompute(const TaskPointer& task);
   void FinishTask(const TaskPointer& task, const absl::Status& status);
   void EndTask(const TaskPointer& task);

@@ -160,6 +160,7 @@ class WorkerNode final : public Node {
     }
     for (const uint64_t id : command.cancelled_task_ids()) tasks_.CancelTask(id);
     for (const uint64_t id : command.released_task_ids()) caches_.values.Drop(id);
+    for (const uint64_t id : command.accepted_task_ids()) tasks_.AcceptTask(id);
   }
 
   void ApplyFloors(const v1::CoordinatorToWorker& message) {

@@ -25,8 +25,9 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
   scheduler_->AttachWorker(hello);
 }
 
-void SchedulerFixture::AddJob(const SimulatedTenant& tenant, const std::string& job_id,
-                              uint32_t part_count) {
+JobSubmission SchedulerFixture::MakeSubmission(const SimulatedTenant& tenant,
+                                               const std::string& job_id, uint32_t part_count,
+                                               const std::string& input_digest) {
   const auto manifest = std::make_shared<v1::Manifest>(MakeSimulatedManifest(tenant, 1));
   const auto record = std::make_shared<v1::JobRecord>();
   record->mutable_header()->set_job_id(job_id);
@@ -35,7 +36,13 @@ void SchedulerFixture::AddJob(const SimulatedTenant& tenant, const std::string& 
   record->mutable_plan()->set_digest("plan");
   record->mutable_manifest()->set_digest("manifest");
   for (uint32_t index = 0; index < part_count; ++index) record->add_inputs()->set_group(index);
-  scheduler_->AddJob({record, tenant.plans.front(), manifest});
+  record->mutable_inputs(0)->set_digest(input_digest);
+  return {record, tenant.plans.front(), manifest};
+}
+
+void SchedulerFixture::AddJob(const SimulatedTenant& tenant, const std::string& job_id,
+                              uint32_t part_count) {
+  scheduler_->AddJob(MakeSubmission(tenant, job_id, part_count));
 }
 
 std::vector<SentTask> SchedulerFixture::AdvanceBy(double period_s) {

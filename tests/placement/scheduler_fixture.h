@@ -27,6 +27,9 @@ class SchedulerFixture : public ::testing::Test {
   // The worker holds the keys of `tenant` with indexes in [first_key, end_key).
   void AttachWorker(const std::string& name, double budget_key_count = 100,
                     const SimulatedTenant& tenant = {}, int first_key = 0, int end_key = 0);
+  static JobSubmission MakeSubmission(const SimulatedTenant& tenant, const std::string& job_id,
+                                      uint32_t part_count = 1,
+                                      const std::string& input_digest = "");
   void AddJob(const SimulatedTenant& tenant, const std::string& job_id, uint32_t part_count = 1);
 
   // Advances through every wake-up time of the period, and returns the tasks sent in it.

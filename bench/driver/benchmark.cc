@@ -180,6 +180,7 @@ class ScenarioRunner {
                    .p99_limit_s = scenario.p99_limit_s(),
                    .first_tenant_index = scenario.noisy_tenant_factor() > 1 ? 1U : 0U},
         .stop_early = run.stop_early,
+        .drain_timeout_s = options_.drain_timeout_s,
         .shard = options_.shard,
         .start_unix_s = options_.start_unix_s,
         .progress_label = fmt::format("Running {:.0f} jobs a minute", rate),

@@ -141,7 +141,7 @@ void JobTracker::SendJob(JobHandle job) {
   const client::MemoryBatch batch = job->batch->batch.CopyWithNewJobId();
   job->job_id = batch.GetHeader().job_id();
   submitters_[job->event.tenant_index]->GetJobService().SubmitAndWaitAsync(
-      batch, {.on_finished = std::bind_front(&JobTracker::ScheduleVerification, this, job)});
+      batch, std::bind_front(&JobTracker::ScheduleVerification, this, job));
 }
 
 void JobTracker::ScheduleVerification(JobHandle job, absl::StatusOr<client::JobResult> result) {

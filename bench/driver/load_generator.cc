@@ -92,6 +92,7 @@ class LoadRun {
       if (closed_count > previous_count || tracker_.CountOpenJobs() == 0) last_activity_s = now_s;
       record.stopped_early =
           now_s > last_activity_s + stall_timeout_s ||
+          now_s > target.end_s + options_.drain_timeout_s ||
           (options_.stop_early && tracker_.CountLateJobs() > measured_count / 100);
       if (record.stopped_early) break;
     }

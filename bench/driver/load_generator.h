@@ -13,6 +13,8 @@ struct LoadOptions {
   LatencyTarget target;
   // Ends the run once more than 1% of its measured jobs are late.
   bool stop_early = false;
+  // Ends the run this long after its last arrival.
+  double drain_timeout_s = kInfinity;
   // Only this part of the events runs.
   Shard shard;
   // When the schedule starts, in seconds since the Unix epoch. Zero for at once.

@@ -105,10 +105,9 @@ JobResult Wait(Client& client, const std::string& job_id, std::optional<millisec
 PendingJob StartJob(Client& client, const MemoryBatch& batch) {
   auto promise = std::make_shared<std::promise<absl::StatusOr<JobResult>>>();
   PendingJob job{promise->get_future()};
-  client.GetJobService().SubmitAndWaitAsync(
-      batch, {.on_finished = [promise](absl::StatusOr<JobResult> result) {
-        promise->set_value(std::move(result));
-      }});
+  client.GetJobService().SubmitAndWaitAsync(batch, [promise](absl::StatusOr<JobResult> result) {
+    promise->set_value(std::move(result));
+  });
   return job;
 }
 

@@ -104,14 +104,12 @@ absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
   return PollUntilFinished(std::move(response), options);
 }
 
-void JobService::SubmitAndWaitAsync(const MemoryBatch& batch, JobCallbacks callbacks) {
-  auto request =
-      MakeWaitingRequest<v1::SubmitJobRequest>(callbacks.on_accepted ? 0ms : kPollInterval);
-  auto continue_job =
-      [this, callbacks = std::move(callbacks)](absl::StatusOr<v1::JobResponse> response) mutable {
-        if (response.ok() && callbacks.on_accepted) callbacks.on_accepted();
-        ContinueAsync(std::move(response), std::move(callbacks));
-      };
+void JobService::SubmitAndWaitAsync(const MemoryBatch& batch, JobCallback on_finished) {
+  auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
+  auto continue_job = [this, on_finished = std::move(on_finished)](
+                          absl::StatusOr<v1::JobResponse> response) mutable {
+    ContinueAsync(std::move(response), std::move(on_finished));
+  };
   if (batch.GetPartCount() == 1) {
     *request.mutable_header() = batch.GetHeader();
     request.set_payload(batch.GetParts().front());
@@ -272,31 +270,31 @@ absl::StatusOr<JobResult> JobService::PollUntilFinished(v1::JobResponse response
 }
 
 void JobService::ContinueAsync(absl::StatusOr<v1::JobResponse> response,
-                               JobCallbacks callbacks) const {
-  if (!response.ok()) return callbacks.on_finished(response.status());
+                               JobCallback on_finished) const {
+  if (!response.ok()) return on_finished(response.status());
   if (!IsFinished(response->job())) {
     return gateways_.CallAsync(
         &Calls::GetJob, MakePollRequest(response->job().header().job_id(), kPollInterval),
-        [this, callbacks = std::move(callbacks)](absl::StatusOr<v1::JobResponse> next) mutable {
-          ContinueAsync(std::move(next), std::move(callbacks));
+        [this, on_finished = std::move(on_finished)](absl::StatusOr<v1::JobResponse> next) mutable {
+          ContinueAsync(std::move(next), std::move(on_finished));
         });
   }
   absl::StatusOr<JobResult> result = ExtractResult(*std::move(response));
-  if (!result.ok()) return callbacks.on_finished(result.status());
-  FetchRemainingPartsAsync(*std::move(result), std::move(callbacks));
+  if (!result.ok()) return on_finished(result.status());
+  FetchRemainingPartsAsync(*std::move(result), std::move(on_finished));
 }
 
-void JobService::FetchRemainingPartsAsync(JobResult result, JobCallbacks callbacks) const {
+void JobService::FetchRemainingPartsAsync(JobResult result, JobCallback on_finished) const {
   if (std::ssize(result.parts) >= result.job.results_size()) {
-    return callbacks.on_finished(std::move(result));
+    return on_finished(std::move(result));
   }
   v1::GetResultPartRequest request = MakePartRequest(result.job, result.parts.size());
   gateways_.CallAsync(&Calls::GetResultPart, std::move(request),
-                      [this, result = std::move(result), callbacks = std::move(callbacks)](
+                      [this, result = std::move(result), on_finished = std::move(on_finished)](
                           absl::StatusOr<v1::GetResultPartResponse> response) mutable {
-                        if (!response.ok()) return callbacks.on_finished(response.status());
+                        if (!response.ok()) return on_finished(response.status());
                         result.parts.push_back(std::move(*response->mutable_payload()));
-                        FetchRemainingPartsAsync(std::move(result), std::move(callbacks));
+                        FetchRemainingPartsAsync(std::move(result), std::move(on_finished));
                       });
 }
 

@@ -29,12 +29,8 @@ struct WaitOptions {
   ProgressCallback progress;
 };
 
-struct JobCallbacks {
-  // Optional. Runs at most once, when the client learns that the job is accepted.
-  std::function<void()> on_accepted;
-  // Runs once and last, with all result parts, or with the reason for the refusal or failure.
-  std::function<void(absl::StatusOr<JobResult>)> on_finished;
-};
+// Runs once, with all result parts, or with the reason for the refusal or failure.
+using JobCallback = std::function<void(absl::StatusOr<JobResult>)>;
 
 // "queued", "running", "succeeded", "failed" or "cancelled".
 std::string GetJobStateName(v1::JobState state);
@@ -55,9 +51,9 @@ class JobService {
   absl::StatusOr<JobResult> SubmitAndWait(const Batch& batch,
                                           const WaitOptions& options = {}) const;
 
-  // Returns at once. A job of one part occupies no thread while it is in flight. The callbacks run
+  // Returns at once. A job of one part occupies no thread while it is in flight. `on_finished` runs
   // on the client's threads, and must neither block nor destroy the client.
-  void SubmitAndWaitAsync(const MemoryBatch& batch, JobCallbacks callbacks);
+  void SubmitAndWaitAsync(const MemoryBatch& batch, JobCallback on_finished);
 
   // Visits the result parts in order, fetching the next ones meanwhile.
   absl::Status VisitResultParts(const JobResult& result, const PartVisitor& visitor) const;
@@ -79,8 +75,8 @@ class JobService {
                                                            const ProgressCallback& progress) const;
   absl::StatusOr<JobResult> PollUntilFinished(v1::JobResponse response,
                                               const WaitOptions& options) const;
-  void ContinueAsync(absl::StatusOr<v1::JobResponse> response, JobCallbacks callbacks) const;
-  void FetchRemainingPartsAsync(JobResult result, JobCallbacks callbacks) const;
+  void ContinueAsync(absl::StatusOr<v1::JobResponse> response, JobCallback on_finished) const;
+  void FetchRemainingPartsAsync(JobResult result, JobCallback on_finished) const;
 
   GatewayPool& gateways_;
   std::mutex mutex_;

@@ -98,7 +98,7 @@ TEST(RateSearchTest, ReturnsARateThatPassedAtFullLength) {
     };
     const double rate = FindMaxRate(initial_rate, 0.02, probe).value();
     EXPECT_LE(rate, 9000);
-    EXPECT_GT(rate, 8300);
+    EXPECT_GT(rate, 9000 / 1.021);
   }
   EXPECT_EQ(FindMaxRate(1000, 0.05, [](double, ProbeLength) { return false; }).value(), 0);
 }

@@ -23,12 +23,6 @@ constexpr uint64_t kStripeSize = uint64_t{1} << 20;
 // AwaitAsync waits this long for a write to reach a replica.
 constexpr std::chrono::seconds kMaxPutDelay{1};
 
-RangeVerifier MakeDigestVerifier(const v1::ObjectReference& reference) {
-  return [digest = reference.digest()](std::string_view bytes) {
-    return ComputeDigest(bytes) == digest;
-  };
-}
-
 QuorumOperation::Request MakeScanRequest(v1::NameRange range, size_t limit, bool include_content) {
   QuorumOperation::Request request{.affinity = HashName(range.begin())};
   v1::ScanRequest& scan = *request.header.mutable_scan();
@@ -100,12 +94,12 @@ class QuorumClient final : public StoreClient {
   }
 
   void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
-    StartRead(reference, 0, reference.size(), {MakeDigestVerifier(reference)}, std::move(done));
+    StartRead(reference, 0, reference.size(), {}, std::move(done));
   }
 
   void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
-    StartRead(reference, 0, reference.size(),
-              {MakeDigestVerifier(reference), Clock::now() + kMaxPutDelay}, std::move(done));
+    StartRead(reference, 0, reference.size(), {.latest_arrival_time = Clock::now() + kMaxPutDelay},
+              std::move(done));
   }
 
   void GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,

@@ -67,9 +67,10 @@ class StoreClient {
   virtual v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
                                        Callback<v1::ObjectReference> done) = 0;
 
-  // Returns the content from one replica, verified against `reference.digest`. Fails with DELETED,
-  // with NOT_FOUND, or with DATA_LOSS if no replica has content with that digest. A replica that
-  // missed a deletion may still return the content.
+  // Returns the content from one replica, verified against `reference.digest` unless the replica
+  // still had it in memory from its write. Fails with DELETED, with NOT_FOUND, or with DATA_LOSS if
+  // no replica has content with that digest. A replica that missed a deletion may still return the
+  // content.
   virtual void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
 
   // Like GetAsync for an input or a result whose Put may be in progress. A replica answers as soon

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <latch>
 #include <list>
 #include <thread>
@@ -99,6 +100,20 @@ TEST_F(FrameTransportTest, MatchesConcurrentResponsesOfEverySize) {
   std::vector<std::jthread> threads;
   for (size_t offset = 0; offset < 6; ++offset) {
     threads.emplace_back(call_with_every_size, offset % 2 == 0 ? "streamed" : "", offset);
+  }
+}
+
+TEST_F(FrameTransportTest, ClosesAnIdleConnectionForLargeCallsAndOpensItAgain) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  FrameChannel channel(IssueCredentials(Role::kWorker), address_, Role::kStore,
+                       std::chrono::milliseconds(1));
+  ASSERT_EQ(Call(channel, "small").status(), absl::OkStatus());
+  const auto initial_count = count_descriptors();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(Call(channel, "large", std::string(1 << 20, 'x')).status(), absl::OkStatus());
+    EXPECT_TRUE(test::WaitUntil([&] { return count_descriptors() == initial_count; }));
   }
 }
 

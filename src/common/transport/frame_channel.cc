@@ -20,10 +20,11 @@ constexpr std::chrono::milliseconds kReconnectDelay{50};
 }  // namespace
 
 FrameChannel::FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address,
-                           Role server_role)
+                           Role server_role, Clock::duration idle_timeout)
     : credentials_(std::move(credentials)),
       address_(std::move(address)),
-      server_role_(server_role) {}
+      server_role_(server_role),
+      idle_timeout_(idle_timeout) {}
 
 void FrameChannel::Close() {
   const std::lock_guard lock(mutex_);
@@ -96,7 +97,9 @@ void FrameChannel::CompleteCall(Lane& lane, Frame response) {
   const auto call = lane.calls.extract(response.call_id);
   if (call.empty()) return;
   lane.byte_count -= call.mapped().byte_count;
-  lane.connection->SetDeadline(lane.calls.empty() ? Clock::time_point::max()
+  const Clock::time_point idle_deadline =
+      &lane == &lanes_.front() ? Clock::time_point::max() : Clock::now() + idle_timeout_;
+  lane.connection->SetDeadline(lane.calls.empty() ? idle_deadline
                                                   : lane.calls.begin()->second.deadline);
   lock.unlock();
   call.mapped().handler(std::move(response));

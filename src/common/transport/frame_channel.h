@@ -25,7 +25,9 @@ class FrameChannel {
     Clock::duration oldest_call_age{};
   };
 
-  FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address, Role server_role);
+  // Every connection but the first for small calls is closed after `idle_timeout` without a call.
+  FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address, Role server_role,
+               Clock::duration idle_timeout = std::chrono::seconds(30));
   // Fails the unanswered calls and waits for their handlers.
   ~FrameChannel() { Close(); }
 
@@ -65,6 +67,7 @@ class FrameChannel {
   const std::shared_ptr<TlsCredentials> credentials_;
   const std::string address_;
   const Role server_role_;
+  const Clock::duration idle_timeout_;
 
   // Guards the members below.
   mutable std::mutex mutex_;

@@ -145,12 +145,14 @@ bool FrameConnection::TakeQueuedBlocks() {
 }
 
 absl::Status FrameConnection::WaitForEvent(TlsSession& session, bool may_read, bool may_block) {
+  const bool continues_receive = may_read && session.IsReceiveIncomplete();
   {
     const std::lock_guard lock(mutex_);
     if (is_closed_) return MakeError(ErrorCode::kUnavailable, "the connection was closed");
-    if (TakeQueuedBlocks()) may_block = false;
+    if (TakeQueuedBlocks() || continues_receive) may_block = false;
     is_waiting_ = may_block;
   }
+  if (continues_receive) return session.ReceiveCiphertext();
   const std::chrono::milliseconds remaining =
       std::chrono::ceil<std::chrono::milliseconds>(deadline_.load() - Clock::now());
   const auto timeout_ms = std::clamp<int64_t>(remaining.count(), 0, may_block ? kMaxWaitMs : 0);
@@ -231,8 +233,13 @@ absl::StatusOr<bool> FrameConnection::ReadFrame(TlsSession& session) {
       return true;
     }
     KL_ASSIGN_OR_RETURN(const size_t size, session.Decrypt(destination));
-    if (size == 0) return false;
     input_offset_ += size;
+    if (size > 0) continue;
+    if (!session.IsReceiveIncomplete()) {
+      const size_t frame_size = payload_begin + input_sizes_.payload_size;
+      session.ExpectPlaintext(input_offset_ < header_begin ? 0 : frame_size - input_offset_);
+    }
+    return false;
   }
 }
 

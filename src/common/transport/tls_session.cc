@@ -6,6 +6,9 @@
 #include <openssl/x509v3.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "common/status.h"
 #include "common/transport/socket.h"
 
@@ -17,6 +20,9 @@ constexpr size_t kCiphertextBufferSize = size_t{256} << 10;
 // The plaintext of one record, and a bound on what encryption adds to it.
 constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kRecordOverhead = 512;
+// The bounds of SO_RCVLOWAT. Fewer bytes than the minimum usually arrive together.
+constexpr size_t kMinLowWatermark = size_t{64} << 10;
+constexpr size_t kMaxLowWatermark = size_t{1} << 20;
 constexpr std::chrono::seconds kReloadInterval{5};
 
 std::string TakeErrorReason() {
@@ -145,10 +151,20 @@ absl::Status TlsSession::ReceiveCiphertext() {
   const int capacity = BIO_nwrite0(network_buffer_.get(), &data);
   if (capacity <= 0) return absl::OkStatus();
   const ssize_t size = recv(socket_.Get(), data, capacity, 0);
+  is_receive_incomplete_ = size == capacity;
   if (size == 0) return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
   if (size < 0) return IsTransient(errno) ? absl::OkStatus() : MakeSocketError("receive", errno);
   BIO_nwrite(network_buffer_.get(), &data, static_cast<int>(size));
   return absl::OkStatus();
+}
+
+void TlsSession::ExpectPlaintext(size_t plaintext_size) {
+  // OpenSSL may hold most of the next record already.
+  const size_t unreceived_size = plaintext_size - std::min(plaintext_size, kRecordSize);
+  const int low_watermark = static_cast<int>(
+      unreceived_size < kMinLowWatermark ? 1 : std::min(unreceived_size, kMaxLowWatermark));
+  if (std::exchange(receive_low_watermark_, low_watermark) == low_watermark) return;
+  setsockopt(socket_.Get(), SOL_SOCKET, SO_RCVLOWAT, &low_watermark, sizeof(low_watermark));
 }
 
 bool TlsSession::HasUnsentCiphertext() const { return BIO_ctrl_pending(network_buffer_.get()) > 0; }

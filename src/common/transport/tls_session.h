@@ -58,6 +58,13 @@ class TlsSession {
   absl::Status SendCiphertext();
   absl::Status ReceiveCiphertext();
   bool HasUnsentCiphertext() const;
+  // Whether the last ReceiveCiphertext filled its buffer, so that the socket probably has more.
+  bool IsReceiveIncomplete() const { return is_receive_incomplete_; }
+
+  // Keeps the socket from polling as readable until much of the next `plaintext_size` bytes has
+  // arrived, which saves wake-ups. The peer must be about to send them, and Decrypt must have
+  // returned zero.
+  void ExpectPlaintext(size_t plaintext_size);
 
   int GetSocket() const { return socket_.Get(); }
 
@@ -68,6 +75,8 @@ class TlsSession {
   FileDescriptor socket_;
   std::unique_ptr<BIO, int (*)(BIO*)> network_buffer_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  bool is_receive_incomplete_ = false;
+  int receive_low_watermark_ = 1;
 };
 
 }  // namespace keylease::transport

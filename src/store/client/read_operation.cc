@@ -2,14 +2,25 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
+
 namespace keylease::store {
+
+bool ReadOperation::VerifyPayload(const Reply& reply) const {
+  const v1::ReadObjectRequest& request = GetHeader().read();
+  if (reply.payload.size() != request.length()) return false;
+  if (verify_) return verify_(reply.payload);
+  // The digest detects a corrupt disk. A writer's copy has not been on one, and TLS has
+  // authenticated it on both links.
+  return reply.response.is_writer_copy() || ComputeDigest(reply.payload) == request.digest();
+}
 
 QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply) {
   const v1::ReadObjectRequest& request = GetHeader().read();
   if (HasErrorCode(reply.status, ErrorCode::kDeleted)) return MakeFailure(reply.status);
   if (reply.status.ok()) {
     // Verified bytes are right even if the replica is still catching up.
-    if (reply.payload.size() == request.length() && verify_(reply.payload)) {
+    if (VerifyPayload(reply)) {
       verify_ = nullptr;
       auto bytes = std::make_shared<std::string>(std::move(reply.payload));
       return [done = std::move(done_), bytes] { done(std::move(*bytes)); };

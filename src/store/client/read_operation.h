@@ -8,6 +8,7 @@ namespace keylease::store {
 class ReadOperation final : public QuorumOperation {
  public:
   struct Options {
+    // Null for a whole object, which is checked against the request's digest.
     RangeVerifier verify;
     // Until this time, a replica that lacks the object is asked again.
     Clock::time_point latest_arrival_time;
@@ -22,6 +23,7 @@ class ReadOperation final : public QuorumOperation {
  private:
   enum class Finding { kUnknown, kAbsent, kCorrupt };
 
+  bool VerifyPayload(const Reply& reply) const;
   Completion HandleReply(size_t slot, Reply reply) override;
   Completion MakeFailure(const absl::Status& status) override;
   // A corrupt or absent copy may have been repaired meanwhile.

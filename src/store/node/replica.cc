@@ -62,8 +62,12 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
                              : store_->DeleteRangeAsync(request.delete_range(), std::move(done));
   }
   if (request.has_read()) {
-    absl::StatusOr<StreamedPayload> bytes = ReadObject(request.read());
-    const v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
+    // Taken first, because a commit adds the object to the index before it drops this copy.
+    const SharedBytes writer_copy =
+        store_->TakePayload(request.read().name(), request.read().digest());
+    absl::StatusOr<StreamedPayload> bytes = ReadObject(request.read(), writer_copy);
+    v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
+    response.set_is_writer_copy(writer_copy != nullptr);
     return respond(response, std::move(bytes).value_or(StreamedPayload()));
   }
   if (request.has_scan() || request.has_read_log()) {
@@ -131,11 +135,10 @@ void Replica::PutObject(const v1::StoredObject& object, std::string content,
                           std::move(done));
 }
 
-absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request) {
+absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request,
+                                                    const SharedBytes& payload) {
   static prometheus::Counter& read_bytes =
       GetCounter("store_read_bytes_total", "Content bytes sent in reads");
-  // Taken first, because a commit adds the object to the index before it drops this copy.
-  const SharedBytes payload = store_->TakePayload(request.name(), request.digest());
   KL_ASSIGN_OR_RETURN(const NameState state, store_->GetIndex().FindName(request.name()));
   if (state.is_deleted) return MakeDeletedError(request.name());
   if (!payload && (!state.entry || state.entry->digest() != request.digest())) {

@@ -43,7 +43,9 @@ class Replica {
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
   void PutObject(const v1::StoredObject& object, std::string content,
                  LocalStore::StatusCallback done);
-  absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request);
+  // `payload` is the object's content, or null to read it from the disk.
+  absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request,
+                                             const SharedBytes& payload);
   absl::StatusOr<v1::StorePage> ScanObjects(const v1::ScanRequest& request);
 
   const uint32_t group_;

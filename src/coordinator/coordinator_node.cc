@@ -25,7 +25,7 @@ class CoordinatorNode final : public Node {
     // Refuses a misspelled policy now instead of at the election.
     KL_RETURN_IF_ERROR(CreateScheduler(config_.settings(), 1).status());
     KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config_.tls()));
-    KL_ASSIGN_OR_RETURN(stores_, store::CreateStoreClient(config_.tls()));
+    KL_ASSIGN_OR_RETURN(stores_, store::CreateStoreClient(config_.tls(), {.is_background = true}));
     metadata::CampaignConfig campaign{.cell_name = config_.node().cell(),
                                       .node_name = config_.node().name()};
     for (const v1::NodeDescription& member : GetPeers(config_, Role::kMetadata)) {

@@ -77,7 +77,8 @@ class QuorumClient final : public StoreClient {
     status.Update(ValidateObjectSize(name, content.size()));
     const std::string& prefix = options_.short_lived_prefix;
     QuorumOperation::Request request{.affinity = HashName(name),
-                                     .is_broadcast = prefix.empty() || !name.starts_with(prefix)};
+                                     .is_broadcast = prefix.empty() || !name.starts_with(prefix),
+                                     .is_background = options_.is_background};
     v1::StoredObject& object = *request.header.mutable_put();
     object.set_name(std::move(name));
     object.set_size(content.size());
@@ -139,7 +140,7 @@ class QuorumClient final : public StoreClient {
 
   void DeleteRangeAsync(uint32_t group, std::string begin, std::string end,
                         StatusCallback done) override {
-    QuorumOperation::Request request{.is_broadcast = true};
+    QuorumOperation::Request request{.is_broadcast = true, .is_background = options_.is_background};
     *request.header.mutable_delete_range() = MakeRange(std::move(begin), std::move(end));
     StartOperation(group, std::make_shared<WriteOperation>(std::move(request), std::move(done)));
   }

@@ -95,6 +95,18 @@ TEST_F(PayloadTest, AwaitOutlastsAnAbsenceThatFailsGet) {
   EXPECT_TRUE(content.get().value() == content_);
 }
 
+TEST_F(PayloadTest, DeferredWritesCommitWithoutAnUrgentOne) {
+  const auto client =
+      CreateStoreClient(group_.GetAuthority().IssueFiles(Role::kCoordinator, "node"),
+                        {.is_background = true})
+          .value();
+  client->SetGroups(GetStoreGroups(group_.GetConfig(0)));
+  ASSERT_EQ(GetOutcome(client->Put(0, name_, content_)), "OK");
+  EXPECT_EQ(GetOutcome(client_.Stat(0, name_)), "OK");
+  ASSERT_EQ(GetOutcome(client->Delete(0, name_)), "OK");
+  EXPECT_EQ(GetOutcome(client_.Stat(0, name_)), "DELETED");
+}
+
 TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {
   PayloadCache cache(10);
   for (const char* name : {"a", "b", "b", "c"}) {

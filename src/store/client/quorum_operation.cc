@@ -11,6 +11,9 @@ constexpr size_t kMinBytesPerMillisecond = 4 << 10;
 constexpr std::chrono::milliseconds kMaxRetryDelay{250};
 // Bounds the memory that a paused replica holds. Anti-entropy delivers what it is not sent.
 constexpr size_t kMaxBroadcastBacklogBytes = size_t{16} << 20;
+// The third copy of a smaller object is urgent too, because the two fastest replicas then decide
+// the latency of a small job.
+constexpr size_t kMinDeferredSpareSize = size_t{256} << 10;
 
 }  // namespace
 
@@ -28,7 +31,10 @@ void QuorumOperation::Start(ReplicaGroup& group, Clock::duration timeout,
   ranked_slots_ = group.RankReplicas(request_.affinity);
   const bool asks_all = request_.is_broadcast &&
                         group.GetBacklogBytes(ranked_slots_.back()) < kMaxBroadcastBacklogBytes;
-  AskFurtherReplicas(asks_all ? kReplicaCount : request_.required_reply_count);
+  AskFurtherReplicas(request_.required_reply_count);
+  if (asks_all && asked_count_ < kReplicaCount) {
+    SendTo(ranked_slots_[asked_count_++], /*is_spare=*/GetByteCount() >= kMinDeferredSpareSize);
+  }
 }
 
 void QuorumOperation::HandleTick(Clock::time_point now) {
@@ -49,7 +55,8 @@ void QuorumOperation::Fail(const absl::Status& status) {
   if (!is_finished_) Finish(lock, MakeFailure(status));
 }
 
-void QuorumOperation::SendTo(size_t slot) {
+void QuorumOperation::SendTo(size_t slot, bool is_spare) {
+  request_.header.set_is_deferrable(is_spare || request_.is_background);
   const absl::Status status = group_->Send(slot, request_.header, request_.payload,
                                            [self = shared_from_this(), slot](Reply reply) {
                                              self->ReceiveReply(slot, std::move(reply));

@@ -27,6 +27,8 @@ class QuorumOperation : public std::enable_shared_from_this<QuorumOperation> {
     size_t required_reply_count = kQuorumSize;
     // Whether the third replica is asked at once, unless its backlog is large.
     bool is_broadcast = false;
+    // Whether every replica may defer the commit.
+    bool is_background = false;
   };
 
   explicit QuorumOperation(Request request) : request_(std::move(request)) {}
@@ -60,7 +62,7 @@ class QuorumOperation : public std::enable_shared_from_this<QuorumOperation> {
   size_t GetByteCount() const {
     return request_.header.put().size() + request_.header.read().length();
   }
-  void SendTo(size_t slot);
+  void SendTo(size_t slot, bool is_spare = false);
   // Sends to at most `count` reachable replicas that have not been asked.
   void AskFurtherReplicas(size_t count);
   absl::Status MakeTimeoutError() const;

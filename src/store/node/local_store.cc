@@ -20,6 +20,7 @@ constexpr std::chrono::seconds kMaxCachedPayloadAge{10};
 constexpr size_t kMaxUnwrittenBytes = size_t{32} << 20;
 // Bounds the size of a log entry.
 constexpr ptrdiff_t kMaxCommitChangeCount = 4096;
+constexpr std::chrono::milliseconds kMaxDeferral{20};
 constexpr std::chrono::milliseconds kReclaimInterval{500};
 // Lets reads in progress end, and lets most segments empty completely before holes are punched.
 constexpr std::chrono::seconds kReclaimDelay{1};
@@ -48,20 +49,21 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
       })) {}
 
 void LocalStore::PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
-                          ConflictPolicy policy, StatusCallback done) {
+                          ConflictPolicy policy, StatusCallback done, Urgency urgency) {
   const absl::Status space_status = CheckFreeSpace(object.size());
   if (!space_status.ok()) return done(space_status);
   const std::string_view bytes = content.value_or("");
   if (bytes.size() <= kMaxInlineSize) {
-    return EnqueuePut(object, bytes, policy, {.done = std::move(done)});
+    return EnqueuePut(object, bytes, policy, {.done = std::move(done), .urgency = urgency});
   }
   absl::StatusOr<AppendedContent> appended = segments_->Append(object.name(), bytes);
   if (!appended.ok()) return done(appended.status());
-  EnqueuePut(object, "", policy, {.done = std::move(done), .content = *std::move(appended)});
+  EnqueuePut(object, "", policy,
+             {.done = std::move(done), .urgency = urgency, .content = *std::move(appended)});
 }
 
 void LocalStore::PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
-                                 bool expects_read, StatusCallback done) {
+                                 bool expects_read, StatusCallback done, Urgency urgency) {
   payloads_.Insert(object.name(), object.digest(), content);
   StatusCallback finish = [this, object, expects_read,
                            done = std::move(done)](const absl::Status& status) {
@@ -69,7 +71,7 @@ void LocalStore::PutPayloadAsync(const v1::StoredObject& object, const SharedByt
     done(status);
   };
   if (content->size() <= kMaxInlineSize || content->size() >= SegmentFiles::kMinDedicatedSize) {
-    return PutAsync(object, *content, ConflictPolicy::kKeepExisting, std::move(finish));
+    return PutAsync(object, *content, ConflictPolicy::kKeepExisting, std::move(finish), urgency);
   }
   std::unique_lock lock(mutex_);
   changes_taken_.wait(lock, [this] { return unwritten_byte_count_ < kMaxUnwrittenBytes; });
@@ -79,14 +81,16 @@ void LocalStore::PutPayloadAsync(const v1::StoredObject& object, const SharedByt
   absl::StatusOr<AppendedContent> allocated =
       segments_->AllocateDirectExtent(object.name(), content->size());
   if (!allocated.ok()) return finish(allocated.status());
-  EnqueuePut(
-      object, "", ConflictPolicy::kKeepExisting,
-      {.done = std::move(finish), .content = *std::move(allocated), .unwritten_content = content});
+  EnqueuePut(object, "", ConflictPolicy::kKeepExisting,
+             {.done = std::move(finish),
+              .urgency = urgency,
+              .content = *std::move(allocated),
+              .unwritten_content = content});
 }
 
-void LocalStore::DeleteRangeAsync(v1::NameRange range, StatusCallback done) {
+void LocalStore::DeleteRangeAsync(v1::NameRange range, StatusCallback done, Urgency urgency) {
   EnqueueChange({[range = std::move(range)](IndexBatch& batch) { return batch.DeleteRange(range); },
-                 std::move(done)});
+                 std::move(done), urgency});
 }
 
 void LocalStore::SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done) {
@@ -171,10 +175,13 @@ void LocalStore::EnqueuePut(const v1::StoredObject& object, std::string_view inl
 void LocalStore::EnqueueChange(Change change) {
   std::unique_lock lock(mutex_);
   if (change.unwritten_content) unwritten_byte_count_ += change.unwritten_content->size();
+  const bool is_urgent =
+      change.urgency == Urgency::kUrgent || unwritten_byte_count_ >= kMaxUnwrittenBytes;
+  const bool must_wake = changes_.empty() || (is_urgent && !has_urgent_change_);
+  has_urgent_change_ |= is_urgent;
   changes_.push_back(std::move(change));
-  const bool is_first = changes_.size() == 1;
   lock.unlock();
-  if (is_first) changes_added_.notify_one();
+  if (must_wake) changes_added_.notify_one();
 }
 
 void LocalStore::RunCommits(const std::stop_token& stop) {
@@ -184,10 +191,14 @@ void LocalStore::RunCommits(const std::stop_token& stop) {
       GetCounter("store_changes_total", "Writes and deletions in group commits");
   std::unique_lock lock(mutex_);
   while (changes_added_.wait(lock, stop, [this] { return !changes_.empty(); })) {
+    changes_added_.wait_for(lock, stop, kMaxDeferral, [this] {
+      return has_urgent_change_ || std::ssize(changes_) >= kMaxCommitChangeCount;
+    });
     const auto end = changes_.begin() + std::min(std::ssize(changes_), kMaxCommitChangeCount);
     std::vector<Change> changes(std::make_move_iterator(changes_.begin()),
                                 std::make_move_iterator(end));
     changes_.erase(changes_.begin(), end);
+    has_urgent_change_ = !changes_.empty();
     for (const Change& change : changes) {
       if (change.unwritten_content) unwritten_byte_count_ -= change.unwritten_content->size();
     }

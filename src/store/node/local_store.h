@@ -15,6 +15,9 @@
 
 namespace keylease::store {
 
+// A deferrable change waits a little for the commit of an urgent one, which saves its own.
+enum class Urgency { kUrgent, kDeferrable };
+
 // Thread-safe. The `done` of a change runs once the change is durable or has failed, on the commit
 // thread or the caller's. Changes commit in the order of their calls.
 class LocalStore {
@@ -30,17 +33,18 @@ class LocalStore {
   // Writes `content` on the calling thread and trusts `object.digest`. Without `content`, it
   // records only that the object exists.
   void PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
-                ConflictPolicy policy, StatusCallback done);
+                ConflictPolicy policy, StatusCallback done, Urgency urgency = Urgency::kUrgent);
   // Like PutAsync with kKeepExisting, for an input or a result. The commit writes it without the
   // page cache, and this blocks while many bytes wait for that. TakePayload has the content until
   // the commit, and also afterwards if `expects_read`.
   void PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
-                       bool expects_read, StatusCallback done);
+                       bool expects_read, StatusCallback done, Urgency urgency);
   // Returns the content at most once, or null. The object may be deleted or not durable yet.
   SharedBytes TakePayload(std::string_view name, std::string_view digest) {
     return payloads_.Take(name, digest);
   }
-  void DeleteRangeAsync(v1::NameRange range, StatusCallback done);
+  void DeleteRangeAsync(v1::NameRange range, StatusCallback done,
+                        Urgency urgency = Urgency::kUrgent);
   void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
 
   // These two return unverified bytes of the object with `entry`, or DATA_LOSS.
@@ -65,6 +69,7 @@ class LocalStore {
   struct Change {
     std::function<absl::Status(IndexBatch&)> apply;
     StatusCallback done;
+    Urgency urgency = Urgency::kUrgent;
     // Its segment is null unless the change refers to new content.
     AppendedContent content;
     // What the commit still has to write to `content`, or null.
@@ -90,10 +95,11 @@ class LocalStore {
 
   std::condition_variable_any changes_added_;
   std::condition_variable changes_taken_;
-  // Guards the next two members.
+  // Guards the next three members.
   std::mutex mutex_;
   std::vector<Change> changes_;
   size_t unwritten_byte_count_ = 0;
+  bool has_urgent_change_ = false;
 
   std::jthread commit_thread_;
   std::jthread reclaim_thread_;

@@ -58,8 +58,10 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
       respond(MakeResponse(result, is_serving), {});
     };
     written_bytes.Increment(static_cast<double>(payload.size()));
-    return request.has_put() ? PutObject(request.put(), std::move(payload), std::move(done))
-                             : store_->DeleteRangeAsync(request.delete_range(), std::move(done));
+    const Urgency urgency = request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent;
+    return request.has_put()
+               ? PutObject(request.put(), std::move(payload), std::move(done), urgency)
+               : store_->DeleteRangeAsync(request.delete_range(), std::move(done), urgency);
   }
   if (request.has_read()) {
     // Taken first, because a commit adds the object to the index before it drops this copy.
@@ -126,13 +128,14 @@ absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t pa
 }
 
 void Replica::PutObject(const v1::StoredObject& object, std::string content,
-                        LocalStore::StatusCallback done) {
+                        LocalStore::StatusCallback done, Urgency urgency) {
   if (!IsJobPayloadName(object.name())) {
-    return store_->PutAsync(object, content, ConflictPolicy::kKeepExisting, std::move(done));
+    return store_->PutAsync(object, content, ConflictPolicy::kKeepExisting, std::move(done),
+                            urgency);
   }
   const bool expects_read = HashName(object.name()) % kReplicaCount == follower_context_.slot;
   store_->PutPayloadAsync(object, std::make_shared<std::string>(std::move(content)), expects_read,
-                          std::move(done));
+                          std::move(done), urgency);
 }
 
 absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request,

@@ -42,7 +42,7 @@ class Replica {
   v1::StoreResponse MakeResponse(const absl::Status& status, bool is_serving) const;
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
   void PutObject(const v1::StoredObject& object, std::string content,
-                 LocalStore::StatusCallback done);
+                 LocalStore::StatusCallback done, Urgency urgency);
   // `payload` is the object's content, or null to read it from the disk.
   absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request,
                                              const SharedBytes& payload);

@@ -148,6 +148,8 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
                          event.circuit_index};
     if (own_circuit_count_ > 0) added.plan_index = simulated.size() % own_circuit_count_;
     if (event.kind == EventKind::kRotateKeys) {
+      // As in the driver, the jobs in flight run the last circuit, which is the slowest.
+      added.plan_index = tenants_.begin()->second[event.tenant_index].plans.size() - 1;
       simulated.insert(simulated.end(), event.in_flight_job_count, added);
       added.kind = SimulatedEvent::Kind::kNewGeneration;
     } else if (event.kind != EventKind::kJob) {

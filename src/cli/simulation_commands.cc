@@ -148,6 +148,13 @@ void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
       ->capture_default_str()
       ->check(CLI::Range(0.01, 100.0).description(""));
   app.add_option_function<double>(
+         "--key-cost",
+         [&costs = options.costs](double s_per_gb) {
+           costs.key_receive_s_per_resident_byte = s_per_gb / 1e9;
+         },
+         "A worker's core-seconds to receive one resident GB of keys")
+      ->check(CLI::Range(0.01, 100.0).description(""));
+  app.add_option_function<double>(
          "--round-trip",
          [&costs = options.costs](double round_trip_s) { costs.AddRoundTrip(round_trip_s); },
          "Seconds between two nodes and back; default: one machine")

@@ -18,6 +18,7 @@ constexpr milliseconds kAdvanceInterval{20};
 // The wait for workers that do not confirm. They can commit nothing, whatever they still hold.
 constexpr milliseconds kWorkerTimeout{1000};
 constexpr milliseconds kReplyTimeout{3000};
+static_assert(placement::kGenerationPrefetchTimeout < kReplyTimeout);
 constexpr milliseconds kUploadLifetime = std::chrono::days(7);
 constexpr int kMaxUploadCount = 8;
 // Bounds the tenant's record while uploads are abandoned faster than their keys are deleted.
@@ -55,12 +56,12 @@ GenerationManager::GenerationManager(const JobManager::Dependencies& dependencie
                                      Registry& registry, JobManager& jobs, WorkerPool& workers,
                                      std::chrono::seconds drain_timeout)
     : context_(dependencies.context),
-      caches_(dependencies.caches),
       scheduler_(dependencies.scheduler),
       registry_(registry),
       jobs_(jobs),
       workers_(workers),
-      drain_timeout_(drain_timeout) {
+      drain_timeout_(drain_timeout),
+      prefetcher_(dependencies) {
   context_.GetLoop().PostPeriodically(kAdvanceInterval, [this] { AdvanceRetirements(); });
 }
 
@@ -95,10 +96,21 @@ absl::Status GenerationManager::BeginKeyUpload(v1::TenantRecord& tenant,
 void GenerationManager::CommitManifest(v1::TenantRecord& tenant,
                                        const v1::TenantRequest::CommitManifest& request,
                                        Reply reply) {
-  if (const absl::Status status = ApplyManifest(tenant, request); !status.ok()) {
-    return context_.FailWhenDurable(std::move(reply), status);
+  const Clock::time_point now = Clock::now();
+  const auto commit = [this, &tenant, request, waiter = Waiter{now + kReplyTimeout, reply}] {
+    if (const absl::Status status = ApplyManifest(tenant, request); !status.ok()) {
+      return context_.FailWhenDurable(waiter.reply, status);
+    }
+    ReplyWhenAcknowledged(tenant, waiter);
+  };
+  const bool replaces_keys = tenant.has_current() && !tenant.has_retiring() &&
+                             FindUpload(tenant, request.generation().identity()) != nullptr;
+  if (replaces_keys && !request.immediate()) {
+    return prefetcher_.PrefetchKeys(request.generation(),
+                                    now + placement::kGenerationPrefetchTimeout, commit);
   }
-  ReplyWhenAcknowledged(tenant, std::move(reply));
+  commit();
+  if (replaces_keys) prefetcher_.PrefetchKeys(request.generation(), now, [] {});
 }
 
 absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
@@ -143,19 +155,10 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
     StartRetirement(tenant);
   }
   *tenant.mutable_current() = request.generation();
-  registry_.CommitTenant(tenant,
-                         [this, generation = request.generation()] { PrefetchKeys(generation); });
+  registry_.CommitTenant(tenant);
   LogEvent(LogLevel::kInfo, "generation_committed",
            {{"tenant", tenant.name()}, {"generation", identity.generation()}});
   return absl::OkStatus();
-}
-
-void GenerationManager::PrefetchKeys(const v1::GenerationRecord& generation) {
-  caches_.manifests.Get(
-      context_.GetStores(), generation.manifest(),
-      context_.BindToLoop([this](const store::MessageCache<v1::Manifest>::Result& manifest) {
-        if (manifest.ok()) scheduler_.PrefetchGeneration(manifest->message, manifest->reference);
-      }));
 }
 
 void GenerationManager::StartRetirement(const v1::TenantRecord& tenant) {
@@ -166,15 +169,14 @@ void GenerationManager::StartRetirement(const v1::TenantRecord& tenant) {
       Clock::now() + std::clamp<milliseconds>(remaining, {}, drain_timeout_);
 }
 
-void GenerationManager::ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Reply reply) {
+void GenerationManager::ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Waiter waiter) {
   if (tenant.has_retiring()) {
-    retirements_.at(tenant.name())
-        .waiters.push_back({Clock::now() + kReplyTimeout, std::move(reply)});
+    retirements_.at(tenant.name()).waiters.push_back(std::move(waiter));
     return;
   }
   v1::TenantResponse response;
   *response.mutable_tenant() = tenant;
-  context_.ReplyWhenDurable(std::move(reply), std::move(response));
+  context_.ReplyWhenDurable(std::move(waiter.reply), std::move(response));
 }
 
 void GenerationManager::AdvanceRetirements() {
@@ -212,8 +214,7 @@ bool GenerationManager::AdvanceRetirement(v1::TenantRecord& tenant, Retirement& 
     registry_.CommitTenant(tenant);
     LogEvent(LogLevel::kInfo, "generation_acknowledged",
              {{"tenant", tenant.name()}, {"generation", old_generation + 1}});
-    for (Waiter& waiter : retirement.waiters)
-      ReplyWhenAcknowledged(tenant, std::move(waiter.reply));
+    for (Waiter& waiter : retirement.waiters) ReplyWhenAcknowledged(tenant, std::move(waiter));
     return true;
   }
   std::erase_if(retirement.waiters, [&](const Waiter& waiter) {

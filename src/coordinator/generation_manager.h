@@ -7,15 +7,16 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/generation_prefetcher.h"
 #include "coordinator/job_manager.h"
 #include "coordinator/registry.h"
 #include "coordinator/worker_pool.h"
 
 namespace keylease::coordinator {
 
-// The steps are: upload; commit, from which on the old generation is refused; drain its jobs or
-// fail them; tell the workers; acknowledge. The tenant's record holds the step, so the next term
-// resumes it.
+// The steps are: upload; prefetch; commit, from which on the old generation is refused; drain its
+// jobs or fail them; tell the workers; acknowledge. The tenant's record holds the step, so the next
+// term resumes it.
 class GenerationManager {
  public:
   GenerationManager(const JobManager::Dependencies& dependencies, Registry& registry,
@@ -49,19 +50,18 @@ class GenerationManager {
   absl::Status ApplyManifest(v1::TenantRecord& tenant,
                              const v1::TenantRequest::CommitManifest& request);
   void StartRetirement(const v1::TenantRecord& tenant);
-  void ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Reply reply);
+  void ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Waiter waiter);
   // Returns whether the retirement is complete.
   bool AdvanceRetirement(v1::TenantRecord& tenant, Retirement& retirement);
   void AdvanceRetirements();
-  void PrefetchKeys(const v1::GenerationRecord& generation);
 
   TermContext& context_;
-  ObjectCaches& caches_;
   placement::Scheduler& scheduler_;
   Registry& registry_;
   JobManager& jobs_;
   WorkerPool& workers_;
   const std::chrono::seconds drain_timeout_;
+  GenerationPrefetcher prefetcher_;
   // By tenant.
   std::map<std::string, Retirement> retirements_;
 };

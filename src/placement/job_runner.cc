@@ -144,6 +144,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
   } else {
     ++worker.running_task_count;
     worker.running_s += attempt.compute_s;
+    worker.running_tasks[{part.rank, task_id}] = {&working_set, attempt.compute_s};
   }
   ++worker.open_task_count;
   worker.open_s += attempt.compute_s;
@@ -268,8 +269,7 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
       working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.GetCosts().GetComputeFactor();
     }
     const double work_s = working_set.chunk_s * chunk_count;
-    working_set.task_demand.Add(1, now);
-    working_set.work_demand.Add(work_s, now);
+    working_set.demand.AddTask(work_s, now);
     part.open_work_s = part.open_work_s.value_or(0) + work_s;
   }
   part.rank =
@@ -308,6 +308,7 @@ void JobRunner::EndCompute(uint64_t task_id, Attempt& attempt) {
     pool_.EndLoad(task_id);
   } else {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
+    worker.running_tasks.erase({attempt.job->parts[attempt.part_index].rank, task_id});
   }
   worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
   pool_.NotifyWorkerFreed(worker);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "ckks/parameters.h"
-#include "ckks/resident_key.h"
 #include "common/status.h"
 
 namespace keylease::placement {
@@ -41,11 +40,24 @@ KeyDepths GetLeasedKeys(const KeyDepths& keys, const ManifestIndex& manifest, v1
   return leased_keys;
 }
 
-absl::StatusOr<KeySizes> KeySizes::FromParameters(const v1::ParameterSet& parameters) {
+absl::StatusOr<ckks::KeyStorage> GetManifestStorage(const v1::Manifest& manifest,
+                                                    ckks::KeyStorage storage) {
+  if (storage != ckks::KeyStorage::kSeeded) return storage;
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  for (const v1::ManifestEntry& entry : manifest.keys()) {
+    if (ckks::GetKeyEncoding(parameters, entry) != ckks::KeyEncoding::kSeeded) {
+      return ckks::KeyStorage::kPacked;
+    }
+  }
+  return storage;
+}
+
+absl::StatusOr<KeySizes> KeySizes::FromParameters(const v1::ParameterSet& parameters,
+                                                  ckks::KeyStorage storage) {
   KL_ASSIGN_OR_RETURN(const ckks::Parameters parsed, ckks::Parameters::FromProto(parameters));
   KeySizes sizes;
   for (size_t limb_count = 1; limb_count <= parsed.GetMaxLimbCount(); ++limb_count) {
-    sizes.prefix_bytes_.push_back(ckks::GetResidentKeyBytes(parsed, limb_count));
+    sizes.prefix_bytes_.push_back(ckks::GetResidentKeyBytes(parsed, limb_count, storage));
   }
   return sizes;
 }

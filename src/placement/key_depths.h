@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "ckks/resident_key.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/plan.pb.h"
 #include "keylease/v1/worker.pb.h"
@@ -32,10 +33,16 @@ ManifestIndex IndexManifest(const v1::Manifest& manifest);
 // Returns what a task leases in `mode` if its stages read `keys`, all of which are in `manifest`.
 KeyDepths GetLeasedKeys(const KeyDepths& keys, const ManifestIndex& manifest, v1::LeaseMode mode);
 
+// Returns the form in which workers with the setting `storage` hold the keys of `manifest`. A key
+// without a seed cannot be kSeeded, and if there is one, all are counted as kPacked.
+absl::StatusOr<ckks::KeyStorage> GetManifestStorage(const v1::Manifest& manifest,
+                                                    ckks::KeyStorage storage);
+
 // The resident sizes of key slices under one parameter set.
 class KeySizes {
  public:
-  static absl::StatusOr<KeySizes> FromParameters(const v1::ParameterSet& parameters);
+  static absl::StatusOr<KeySizes> FromParameters(
+      const v1::ParameterSet& parameters, ckks::KeyStorage storage = ckks::kDefaultKeyStorage);
 
   // A `limb_count` beyond the parameters' counts as a whole key.
   uint64_t GetSliceBytes(uint32_t limb_count) const;

@@ -12,7 +12,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "keylease/v1/worker.pb.h"
-#include "placement/decaying_sum.h"
+#include "placement/demand_estimate.h"
 #include "placement/key_depths.h"
 #include "placement/stage_groups.h"
 
@@ -63,9 +63,6 @@ struct ReadyTask {
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
 struct WorkingSet {
-  static constexpr double kDemandDecaySeconds = 8;
-  static constexpr double kWasteDecaySeconds = 2;
-
   // Increases with the time of creation.
   uint64_t id = 0;
   BoundPlan* plan = nullptr;
@@ -80,17 +77,18 @@ struct WorkingSet {
   // Compute time for one chunk: the corrected estimate at first, then a moving average.
   double chunk_s = 0;
   uint32_t sample_count = 0;
-  // Tasks, and their compute time, that jobs have asked for.
-  DecayingSum task_demand{kDemandDecaySeconds};
-  DecayingSum work_demand{kDemandDecaySeconds};
+  DemandEstimate demand;
   // Core-seconds that workers without these keys idled while tasks waited for them.
-  DecayingSum wasted_s{kWasteDecaySeconds};
+  double wasted_s = 0;
+  TimePoint waste_time;
 
   absl::btree_set<ReadyTask> queue;
   // The workers that hold every slice. Not maintained if `needs` is empty.
   std::vector<Worker*> holders;
   // The workers that are on their way to being holders.
   std::vector<Worker*> loaders;
+  // The other workers that hold some of its bytes.
+  std::vector<Worker*> partial_holders;
 };
 
 // A plan together with the manifest whose keys it uses.
@@ -120,6 +118,12 @@ struct Copy {
 struct ResidentKey {
   uint32_t limb_count = 0;
   uint64_t bytes = 0;
+};
+
+struct RunningTask {
+  // Of its first group.
+  const WorkingSet* working_set = nullptr;
+  double compute_s = 0;
 };
 
 struct Worker {
@@ -156,11 +160,11 @@ struct Worker {
   // Tasks that have not finished computing and whose keys were resident, and their compute time.
   uint32_t running_task_count = 0;
   double running_s = 0;
+  // Those tasks, by rank and task id.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, RunningTask> running_tasks;
   // Tasks and prefetches that wait for keys, and the time of their transfers.
   uint32_t load_count = 0;
   double loading_s = 0;
-  // The key bytes that they lease.
-  uint64_t loading_lease_bytes = 0;
   // Loads by other workers that were directed to this one.
   uint32_t upload_count = 0;
   // Tasks that have not finished computing, with or without their keys, and their compute time.

@@ -18,7 +18,9 @@ absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, Ti
     return &found->second;
   }
   KL_RETURN_IF_ERROR(compiler::CheckKeysCoverPlan(*binding.plan, binding.manifest));
-  KL_ASSIGN_OR_RETURN(const KeySizes* sizes, GetKeySizes(binding.plan->parameters()));
+  KL_ASSIGN_OR_RETURN(const ckks::KeyStorage storage,
+                      GetManifestStorage(binding.manifest, tuning_.key_storage));
+  KL_ASSIGN_OR_RETURN(const KeySizes* sizes, GetKeySizes(binding.plan->parameters(), storage));
   BoundPlan& plan = tenant_plans[digests];
   plan = {.identity = binding.manifest.identity(),
           .plan_reference = binding.plan_reference,
@@ -62,14 +64,14 @@ void PlanRegistry::RemovePlansUnusedSince(TimePoint time) {
   RemovePlansIf([&](const BoundPlan& plan) { return plan.last_use_time < time; });
 }
 
-absl::StatusOr<const KeySizes*> PlanRegistry::GetKeySizes(
-    const v1::ParameterSet& parameters) const {
-  const std::string serialized = parameters.SerializeAsString();
-  if (const auto found = key_sizes_.find(serialized); found != key_sizes_.end()) {
+absl::StatusOr<const KeySizes*> PlanRegistry::GetKeySizes(const v1::ParameterSet& parameters,
+                                                          ckks::KeyStorage storage) const {
+  const std::pair index(parameters.SerializeAsString(), storage);
+  if (const auto found = key_sizes_.find(index); found != key_sizes_.end()) {
     return &found->second;
   }
-  KL_ASSIGN_OR_RETURN(KeySizes sizes, KeySizes::FromParameters(parameters));
-  return &key_sizes_.emplace(serialized, std::move(sizes)).first->second;
+  KL_ASSIGN_OR_RETURN(KeySizes sizes, KeySizes::FromParameters(parameters, storage));
+  return &key_sizes_.emplace(index, std::move(sizes)).first->second;
 }
 
 void PlanRegistry::AddWorkingSet(BoundPlan& plan, const ManifestIndex& manifest) {

@@ -35,7 +35,8 @@ class PlanRegistry {
   void RemovePlansUnusedSince(TimePoint time);
 
   // The result lives as long as the registry.
-  absl::StatusOr<const KeySizes*> GetKeySizes(const v1::ParameterSet& parameters) const;
+  absl::StatusOr<const KeySizes*> GetKeySizes(const v1::ParameterSet& parameters,
+                                              ckks::KeyStorage storage) const;
 
  private:
   void AddWorkingSet(BoundPlan& plan, const ManifestIndex& manifest);
@@ -47,8 +48,8 @@ class PlanRegistry {
   const v1::LeaseMode lease_mode_;
   // By tenant, then by the two digests.
   std::map<std::string, std::map<std::string, BoundPlan>> plans_;
-  // By serialized parameter set.
-  mutable std::map<std::string, KeySizes> key_sizes_;
+  // By serialized parameter set and storage.
+  mutable std::map<std::pair<std::string, ckks::KeyStorage>, KeySizes> key_sizes_;
 };
 
 }  // namespace keylease::placement

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/generation_identity.h"
+
 namespace keylease::placement {
 namespace {
 
@@ -177,8 +179,15 @@ void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_
   store_load_count_ += load.reads_store ? 1 : 0;
   ++worker.load_count;
   worker.loading_s += load.fetch_s;
-  worker.loading_lease_bytes += working_set.min_budget_bytes;
   UpdateCopy(worker, working_set, 0, 1);
+}
+
+bool Pool::AreStoresBusy() const { return store_load_count_ >= kBusyStoreLoadCount; }
+
+bool Pool::HasLoads(const v1::GenerationIdentity& identity) const {
+  return std::any_of(loads_.begin(), loads_.end(), [&](const auto& entry) {
+    return IsSameGeneration(entry.second.working_set->plan->identity, identity);
+  });
 }
 
 void Pool::EndLoad(uint64_t operation_id) {
@@ -189,7 +198,6 @@ void Pool::EndLoad(uint64_t operation_id) {
   store_load_count_ -= load.reads_store ? 1 : 0;
   Worker& worker = *load.worker;
   worker.loading_s = --worker.load_count == 0 ? 0 : worker.loading_s - load.fetch_s;
-  worker.loading_lease_bytes -= load.working_set->min_budget_bytes;
   UpdateCopy(worker, *load.working_set, 0, -1);
   NotifyWorkerFreed(worker);
   loads_.erase(found);
@@ -266,12 +274,15 @@ void Pool::UpdateCopy(Worker& worker, WorkingSet& working_set, int64_t added_byt
   Copy& copy = worker.copies.try_emplace(working_set.id, Copy{&working_set}).first->second;
   const bool was_holder = copy.IsComplete();
   const bool was_loader = !was_holder && copy.load_count > 0;
+  const bool was_partial = !was_holder && !was_loader && copy.resident_bytes > 0;
   copy.resident_bytes += added_bytes;
   copy.load_count += added_load_count;
   const bool is_holder = copy.IsComplete();
   const bool is_loader = !is_holder && copy.load_count > 0;
   SetMembership(working_set.holders, worker, was_holder, is_holder);
   SetMembership(working_set.loaders, worker, was_loader, is_loader);
+  SetMembership(working_set.partial_holders, worker, was_partial,
+                !is_holder && !is_loader && copy.resident_bytes > 0);
   if (was_holder != is_holder || was_loader != is_loader) {
     changes_.working_sets[working_set.id] = &working_set;
   }
@@ -285,8 +296,7 @@ void Pool::EraseKeyIfUnused(Key& key) {
 
 Worker* Pool::ChoosePeer(const Worker& worker, const KeyNeed& need) const {
   if (tuning_.key_source == KeySourceChoice::kStore) return nullptr;
-  const bool accepts_busy_peer =
-      tuning_.key_source == KeySourceChoice::kPeer || store_load_count_ >= kBusyStoreLoadCount;
+  const bool accepts_busy_peer = tuning_.key_source == KeySourceChoice::kPeer || AreStoresBusy();
   const std::vector<Worker*>& holders = need.key->holders;
   Worker* best_peer = nullptr;
   for (size_t offset = 0; offset < std::min(holders.size(), kMaxPeerCandidateCount); ++offset) {

@@ -82,7 +82,9 @@ class Pool {
   // Records that an operation will fetch what `worker` lacks of `working_set`, and chooses peers.
   void BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_set,
                  KeySources& sources);
+  bool AreStoresBusy() const;
   bool HasLoads() const { return !loads_.empty(); }
+  bool HasLoads(const v1::GenerationIdentity& identity) const;
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
   void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);

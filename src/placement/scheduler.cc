@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_split.h"
 #include "common/byte_size.h"
+#include "common/generation_identity.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 #include "compiler/plan.h"
@@ -162,6 +163,13 @@ class CellScheduler final : public Scheduler {
     if (tuning_.prefetch) new_manifests_.emplace_back(std::move(manifest), reference);
   }
 
+  bool IsLoadingKeys(const v1::GenerationIdentity& identity) const override {
+    const bool is_pending = std::any_of(
+        new_manifests_.begin(), new_manifests_.end(),
+        [&](const auto& entry) { return IsSameGeneration(entry.first->identity(), identity); });
+    return (is_pending && !pool_.GetWorkers().empty()) || pool_.HasLoads(identity);
+  }
+
   void DropGeneration(const std::string& tenant, uint64_t generation) override {
     early_jobs_.DropTenantJobs(tenant);
     plans_.RemoveGenerations(tenant, generation);
@@ -211,7 +219,8 @@ class CellScheduler final : public Scheduler {
       for (const v1::KeySlice& key : stage.keys())
         limb_count = std::max(limb_count, key.limb_count());
     }
-    KL_ASSIGN_OR_RETURN(const KeySizes* sizes, plans_.GetKeySizes(plan.parameters()));
+    KL_ASSIGN_OR_RETURN(const KeySizes* sizes,
+                        plans_.GetKeySizes(plan.parameters(), tuning_.key_storage));
     const uint64_t slice_bytes = sizes->GetSliceBytes(limb_count);
     if (slice_bytes <= pool_.GetMaxKeyBudgetBytes()) return absl::OkStatus();
     return MakeError(
@@ -278,7 +287,7 @@ class CellScheduler final : public Scheduler {
     const double threads_per_worker = 1.0 * pool_.GetThreadCount() / pool_.GetWorkers().size();
     for (const BoundPlan* current : plans_.ListTenantPlans(manifest.identity().tenant())) {
       if (current->identity.generation() >= manifest.identity().generation() ||
-          current->working_sets.front()->task_demand.GetRate(now) < kMinPrefetchTaskRate) {
+          current->working_sets.front()->demand.GetTaskRate(now) < kMinPrefetchTaskRate) {
         continue;
       }
       // A plan that the new keys do not cover will be compiled again, so there is nothing to load.
@@ -290,10 +299,11 @@ class CellScheduler final : public Scheduler {
         WorkingSet& next_set = *(*next)->working_sets[index];
         next_set.chunk_s = current_set.chunk_s;
         next_set.sample_count = current_set.sample_count;
-        next_set.task_demand = current_set.task_demand;
-        next_set.work_demand = current_set.work_demand;
-        const double demand = next_set.work_demand.GetRate(now) / threads_per_worker;
-        policy_->PrepareWorkingSet(next_set, std::ceil(demand / kPrefetchUtilization), now);
+        next_set.demand = current_set.demand;
+        const double demand = next_set.demand.GetWorkRate(now) / threads_per_worker;
+        const size_t copy_count =
+            std::min<size_t>(std::ceil(demand / kPrefetchUtilization), current_set.holders.size());
+        policy_->PrefetchCopies(next_set, copy_count, now);
       }
     }
   }
@@ -352,7 +362,7 @@ class CellScheduler final : public Scheduler {
     }
     for (BoundPlan* plan : std::exchange(started_plans_, {})) {
       for (const auto& working_set : plan->working_sets) {
-        policy_->PrepareWorkingSet(*working_set, 1, now);
+        policy_->PrefetchStages(*working_set, now);
       }
     }
   }

@@ -19,6 +19,9 @@
 
 namespace keylease::placement {
 
+// The longest that a new generation's admission waits for workers to load its keys.
+inline constexpr std::chrono::milliseconds kGenerationPrefetchTimeout{2500};
+
 struct SchedulerOptions {
   // One of ListPolicyNames().
   std::string policy = "schedule";
@@ -81,7 +84,6 @@ struct SchedulerOutput {
 //
 // Every job that is added is either removed by the caller or completed exactly once. Failures of
 // workers, peers and stores are retried. A job fails if its own data is at fault, or with
-// ATTEMPTS_EXHAUSTED if it keeps crashing workers. The caller enforces deadlines with RemoveJob.
 //
 // Unknown worker names and job identifiers are ignored. Not thread-safe.
 class Scheduler {
@@ -126,6 +128,8 @@ class Scheduler {
   // Loads the keys of a tenant's next generation where its current ones are in use.
   virtual void PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
                                   const v1::ObjectReference& reference) = 0;
+  // Whether keys of this generation are in transfer, or are about to be prefetched.
+  virtual bool IsLoadingKeys(const v1::GenerationIdentity& identity) const = 0;
   // Forgets the tenant's generations up to and including `generation`. The caller removes their
   // jobs first, and tells the workers to drop their keys.
   virtual void DropGeneration(const std::string& tenant, uint64_t generation) = 0;

@@ -13,7 +13,12 @@ constexpr double kMinParallelSeconds = 0.01;
 // Beyond this fraction of the key budget, a group ends even where several values cross the cut.
 constexpr double kLargeGroupBudgetFraction = 0.4;
 // Keys that both sides of a cut read are held twice. This limits them, as a fraction of the plan's.
-constexpr double kMaxSharedFraction = 0.1;
+constexpr double kMaxSharedFraction = 0.3;
+// Each cut duplicates keys, and an uncut plan of half a budget leaves the other half unusable. So a
+// plan is cut about in half: at this fraction of its key bytes, or of the budget if that is less.
+constexpr double kMinGroupFraction = 0.4;
+// The keys after a cut, as a fraction of those that end a group.
+constexpr double kMinRemainderFraction = 0.5;
 
 double GetChunkSeconds(const v1::Stage& stage) { return stage.cost_us() / 1e6; }
 
@@ -93,7 +98,9 @@ class GroupBuilder {
     const uint64_t bytes_with_stage = sizes_.GetTotalBytes(keys);
     if (group_bytes == 0 || bytes_with_stage == group_bytes) return false;
     if (bytes_with_stage > budgets_.key_bytes) return true;
-    const double target_bytes = tuning_.group_budget_fraction * budgets_.key_bytes;
+    const double target_bytes =
+        std::max(tuning_.group_budget_fraction * budgets_.key_bytes,
+                 std::min<double>(plan_key_bytes_, budgets_.key_bytes) * kMinGroupFraction);
     if (stage.split_cost_us() > 0 || group_bytes < target_bytes ||
         (live_values_.size() > 1 && group_bytes < kLargeGroupBudgetFraction * budgets_.key_bytes)) {
       return false;
@@ -104,7 +111,8 @@ class GroupBuilder {
     }
     const uint64_t added_bytes = plan_key_bytes_ - sizes_.GetTotalBytes(assigned_keys_);
     const uint64_t shared_bytes = sizes_.GetTotalBytes(later_keys) - added_bytes;
-    return added_bytes >= target_bytes && shared_bytes <= kMaxSharedFraction * plan_key_bytes_;
+    return added_bytes >= kMinRemainderFraction * target_bytes &&
+           shared_bytes <= kMaxSharedFraction * plan_key_bytes_;
   }
 
   // Whether the stage starts a long branch that is independent of the current group, or joins the

@@ -102,6 +102,9 @@ absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& over
                                   Tuning& tuning) {
   const std::map<std::string, Setter> setters = MakeSetters(tuning);
   for (const auto& [name, text] : overrides) {
+    if (name == "worker.key_storage") {
+      KL_ASSIGN_OR_RETURN(tuning.key_storage, ckks::ParseKeyStorage(text));
+    }
     if (name.starts_with("worker.")) continue;
     const absl::StatusOr<Setter> setter = FindByName(setters, name);
     if (!setter.ok()) return AddContext(setter.status(), "tuning name");

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "ckks/resident_key.h"
 #include "keylease/v1/worker.pb.h"
 
 namespace keylease::placement {
@@ -59,15 +60,19 @@ struct Tuning {
   // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
   OversizedJobMode oversized = OversizedJobMode::kSplit;
 
+  // "worker.key_storage", which decides how many keys fit a budget.
+  ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
+
   // The first estimate of the time to receive, verify and expand 10^9 resident key bytes.
   double fetch_s_per_gb = 2;
   // Compute time that late binding keeps outstanding per thread, in addition to what hides the
   // measured delays of commands, reports and input reads.
   double lookahead_s = 0.015;
-  // With stage splitting, the key bytes that end a stage group, as a fraction of the key budget.
+  // With stage splitting, the fewest key bytes that end a stage group, as a fraction of the key
+  // budget.
   double group_budget_fraction = 0.06;
   // The period over which the misses that an eviction causes are counted.
-  double eviction_horizon_s = 2;
+  double eviction_horizon_s = 3;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
   double replication_threshold = 2;
   // The least time without progress after which a worker's tasks are hedged.
@@ -89,7 +94,7 @@ struct Tuning {
 Tuning GetBaselineTuning();
 
 // Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with
-// "worker." belong to the workers and are skipped.
+// "worker." belong to the workers, and all but "worker.key_storage" are skipped.
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
                                   Tuning& tuning);
 

@@ -122,9 +122,29 @@ TEST_F(SchedulerTest, PrefetchesTheNextGeneration) {
   reference.set_digest("next manifest");
   scheduler_->PrefetchGeneration(std::make_shared<v1::Manifest>(MakeSimulatedManifest(small_, 2)),
                                  reference);
+  const v1::GenerationIdentity identity = MakeSimulatedManifest(small_, 2).identity();
+  EXPECT_TRUE(scheduler_->IsLoadingKeys(identity));
   AdvanceBy(0);
   ASSERT_THAT(commands_["a"].prefetches(), SizeIs(1));
   EXPECT_EQ(commands_["a"].prefetches(0).identity().generation(), 2);
+  EXPECT_TRUE(scheduler_->IsLoadingKeys(identity));
+
+  v1::WorkerReport report;
+  report.add_finished_prefetch_ids(commands_["a"].prefetches(0).prefetch_id());
+  scheduler_->HandleReport("a", report);
+  EXPECT_FALSE(scheduler_->IsLoadingKeys(identity));
+}
+
+TEST_F(SchedulerTest, DelaysALoadThatWouldEvictTheKeysOfAnEarlierTask) {
+  const auto plan = MakeTestPlan({{.key_count = 6}});
+  const SimulatedTenant resident = MakeTestTenant("resident", {plan});
+  AttachWorker("a", 10, resident, 0, 6);
+  AddJob(resident, "first");
+  const SentTask first = TakeOnlyTask();
+  AddJob(MakeTestTenant("other", {MakeTestPlan({{.key_count = 6, .cost_s = 1}})}), "second");
+  EXPECT_THAT(AdvanceBy(0.1), SizeIs(0));
+  ReportSuccess(first);
+  EXPECT_EQ(TakeOnlyTask().task.header().job_id(), "second");
 }
 
 TEST_F(SchedulerTest, NamesAPeerAsTheSourceAndAvoidsADrainingWorker) {

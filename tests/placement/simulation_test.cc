@@ -135,6 +135,48 @@ TEST(SimulationTest, ANoisyTenantDelaysOnlyItself) {
   EXPECT_GT(GetMaxLatency(Simulate(tenants, events, unfair).value(), 2000), 5);
 }
 
+TEST(SimulationTest, AnotherTenantGetsCopiesWhileABacklogOccupiesEveryWorker) {
+  const auto tenants = MakeTenants(2, {{.key_count = 4, .cost_s = 0.02}});
+  constexpr size_t kBacklogJobCount = 4000;
+  Events events(kBacklogJobCount);
+  // The second tenant needs three of the eight workers.
+  for (size_t index = 0; index < 600; ++index) {
+    events.push_back({.time_s = 2 + index / 150.0, .tenant_index = 1});
+  }
+  const SimulationResult result = Simulate(tenants, events, MakeOptions(8, 100)).value();
+  EXPECT_LT(GetMaxLatency(result, kBacklogJobCount), 0.6);
+}
+
+TEST(SimulationTest, AddsCopiesEvenIfATransferTakesSeconds) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40, .cost_s = 0.1}});
+  SimulationOptions options = MakeOptions(2, 100);
+  options.costs.key_receive_s_per_resident_byte = 1.5 / GetWholeKeyBytes(40);
+  const SimulationResult result = Simulate(tenants, MakeZipfJobs(1, 14, 60), options).value();
+  EXPECT_LT(result.latencies_s.back(), 1);
+}
+
+TEST(SimulationTest, APrefetchedGenerationDelaysNoJob) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40}});
+  Events events = MakeZipfJobs(1, 20, 6);
+  InsertEvent({.time_s = 3, .kind = Kind::kNewGeneration}, events);
+  const auto get_max_latency = [&](const std::string& prefetch) {
+    const SimulationOptions options = MakeOptions(4, 100, WithTuning("prefetch", prefetch));
+    return GetMaxLatency(Simulate(tenants, events, options).value(), events.size() / 3);
+  };
+  EXPECT_LT(5 * get_max_latency("on"), get_max_latency("off"));
+}
+
+TEST(SimulationTest, SeededStorageKeepsTwiceTheKeysResident) {
+  const auto tenants = MakeTenants(8, {{.key_count = 4}});
+  const auto count_key_bytes = [&](const std::string& storage) {
+    const SimulationOptions options =
+        MakeOptions(2, 8.5, WithTuning("worker.key_storage", storage));
+    return GetKeyBytes(Simulate(tenants, MakeZipfJobs(8, 10, 20), options).value());
+  };
+  EXPECT_LE(count_key_bytes("seeded"), GetWholeKeyBytes(36));
+  EXPECT_GT(count_key_bytes("packed"), GetWholeKeyBytes(100));
+}
+
 TEST(SimulationTest, AShortJobOvertakesALongOne) {
   std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.key_count = 0}});
   tenants[0].plans = {MakeTestPlan(std::vector<TestStage>(100, {.key_count = 0, .cost_s = 0.01}))};

@@ -29,6 +29,11 @@ TEST(StageGroupsTest, CutsBetweenManyKeysButLeavesNoSmallRemainder) {
   EXPECT_EQ(ListGroupStages(*plan, 100, {.stage_splitting = false}), (StageLists{{0, 1, 2}}));
 }
 
+TEST(StageGroupsTest, CutsAPlanOfEqualStagesOnce) {
+  const auto plan = MakeTestPlan(std::vector<TestStage>(4, {.key_count = 10}));
+  EXPECT_EQ(ListGroupStages(*plan, 60), (StageLists{{0, 1}, {2, 3}}));
+}
+
 TEST(StageGroupsTest, CutsAHoistedOperationOnlyToFitTheBudget) {
   v1::Plan plan = *MakeTestPlan({{.key_count = 20}, {.key_count = 20}});
   plan.mutable_stages(1)->set_split_cost_us(100);

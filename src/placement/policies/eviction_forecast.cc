@@ -9,8 +9,17 @@ namespace {
 constexpr double kAwaitedUseRate = 10;
 // The fraction of a further copy's work that would otherwise wait while another core idles, when
 // the remaining copies are lightly loaded.
-constexpr double kBalancingFraction = 0.25;
+constexpr double kBalancingFraction = 0.5;
 constexpr double kMaxUtilization = 0.9;
+
+// Only the largest remainder of an evicted working set will be completed.
+bool IsLargestPartialCopy(const Worker& worker, const Copy& copy) {
+  const std::vector<Worker*>& others = copy.working_set->partial_holders;
+  return std::none_of(others.begin(), others.end(), [&](const Worker* other) {
+    return std::pair(other->copies.at(copy.working_set->id).resident_bytes, other->id) >
+           std::pair(copy.resident_bytes, worker.id);
+  });
+}
 
 // Returns the core-seconds per second that the pool loses without the worker's copy.
 double GetCopyValue(const Pool& pool, const Worker& worker, const Copy& copy, TimePoint now) {
@@ -22,10 +31,12 @@ double GetCopyValue(const Pool& pool, const Worker& worker, const Copy& copy, Ti
   const bool is_awaited =
       copy.load_count > 0 || (other_count == 0 && working_set.plan->open_job_count > 0);
   const double awaited_value = is_awaited ? kAwaitedUseRate * fetch_s : 0;
-  const double only_copy_value = working_set.task_demand.GetRate(now) * fetch_s;
-  if (other_count == 0) return awaited_value + only_copy_value;
+  const double only_copy_value = working_set.demand.GetTaskRate(now) * fetch_s;
+  if (other_count == 0) {
+    return is_usable || IsLargestPartialCopy(worker, copy) ? awaited_value + only_copy_value : 0;
+  }
   if (!is_usable) return 0;
-  const double demand = working_set.work_demand.GetRate(now);
+  const double demand = working_set.demand.GetWorkRate(now);
   const double utilization = std::min(kMaxUtilization, demand / other_count / worker.thread_count);
   return awaited_value + std::min(only_copy_value, kBalancingFraction * demand / (other_count + 1) /
                                                        (1 - utilization));
@@ -40,7 +51,7 @@ EvictionForecast::EvictionForecast(const Pool& pool, const Worker& worker, TimeP
     entries_.push_back(
         {&working_set, GetCopyValue(pool, worker, copy, now) / working_set.key_bytes});
     if (copy.IsComplete() || copy.load_count > 0) {
-      utilization_ += working_set.work_demand.GetRate(now) / worker.thread_count /
+      utilization_ += working_set.demand.GetWorkRate(now) / worker.thread_count /
                       (working_set.holders.size() + working_set.loaders.size());
     }
   }

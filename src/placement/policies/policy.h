@@ -17,10 +17,13 @@ class Policy {
   // work, and at every tick.
   virtual Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) = 0;
 
-  // Announces that `working_set` will be needed on `copy_count` workers, before its tasks are
-  // ready.
-  virtual void PrepareWorkingSet(WorkingSet& /*working_set*/, size_t /*copy_count*/,
-                                 TimePoint /*now*/) {}
+  // Announces that a job has started whose later stages need `working_set`.
+  virtual void PrefetchStages(WorkingSet& /*working_set*/, TimePoint /*now*/) {}
+
+  // Announces that `working_set` is about to have the demand that it states, which needs
+  // `copy_count` workers.
+  virtual void PrefetchCopies(WorkingSet& /*working_set*/, size_t /*copy_count*/,
+                              TimePoint /*now*/) {}
 
   // Called at every tick while tasks wait, `elapsed_s` after the previous tick.
   virtual void Rebalance(double /*elapsed_s*/, TimePoint /*now*/) {}

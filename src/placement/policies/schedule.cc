@@ -2,9 +2,9 @@
 // move in two cases only: no worker holds them, or waiting for the holders has wasted more core
 // time than another copy costs. Every cost is in core-seconds.
 #include <algorithm>
-#include <limits>
+#include <cmath>
 
-#include "placement/policies/eviction_forecast.h"
+#include "placement/policies/copy_placer.h"
 #include "placement/policies/policy.h"
 
 namespace keylease::placement {
@@ -12,33 +12,32 @@ namespace {
 
 constexpr uint32_t kMinTasksPerThread = 2;
 constexpr uint32_t kMaxTasksPerThread = 32;
-constexpr uint32_t kMaxLoadsPerThread = 3;
-// Loads pin their keys for long, and a task that cannot lease blocks those behind it.
-constexpr double kMaxLoadingBudgetFraction = 0.7;
 constexpr double kEncodeSecondsPerByte = 4e-9;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
-// The cost of placing a copy on a worker whose copies already demand all of its cores.
-constexpr double kFullUtilizationCostFactor = 4;
-// A transfer and the worker's backlog delay each other, and the tasks that arrive meanwhile.
-constexpr double kBacklogCostFactor = 3;
-// Workers whose evictions are evaluated for one placement.
-constexpr size_t kMaxCandidateCount = 24;
-constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
+// The fraction of the pool that must be idle for the keys of later stages to be prefetched.
+constexpr double kMinPrefetchIdleFraction = 0.3;
+// Waste decays over many transfer times, or it could never pay for a slow transfer.
+constexpr double kMinWasteDecaySeconds = 2;
+constexpr double kWasteDecayTransferCount = 30;
+// A task is sent past running ones whose rank is greater by this much: those of a tenant with a
+// backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
+constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
 
 class SchedulePolicy final : public Policy {
  public:
-  SchedulePolicy(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
+  SchedulePolicy(Pool& pool, const Tuning& tuning)
+      : pool_(pool), tuning_(tuning), placer_(pool, tuning) {}
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
     if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
-      worker = ChooseLoader(working_set, now).worker;
-      if (worker != nullptr) DemoteVictims(*worker, working_set, now);
+      worker = placer_.ChooseLoader(working_set, now).worker;
+      if (worker != nullptr) placer_.DemoteVictims(*worker, working_set, now);
     } else if (worker == nullptr && !tuning_.late_binding) {
       worker = FindLeastLoadedWorker(pool_, working_set.loaders, working_set);
     }
@@ -46,31 +45,44 @@ class SchedulePolicy final : public Policy {
     return worker;
   }
 
-  void PrepareWorkingSet(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
+  // A transfer that starts early saves latency only, so it uses spare capacity only.
+  void PrefetchStages(WorkingSet& working_set, TimePoint now) override {
+    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED || CountCopies(working_set) > 0 ||
+        !working_set.queue.empty() || pool_.AreStoresBusy() ||
+        CountIdleThreads() < kMinPrefetchIdleFraction * pool_.GetThreadCount()) {
+      return;
+    }
+    Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+    if (worker != nullptr && worker->IsIdle()) AddCopy(*worker, working_set, now);
+  }
+
+  void PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
     if (working_set.lease_mode == v1::LEASE_MODE_STREAMED) return;
+    const double miss_rate =
+        working_set.demand.GetTaskRate(now) * pool_.GetFetchSeconds(working_set.key_bytes);
     while (CountCopies(working_set) < copy_count) {
-      Worker* worker = ChooseLoader(working_set, now).worker;
-      if (worker == nullptr) return;
+      Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+      if (worker == nullptr || placer_.GetLossRate(*worker, working_set, now) > miss_rate) return;
       AddCopy(*worker, working_set, now);
     }
   }
 
   void Rebalance(double elapsed_s, TimePoint now) override {
     if (!tuning_.replication) return;
-    double idle_thread_count = 0;
-    for (const Worker* worker : pool_.GetWorkers()) {
-      if (worker->IsAvailable() && worker->IsIdle()) {
-        idle_thread_count += worker->thread_count - worker->running_task_count;
-      }
-    }
+    if (pool_.GetBacklog().empty()) return;
+    const std::vector<uint64_t> thread_ranks = ListThreadRanks();
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
-      const bool is_lagging = IsLagging(*working_set->queue.begin());
+      const ReadyTask& first = *working_set->queue.begin();
+      // A thread that runs another tenant's backlog is as available as an idle one.
+      const double available_thread_count =
+          thread_ranks.end() - std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
+                                                first.rank + kMinPreemptedRankGap);
       const double wasted_thread_count =
           std::min(CountUnservedTasks(*working_set, now),
-                   std::max(idle_thread_count, is_lagging ? 1.0 : 0.0));
+                   std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
-      working_set->wasted_s.Add(wasted_thread_count * elapsed_s, now);
+      AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
       for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
         ++count;
       }
@@ -78,9 +90,9 @@ class SchedulePolicy final : public Policy {
   }
 
  private:
-  struct Placement {
-    Worker* worker = nullptr;
-    double cost_s = std::numeric_limits<double>::infinity();
+  struct PrecedingWork {
+    uint32_t task_count = 0;
+    double compute_s = 0;
   };
 
   struct Batch {
@@ -88,11 +100,30 @@ class SchedulePolicy final : public Policy {
     uint32_t task_count = 0;
   };
 
-  struct CachedForecast {
-    EvictionForecast forecast;
-    uint64_t copies_version = 0;
-    TimePoint expiry_time;
-  };
+  uint32_t CountIdleThreads() const {
+    uint32_t thread_count = 0;
+    for (const Worker* worker : pool_.GetWorkers()) {
+      if (worker->IsAvailable() && worker->IsIdle()) {
+        thread_count += worker->thread_count - worker->running_task_count;
+      }
+    }
+    return thread_count;
+  }
+
+  // Returns the rank that each thread runs, in ascending order, and UINT64_MAX for an idle thread.
+  // Omits the workers that receive keys.
+  std::vector<uint64_t> ListThreadRanks() const {
+    std::vector<uint64_t> ranks;
+    for (const Worker* worker : pool_.GetWorkers()) {
+      if (!worker->IsAvailable() || worker->load_count > 0) continue;
+      auto task = worker->running_tasks.begin();
+      for (uint32_t index = 0; index < worker->thread_count; ++index) {
+        ranks.push_back(task == worker->running_tasks.end() ? UINT64_MAX : (task++)->first.first);
+      }
+    }
+    std::sort(ranks.begin(), ranks.end());
+    return ranks;
+  }
 
   // A working set without keys is held everywhere.
   const std::vector<Worker*>& GetHolders(const WorkingSet& working_set) const {
@@ -110,11 +141,22 @@ class SchedulePolicy final : public Policy {
            (is_streamed ? 0 : count_available(working_set.loaders));
   }
 
-  bool NeedsWork(const Worker& worker) const {
+  // A worker runs the lowest rank first and switches between stages, so only these delay a task.
+  static PrecedingWork GetPrecedingWork(const Worker& worker, uint64_t rank) {
+    PrecedingWork work;
+    for (const auto& [position, task] : worker.running_tasks) {
+      if (position.first > rank + kMinPreemptedRankGap) break;
+      ++work.task_count;
+      work.compute_s += task.compute_s;
+    }
+    return work;
+  }
+
+  bool NeedsWork(const Worker& worker, const PrecedingWork& work) const {
     if (!tuning_.late_binding) return HasQueueSpace(worker);
-    return worker.running_task_count < kMinTasksPerThread * worker.thread_count ||
-           (worker.running_task_count < kMaxTasksPerThread * worker.thread_count &&
-            worker.running_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count);
+    if (worker.running_task_count >= kMaxTasksPerThread * worker.thread_count) return false;
+    return work.task_count < kMinTasksPerThread * worker.thread_count ||
+           work.compute_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count;
   }
 
   Worker* ChooseHolder(const WorkingSet& working_set) const {
@@ -130,12 +172,11 @@ class SchedulePolicy final : public Policy {
         [](const Worker* worker) { return worker->IsAvailable() && worker->load_count == 0; });
     Placement best;
     for (Worker* worker : holders) {
-      if (!worker->IsAvailable() || !NeedsWork(*worker) ||
-          (skips_loaders && worker->load_count > 0))
-        continue;
-      double cost_s = worker->running_task_count < worker->thread_count
-                          ? 0
-                          : worker->running_s / worker->thread_count;
+      if (!worker->IsAvailable() || (skips_loaders && worker->load_count > 0)) continue;
+      const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
+      if (!NeedsWork(*worker, work)) continue;
+      double cost_s =
+          work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
       if (cost_s >= best.cost_s) continue;
       cost_s += GetEncodeSeconds(*worker, working_set);
       if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
@@ -173,80 +214,8 @@ class SchedulePolicy final : public Policy {
     return missing_bytes * kEncodeSecondsPerByte;
   }
 
-  // Returns the cheapest worker for a new copy: transfer, delay, evictions and imbalance.
-  Placement ChooseLoader(const WorkingSet& working_set, TimePoint now) {
-    std::vector<Placement> candidates = ListLoaderCandidates(working_set);
-    const double whole_fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
-    Placement best;
-    for (Placement candidate : candidates) {
-      if (candidate.cost_s >= best.cost_s) break;
-      const EvictionForecast& forecast = GetForecast(*candidate.worker, now);
-      candidate.cost_s += kFullUtilizationCostFactor * whole_fetch_s * forecast.GetUtilization();
-      if (tuning_.eviction_cost) {
-        candidate.cost_s += tuning_.eviction_horizon_s * forecast.GetLossRate(Pool::GetMissingBytes(
-                                                             *candidate.worker, working_set));
-      }
-      if (candidate.cost_s < best.cost_s) best = candidate;
-    }
-    return best;
-  }
-
-  // Returns the workers with the least transfer time and delay, cheapest first. Ties are broken
-  // from a rotating start, so that a large pool is sampled evenly.
-  std::vector<Placement> ListLoaderCandidates(const WorkingSet& working_set) {
-    const std::vector<Worker*>& workers = pool_.GetWorkers();
-    std::vector<std::pair<double, size_t>> costs;
-    scan_offset_ += kMaxCandidateCount;
-    for (size_t position = 0; position < workers.size(); ++position) {
-      const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
-      if (!pool_.CanRun(worker, working_set) ||
-          worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
-          (worker.load_count > 0 && worker.loading_lease_bytes + working_set.min_budget_bytes >
-                                        kMaxLoadingBudgetFraction * worker.key_budget_bytes)) {
-        continue;
-      }
-      const auto copy = worker.copies.find(working_set.id);
-      const bool has_copy = copy != worker.copies.end();
-      if (has_copy && (copy->second.IsComplete() || copy->second.load_count > 0)) continue;
-      const uint64_t missing_bytes =
-          working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
-      costs.emplace_back(
-          pool_.GetFetchSeconds(missing_bytes) + kBacklogCostFactor * worker.GetBacklogSeconds(),
-          position);
-    }
-    const size_t count = std::min(costs.size(), kMaxCandidateCount);
-    std::partial_sort(costs.begin(), costs.begin() + count, costs.end());
-    std::vector<Placement> candidates;
-    for (const auto& [cost_s, position] : std::span(costs).first(count)) {
-      candidates.push_back({workers[(scan_offset_ + position) % workers.size()], cost_s});
-    }
-    return candidates;
-  }
-
-  const EvictionForecast& GetForecast(const Worker& worker, TimePoint now) {
-    if (membership_version_ != pool_.GetMembershipVersion()) {
-      membership_version_ = pool_.GetMembershipVersion();
-      forecasts_.clear();
-    }
-    CachedForecast& cached = forecasts_[worker.id];
-    if (cached.copies_version != worker.copies_version || cached.expiry_time <= now) {
-      cached = {EvictionForecast(pool_, worker, now), worker.copies_version,
-                now + kForecastLifetime};
-    }
-    return cached.forecast;
-  }
-
-  void DemoteVictims(const Worker& worker, const WorkingSet& working_set, TimePoint now) {
-    if (!tuning_.eviction_cost || working_set.lease_mode == v1::LEASE_MODE_STREAMED) return;
-    for (std::string& digest :
-         GetForecast(worker, now)
-             .ListVictims(Pool::GetMissingBytes(worker, working_set), working_set)) {
-      pool_.GetCommand(worker).add_demoted_key_digests(std::move(digest));
-    }
-  }
-
   void AddCopy(Worker& worker, WorkingSet& working_set, TimePoint now) {
-    DemoteVictims(worker, working_set, now);
+    placer_.DemoteVictims(worker, working_set, now);
     pool_.StartPrefetch(worker, working_set, mean_rank_);
   }
 
@@ -255,7 +224,7 @@ class SchedulePolicy final : public Policy {
   double CountUnservedTasks(const WorkingSet& working_set, TimePoint now) const {
     double task_count = working_set.queue.size();
     if (working_set.loaders.empty()) return task_count;
-    const double task_s = working_set.work_demand.GetSum(now) / working_set.task_demand.GetSum(now);
+    const double task_s = working_set.demand.GetMeanTaskSeconds();
     const double tasks_per_thread =
         std::max(1.0, pool_.GetFetchSeconds(working_set.key_bytes) / task_s);
     for (const Worker* loader : working_set.loaders) {
@@ -264,16 +233,25 @@ class SchedulePolicy final : public Policy {
     return task_count;
   }
 
+  void AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const {
+    const double decay_s =
+        std::max(kMinWasteDecaySeconds,
+                 kWasteDecayTransferCount * pool_.GetFetchSeconds(working_set.key_bytes));
+    working_set.wasted_s *= std::exp(-ToSeconds(now - working_set.waste_time) / decay_s);
+    working_set.wasted_s += wasted_s;
+    working_set.waste_time = now;
+  }
+
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
   bool TryReplicate(WorkingSet& working_set, TimePoint now) {
-    const double budget_s = working_set.wasted_s.GetSum(now) / tuning_.replication_threshold;
+    const double budget_s = working_set.wasted_s / tuning_.replication_threshold;
     if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
         CountUnservedTasks(working_set, now) <= 0) {
       return false;
     }
-    const Placement placement = ChooseLoader(working_set, now);
+    const Placement placement = placer_.ChooseLoader(working_set, now);
     if (placement.cost_s > budget_s) return false;
-    working_set.wasted_s.Add(-placement.cost_s * tuning_.replication_threshold, now);
+    working_set.wasted_s -= placement.cost_s * tuning_.replication_threshold;
     AddCopy(*placement.worker, working_set, now);
     return true;
   }
@@ -293,10 +271,7 @@ class SchedulePolicy final : public Policy {
 
   Pool& pool_;
   const Tuning& tuning_;
-  // By worker id.
-  absl::flat_hash_map<uint64_t, CachedForecast> forecasts_;
-  uint64_t membership_version_ = 0;
-  size_t scan_offset_ = 0;
+  CopyPlacer placer_;
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;

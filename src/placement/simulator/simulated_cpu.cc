@@ -1,6 +1,12 @@
 #include "placement/simulator/simulated_cpu.h"
 
 namespace keylease::placement {
+namespace {
+
+// The threads that receive keys and are runnable at once, against one that computes.
+constexpr double kTransferThreadCount = 3;
+
+}  // namespace
 
 void SimulatedCpu::AddWork(Kind kind, uint64_t rank, double duration_s,
                            EventQueue::Callback on_done) {
@@ -20,7 +26,8 @@ void SimulatedCpu::StartWork() {
     if (!has_compute && !has_transfer) return;
     const Kind kind = has_compute && (!has_transfer || compute_lead_s_ <= 0) ? kCompute : kTransfer;
     Item item = std::move(queues_[kind].extract(queues_[kind].begin()).mapped());
-    const double lead_s = kind == kCompute ? item.duration_s : -item.duration_s;
+    const double lead_s =
+        kind == kCompute ? item.duration_s : -item.duration_s / kTransferThreadCount;
     compute_lead_s_ = has_compute && has_transfer ? compute_lead_s_ + lead_s : 0;
     busy_s_[kind] += item.duration_s;
     --idle_core_count_;

@@ -9,8 +9,8 @@
 
 namespace keylease::placement {
 
-// Runs work items to completion, lowest rank first. While both kinds of work wait, they get equal
-// time, as two threads would from the operating system.
+// Runs work items to completion, lowest rank first. While both kinds of work wait, they share the
+// time as their threads would under the operating system.
 class SimulatedCpu {
  public:
   enum Kind { kCompute, kTransfer };
@@ -38,7 +38,7 @@ class SimulatedCpu {
   bool is_in_callback_ = false;
   std::array<std::multimap<uint64_t, Item>, 2> queues_;
   std::array<double, 2> busy_s_ = {};
-  // Compute time minus transfer time since both kinds have been waiting.
+  // Compute time minus the time per transfer thread, since both kinds have been waiting.
   double compute_lead_s_ = 0;
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 // The share of the workspace budget that caches constants.
 constexpr double kConstantBudgetFraction = 0.5;
+// After this time the stores deliver what a crashed or paused peer has not.
+constexpr double kPeerTimeoutSeconds = 5;
 
 double GetChunkCount(const v1::Task& task, const v1::Plan& plan) {
   return plan.stages(task.stages(0)).is_per_batch()
@@ -168,8 +170,8 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
   key.sizes = &operation.program->sizes;
   key.is_in_transfer = true;
   const CostModel& costs = environment_.costs;
-  const uint64_t bytes =
-      key.sizes->GetSliceBytes(limb_count) - key.sizes->GetSliceBytes(key.limb_count);
+  const KeySizes& packed = operation.program->packed_sizes;
+  const uint64_t bytes = packed.GetSliceBytes(limb_count) - packed.GetSliceBytes(key.limb_count);
   auto finish = [this, digest, limb_count] {
     keys_[digest].is_in_transfer = false;
     SetLimbCount(digest, std::min(limb_count, key_cache_.GetDepth(digest)));
@@ -186,8 +188,12 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
   EventQueue& events = environment_.events;
   if (SimulatedWorker* peer = FindPeer(operation.task, digest, limb_count)) {
     environment_.peer_key_bytes += bytes;
+    const auto receive_once = [receive, is_received = std::make_shared<bool>()] {
+      if (!std::exchange(*is_received, true)) receive();
+    };
     peer->cpu_.AddWork(SimulatedCpu::kTransfer, 0, bytes * costs.key_send_s_per_resident_byte,
-                       receive);
+                       receive_once);
+    events.AddAfter(kPeerTimeoutSeconds, receive_once);
     return;
   }
   environment_.store_key_bytes += bytes;

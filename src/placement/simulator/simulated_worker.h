@@ -30,6 +30,8 @@ struct SimulatedProgram {
 
   std::shared_ptr<const v1::Plan> plan;
   KeySizes sizes;
+  // Transfers are counted in these, whatever the workers' storage.
+  KeySizes packed_sizes;
   std::vector<std::vector<StageKey>> stage_keys;
   std::map<KeyLabel, StageKey> manifest_keys;
 };

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "compiler/plan.h"
 #include "placement/simulator/simulated_worker.h"
+#include "placement/tuning.h"
 
 namespace keylease::placement {
 namespace {
@@ -24,10 +25,13 @@ v1::ObjectReference MakeReference(const std::string& digest) {
 }
 
 absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> plan,
-                                             const v1::Manifest& manifest) {
+                                             const v1::Manifest& manifest,
+                                             ckks::KeyStorage storage) {
   KL_RETURN_IF_ERROR(compiler::CheckKeysCoverPlan(*plan, manifest));
   SimulatedProgram program{.plan = std::move(plan)};
-  KL_ASSIGN_OR_RETURN(program.sizes, KeySizes::FromParameters(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(program.sizes, KeySizes::FromParameters(manifest.parameters(), storage));
+  KL_ASSIGN_OR_RETURN(program.packed_sizes,
+                      KeySizes::FromParameters(manifest.parameters(), ckks::KeyStorage::kPacked));
   for (const auto& [label, entry] : IndexManifest(manifest)) {
     program.manifest_keys[label] = {entry->key_digest(), 0, entry->slice().limb_count()};
   }
@@ -55,6 +59,7 @@ class Simulation {
         job_generations_(events.size()) {}
 
   absl::StatusOr<SimulationResult> Run() {
+    KL_RETURN_IF_ERROR(ApplyTuningOverrides(options_.scheduler.tuning, tuning_));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
       StartWorker(fmt::format("worker-{}", index));
     }
@@ -94,6 +99,7 @@ class Simulation {
 
   struct TenantState {
     std::deque<Generation> generations;
+    size_t current_index = 0;
     size_t dropped_generation_count = 0;
   };
 
@@ -176,19 +182,30 @@ class Simulation {
     for (size_t index = 0; index < tenant.plans.size(); ++index) {
       KL_ASSIGN_OR_RETURN(
           environment_.programs[GetPlanDigest(tenant, index) + generation.reference.digest()],
-          MakeProgram(tenant.plans[index], *generation.manifest));
+          MakeProgram(tenant.plans[index], *generation.manifest, tuning_.key_storage));
     }
     scheduler_.PrefetchGeneration(generation.manifest, generation.reference);
-    // As in a cluster, the old generation outlives the start of the prefetch.
-    clock_.AddAfter(options_.costs.job_delay_s,
-                    [this, tenant_index] { DropFinishedGenerations(tenant_index); });
+    if (number > 1)
+      AdmitGenerationWhenLoaded(tenant_index, GetSeconds() + ToSeconds(kGenerationPrefetchTimeout));
     return absl::OkStatus();
+  }
+
+  void AdmitGenerationWhenLoaded(size_t tenant_index, double deadline_s) {
+    clock_.AddAfter(options_.costs.job_delay_s, [this, tenant_index, deadline_s] {
+      TenantState& state = tenant_states_[tenant_index];
+      const v1::Manifest& next = *state.generations[state.current_index + 1].manifest;
+      if (GetSeconds() < deadline_s && scheduler_.IsLoadingKeys(next.identity())) {
+        return AdmitGenerationWhenLoaded(tenant_index, deadline_s);
+      }
+      ++state.current_index;
+      DropFinishedGenerations(tenant_index);
+    });
   }
 
   void DropFinishedGenerations(size_t tenant_index) {
     TenantState& state = tenant_states_[tenant_index];
     const std::string& name = tenants_[tenant_index].name;
-    while (state.dropped_generation_count + 1 < state.generations.size() &&
+    while (state.dropped_generation_count < state.current_index &&
            state.generations[state.dropped_generation_count].open_job_count == 0) {
       scheduler_.DropGeneration(name, ++state.dropped_generation_count);
       for (SimulatedWorker& worker : workers_) {
@@ -205,7 +222,8 @@ class Simulation {
       ++result_.refused_job_count;
       return;
     }
-    Generation& generation = tenant_states_[event.tenant_index].generations.back();
+    TenantState& state = tenant_states_[event.tenant_index];
+    Generation& generation = state.generations[state.current_index];
     const auto record = std::make_shared<v1::JobRecord>();
     record->mutable_header()->set_job_id(std::to_string(index));
     *record->mutable_header()->mutable_identity() = generation.manifest->identity();
@@ -289,6 +307,7 @@ class Simulation {
   const std::vector<SimulatedEvent>& events_;
   const SimulationOptions& options_;
   Scheduler& scheduler_;
+  Tuning tuning_;
   SimulatedEnvironment environment_;
   EventQueue& clock_;
   // Crashed workers stay, because pending events refer to them.

@@ -22,7 +22,7 @@ struct SimulatedTenant {
 
 struct SimulatedEvent {
   // A fault hits the worker with the most tasks, and ends after 10 s. A new generation is
-  // prefetched and admitted at once, and the old one is dropped when its jobs have finished.
+  // prefetched and then admitted, and the old one is dropped when its jobs have finished.
   enum class Kind { kJob, kNewGeneration, kKillWorker, kPauseWorker };
 
   double time_s = 0;
@@ -52,7 +52,7 @@ struct SimulationResult {
   std::vector<double> latencies_s;
   uint64_t refused_job_count = 0;
   uint64_t failed_job_count = 0;
-  // Totals after the warm-up. Key bytes are resident sizes.
+  // Totals after the warm-up. Key bytes are packed sizes.
   uint64_t store_key_bytes = 0;
   uint64_t peer_key_bytes = 0;
   uint64_t intermediate_bytes = 0;

@@ -34,6 +34,7 @@ struct TenantSpec {
   ckks::Parameters parameters;
   KeysetKind keyset_kind;
   uint64_t seed;
+  v1::TenantSettings settings;
 };
 
 // Thread-safe.

@@ -112,12 +112,16 @@ KeysetKind Testbed::GetKeysetKind(size_t tenant_index) const {
 
 absl::StatusOr<BenchTenants> Testbed::CreateTenants() const {
   BenchTenants tenants(workload_.size());
+  v1::TenantSettings settings;
+  if (scenario_.has_submission_window_s()) {
+    settings.set_submission_window_s(scenario_.submission_window_s());
+  }
   std::atomic<uint64_t> completed_count = 0;
   const auto create_tenant = [&](size_t index) {
     KL_RETURN_IF_ERROR(options_.progress("Setting up tenants", completed_count, tenants.size()));
     absl::StatusOr<std::unique_ptr<BenchTenant>> tenant = BenchTenant::Create(
         *cluster_, {&workload_[index], &circuits_[index], record_counts_[index], parameters_,
-                    GetKeysetKind(index), (options_.seed << 32) + (index << 16)});
+                    GetKeysetKind(index), (options_.seed << 32) + (index << 16), settings});
     if (!tenant.ok()) return AddContext(tenant.status(), QuoteText(workload_[index].name));
     tenants[index] = *std::move(tenant);
     ++completed_count;

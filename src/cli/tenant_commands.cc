@@ -51,6 +51,7 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"result_quota_bytes", settings.result_quota_bytes()},
       {"key_quota_bytes", settings.key_quota_bytes()},
       {"circuit_quota_bytes", settings.circuit_quota_bytes()},
+      {"submission_window_s", settings.submission_window_s()},
       {"serials", serials}};
 }
 
@@ -162,6 +163,11 @@ void AddSettingsOptions(const Command<TenantOptions>& command) {
       command.app, "--circuit-quota",
       [settings](uint64_t size) { settings->set_circuit_quota_bytes(size); },
       "Most stored bytes of circuits and plans (default 16GB)");
+  command.app.add_option_function<uint32_t>(
+      "--submission-window",
+      [settings](uint32_t seconds) { settings->set_submission_window_s(seconds); },
+      "Seconds after its encryption for which a batch can be submitted (default 7 days; 0: no "
+      "limit, and every deleted job keeps its own tombstones)");
 }
 
 }  // namespace

@@ -34,12 +34,17 @@ uint64_t GetUnixMilliseconds() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
 }
 
+std::string FormatJobIdPrefix(uint64_t creation_unix_ms) {
+  return fmt::format("{:012x}", creation_unix_ms);
+}
+
 std::string GenerateJobId() {
-  return fmt::format("{:012x}{}", GetUnixMilliseconds(), EncodeHex(GenerateRandomBytes(10)));
+  return FormatJobIdPrefix(GetUnixMilliseconds()) + EncodeHex(GenerateRandomBytes(10));
 }
 
 absl::Status ValidateJobId(std::string_view job_id) {
-  if (job_id.size() == 32 && job_id.find_first_not_of("0123456789abcdef") == std::string::npos) {
+  if (job_id.size() == kJobIdSize &&
+      job_id.find_first_not_of("0123456789abcdef") == std::string::npos) {
     return absl::OkStatus();
   }
   return MakeError(

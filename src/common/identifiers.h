@@ -17,6 +17,10 @@ uint64_t GenerateNonzeroNumber();
 
 uint64_t GetUnixMilliseconds();
 
+inline constexpr size_t kJobIdSize = 32;
+
+// Returns the first 12 digits of the job identifiers that are created at `creation_unix_ms`.
+std::string FormatJobIdPrefix(uint64_t creation_unix_ms);
 // Returns 32 hexadecimal digits: 48 bits of Unix milliseconds, then 80 random bits.
 std::string GenerateJobId();
 absl::Status ValidateJobId(std::string_view job_id);

@@ -41,8 +41,12 @@ std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::
   return fmt::format("{}{}/{}/{}/", GetCellInputPrefix(cell), ticket, tenant, job_id);
 }
 
+std::string GetTenantResultPrefix(std::string_view tenant) {
+  return fmt::format("tenants/{}/results/", tenant);
+}
+
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id) {
-  return fmt::format("tenants/{}/results/{}/", tenant, job_id);
+  return fmt::format("{}{}/", GetTenantResultPrefix(tenant), job_id);
 }
 
 bool IsJobPayloadName(std::string_view name) {

@@ -26,6 +26,8 @@ std::string GetCellInputPrefix(std::string_view cell);
 std::string GetInputPrefix(std::string_view cell, std::string_view ticket, std::string_view tenant,
                            std::string_view job_id);
 
+// Followed by the job identifier and a slash.
+std::string GetTenantResultPrefix(std::string_view tenant);
 // Followed by a suffix that is unique to the part and the attempt.
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
 

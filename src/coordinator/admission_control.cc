@@ -202,7 +202,9 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
                      fmt::format("the admission of job {} has ended", request.header().job_id()));
   }
   Admission admission = TakeAdmission(entry);
-  if (absl::Status status = CheckGeneration(tenant, admission.header); !status.ok()) {
+  absl::Status status = CheckGeneration(tenant, admission.header);
+  status.Update(table_.CheckHorizon({tenant.name(), admission.header.job_id()}));
+  if (!status.ok()) {
     tickets_.ReleaseTicket(admission.ticket);
     return status;
   }

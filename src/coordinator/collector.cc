@@ -51,6 +51,11 @@ void Collector::ArchiveDueJobs() {
     const uint32_t home_group = registry_.GetTenants().at(GetJobKey(*job).first).home_group();
     Archival& archival = batch->emplace_back(Archival{job, *job, job->deleted(), home_group});
     if (job->ticket() < collected_floor_) archival.snapshot.clear_inputs();
+    if (job->deleted() && !table_.CheckHorizon(GetJobKey(*job)).ok()) {
+      // Deletes the job's whole result prefix in every group, which joins the adjacent tombstones.
+      archival.snapshot.clear_results();
+      archival.snapshot.set_has_losing_attempts(true);
+    }
     ++archiving_count_;
   }
   if (batch->empty()) return;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr char kJobKeyPrefix[] = "jobs/";
 constexpr char kArchivedKeyPrefix[] = "archived/";
+constexpr char kHorizonKeyPrefix[] = "horizons/";
 constexpr size_t kListPageSize = 500;
 
 // By job identifier.
@@ -92,6 +93,12 @@ absl::Status JobTable::Recover(const metadata::Snapshot& snapshot) {
         greatest_archived_ids_[tenant] = job_id;
         return absl::OkStatus();
       }));
+  KL_RETURN_IF_ERROR(
+      VisitRecords(snapshot, kHorizonKeyPrefix, [this](const auto& tenant, const auto& value) {
+        KL_ASSIGN_OR_RETURN(horizons_[tenant],
+                            ParseVersioned<v1::HorizonRecord>("horizon record", value));
+        return absl::OkStatus();
+      }));
   return VisitRecords(snapshot, kJobKeyPrefix, [this](const auto& /*key*/, const auto& value) {
     KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", value));
     const JobKey key = GetJobKey(job);
@@ -117,7 +124,11 @@ void JobTable::ReadArchive(const v1::TenantRecord& tenant, const JobKey& key) {
       tenant.home_group(), GetJobRecordPrefix(key.first) + key.second,
       context_.BindToLoop([this, &tenant, key](const absl::StatusOr<store::Object>& object) {
         const Lookup lookup = std::move(lookups_.extract(key).mapped());
-        const absl::StatusOr<JobPointer> archived = ParseArchivedJob(key, object);
+        absl::StatusOr<JobPointer> archived = ParseArchivedJob(key, object);
+        if (HasErrorCode(archived.status(), ErrorCode::kNotFound) ||
+            HasErrorCode(archived.status(), ErrorCode::kDeleted)) {
+          if (absl::Status status = CheckHorizon(key); !status.ok()) archived = std::move(status);
+        }
         for (const FindCallback& done : lookup.callbacks) {
           if (lookup.is_stale || recent_jobs_.contains(key)) {
             Find(tenant, key.second, done);
@@ -146,7 +157,26 @@ void JobTable::RemoveArchived(const JobKey& key) {
   if (const auto lookup = lookups_.find(key); lookup != lookups_.end()) {
     lookup->second.is_stale = true;
   }
-  recent_jobs_.erase(key);
+  if (recent_jobs_.extract(key).mapped()->deleted()) {
+    std::string& greatest_id = *horizons_[key.first].mutable_greatest_deleted_id();
+    if (key.second > greatest_id) greatest_id = key.second;
+  }
+}
+
+void JobTable::SaveHorizon(const std::string& tenant, EventLoop::Task on_durable) {
+  v1::HorizonRecord& record = horizons_[tenant];
+  record.set_format_version(kFormatVersion);
+  context_.Commit({metadata::Mutation::Put(kHorizonKeyPrefix + tenant, record.SerializeAsString())},
+                  std::move(on_durable));
+}
+
+absl::Status JobTable::CheckHorizon(const JobKey& key) const {
+  const auto record = horizons_.find(key.first);
+  if (record == horizons_.end() || key.second >= record->second.horizon()) return absl::OkStatus();
+  return MakeError(ErrorCode::kDeleted,
+                   fmt::format("job {} was deleted, or its batch was not submitted within the "
+                               "submission window of tenant {}; to run the batch, encrypt it again",
+                               key.second, key.first));
 }
 
 void JobTable::List(const v1::TenantRecord& tenant, const std::string& start_after_job_id,

@@ -28,6 +28,7 @@ v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
   v1::TenantSettings complete;
   complete.set_weight(1);
   complete.set_open_job_quota(10'000);
+  complete.set_submission_window_s(uint64_t{7} * 24 * 3600);
   complete.set_call_rate_quota(20'000);
   complete.set_result_quota_bytes(10'000 * kGigabyte);
   complete.set_key_quota_bytes(64 * kGigabyte);
@@ -53,6 +54,11 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("retention_s {} exceeds the limit of {}; 0 keeps results forever",
                                  settings.retention_s(), kMaxRetentionSeconds));
+  }
+  if (settings.submission_window_s() > kMaxRetentionSeconds) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("submission_window_s {} exceeds the limit of {}; 0 means no limit",
+                                 settings.submission_window_s(), kMaxRetentionSeconds));
   }
   return absl::OkStatus();
 }

@@ -13,6 +13,7 @@
 #include "coordinator/key_collector.h"
 #include "coordinator/retention.h"
 #include "coordinator/stream_set.h"
+#include "coordinator/tombstone_merger.h"
 #include "coordinator/worker_pool.h"
 #include "keylease/v1/node.pb.h"
 
@@ -72,6 +73,7 @@ class Term {
   JobManager jobs_{dependencies_};
   AdmissionControl admissions_{dependencies_, jobs_};
   RetentionSweeper retention_{context_, registry_, table_, jobs_};
+  TombstoneMerger tombstone_merger_{context_, registry_, table_};
   KeyCollector key_collector_{context_, registry_};
   WorkerPool workers_{context_, registry_, *scheduler_};
   GenerationManager generations_;

@@ -138,6 +138,14 @@ class QuorumClient final : public StoreClient {
                     std::move(begin));
   }
 
+  void ScanAsync(uint32_t group, std::string begin, std::string end, size_t limit,
+                 Callback<ScanResult> done) override {
+    StartOperation(group, std::make_shared<ScanOperation>(
+                              MakeScanRequest(MakeRange(std::move(begin), std::move(end)), limit,
+                                              /*include_content=*/false),
+                              /*required_copy_count=*/1, std::move(done)));
+  }
+
   void DeleteRangeAsync(uint32_t group, std::string begin, std::string end,
                         StatusCallback done) override {
     QuorumOperation::Request request{.is_broadcast = true, .is_background = options_.is_background};

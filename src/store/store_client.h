@@ -34,6 +34,14 @@ struct ListRequest {
   bool include_content = false;
 };
 
+struct ScanResult {
+  // The undeleted objects below `end`.
+  std::vector<Object> objects;
+  std::string end;
+  // Whether a tombstone overlaps the scanned names.
+  bool has_tombstone = false;
+};
+
 // Returns whether the bytes of a range are correct. It may be called once per replica.
 using RangeVerifier = std::function<bool(std::string_view bytes)>;
 
@@ -95,6 +103,11 @@ class StoreClient {
   // means that there are no more.
   virtual void ListAsync(uint32_t group, ListRequest request,
                          Callback<std::vector<Object>> done) = 0;
+
+  // Lists the first names of [begin, end) as ListAsync does, without content. The result ends
+  // early where a replica has more than `limit` objects or a few thousand tombstones.
+  virtual void ScanAsync(uint32_t group, std::string begin, std::string end, size_t limit,
+                         Callback<ScanResult> done) = 0;
 
   // Permanently deletes the names in [begin, end) and refuses later writes to them. Idempotent.
   // Adjacent and overlapping ranges are coalesced, and replace the tombstones inside them.

@@ -165,6 +165,7 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   RunJson("tenant update hospital --cluster c --weight 2.5 --quota 7");
   ExpectFailure("tenant update hospital --cluster c --call-rate 0", "INVALID_ARGUMENT", "rate");
   RunJson("tenant update hospital --cluster c --call-rate 50 --result-quota 2GB --key-quota 1MiB");
+  RunJson("tenant update hospital --cluster c --submission-window 90");
   const json tenant = RunJson("tenant update hospital --cluster c --retention 60");
   EXPECT_EQ(tenant["call_rate_quota"], 50);
   EXPECT_EQ(tenant["result_quota_bytes"], 2e9);
@@ -173,6 +174,7 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   EXPECT_EQ(tenant["weight"], 2.5);
   EXPECT_EQ(tenant["open_job_quota"], 7);
   EXPECT_EQ(tenant["retention_s"], 60);
+  EXPECT_EQ(tenant["submission_window_s"], 90);
 
   RunJson("tenant revoke hospital --cluster c --all");
   ExpectFailure("job list", "PERMISSION_DENIED");

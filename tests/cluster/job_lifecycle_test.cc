@@ -1,6 +1,7 @@
 // Retries, cancellation, deletion, retention, quotas and collection.
 #include <gtest/gtest.h>
 
+#include "common/identifiers.h"
 #include "common/object_names.h"
 #include "tests/cluster/test_tenant.h"
 
@@ -18,6 +19,22 @@ class JobLifecycleTest : public testing::Test {
     request.set_name("north");
     *request.mutable_settings() = settings;
     ASSERT_EQ(cluster_.GetClient().UpdateTenant(request).status(), absl::OkStatus());
+  }
+
+  // Deletes a new job and waits until a range covers `unsubmitted_batch`.
+  void MergeTombstonesAfter(const TestBatch& unsubmitted_batch) {
+    // Within one millisecond, identifiers are in random order.
+    const uint64_t creation_time = GetJobCreationTime(unsubmitted_batch.GetJobId());
+    ASSERT_TRUE(WaitUntil([&] { return GetUnixMilliseconds() > creation_time; }));
+    const TestBatch batch = tenant_.EncryptRecords(1);
+    ASSERT_EQ(tenant_.SubmitAndVerify(batch), absl::OkStatus());
+    ASSERT_EQ(tenant_.GetJobs().Delete({batch.GetJobId()}), absl::OkStatus());
+    v1::TenantSettings settings;
+    settings.set_submission_window_s(1);
+    UpdateSettings(settings);
+    const std::string name = GetResultPrefix("north", unsubmitted_batch.GetJobId());
+    ASSERT_TRUE(WaitUntil(
+        [&] { return HasErrorCode(stores_->Stat(0, name).status(), ErrorCode::kDeleted); }));
   }
 
   TestCluster cluster_;
@@ -76,6 +93,37 @@ TEST_F(JobLifecycleTest, ADeletedJobLeavesNoObjectAndKeepsItsIdentifier) {
   EXPECT_EQ(CountObjects(GetJobRecordPrefix("north")), 0);
   EXPECT_EQ(CountObjects("cells/"), 0);
   EXPECT_THAT(tenant_.SubmitAndVerify(batch_), HasCode(ErrorCode::kDeleted));
+}
+
+TEST_F(JobLifecycleTest, MergingTombstonesKeepsResultsAndRefusesOldIdentifiers) {
+  const TestBatch deleted_batch = tenant_.EncryptRecords(1);
+  const TestBatch kept_batch = tenant_.EncryptRecords(3);
+  ASSERT_EQ(tenant_.SubmitAndVerify(deleted_batch), absl::OkStatus());
+  ASSERT_EQ(tenant_.SubmitAndVerify(kept_batch), absl::OkStatus());
+  ASSERT_EQ(tenant_.GetJobs().Delete({deleted_batch.GetJobId()}), absl::OkStatus());
+  const TestBatch unsubmitted_batch = tenant_.EncryptRecords(1);
+  MergeTombstonesAfter(unsubmitted_batch);
+
+  ASSERT_TRUE(cluster_.GetProcesses().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}).ok());
+  EXPECT_EQ(tenant_.SubmitAndVerify(kept_batch), absl::OkStatus());
+  EXPECT_THAT(tenant_.SubmitAndVerify(deleted_batch), HasCode(ErrorCode::kDeleted));
+  EXPECT_THAT(tenant_.SubmitAndVerify(unsubmitted_batch), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(1)), absl::OkStatus());
+  EXPECT_EQ(tenant_.GetJobs().List().value().size(), 2);
+}
+
+TEST_F(JobLifecycleTest, AnUploadThatTheHorizonPassesIsNotAccepted) {
+  auto& gateways = tenant_.GetClient().GetGatewayPool();
+  v1::UploadJobPartRequest upload;
+  *upload.mutable_header() = batch_.ciphertexts.GetHeader();
+  upload.set_payload(batch_.ciphertexts.GetParts().at(0));
+  v1::SubmitJobRequest submission;
+  *submission.mutable_header() = upload.header();
+  *submission.add_receipts() =
+      gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().receipt();
+  MergeTombstonesAfter(batch_);
+  EXPECT_THAT(gateways.Call(&client::GatewayPool::Calls::SubmitJob, submission).status(),
+              HasCode(ErrorCode::kDeleted));
 }
 
 TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {

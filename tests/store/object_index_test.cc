@@ -115,5 +115,32 @@ TEST(ObjectIndexTest, LogDoesNotContinueFromAnEntryOfAnotherIncarnation) {
   EXPECT_EQ(GetOutcome(index->ReadLog(request)), "FAILED_PRECONDITION");
 }
 
+TEST(ObjectIndexTest, TrimmingKeepsTheLogEntriesThatAPeerNeeds) {
+  const test::TemporaryDirectory directory;
+  const auto index = ObjectIndex::Open(directory.GetPath(), 1).value();
+  const auto read_log = [&](const v1::LogPosition& position) {
+    v1::ReadLogRequest request;
+    *request.mutable_after() = position;
+    return GetOutcome(index->ReadLog(request));
+  };
+  // Each entry has 1 MB of digests, which do not compress.
+  std::vector<v1::LogPosition> positions;
+  for (int entry_index = 0; entry_index < 100; ++entry_index) {
+    positions.push_back(index->GetLogHead());
+    ASSERT_EQ(index->TrimLog(positions.front().sequence()), absl::OkStatus());
+    IndexBatch batch(*index);
+    v1::ObjectEntry entry;
+    entry.set_digest(GenerateRandomBytes(1'000'000));
+    ASSERT_EQ(batch.PutObject("name", entry, ConflictPolicy::kReplaceExisting), absl::OkStatus());
+    ASSERT_EQ(batch.Commit(), absl::OkStatus());
+  }
+  EXPECT_EQ(read_log(positions.front()), "OK");
+
+  ASSERT_EQ(index->TrimLog(positions.back().sequence()), absl::OkStatus());
+  EXPECT_TRUE(
+      test::WaitUntil([&] { return read_log(positions.front()) == "FAILED_PRECONDITION"; }));
+  EXPECT_EQ(read_log(positions.back()), "OK");
+}
+
 }  // namespace
 }  // namespace keylease::store

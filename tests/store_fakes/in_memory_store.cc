@@ -63,6 +63,11 @@ void InMemoryStore::ListAsync(uint32_t group, ListRequest request,
   done(ListObjects(group, request));
 }
 
+void InMemoryStore::ScanAsync(uint32_t group, std::string begin, std::string end, size_t limit,
+                              Callback<ScanResult> done) {
+  done(ScanRange(group, begin, end, limit));
+}
+
 void InMemoryStore::DeleteRangeAsync(uint32_t group, std::string begin, std::string end,
                                      StatusCallback done) {
   done(EraseRange(group, std::move(begin), std::move(end)));
@@ -149,6 +154,25 @@ absl::StatusOr<std::vector<Object>> InMemoryStore::ListObjects(uint32_t group,
     objects.push_back({object.reference, has_content ? object.content : ""});
   }
   return objects;
+}
+
+absl::StatusOr<ScanResult> InMemoryStore::ScanRange(uint32_t group, const std::string& begin,
+                                                    const std::string& end, size_t limit) {
+  const std::lock_guard lock(mutex_);
+  KL_ASSIGN_OR_RETURN(const Group* state, FindGroup(group));
+  ScanResult result{.end = end};
+  for (auto entry = state->objects.lower_bound(begin);
+       entry != state->objects.end() && entry->first < result.end; ++entry) {
+    if (result.objects.size() == limit) {
+      result.end = entry->first;
+    } else {
+      result.objects.push_back({entry->second.reference, ""});
+    }
+  }
+  result.has_tombstone = std::any_of(
+      state->deleted_ranges.begin(), state->deleted_ranges.end(),
+      [&](const auto& range) { return range.first < result.end && begin < range.second; });
+  return result;
 }
 
 absl::Status InMemoryStore::EraseRange(uint32_t group, std::string begin, std::string end) {

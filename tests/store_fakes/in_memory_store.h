@@ -28,6 +28,8 @@ class InMemoryStore : public StoreClient {
   void StatAsync(uint32_t group, std::string name, Callback<v1::ObjectReference> done) override;
   void GetByNameAsync(uint32_t group, std::string name, Callback<Object> done) override;
   void ListAsync(uint32_t group, ListRequest request, Callback<std::vector<Object>> done) override;
+  void ScanAsync(uint32_t group, std::string begin, std::string end, size_t limit,
+                 Callback<ScanResult> done) override;
   void DeleteRangeAsync(uint32_t group, std::string begin, std::string end,
                         StatusCallback done) override;
 
@@ -55,6 +57,8 @@ class InMemoryStore : public StoreClient {
   absl::StatusOr<std::string> CopyRange(const v1::ObjectReference& reference, uint64_t offset,
                                         uint64_t length);
   absl::StatusOr<std::vector<Object>> ListObjects(uint32_t group, const ListRequest& request);
+  absl::StatusOr<ScanResult> ScanRange(uint32_t group, const std::string& begin,
+                                       const std::string& end, size_t limit);
   absl::Status EraseRange(uint32_t group, std::string begin, std::string end);
 
   mutable std::mutex mutex_;

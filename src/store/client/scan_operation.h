@@ -8,14 +8,6 @@
 
 namespace keylease::store {
 
-struct ScanResult {
-  // The undeleted objects below `end`.
-  std::vector<Object> objects;
-  std::string end;
-  // Whether a tombstone overlaps the scanned names.
-  bool has_tombstone = false;
-};
-
 // Merges the pages of two caught-up replicas, or of three if two disagree.
 class ScanOperation final : public QuorumOperation {
  public:

@@ -153,6 +153,7 @@ void LocalStore::MaintainDiskSpace() {
       GetGauge("store_writable_bytes", "Free disk space that writes may still use");
   // Only the index can fail here, and CheckHealth reports that.
   segments_->ReclaimSpace(kReclaimDelay).IgnoreError();
+  index_->TrimLog(first_needed_sequence_).IgnoreError();
   directory_.UpdateReserveFile();
   writable_bytes.Set(static_cast<double>(directory_.GetWritableBytes()));
 }

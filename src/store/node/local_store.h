@@ -47,6 +47,9 @@ class LocalStore {
                         Urgency urgency = Urgency::kUrgent);
   void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
 
+  // Lets the change log drop the entries before `sequence`.
+  void SetFirstNeededSequence(uint64_t sequence) { first_needed_sequence_ = sequence; }
+
   // These two return unverified bytes of the object with `entry`, or DATA_LOSS.
   absl::StatusOr<StreamedPayload> OpenContent(const v1::ObjectEntry& entry, uint64_t offset,
                                               uint64_t length) const;
@@ -92,6 +95,7 @@ class LocalStore {
   // How many bytes may be written before the file system is queried again.
   std::atomic<int64_t> unchecked_allowance_ = 0;
   PayloadCache payloads_;
+  std::atomic<uint64_t> first_needed_sequence_ = 0;
 
   std::condition_variable_any changes_added_;
   std::condition_variable changes_taken_;

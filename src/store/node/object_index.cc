@@ -10,6 +10,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <utility>
 
 #include "common/logging.h"
 #include "store/node/index_batch.h"
@@ -23,6 +24,8 @@ constexpr size_t kMaxPageTombstoneCount = 4096;
 constexpr size_t kLogPageBytes = size_t{512} << 10;
 // A peer that is further behind than this compares every name instead.
 constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
+// The log's size limit is a multiple of this, the size of a write buffer.
+constexpr uint64_t kLogLimitStepBytes = uint64_t{16} << 20;
 
 // Replaces RocksDB's log file, whose writer aborts the process on a full disk (RocksDB 7.8 with
 // assertions, as Debian builds it).
@@ -75,7 +78,9 @@ std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = size_t{16} << 20;
   options.max_write_buffer_number = 4;
-  options.compression = rocksdb::kNoCompression;
+  // Names repeat most of their bytes. LZ4 is cheap enough for the files that are soon replaced.
+  options.compression = rocksdb::kLZ4Compression;
+  options.bottommost_compression = rocksdb::kZSTD;
   options.level_compaction_dynamic_level_bytes = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
 
@@ -83,7 +88,10 @@ std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
   log_options.compaction_style = rocksdb::kCompactionStyleFIFO;
   log_options.compaction_options_fifo.max_table_files_size = kMaxLogBytes;
   log_options.level_compaction_dynamic_level_bytes = false;
+  log_options.bottommost_compression = rocksdb::kDisableCompressionOption;
+  // RocksDB would use the default of the second as the first, and then refuse TrimLog's change.
   log_options.ttl = 0;
+  log_options.periodic_compaction_seconds = 0;
 
   // Seeks must skip deletion markers, so files with long runs of them are compacted early.
   options.table_properties_collector_factories.push_back(
@@ -218,6 +226,22 @@ absl::StatusOr<v1::StorePage> ObjectIndex::ReadLog(const v1::ReadLogRequest& req
   KL_RETURN_IF_ERROR(CheckStatus(log->status()));
   return MakeError(ErrorCode::kFailedPrecondition,
                    "the log does not continue from sequence " + std::to_string(first_sequence));
+}
+
+absl::Status ObjectIndex::TrimLog(uint64_t first_needed_sequence) {
+  rocksdb::ColumnFamilyMetaData log;
+  database_->GetColumnFamilyMetaData(tables_[kLog], &log);
+  uint64_t needed_bytes = 0;
+  for (const rocksdb::SstFileMetaData& file : log.levels.front().files) {
+    if (DecodeNumber(file.largestkey) >= first_needed_sequence) needed_bytes += file.size;
+  }
+  // Two whole steps are spare, for the flushes before the next call.
+  const uint64_t limit =
+      std::min((needed_bytes / kLogLimitStepBytes + 3) * kLogLimitStepBytes, kMaxLogBytes);
+  if (std::exchange(log_limit_bytes_, limit) == limit) return absl::OkStatus();
+  return CheckStatus(database_->SetOptions(
+      tables_[kLog],
+      {{"compaction_options_fifo", "{max_table_files_size=" + std::to_string(limit) + "}"}}));
 }
 
 absl::StatusOr<v1::LogPosition> ObjectIndex::GetPeerCursor(size_t slot) const {

@@ -59,6 +59,9 @@ class ObjectIndex {
   // Fails with FAILED_PRECONDITION if the log has no entry at `request.after`, because it was
   // truncated or the disk was replaced.
   absl::StatusOr<v1::StorePage> ReadLog(const v1::ReadLogRequest& request) const;
+  // Limits the log to the entries from `first_needed_sequence` on, plus 32 to 48 MiB, and to 512
+  // MiB in all. The oldest entries are dropped in the background. One thread may call it at a time.
+  absl::Status TrimLog(uint64_t first_needed_sequence);
   // Returns the position up to which the log of the replica in `slot` has been applied.
   absl::StatusOr<v1::LogPosition> GetPeerCursor(size_t slot) const;
 
@@ -103,6 +106,8 @@ class ObjectIndex {
   std::vector<rocksdb::ColumnFamilyHandle*> tables_;
   uint64_t incarnation_ = 0;
   RecentChanges recent_changes_;
+  // The limit that TrimLog has set, or 0.
+  uint64_t log_limit_bytes_ = 0;
 
   // Guards the members below.
   mutable std::mutex mutex_;

@@ -75,6 +75,7 @@ absl::Status PeerFollower::RunRound() {
   KL_ASSIGN_OR_RETURN(const v1::StoreResponse response, peer_.Call({}));
   const uint64_t incarnation = response.incarnations(static_cast<int>(peer_.GetSlot()));
   if (peer_incarnation_.exchange(incarnation) != incarnation) observed_heads_.clear();
+  RecordPeerProgress(response);
   if (is_caught_up_) {
     const std::optional<v1::LogPosition> head = TakeDelayedHead(response.log_head());
     return head ? FollowLog(*head) : absl::OkStatus();
@@ -87,6 +88,17 @@ absl::Status PeerFollower::RunRound() {
   KL_RETURN_IF_ERROR(FollowLog(response.log_head()));
   is_caught_up_ = true;
   return absl::OkStatus();
+}
+
+void PeerFollower::RecordPeerProgress(const v1::StoreResponse& response) {
+  // A wrong value costs time only: a peer that finds its cursor trimmed compares every name.
+  auto& sequences = context_.applied_sequences;
+  sequences[peer_.GetSlot()] = response.applied_sequences_size() == kReplicaCount
+                                   ? response.applied_sequences(static_cast<int>(context_.slot))
+                                   : 0;
+  context_.store.SetFirstNeededSequence(
+      std::min(sequences[(context_.slot + 1) % kReplicaCount].load(),
+               sequences[(context_.slot + 2) % kReplicaCount].load()));
 }
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {

@@ -1,6 +1,7 @@
 // Catch-up and anti-entropy: applies one peer's objects and tombstones to the local store.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <mutex>
@@ -26,6 +27,8 @@ class PeerFollower {
     StoreOptions options;
     // Held while objects are copied, so that both followers do not fetch the same ones.
     std::mutex copy_mutex;
+    // By slot: how far each peer last said it had applied this replica's log, or 0.
+    std::array<std::atomic<uint64_t>, kReplicaCount> applied_sequences{};
   };
 
   PeerFollower(Context& context, Peer& peer);
@@ -39,6 +42,8 @@ class PeerFollower {
 
  private:
   absl::Status RunRound();
+  // Lets the local log drop what both peers have applied.
+  void RecordPeerProgress(const v1::StoreResponse& response);
   // Returns the newest observed head that is older than the anti-entropy delay, if any.
   std::optional<v1::LogPosition> TakeDelayedHead(const v1::LogPosition& head);
   absl::Status FollowLog(const v1::LogPosition& head);

@@ -83,6 +83,10 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
   if (request.has_repair()) repairer_.RequestRepair(request.repair());
   v1::StoreResponse response = MakeResponse(status, is_serving);
   *response.mutable_log_head() = store_->GetIndex().GetLogHead();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    response.add_applied_sequences(
+        store_->GetIndex().GetPeerCursor(slot).value_or(v1::LogPosition()).sequence());
+  }
   respond(response, {});
 }
 

@@ -1,0 +1,1 @@
+keylease_add_test(coordinator keylease_coordinator keylease_store_fakes)

@@ -12,6 +12,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "keylease/v1/worker.pb.h"
+#include "placement/decaying_sum.h"
 #include "placement/demand_estimate.h"
 #include "placement/key_depths.h"
 #include "placement/stage_groups.h"
@@ -63,6 +64,8 @@ struct ReadyTask {
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
 struct WorkingSet {
+  static constexpr double kDelayDecaySeconds = 10;
+
   // Increases with the time of creation.
   uint64_t id = 0;
   BoundPlan* plan = nullptr;
@@ -81,6 +84,8 @@ struct WorkingSet {
   // Core-seconds that workers without these keys idled while tasks waited for them.
   double wasted_s = 0;
   TimePoint waste_time;
+  // The time that its tasks have queued on busy holders while much of the pool was idle.
+  DecayingSum delay_s{kDelayDecaySeconds};
 
   absl::btree_set<ReadyTask> queue;
   // The workers that hold every slice. Not maintained if `needs` is empty.

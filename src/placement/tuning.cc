@@ -79,6 +79,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"group_budget_fraction", MakeSetter(tuning.group_budget_fraction)},
       {"eviction_horizon_s", MakeSetter(tuning.eviction_horizon_s)},
       {"replication_threshold", MakeSetter(tuning.replication_threshold)},
+      {"spare_copy_threshold", MakeSetter(tuning.spare_copy_threshold)},
       {"hedge_delay_s", MakeSetter(tuning.hedge_delay_s)},
       {"max_backlog_s", MakeSetter(tuning.max_backlog_s)},
       {"hash_load_factor", MakeSetter(tuning.hash_load_factor)},

@@ -75,6 +75,9 @@ struct Tuning {
   double eviction_horizon_s = 3;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
   double replication_threshold = 2;
+  // In a pool with idle cores and free memory, a copy is added once its tasks have queued for this
+  // multiple of its transfer time.
+  double spare_copy_threshold = 0.4;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.

@@ -98,6 +98,17 @@ TEST(SimulationTest, CopiesFollowDemand) {
   EXPECT_EQ(count_copies(400, WithTuning("replication", "off")), 1);
 }
 
+TEST(SimulationTest, AnIdlePoolGetsCopiesForBursts) {
+  const auto tenants = MakeTenants(1, {{.key_count = 16, .cost_s = 0.1}});
+  Events events;
+  for (int burst = 0; burst < 10; ++burst) events.insert(events.end(), 2, {.time_s = 2.0 * burst});
+  const auto get_last_latency = [&](const SchedulerOptions& scheduler) {
+    return GetMaxLatency(Simulate(tenants, events, MakeOptions(8, 100, scheduler)).value(), 18);
+  };
+  EXPECT_LT(get_last_latency({}), 0.15);
+  EXPECT_GT(get_last_latency(WithTuning("spare_copy_threshold", "1000")), 0.2);
+}
+
 TEST(SimulationTest, SplittingAnOversizedJobKeepsItsKeysResidentAndStreamingDoesNot) {
   const auto tenants = MakeTenants(1, std::vector<TestStage>(12));
   const auto simulate = [&](const std::string& mode) {

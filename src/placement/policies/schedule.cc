@@ -1,6 +1,7 @@
 // The default policy. A task waits until a worker that holds its keys is about to need work. Keys
-// move in two cases only: no worker holds them, or waiting for the holders has wasted more core
-// time than another copy costs. Every cost is in core-seconds.
+// move if no worker holds them, if waiting for the holders has wasted more core time than another
+// copy costs, or if the pool has idle cores to shorten the tail with. Every cost is in
+// core-seconds.
 #include <algorithm>
 #include <cmath>
 
@@ -18,8 +19,8 @@ constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
-// The fraction of the pool that must be idle for the keys of later stages to be prefetched.
-constexpr double kMinPrefetchIdleFraction = 0.3;
+// The fraction of the pool that must be idle for transfers that only shorten latency.
+constexpr double kMinSpareFraction = 0.3;
 // Waste decays over many transfer times, or it could never pay for a slow transfer.
 constexpr double kMinWasteDecaySeconds = 2;
 constexpr double kWasteDecayTransferCount = 30;
@@ -35,6 +36,7 @@ class SchedulePolicy final : public Policy {
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
     if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
+    if (worker != nullptr) MaybeAddSpareCopy(*worker, working_set, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = placer_.ChooseLoader(working_set, now).worker;
       if (worker != nullptr) placer_.DemoteVictims(*worker, working_set, now);
@@ -48,8 +50,7 @@ class SchedulePolicy final : public Policy {
   // A transfer that starts early saves latency only, so it uses spare capacity only.
   void PrefetchStages(WorkingSet& working_set, TimePoint now) override {
     if (working_set.lease_mode == v1::LEASE_MODE_STREAMED || CountCopies(working_set) > 0 ||
-        !working_set.queue.empty() || pool_.AreStoresBusy() ||
-        CountIdleThreads() < kMinPrefetchIdleFraction * pool_.GetThreadCount()) {
+        !working_set.queue.empty() || !has_spare_capacity_ || pool_.AreStoresBusy()) {
       return;
     }
     Worker* worker = placer_.ChooseLoader(working_set, now).worker;
@@ -68,8 +69,9 @@ class SchedulePolicy final : public Policy {
   }
 
   void Rebalance(double elapsed_s, TimePoint now) override {
-    if (!tuning_.replication) return;
-    if (pool_.GetBacklog().empty()) return;
+    has_spare_capacity_ =
+        !pool_.AreStoresBusy() && CountIdleThreads() >= kMinSpareFraction * pool_.GetThreadCount();
+    if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
@@ -242,6 +244,25 @@ class SchedulePolicy final : public Policy {
     working_set.waste_time = now;
   }
 
+  // A task that queues on `holder` wastes no capacity that a mostly idle pool would miss, but it
+  // does lengthen the tail. A copy that takes idle time and free memory only is then worth more.
+  void MaybeAddSpareCopy(const Worker& holder, WorkingSet& working_set, TimePoint now) {
+    if (!tuning_.replication || !has_spare_capacity_ || holder.IsIdle() ||
+        working_set.needs.empty() || !working_set.loaders.empty() ||
+        working_set.chunk_s < tuning_.lookahead_s) {
+      return;
+    }
+    const double fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
+    working_set.delay_s.Add(std::min(working_set.chunk_s, holder.GetBacklogSeconds()), now);
+    if (working_set.delay_s.GetSum(now) < tuning_.spare_copy_threshold * fetch_s) return;
+    working_set.delay_s.Add(-working_set.delay_s.GetSum(now), now);
+    Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+    if (worker != nullptr && worker->IsIdle() &&
+        placer_.GetLossRate(*worker, working_set, now) == 0) {
+      AddCopy(*worker, working_set, now);
+    }
+  }
+
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
   bool TryReplicate(WorkingSet& working_set, TimePoint now) {
     const double budget_s = working_set.wasted_s / tuning_.replication_threshold;
@@ -272,6 +293,8 @@ class SchedulePolicy final : public Policy {
   Pool& pool_;
   const Tuning& tuning_;
   CopyPlacer placer_;
+  // As of the last tick.
+  bool has_spare_capacity_ = true;
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;

@@ -20,8 +20,6 @@ namespace {
 constexpr std::chrono::milliseconds kTickInterval{10};
 // Consecutive ranges of an object alternate between replicas at this granularity.
 constexpr uint64_t kStripeSize = uint64_t{1} << 20;
-// AwaitAsync waits this long for a write to reach a replica.
-constexpr std::chrono::seconds kMaxPutDelay{1};
 
 QuorumOperation::Request MakeScanRequest(v1::NameRange range, size_t limit, bool include_content) {
   QuorumOperation::Request request{.affinity = HashName(range.begin())};
@@ -95,17 +93,16 @@ class QuorumClient final : public StoreClient {
   }
 
   void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
-    StartRead(reference, 0, reference.size(), {}, std::move(done));
+    StartRead(reference, 0, reference.size(), nullptr, /*awaits_put=*/false, std::move(done));
   }
 
   void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) override {
-    StartRead(reference, 0, reference.size(), {.latest_arrival_time = Clock::now() + kMaxPutDelay},
-              std::move(done));
+    StartRead(reference, 0, reference.size(), nullptr, /*awaits_put=*/true, std::move(done));
   }
 
   void GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
                      RangeVerifier verify, Callback<std::string> done) override {
-    StartRead(reference, offset, length, {std::move(verify)}, std::move(done));
+    StartRead(reference, offset, length, std::move(verify), /*awaits_put=*/false, std::move(done));
   }
 
   void StatAsync(uint32_t group, std::string name, Callback<v1::ObjectReference> done) override {
@@ -166,7 +163,7 @@ class QuorumClient final : public StoreClient {
   }
 
   void StartRead(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
-                 ReadOperation::Options options, Callback<std::string> done) {
+                 RangeVerifier verify, bool awaits_put, Callback<std::string> done) {
     absl::Status status = ValidateObjectSize(reference.name(), reference.size());
     status.Update(ValidateByteRange(reference.name(), reference.size(), offset, length));
     if (!status.ok()) return done(status);
@@ -178,8 +175,9 @@ class QuorumClient final : public StoreClient {
     read.set_digest(reference.digest());
     read.set_offset(offset);
     read.set_length(length);
+    read.set_awaits_put(awaits_put);
     StartOperation(reference.group(), std::make_shared<ReadOperation>(
-                                          std::move(request), std::move(options), std::move(done)));
+                                          std::move(request), std::move(verify), std::move(done)));
   }
 
   void FindName(uint32_t group, const std::string& name, bool include_content,

@@ -83,7 +83,7 @@ class StoreClient {
 
   // Like GetAsync for an input or a result whose Put may be in progress. A replica answers as soon
   // as it has received the content, so success does not mean that it is durable. NOT_FOUND takes
-  // about 1 s.
+  // up to about 1 s.
   virtual void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
 
   // Like GetAsync for bytes [offset, offset + length), which only `verify` checks. If it returns

@@ -48,15 +48,13 @@ class StoreNode final : public Node {
     absl::Status status = OpenReplica();
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kDiskFull)) return status;
     KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-    KL_ASSIGN_OR_RETURN(
-        server_, transport::SharedPortServer::Start(
-                     config, tls, *this, {}, std::move(listener),
-                     {.credentials = config_.credentials,
-                      .allowed_roles = {Role::kGateway, Role::kCoordinator, Role::kWorker,
-                                        Role::kStore, Role::kOperator},
-                      .handle_request = [this](const auto& connection, transport::Frame request) {
-                        HandleFrame(connection, std::move(request));
-                      }}));
+    KL_ASSIGN_OR_RETURN(server_,
+                        transport::SharedPortServer::Start(
+                            config, tls, *this, {}, std::move(listener),
+                            {.credentials = config_.credentials,
+                             .allowed_roles = {Role::kGateway, Role::kCoordinator, Role::kWorker,
+                                               Role::kStore, Role::kOperator},
+                             .handle_request = std::bind_front(&StoreNode::HandleFrame, this)}));
     health_thread_ = StartPeriodicThread([this](const std::stop_token&) {
       MaybeReopenReplica();
       return kHealthInterval;

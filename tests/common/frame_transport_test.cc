@@ -97,9 +97,9 @@ TEST_F(FrameTransportTest, MatchesConcurrentResponsesOfEverySize) {
       EXPECT_TRUE(response.payload == payload) << size;
     }
   };
-  std::vector<std::jthread> threads;
-  for (size_t offset = 0; offset < 6; ++offset) {
-    threads.emplace_back(call_with_every_size, offset % 2 == 0 ? "streamed" : "", offset);
+  std::array<std::jthread, 6> threads;
+  for (size_t offset = 0; offset < threads.size(); ++offset) {
+    threads[offset] = std::jthread(call_with_every_size, offset % 2 == 0 ? "streamed" : "", offset);
   }
 }
 

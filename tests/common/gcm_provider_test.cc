@@ -138,7 +138,7 @@ TEST_P(GcmProviderTest, InteroperatesWithOpenSslUnderBothTlsVersions) {
   const test::TestAuthority authority;
   const std::string identity = authority.IssueFiles(Role::kGateway, "node").identity();
   const std::string key_bits = std::string(GetParam()).substr(4, 3);
-  const std::string hash = key_bits == "128" ? "SHA256" : "SHA384";
+  const char* suite = key_bits == "128" ? "TLS_AES_128_GCM_SHA256" : "TLS_AES_256_GCM_SHA384";
   for (const int version : {TLS1_2_VERSION, TLS1_3_VERSION}) {
     const auto create_session = [&](const char* properties, BIO* link) {
       const std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, properties, TLS_method()),
@@ -147,7 +147,7 @@ TEST_P(GcmProviderTest, InteroperatesWithOpenSslUnderBothTlsVersions) {
       SSL_CTX_use_PrivateKey_file(context.get(), identity.c_str(), SSL_FILETYPE_PEM);
       SSL_CTX_set_max_proto_version(context.get(), version);
       SSL_CTX_set_cipher_list(context.get(), ("AES" + key_bits + "+AESGCM").c_str());
-      SSL_CTX_set_ciphersuites(context.get(), ("TLS_AES_" + key_bits + "_GCM_" + hash).c_str());
+      SSL_CTX_set_ciphersuites(context.get(), suite);
       std::shared_ptr<SSL> session(SSL_new(context.get()), SSL_free);
       SSL_set_bio(session.get(), link, link);
       return session;

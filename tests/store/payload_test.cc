@@ -77,7 +77,7 @@ TEST_F(PayloadTest, DeletedAndRefusedContentIsNotReturned) {
   EXPECT_EQ(GetOutcome(client_.Get(reference)), "DELETED");
 }
 
-TEST_F(PayloadTest, AwaitOutlastsAnAbsenceThatFailsGet) {
+TEST_F(PayloadTest, AwaitReturnsALaterWriteOrFailsWithoutOne) {
   v1::ObjectReference reference;
   reference.set_name(name_);
   reference.set_size(content_.size());
@@ -90,7 +90,6 @@ TEST_F(PayloadTest, AwaitOutlastsAnAbsenceThatFailsGet) {
   EXPECT_EQ(GetOutcome(await_content().get()), "NOT_FOUND");
 
   auto content = await_content();
-  EXPECT_EQ(GetOutcome(client_.Get(reference)), "NOT_FOUND");
   client_.PutAsync(0, name_, content_, [](const auto& /*reference*/) {});
   EXPECT_TRUE(content.get().value() == content_);
 }
@@ -116,11 +115,29 @@ TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {
   EXPECT_EQ(cache.Take("large", "digest"), nullptr);
   EXPECT_EQ(cache.Take("a", "digest"), nullptr);
   EXPECT_EQ(cache.Take("b", "other"), nullptr);
-  cache.RemoveOlderThan(Clock::now() - std::chrono::hours(1));
+  cache.RemoveExpired(Clock::now() - std::chrono::hours(1));
   EXPECT_THAT(cache.Take("b", "digest"), testing::Pointee(std::string("bbbb")));
   EXPECT_EQ(cache.Take("b", "digest"), nullptr);
-  cache.RemoveOlderThan(Clock::time_point::max());
+  cache.RemoveExpired(Clock::time_point::max());
   EXPECT_EQ(cache.Take("c", "digest"), nullptr);
+}
+
+TEST(PayloadCacheTest, AnswersEveryWaitingReaderOnce) {
+  std::vector<std::string> contents;
+  const auto record = [&](const SharedBytes& bytes) {
+    contents.push_back(bytes ? *bytes : "none");
+  };
+  {
+    PayloadCache cache(10);
+    cache.Insert("early", "digest", std::make_shared<std::string>("early"));
+    for (const char* name : {"early", "late", "late", "expired"}) {
+      cache.TakeAsync(name, "digest", record);
+    }
+    cache.Insert("late", "digest", std::make_shared<std::string>("late"));
+    cache.RemoveExpired(Clock::time_point::max());
+    cache.TakeAsync("abandoned", "digest", record);
+  }
+  EXPECT_THAT(contents, testing::ElementsAre("early", "late", "late", "none", "none"));
 }
 
 }  // namespace

@@ -31,8 +31,7 @@ QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply)
   if (!reply.response.is_serving()) return nullptr;
   if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
     findings_[slot] = Finding::kCorrupt;
-  } else if (HasErrorCode(reply.status, ErrorCode::kNotFound) &&
-             Clock::now() >= latest_arrival_time_) {
+  } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
     findings_[slot] = Finding::kAbsent;
   }
 

@@ -7,18 +7,9 @@ namespace keylease::store {
 
 class ReadOperation final : public QuorumOperation {
  public:
-  struct Options {
-    // Null for a whole object, which is checked against the request's digest.
-    RangeVerifier verify;
-    // Until this time, a replica that lacks the object is asked again.
-    Clock::time_point latest_arrival_time;
-  };
-
-  ReadOperation(Request request, Options options, StoreClient::Callback<std::string> done)
-      : QuorumOperation(std::move(request)),
-        verify_(std::move(options.verify)),
-        latest_arrival_time_(options.latest_arrival_time),
-        done_(std::move(done)) {}
+  // Without `verify`, the range is a whole object and is checked against the request's digest.
+  ReadOperation(Request request, RangeVerifier verify, StoreClient::Callback<std::string> done)
+      : QuorumOperation(std::move(request)), verify_(std::move(verify)), done_(std::move(done)) {}
 
  private:
   enum class Finding { kUnknown, kAbsent, kCorrupt };
@@ -30,7 +21,6 @@ class ReadOperation final : public QuorumOperation {
   bool PrepareRetry(size_t /*slot*/) override { return true; }
 
   RangeVerifier verify_;
-  const Clock::time_point latest_arrival_time_;
   StoreClient::Callback<std::string> done_;
   std::array<Finding, kReplicaCount> findings_{};
 };

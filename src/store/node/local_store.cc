@@ -13,9 +13,7 @@ namespace {
 constexpr size_t kMaxInlineSize = 2048;
 constexpr int64_t kUncheckedAllowance = int64_t{8} << 20;
 constexpr int64_t kEntryOverhead = 4096;
-// A payload that is not read within these bounds is read from the disk.
 constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
-constexpr std::chrono::seconds kMaxCachedPayloadAge{10};
 // Bounds the payload bytes that wait for the next commit.
 constexpr size_t kMaxUnwrittenBytes = size_t{32} << 20;
 // Bounds the size of a log entry.
@@ -44,7 +42,7 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
       commit_thread_([this](const std::stop_token& stop) { RunCommits(stop); }),
       reclaim_thread_(StartPeriodicThread([this](const std::stop_token&) {
         MaintainDiskSpace();
-        payloads_.RemoveOlderThan(Clock::now() - kMaxCachedPayloadAge);
+        payloads_.RemoveExpired(Clock::now());
         return kReclaimInterval;
       })) {}
 

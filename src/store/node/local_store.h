@@ -35,14 +35,10 @@ class LocalStore {
   void PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
                 ConflictPolicy policy, StatusCallback done, Urgency urgency = Urgency::kUrgent);
   // Like PutAsync with kKeepExisting, for an input or a result. The commit writes it without the
-  // page cache, and this blocks while many bytes wait for that. TakePayload has the content until
-  // the commit, and also afterwards if `expects_read`.
+  // page cache, and this blocks while many bytes wait for that. The payload cache has the content
+  // until the commit, and also afterwards if `expects_read`.
   void PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
                        bool expects_read, StatusCallback done, Urgency urgency);
-  // Returns the content at most once, or null. The object may be deleted or not durable yet.
-  SharedBytes TakePayload(std::string_view name, std::string_view digest) {
-    return payloads_.Take(name, digest);
-  }
   void DeleteRangeAsync(v1::NameRange range, StatusCallback done,
                         Urgency urgency = Urgency::kUrgent);
   void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
@@ -60,6 +56,8 @@ class LocalStore {
   // Makes the next read of the object with `entry` use the disk.
   void EvictFromPageCache(const v1::ObjectEntry& entry) const;
 
+  // Its objects may be deleted, or not durable yet.
+  PayloadCache& GetPayloadCache() { return payloads_; }
   const ObjectIndex& GetIndex() const { return *index_; }
   // Fails with DISK_FULL unless `size` more bytes fit.
   absl::Status CheckFreeSpace(uint64_t size);

@@ -1,7 +1,9 @@
 // The inputs and results that a replica has received and that nobody has read yet.
 #pragma once
 
+#include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -15,19 +17,30 @@ namespace keylease::store {
 // it. The oldest entries make room for a new one. Thread-safe.
 class PayloadCache {
  public:
-  explicit PayloadCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  using Reader = std::function<void(const SharedBytes&)>;
 
-  // Does nothing if the entry exists or `content` exceeds the capacity.
+  explicit PayloadCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  ~PayloadCache() { RemoveExpired(Clock::time_point::max()); }
+
+  // Passes `content` to the readers that wait for it. Without any, it adds an entry, unless that
+  // exists or `content` exceeds the capacity.
   void Insert(std::string_view name, std::string_view digest, SharedBytes content);
   // Removes the entry and returns its content, or null.
   SharedBytes Take(std::string_view name, std::string_view digest);
-  void RemoveOlderThan(Clock::time_point time);
+  // Like Take, but waits for Insert. `reader` gets null if that does not come in time.
+  void TakeAsync(std::string_view name, std::string_view digest, Reader reader);
+  // Removes the entries and ends the waits that are too old at `now`.
+  void RemoveExpired(Clock::time_point now);
 
  private:
   struct Entry {
     std::string key;
     SharedBytes content;
-    Clock::time_point insertion_time;
+    Clock::time_point expiry_time;
+  };
+  struct Wait {
+    Reader reader;
+    Clock::time_point expiry_time;
   };
   using EntryList = std::list<Entry>;
 
@@ -42,6 +55,7 @@ class PayloadCache {
   EntryList entries_;
   absl::flat_hash_map<std::string_view, EntryList::iterator> entries_by_key_;
   size_t byte_count_ = 0;
+  std::multimap<std::string, Wait> waits_;
 };
 
 }  // namespace keylease::store

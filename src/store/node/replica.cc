@@ -18,6 +18,12 @@ Peer MakePeer(const ReplicaConfig& config, size_t distance) {
           slot};
 }
 
+void CountReadBytes(uint64_t byte_count) {
+  static prometheus::Counter& read_bytes =
+      GetCounter("store_read_bytes_total", "Content bytes sent in reads");
+  read_bytes.Increment(static_cast<double>(byte_count));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<Replica>> Replica::Open(const ReplicaConfig& config) {
@@ -63,15 +69,7 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
                ? PutObject(request.put(), std::move(payload), std::move(done), urgency)
                : store_->DeleteRangeAsync(request.delete_range(), std::move(done), urgency);
   }
-  if (request.has_read()) {
-    // Taken first, because a commit adds the object to the index before it drops this copy.
-    const SharedBytes writer_copy =
-        store_->TakePayload(request.read().name(), request.read().digest());
-    absl::StatusOr<StreamedPayload> bytes = ReadObject(request.read(), writer_copy);
-    v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
-    response.set_is_writer_copy(writer_copy != nullptr);
-    return respond(response, std::move(bytes).value_or(StreamedPayload()));
-  }
+  if (request.has_read()) return HandleRead(request.read(), is_serving, std::move(respond));
   if (request.has_scan() || request.has_read_log()) {
     absl::StatusOr<v1::StorePage> page = request.has_scan()
                                              ? ScanObjects(request.scan())
@@ -142,10 +140,28 @@ void Replica::PutObject(const v1::StoredObject& object, std::string content,
                           std::move(done), urgency);
 }
 
+void Replica::HandleRead(const v1::ReadObjectRequest& request, bool is_serving, Responder respond) {
+  PayloadCache& cache = store_->GetPayloadCache();
+  // Taken first, because a commit adds the object to the index before it drops this copy.
+  const SharedBytes writer_copy = cache.Take(request.name(), request.digest());
+  absl::StatusOr<StreamedPayload> bytes = ReadObject(request, writer_copy);
+  v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
+  if (!request.awaits_put() || !HasErrorCode(bytes.status(), ErrorCode::kNotFound)) {
+    response.set_is_writer_copy(writer_copy != nullptr);
+    return respond(response, std::move(bytes).value_or(StreamedPayload()));
+  }
+  cache.TakeAsync(request.name(), request.digest(),
+                  [response, respond = std::move(respond)](const SharedBytes& content) mutable {
+                    if (!content) return respond(response, {});
+                    response.clear_error();
+                    response.set_is_writer_copy(true);
+                    CountReadBytes(content->size());
+                    respond(response, StreamBytes(content, 0, content->size()));
+                  });
+}
+
 absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request,
                                                     const SharedBytes& payload) {
-  static prometheus::Counter& read_bytes =
-      GetCounter("store_read_bytes_total", "Content bytes sent in reads");
   KL_ASSIGN_OR_RETURN(const NameState state, store_->GetIndex().FindName(request.name()));
   if (state.is_deleted) return MakeDeletedError(request.name());
   if (!payload && (!state.entry || state.entry->digest() != request.digest())) {
@@ -158,7 +174,7 @@ absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest&
       payload ? StreamBytes(payload, request.offset(), request.length())
               : store_->OpenContent(*state.entry, request.offset(), request.length());
   if (!bytes.ok()) repairer_.RequestRepair(request.name());
-  read_bytes.Increment(static_cast<double>(request.length()));
+  CountReadBytes(request.length());
   return bytes;
 }
 

@@ -43,6 +43,7 @@ class Replica {
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
   void PutObject(const v1::StoredObject& object, std::string content,
                  LocalStore::StatusCallback done, Urgency urgency);
+  void HandleRead(const v1::ReadObjectRequest& request, bool is_serving, Responder respond);
   // `payload` is the object's content, or null to read it from the disk.
   absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request,
                                              const SharedBytes& payload);

@@ -269,8 +269,9 @@ bool FindLibraryFunctions() {
 
 bool LoadProvider() {
   if (EVP_default_properties_is_fips_enabled(nullptr) == 1 || !FindLibraryFunctions()) return false;
-  // Both providers stay loaded for the life of the process.
-  const OSSL_PROVIDER* default_provider = OSSL_PROVIDER_try_load(nullptr, "default", 1);
+  // Both providers stay loaded for the life of the process. With fallbacks retained, OpenSSL would
+  // load a second default provider, and each handshake would search the decoders of both.
+  const OSSL_PROVIDER* default_provider = OSSL_PROVIDER_load(nullptr, "default");
   if (default_provider == nullptr) return false;
   int no_cache = 0;
   for (const OSSL_ALGORITHM* algorithm =

@@ -16,6 +16,9 @@ namespace {
 using ckks::Ciphertext;
 using ckks::Plaintext;
 
+// The digits that the compiler selects for a key switch that a rescale follows.
+constexpr ckks::DigitWidth kBeforeRescale = ckks::DigitWidth::kTwoPrimes;
+
 class KeyleaseLibrary final : public Library {
  public:
   KeyleaseLibrary(std::shared_ptr<const ckks::Context> context, ckks::KeyStorage key_storage)
@@ -98,7 +101,7 @@ class KeyleaseLibrary final : public Library {
   Handle Multiply(const Handle& left, const Handle& right) override {
     const Ciphertext product =
         evaluator_.Multiply(Unwrap<Ciphertext>(left), Unwrap<Ciphertext>(right)).value();
-    return Rescale(evaluator_.Relinearize(product, keys_.at(0)).value());
+    return Rescale(evaluator_.Relinearize(product, keys_.at(0), kBeforeRescale).value());
   }
 
   Handle MultiplyMatrix(const Handle& ciphertext, std::span<const Handle> diagonals) override {
@@ -112,7 +115,8 @@ class KeyleaseLibrary final : public Library {
         evaluator_.SumRotations(Unwrap<Ciphertext>(ciphertext), terms).value();
     for (; sums.size() > 1; sums.pop_back()) {
       ThrowIfError(evaluator_.AddInPlace(
-          sums[sums.size() - 2], evaluator_.Rotate(sums.back(), keys_.at(baby_count)).value()));
+          sums[sums.size() - 2],
+          evaluator_.Rotate(sums.back(), keys_.at(baby_count), kBeforeRescale).value()));
     }
     return Rescale(std::move(sums.front()));
   }

@@ -4,6 +4,7 @@ target_compile_options(keylease_ckks PRIVATE -O3 -ffp-contract=off)
 
 # Only these files may contain vector instructions beyond the baseline. context.cc selects one.
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  target_link_libraries(keylease_ckks PRIVATE ${IPSEC_MB_LIBRARY})
   set_source_files_properties(kernels/avx2_kernels.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-mfma")
   # GCC 12 reports the deliberately undefined operands inside its own AVX-512 intrinsics.
   set_source_files_properties(kernels/avx512_kernels.cc PROPERTIES COMPILE_OPTIONS

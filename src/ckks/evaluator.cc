@@ -98,14 +98,15 @@ absl::StatusOr<std::vector<double>> GetSumScales(const Context& context,
 
 absl::StatusOr<Ciphertext> SwitchWithRole(const Context& context, const ParallelFor& parallel_for,
                                           const Ciphertext& input, const BoundKey& key,
-                                          v1::KeyRole role) {
+                                          v1::KeyRole role,
+                                          DigitWidth digit_width = DigitWidth::kOnePrime) {
   const size_t polynomial_count = role == v1::KEY_ROLE_RELINEARIZATION ? 3 : 2;
   KL_RETURN_IF_ERROR(CheckCiphertext(context, input, polynomial_count, polynomial_count));
   KL_RETURN_IF_ERROR(CheckKey(context, key, key.GetSlice().role() == role, input.GetLimbCount()));
   const Ciphertext* const inputs[] = {&input};
   const RotationTerm terms[] = {{.key = &key}};
   const double scales[] = {1};
-  return std::move(SumKeySwitches(context, parallel_for, inputs, terms, scales)[0][0]);
+  return std::move(SumKeySwitches(context, parallel_for, inputs, terms, scales, digit_width)[0][0]);
 }
 
 // Calls body(kernels, limb_index) for each limb of `shape`.
@@ -188,10 +189,8 @@ absl::StatusOr<double> RoundScalar(double value, double scale) {
 
 void DivideCiphertext(const Context& context, const ParallelFor& parallel_for, size_t limb_count,
                       Ciphertext& target) {
-  for (Polynomial& polynomial : target.polynomials) {
-    DivideAndRound(context, parallel_for, polynomial, limb_count, polynomial);
-    polynomial.Truncate(limb_count, Basis::kQ);
-  }
+  DivideAndRound(context, parallel_for, target.polynomials, limb_count, target.polynomials);
+  for (Polynomial& polynomial : target.polynomials) polynomial.Truncate(limb_count, Basis::kQ);
 }
 
 }  // namespace
@@ -357,13 +356,15 @@ absl::Status Evaluator::RescaleInPlace(Ciphertext& target) const {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Ciphertext> Evaluator::Relinearize(const Ciphertext& input,
-                                                  const BoundKey& key) const {
-  return SwitchWithRole(*context_, parallel_for_, input, key, v1::KEY_ROLE_RELINEARIZATION);
+absl::StatusOr<Ciphertext> Evaluator::Relinearize(const Ciphertext& input, const BoundKey& key,
+                                                  DigitWidth digit_width) const {
+  return SwitchWithRole(*context_, parallel_for_, input, key, v1::KEY_ROLE_RELINEARIZATION,
+                        digit_width);
 }
 
-absl::StatusOr<Ciphertext> Evaluator::Rotate(const Ciphertext& input, const BoundKey& key) const {
-  return SwitchWithRole(*context_, parallel_for_, input, key, v1::KEY_ROLE_ROTATION);
+absl::StatusOr<Ciphertext> Evaluator::Rotate(const Ciphertext& input, const BoundKey& key,
+                                             DigitWidth digit_width) const {
+  return SwitchWithRole(*context_, parallel_for_, input, key, v1::KEY_ROLE_ROTATION, digit_width);
 }
 
 absl::StatusOr<Ciphertext> Evaluator::Conjugate(const Ciphertext& input,
@@ -384,7 +385,8 @@ absl::StatusOr<std::vector<Ciphertext>> Evaluator::SumRotations(
 }
 
 absl::StatusOr<std::vector<std::vector<Ciphertext>>> Evaluator::SumRotationsOfBatch(
-    std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms) const {
+    std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms,
+    DigitWidth digit_width) const {
   if (inputs.empty() || terms.empty()) {
     return MakeArgumentError("SumRotations needs an input and a term, but has {} and {}",
                              inputs.size(), terms.size());
@@ -398,7 +400,7 @@ absl::StatusOr<std::vector<std::vector<Ciphertext>>> Evaluator::SumRotationsOfBa
   }
   KL_ASSIGN_OR_RETURN(const std::vector<double> scales,
                       GetSumScales(*context_, terms, inputs[0]->GetLimbCount()));
-  return SumKeySwitches(*context_, parallel_for_, inputs, terms, scales);
+  return SumKeySwitches(*context_, parallel_for_, inputs, terms, scales, digit_width);
 }
 
 }  // namespace keylease::ckks

@@ -19,6 +19,23 @@ inline constexpr double kScaleTolerance = 0x1p-44;
 // Calls body(index) for each index in [0, count), on any threads, and returns when all are done.
 using ParallelFor = std::function<void(size_t count, const std::function<void(size_t)>& body)>;
 
+// The data primes that one digit of a key switch covers. Every key serves both widths, because the
+// key for a pair of primes is the sum of their keys.
+enum class DigitWidth {
+  kOnePrime,
+  // Halves the NTTs, and multiplies the noise by about one prime. That is harmless only before a
+  // rescale. With an odd limb count, the first prime is a digit by itself. See
+  // journal/two-prime-digits.md.
+  kTwoPrimes,
+};
+
+// The primes from `begin` to `end`, exclusive.
+struct DigitPrimes {
+  size_t begin;
+  size_t end;
+};
+std::vector<DigitPrimes> ListDigits(size_t limb_count, DigitWidth digit_width);
+
 // One term of SumRotations: sums[sum_index] += plaintext * rotate(input).
 struct RotationTerm {
   // A rotation or conjugation key, or null for the unrotated input. Terms with the same pointer
@@ -85,9 +102,11 @@ class Evaluator {
 
   // The key switches. Each accepts either basis and returns two polynomials over QP. For an input
   // over QP, only the switched polynomial is first divided by P.
-  absl::StatusOr<Ciphertext> Relinearize(const Ciphertext& input, const BoundKey& key) const;
+  absl::StatusOr<Ciphertext> Relinearize(const Ciphertext& input, const BoundKey& key,
+                                         DigitWidth digit_width = DigitWidth::kOnePrime) const;
   // Applies the Galois element of a rotation key.
-  absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key) const;
+  absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key,
+                                    DigitWidth digit_width = DigitWidth::kOnePrime) const;
   absl::StatusOr<Ciphertext> Conjugate(const Ciphertext& input, const BoundKey& key) const;
   absl::StatusOr<Ciphertext> SwitchKey(const Ciphertext& input, const BoundKey& key) const;
 
@@ -101,7 +120,8 @@ class Evaluator {
                                                        std::span<const RotationTerm> terms) const;
   // The same for several inputs of one shape, which share one pass over the keys and plaintexts.
   absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumRotationsOfBatch(
-      std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms) const;
+      std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms,
+      DigitWidth digit_width = DigitWidth::kOnePrime) const;
 
  private:
   std::shared_ptr<const Context> context_;

@@ -263,6 +263,13 @@ void KeyWriter::SetLimb(size_t digit_index, size_t limb_index, std::span<const u
       .Pack(b.data(), b.size(), reinterpret_cast<uint8_t*>(bytes_.data() + header_size_ + offset));
 }
 
+ByteRange KeyWriter::GetLimbRange(size_t digit_index, size_t limb_index) const {
+  const Parameters& parameters = context_->GetParameters();
+  const uint8_t* begin = reinterpret_cast<const uint8_t*>(bytes_.data()) + header_size_ +
+                         GetLimbOffset(parameters, header_, digit_index, limb_index);
+  return {begin, begin + parameters.GetPackedLimbBytes(limb_index, header_.slice().limb_count())};
+}
+
 SerializedKey KeyWriter::Finish() && {
   std::string_view remaining = std::string_view(bytes_).substr(header_size_);
   for (size_t number = 1; number <= header_.slice().limb_count(); ++number) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "ckks/kernels/prefetch.h"
 #include "ckks/polynomial.h"
 #include "keylease/v1/key_header.pb.h"
 #include "keylease/v1/keys.pb.h"
@@ -96,6 +97,8 @@ class KeyWriter {
 
   // The same for one limb of a seeded key. `limb_index` == `limb_count` selects the special prime.
   void SetLimb(size_t digit_index, size_t limb_index, std::span<const uint64_t> b);
+  // The bytes that SetLimb writes, for prefetching.
+  ByteRange GetLimbRange(size_t digit_index, size_t limb_index) const;
 
   // Requires that digits 0 to limb_count - 1 are set.
   SerializedKey Finish() &&;

@@ -9,10 +9,14 @@
 
 #include "ckks/automorphism.h"
 #include "ckks/limb_operations.h"
+#include "ckks/remainder.h"
 #include "ckks/seed_expander.h"
 
 namespace keylease::ckks {
 namespace {
+
+// With one key, the digits that are transformed before they are multiplied.
+constexpr size_t kMaxGroupSize = 8;
 
 // A distinct key of the terms, or the unrotated input if `key` is null.
 struct Rotation {
@@ -68,29 +72,39 @@ Schedule MakeSchedule(std::span<const RotationTerm> terms, size_t sum_count, siz
   return schedule;
 }
 
-// The polynomial to be switched, over Q, and the centered coefficients of each of its limbs.
+// The polynomial to be switched, over Q, and its digits.
 class Decomposition {
  public:
-  Decomposition(const Context& context, const ParallelFor& parallel_for, const Ciphertext& input)
-      : input_(&input), digits_(context.GetRingDegree(), input.GetLimbCount(), Basis::kQ) {
+  struct Digit {
+    DigitPrimes primes;
+    Remainder remainder;
+  };
+
+  Decomposition(const Context& context, const ParallelFor& parallel_for, const Ciphertext& input,
+                DigitWidth digit_width)
+      : input_(&input) {
     const size_t limb_count = input.GetLimbCount();
     if (input.GetBasis() == Basis::kQP) {
       divided_ = Polynomial(context.GetRingDegree(), limb_count, Basis::kQ);
-      DivideAndRound(context, parallel_for, input.polynomials.back(), limb_count, divided_);
+      DivideAndRound(context, parallel_for, {&input.polynomials.back(), 1}, limb_count,
+                     {&divided_, 1});
     }
-    RunLoop(parallel_for, limb_count, [&](size_t index) {
-      context.GetKernels(index, limb_count)
-          .InverseNtt(GetTransformedDigit(index),
-                      reinterpret_cast<int64_t*>(digits_.GetLimb(index).data()));
+    for (const DigitPrimes primes : ListDigits(limb_count, digit_width))
+      digits_.push_back({primes});
+    RunLoop(parallel_for, digits_.size(), [&](size_t index) {
+      const auto [first, end] = digits_[index].primes;
+      Remainder& remainder = digits_[index].remainder;
+      remainder = {context.GetKernels(first, limb_count), GetLimb(first), context.GetRingDegree()};
+      if (first + 1 < end) {
+        remainder.Extend(context.GetKernels(first + 1, limb_count), GetLimb(first + 1));
+      }
     });
   }
 
   const Ciphertext& GetInput() const { return *input_; }
-  const int64_t* GetDigit(size_t index) const {
-    return reinterpret_cast<const int64_t*>(digits_.GetLimb(index).data());
-  }
-  // A digit's NTT modulo its own prime, which needs no computation.
-  const uint64_t* GetTransformedDigit(size_t index) const {
+  std::span<const Digit> GetDigits() const { return digits_; }
+  // This is also a digit's NTT modulo one of its own primes, which so needs no computation.
+  const uint64_t* GetLimb(size_t index) const {
     const bool is_divided = input_->GetBasis() == Basis::kQP;
     return (is_divided ? divided_ : input_->polynomials.back()).GetLimb(index).data();
   }
@@ -98,7 +112,7 @@ class Decomposition {
  private:
   const Ciphertext* input_;
   Polynomial divided_;
-  Polynomial digits_;
+  std::vector<Digit> digits_;
 };
 
 // Computes one limb of every sum, for one input.
@@ -116,50 +130,96 @@ class LimbSwitcher {
         degree_(context.GetRingDegree()),
         tile_size_(GetTileSize(degree_)),
         kernels_(context.GetKernels(limb_index, limb_count_)),
-
-        digits_(limb_count_),
         rotated_(schedule.rotations.size()) {}
 
   void Run() {
     AssignRotatedLimbs();
-    std::vector<size_t> keyed_rotations;
     for (size_t index = 0; index < rotated_.size(); ++index) {
       if (schedule_.rotations[index].key != nullptr) {
-        keyed_rotations.push_back(index);
+        AddKeyedRotation(schedule_.rotations[index], rotated_[index]);
       } else {
         LiftInput(rotated_[index]);
       }
     }
-    const size_t group_size = GetGroupSize(keyed_rotations.size());
-    for (; first_digit_ < limb_count_ && !keyed_rotations.empty(); first_digit_ += group_size) {
-      digit_terms_.resize(std::min(group_size, limb_count_ - first_digit_));
-      for (size_t tile = 0; tile < degree_ / tile_size_; ++tile) SwitchTile(tile, keyed_rotations);
+    std::span<const Digit> digits = decomposition_.GetDigits();
+    for (; !digits.empty() && !keyed_rotations_.empty(); digits = digits.subspan(group_.size())) {
+      group_ = digits.first(GetGroupSize(digits.size()));
+      SwitchGroup();
     }
     AccumulateSums();
   }
 
  private:
+  using Digit = Decomposition::Digit;
   using LimbPair = std::array<uint64_t*, 2>;
 
-  // The digits to transform before they are multiplied. With one key, a small group stays in the
-  // cache between the two. With several, each group would cost a pass over every key's result.
-  size_t GetGroupSize(size_t key_count) const {
-    if (key_count > 1) return limb_count_;
-    return degree_ > 16384 ? 2 : 4;
+  struct KeyedRotation {
+    const Rotation* rotation;
+    LimbPair outputs;
+    size_t tile_bytes;
+    // By data prime and half. The second half of a seeded key is null.
+    std::vector<std::array<const uint8_t*, 2>> key_limbs;
+
+    // The tile of a half that multiplies `source_tile` of a digit, or null if it is not resident.
+    const uint8_t* GetKeyTile(size_t prime_index, size_t half, size_t source_tile) const {
+      const uint8_t* limb = key_limbs[prime_index][half];
+      return limb == nullptr ? nullptr : limb + rotation->target_tiles[source_tile] * tile_bytes;
+    }
+  };
+
+  void AddKeyedRotation(const Rotation& rotation, const LimbPair& outputs) {
+    const BoundKey& key = *rotation.key;
+    KeyedRotation& keyed = keyed_rotations_.emplace_back(KeyedRotation{&rotation, outputs});
+    keyed.tile_bytes = key.GetStorage() == KeyStorage::kWords ? tile_size_ * sizeof(uint64_t)
+                                                              : kernels_.GetPackedBytes(tile_size_);
+    keyed.key_limbs.resize(limb_count_);
+    for (size_t index = 0; index < limb_count_; ++index) {
+      keyed.key_limbs[index] = key.GetLimbs(index, limb_index_, limb_count_);
+    }
   }
 
-  void SwitchTile(size_t tile, const std::vector<size_t>& keyed_rotations) {
-    TransformDigits(tile, keyed_rotations);
-    for (size_t position = 0; position < keyed_rotations.size(); ++position) {
-      prefetch_ranges_.clear();
-      if (position + 1 < keyed_rotations.size()) {
-        for (size_t index = 0; index < digit_terms_.size(); ++index) {
-          QueueKeyTiles(schedule_.rotations[keyed_rotations[position + 1]], first_digit_ + index,
-                        tile);
+  // A small group stays in the L3 cache until it is multiplied. With several keys, each group would
+  // cost a pass over every key's result.
+  size_t GetGroupSize(size_t remaining_count) const {
+    if (keyed_rotations_.size() > 1) return remaining_count;
+    const size_t group_count = (remaining_count + kMaxGroupSize - 1) / kMaxGroupSize;
+    return (remaining_count + group_count - 1) / group_count;
+  }
+
+  size_t GetFirstPrime() const { return group_.front().primes.begin; }
+  bool IsOwnDigit(const Digit& digit) const {
+    return digit.primes.begin <= limb_index_ && limb_index_ < digit.primes.end;
+  }
+
+  // Each phase loads what the next one reads.
+  void SwitchGroup() {
+    digit_terms_.resize(group_.back().primes.end - GetFirstPrime());
+    const size_t transform_count =
+        group_.size() - std::count_if(group_.begin(), group_.end(),
+                                      [&](const Digit& digit) { return IsOwnDigit(digit); });
+    while (transforms_.size() < transform_count) transforms_.push_back(AllocateLimb());
+    const size_t tile_count = degree_ / tile_size_;
+    PrefetchQueue no_prefetch;
+    if (tile_count > 1) BeginTransforms(no_prefetch);
+    for (size_t tile = 0; tile < tile_count; ++tile) {
+      ListProductOperands(keyed_rotations_.front(), tile);
+      ListInputTiles(tile);
+      if (tile_count > 1 && keyed_rotations_.size() == 1) ListNextCoefficients(tile);
+      prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count * tile_size_,
+                                [&](PrefetchQueue& queue) {
+                                  if (tile_count == 1) BeginTransforms(queue);
+                                  FinishTransforms(tile, queue);
+                                });
+      for (size_t index = 0; index < keyed_rotations_.size(); ++index) {
+        if (index + 1 < keyed_rotations_.size()) {
+          ListProductOperands(keyed_rotations_[index + 1], tile);
+        } else if (tile + 1 < tile_count) {
+          for (const uint64_t* limb : std::span(transforms_).first(transform_count)) {
+            prefetch_list_.Add(limb + (tile + 1) * tile_size_, tile_size_);
+          }
         }
+        MultiplyKey(keyed_rotations_[index], tile);
       }
-      const size_t index = keyed_rotations[position];
-      MultiplyKey(tile, schedule_.rotations[index], rotated_[index]);
     }
   }
 
@@ -202,110 +262,114 @@ class LimbSwitcher {
     }
   }
 
-  size_t GetKeyTileBytes(const BoundKey& key) const {
-    return key.GetStorage() == KeyStorage::kWords ? tile_size_ * sizeof(uint64_t)
-                                                  : kernels_.GetPackedBytes(tile_size_);
+  // The polynomials that are added to the first group's product instead of being switched.
+  std::array<const uint64_t*, 2> GetAddends(size_t tile) const {
+    std::array<const uint64_t*, 2> addends{};
+    for (size_t half = 0; half + 1 < input_.polynomials.size() && GetFirstPrime() == 0; ++half) {
+      addends[half] = GetInputLimb(half, tile);
+    }
+    return addends;
   }
 
-  // The tile of a resident half that multiplies `source_tile` of a digit.
-  ByteRange GetKeyTile(const Rotation& rotation, size_t digit_index, size_t half,
-                       size_t source_tile) const {
-    const size_t byte_count = GetKeyTileBytes(*rotation.key);
-    const uint8_t* begin = rotation.key->GetLimb(digit_index, limb_index_, limb_count_, half) +
-                           rotation.target_tiles[source_tile] * byte_count;
-    return {begin, begin + byte_count};
-  }
-
-  static size_t CountResidentHalves(const Rotation& rotation) {
-    return rotation.key->GetStorage() == KeyStorage::kSeeded ? 1 : 2;
-  }
-
-  void QueueKeyTiles(const Rotation& rotation, size_t digit_index, size_t source_tile) {
-    for (size_t half = 0; half < CountResidentHalves(rotation); ++half) {
-      prefetch_ranges_.push_back(GetKeyTile(rotation, digit_index, half, source_tile));
+  // What the products of all keys read of the input.
+  void ListInputTiles(size_t tile) {
+    for (const uint64_t* addend : GetAddends(tile)) prefetch_list_.Add(addend, tile_size_);
+    for (const Digit& digit : group_) {
+      if (!IsOwnDigit(digit)) continue;
+      prefetch_list_.Add(decomposition_.GetLimb(limb_index_) + tile * tile_size_, tile_size_);
     }
   }
 
-  // Queues what FinishForwardNtt reads after this tile of the digit at `index` in the group.
-  void QueueNextInput(size_t index, size_t tile) {
-    const size_t count = digit_terms_.size();
-    size_t next = tile * count + index + 1;
-    if (first_digit_ + next % count == limb_index_) ++next;
-    if (next < count || next / count >= degree_ / tile_size_) return;
-    const auto* input =
-        reinterpret_cast<const uint8_t*>(digits_[next % count] + next / count * tile_size_);
-    prefetch_ranges_.push_back({input, input + tile_size_ * sizeof(uint64_t)});
+  // One tile of each digit of the next group, which may be the first group of the next limb.
+  void ListNextCoefficients(size_t tile) {
+    std::span<const Digit> digits = decomposition_.GetDigits();
+    if (&group_.back() != &digits.back())
+      digits = digits.subspan(&group_.back() - digits.data() + 1);
+    for (const Digit& digit : digits.first(GetGroupSize(digits.size()))) {
+      const Coefficients coefficients = digit.remainder.GetCoefficients();
+      for (const int64_t* array : {coefficients.low, coefficients.high}) {
+        if (array != nullptr) prefetch_list_.Add(array + tile * tile_size_, tile_size_);
+      }
+    }
   }
 
-  PrefetchQueue GetPrefetchQueue() const {
-    return {prefetch_ranges_.data(), prefetch_ranges_.data() + prefetch_ranges_.size()};
+  void ListProductOperands(const KeyedRotation& keyed, size_t source_tile) {
+    const size_t offset = keyed.rotation->target_tiles[source_tile] * tile_size_;
+    for (size_t half = 0; half < 2; ++half) {
+      for (size_t index = 0; index < digit_terms_.size(); ++index) {
+        prefetch_list_.Add(keyed.GetKeyTile(GetFirstPrime() + index, half, source_tile),
+                           keyed.tile_bytes);
+      }
+      prefetch_list_.Add(keyed.outputs[half] + offset, tile_size_);
+    }
+    prefetch_list_.Add(keyed.rotation->source_indices.data() + offset, tile_size_);
+  }
+
+  void BeginTransforms(PrefetchQueue& queue) {
+    auto transform = transforms_.begin();
+    for (const Digit& digit : group_) {
+      if (IsOwnDigit(digit)) continue;
+      kernels_.BeginForwardNtt(digit.remainder.GetCoefficients(), degree_, *transform++, queue);
+    }
   }
 
   // Completes one tile of the NTT of each digit in the group.
-  void TransformDigits(size_t tile, const std::vector<size_t>& keyed_rotations) {
-    for (size_t index = 0; index < digit_terms_.size(); ++index) {
-      const size_t digit_index = first_digit_ + index;
-      if (digit_index == limb_index_) {
-        digit_terms_[index].digit =
-            decomposition_.GetTransformedDigit(digit_index) + tile * tile_size_;
-        continue;
-      }
-      uint64_t*& digit = digits_[index];
-      if (digit == nullptr) digit = AllocateLimb();
-      prefetch_ranges_.clear();
-      // Digits that stay in the cache leave the bandwidth for the first key.
-      if (degree_ == tile_size_ || keyed_rotations.size() == 1) {
-        QueueKeyTiles(schedule_.rotations[keyed_rotations.front()], digit_index, tile);
+  void FinishTransforms(size_t tile, PrefetchQueue& queue) {
+    auto transform = transforms_.begin();
+    for (const Digit& digit : group_) {
+      const uint64_t* residues = nullptr;
+      if (IsOwnDigit(digit)) {
+        residues = decomposition_.GetLimb(limb_index_) + tile * tile_size_;
       } else {
-        QueueNextInput(index, tile);
+        // Every finished tile replaces the first, which is still cached.
+        kernels_.FinishForwardNtt(*transform, degree_, tile, Reduction::kLazy, *transform, queue);
+        residues = *transform++;
       }
-      PrefetchQueue prefetch = GetPrefetchQueue();
-      if (tile == 0) {
-        kernels_.BeginForwardNtt(decomposition_.GetDigit(digit_index),
-                                 context_.GetParameters().GetDataPrimes()[digit_index] / 2, degree_,
-                                 digit, prefetch);
+      for (size_t index = digit.primes.begin; index < digit.primes.end; ++index) {
+        digit_terms_[index - GetFirstPrime()].digit = residues;
       }
-      // Every finished tile replaces the first, which is still cached.
-      kernels_.FinishForwardNtt(digit, degree_, tile, Reduction::kLazy, digit, prefetch);
-      digit_terms_[index].digit = digit;
     }
   }
 
-  void ExpandUniformTiles(const BoundKey& key, size_t target_tile) {
+  void ExpandUniformTiles(const BoundKey& key, size_t target_tile, PrefetchQueue& queue) {
     SeedExpander expander(context_, key.GetHeader().seed());
     for (size_t index = 0; index < digit_terms_.size(); ++index) {
-      if (index == uniform_tiles_.size())
+      if (index == uniform_tiles_.size()) {
         uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
+      }
       auto* packed = uniform_tiles_[index].GetData<uint8_t>();
-      expander.ExpandTile(first_digit_ + index, limb_index_, limb_count_, target_tile, packed,
-                          digit_terms_[index].key_halves[0]);
+      expander.ExpandTile(GetFirstPrime() + index, limb_index_, limb_count_, target_tile, packed,
+                          queue);
       digit_terms_[index].key_halves[1] = packed;
     }
   }
 
-  void MultiplyKey(size_t source_tile, const Rotation& rotation, const LimbPair& outputs) {
+  void MultiplyKey(const KeyedRotation& keyed, size_t source_tile) {
     for (size_t index = 0; index < digit_terms_.size(); ++index) {
-      for (size_t half = 0; half < CountResidentHalves(rotation); ++half) {
+      for (size_t half = 0; half < 2; ++half) {
         digit_terms_[index].key_halves[half] =
-            GetKeyTile(rotation, first_digit_ + index, half, source_tile).begin;
+            keyed.GetKeyTile(GetFirstPrime() + index, half, source_tile);
       }
     }
+    const Rotation& rotation = *keyed.rotation;
     const size_t target_tile = rotation.target_tiles[source_tile];
-    const KeyStorage storage = rotation.key->GetStorage();
-    if (storage == KeyStorage::kSeeded) ExpandUniformTiles(*rotation.key, target_tile);
     const size_t offset = target_tile * tile_size_;
-    KeyProduct product{.terms = digit_terms_.data(),
-                       .term_count = digit_terms_.size(),
-                       .is_key_packed = storage != KeyStorage::kWords,
-                       .source_indices = rotation.source_indices.data() + offset,
-                       .addend_factor = GetInputFactor(),
-                       .outputs = {outputs[0] + offset, outputs[1] + offset},
-                       .accumulates = first_digit_ > 0};
-    for (size_t half = 0; half + 1 < input_.polynomials.size() && first_digit_ == 0; ++half) {
-      product.addends[half] = GetInputLimb(half, source_tile);
-    }
-    PrefetchQueue prefetch = GetPrefetchQueue();
-    kernels_.MultiplyKey(product, tile_size_, prefetch);
+    const KeyStorage storage = rotation.key->GetStorage();
+    const std::array<const uint64_t*, 2> addends = GetAddends(source_tile);
+    const KeyProduct product{.terms = digit_terms_.data(),
+                             .term_count = digit_terms_.size(),
+                             .is_key_packed = storage != KeyStorage::kWords,
+                             .source_indices = rotation.source_indices.data() + offset,
+                             .addends = {addends[0], addends[1]},
+                             .addend_factor = GetInputFactor(),
+                             .outputs = {keyed.outputs[0] + offset, keyed.outputs[1] + offset},
+                             .accumulates = GetFirstPrime() > 0};
+    const bool is_seeded = storage == KeyStorage::kSeeded;
+    const size_t residue_count = (is_seeded ? 2 : 1) * digit_terms_.size() * tile_size_;
+    prefetch_list_.LoadDuring(residue_count, [&](PrefetchQueue& queue) {
+      if (is_seeded) ExpandUniformTiles(*rotation.key, target_tile, queue);
+      kernels_.MultiplyKey(product, tile_size_, queue);
+    });
   }
 
   void AddRotations(const std::vector<SumTerm>& terms, const LimbPair& outputs) const {
@@ -353,15 +417,16 @@ class LimbSwitcher {
   const size_t tile_size_;
   const LimbKernels& kernels_;
 
-  std::vector<ByteRange> prefetch_ranges_;
+  PrefetchList prefetch_list_;
   std::vector<Block> scratch_;
+  std::vector<KeyedRotation> keyed_rotations_;
 
-  // The current group of digits starts here, and the next three vectors are indexed within it.
-  size_t first_digit_ = 0;
+  std::span<const Digit> group_;
+  // By prime of the group.
   std::vector<DigitTerm> digit_terms_;
-  // The NTT of each digit modulo this limb's prime.
-  std::vector<uint64_t*> digits_;
   std::vector<Block> uniform_tiles_;
+  // The NTTs of the group's digits modulo this limb's prime, except for a digit that has the prime.
+  std::vector<uint64_t*> transforms_;
   // By rotation.
   std::vector<LimbPair> rotated_;
 };
@@ -372,13 +437,14 @@ std::vector<std::vector<Ciphertext>> SumKeySwitches(const Context& context,
                                                     const ParallelFor& parallel_for,
                                                     std::span<const Ciphertext* const> inputs,
                                                     std::span<const RotationTerm> terms,
-                                                    std::span<const double> sum_scales) {
+                                                    std::span<const double> sum_scales,
+                                                    DigitWidth digit_width) {
   const Schedule schedule = MakeSchedule(terms, sum_scales.size(), context.GetRingDegree());
   const size_t limb_count = inputs.front()->GetLimbCount();
   std::vector<Decomposition> decompositions;
   std::vector<std::vector<Ciphertext>> results;
   for (const Ciphertext* input : inputs) {
-    decompositions.emplace_back(context, parallel_for, *input);
+    decompositions.emplace_back(context, parallel_for, *input, digit_width);
     std::vector<Ciphertext>& sums = results.emplace_back();
     for (const double scale : sum_scales) {
       sums.push_back(AllocateCiphertext(context, {.limb_count = limb_count, .basis = Basis::kQP},
@@ -391,6 +457,15 @@ std::vector<std::vector<Ciphertext>> SumKeySwitches(const Context& context,
     }
   });
   return results;
+}
+
+std::vector<DigitPrimes> ListDigits(size_t limb_count, DigitWidth digit_width) {
+  std::vector<DigitPrimes> digits;
+  for (size_t begin = 0; begin < limb_count; begin = digits.back().end) {
+    const bool is_pair = digit_width == DigitWidth::kTwoPrimes && (limb_count - begin) % 2 == 0;
+    digits.push_back({begin, begin + (is_pair ? 2 : 1)});
+  }
+  return digits;
 }
 
 size_t GetWorkspaceBytes(const Parameters& parameters, size_t limb_count, size_t key_count,

@@ -15,6 +15,7 @@ std::vector<std::vector<Ciphertext>> SumKeySwitches(const Context& context,
                                                     const ParallelFor& parallel_for,
                                                     std::span<const Ciphertext* const> inputs,
                                                     std::span<const RotationTerm> terms,
-                                                    std::span<const double> sum_scales);
+                                                    std::span<const double> sum_scales,
+                                                    DigitWidth digit_width);
 
 }  // namespace keylease::ckks

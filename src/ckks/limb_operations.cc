@@ -3,49 +3,25 @@
 #include <algorithm>
 #include <bit>
 
+#include "ckks/remainder.h"
+
 namespace keylease::ckks {
 namespace {
 
-// The centered remainder of a polynomial modulo one or two primes: low + high * low_prime.
-struct Remainder {
-  Block low;
-  uint64_t low_prime = 0;
-  Block high;
-  uint64_t high_prime = 1;
-};
-
-// Writes (limb - remainder) / (low_prime * high_prime). `scratch` holds one limb.
+// Writes (limb - remainder) * inverse. `scratch` holds one limb.
 void DivideLimb(const LimbKernels& kernels, const uint64_t* limb, const Remainder& remainder,
-                size_t degree, uint64_t* scratch, uint64_t* output) {
-  const Modulus& modulus = kernels.GetModulus();
-  const int64_t* coefficients = remainder.low.GetData<int64_t>();
-  uint64_t magnitude = std::max(remainder.low_prime, remainder.high_prime) / 2;
-  if (remainder.high_prime != 1) {
-    kernels.ReduceSigned(coefficients, remainder.high.GetData<int64_t>(),
-                         remainder.low_prime % modulus.GetValue(), magnitude, degree, scratch);
-    coefficients = reinterpret_cast<const int64_t*>(scratch);
-    magnitude = modulus.GetValue();
+                uint64_t inverse, size_t degree, uint64_t* scratch, uint64_t* output) {
+  const size_t tile_size = GetTileSize(degree);
+  for (size_t offset = 0; offset < degree; offset += tile_size) {
+    const auto* begin = reinterpret_cast<const uint8_t*>(limb + offset);
+    const ByteRange range{begin, begin + tile_size * sizeof(uint64_t)};
+    PrefetchQueue queue(&range, 1, kPrefetchingPassCount * tile_size);
+    if (offset == 0) kernels.BeginForwardNtt(remainder.GetCoefficients(), degree, scratch, queue);
+    // Every finished tile replaces the first, which is still cached.
+    kernels.FinishForwardNtt(scratch, degree, offset / tile_size, Reduction::kLazy, scratch, queue);
+    kernels.Combine(limb + offset, inverse, scratch, kernels.GetModulus().Negate(inverse),
+                    tile_size, output + offset);
   }
-  kernels.ForwardNtt(coefficients, magnitude, degree, Reduction::kLazy, scratch);
-  const uint64_t inverse =
-      modulus.Invert(modulus.Multiply(remainder.low_prime, remainder.high_prime));
-  kernels.Combine(limb, inverse, scratch, modulus.Negate(inverse), degree, output);
-}
-
-// Extends `remainder` by the prime of `limb`, working on coefficients to save a forward NTT.
-void ExtendRemainder(const LimbKernels& kernels, const uint64_t* limb, size_t degree,
-                     Remainder& remainder) {
-  const Modulus& modulus = kernels.GetModulus();
-  remainder.high = Block(degree * sizeof(uint64_t));
-  remainder.high_prime = modulus.GetValue();
-  uint64_t* high = remainder.high.GetData();
-  kernels.InverseNtt(limb, remainder.high.GetData<int64_t>());
-  kernels.ReduceSigned(remainder.high.GetData<int64_t>(), remainder.low.GetData<int64_t>(),
-                       modulus.Negate(1), std::max(remainder.low_prime, remainder.high_prime) / 2,
-                       degree, high);
-  const uint64_t half = remainder.high_prime / 2;
-  kernels.Scale(high, modulus.Invert(remainder.low_prime), half, degree, high);
-  for (size_t index = 0; index < degree; ++index) high[index] -= half;
 }
 
 }  // namespace
@@ -86,20 +62,30 @@ void SumManyProducts(const LimbKernels& kernels, std::span<const ProductTerm> te
 }
 
 void DivideAndRound(const Context& context, const ParallelFor& parallel_for,
-                    const Polynomial& input, size_t limb_count, Polynomial& output) {
+                    std::span<const Polynomial> inputs, size_t limb_count,
+                    std::span<Polynomial> outputs) {
+  // All polynomials use one prime's twiddle factors in a row, while those are cached.
   const size_t degree = context.GetRingDegree();
-  const size_t last_index = input.GetTotalLimbCount() - 1;
-  const LimbKernels& last_kernels = context.GetKernels(last_index, input.GetLimbCount());
-  Remainder remainder{Block(degree * sizeof(uint64_t)), last_kernels.GetModulus().GetValue()};
-  last_kernels.InverseNtt(input.GetLimb(last_index).data(), remainder.low.GetData<int64_t>());
-  if (last_index > limb_count) {
-    ExtendRemainder(context.GetKernels(limb_count, last_index), input.GetLimb(limb_count).data(),
-                    degree, remainder);
+  const size_t last_index = inputs.front().GetTotalLimbCount() - 1;
+  std::vector<Remainder> remainders;
+  remainders.reserve(inputs.size());
+  for (const Polynomial& input : inputs) {
+    remainders.emplace_back(context.GetKernels(last_index, input.GetLimbCount()),
+                            input.GetLimb(last_index).data(), degree);
   }
-  RunLoop(parallel_for, limb_count, [&](size_t index) {
+  for (size_t index = 0; index < inputs.size() && last_index > limb_count; ++index) {
+    remainders[index].Extend(context.GetKernels(limb_count, last_index),
+                             inputs[index].GetLimb(limb_count).data());
+  }
+  RunLoop(parallel_for, limb_count, [&](size_t limb_index) {
+    const LimbKernels& kernels = context.GetKernels(limb_index, limb_count);
+    const Modulus& modulus = kernels.GetModulus();
+    const uint64_t inverse = modulus.Invert(remainders.front().ReduceDivisor(modulus));
     const Block scratch(degree * sizeof(uint64_t));
-    DivideLimb(context.GetKernels(index, limb_count), input.GetLimb(index).data(), remainder,
-               degree, scratch.GetData(), output.GetLimb(index).data());
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      DivideLimb(kernels, inputs[index].GetLimb(limb_index).data(), remainders[index], inverse,
+                 degree, scratch.GetData(), outputs[index].GetLimb(limb_index).data());
+    }
   });
 }
 

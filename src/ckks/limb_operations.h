@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "ckks/evaluator.h"
 #include "ckks/kernels/limb_kernels.h"
@@ -14,6 +15,30 @@ void RunLoop(const ParallelFor& parallel_for, size_t count, const Body& body) {
   if (parallel_for && count > 1) return parallel_for(count, std::cref(body));
   for (size_t index = 0; index < count; ++index) body(index);
 }
+
+// Collects the ranges of a PrefetchQueue.
+class PrefetchList {
+ public:
+  // Ignores a null `array`.
+  template <typename Element>
+  void Add(const Element* array, size_t element_count) {
+    if (array == nullptr) return;
+    ranges_.push_back({reinterpret_cast<const uint8_t*>(array),
+                       reinterpret_cast<const uint8_t*>(array + element_count)});
+  }
+
+  // Calls run_kernels(queue) with a queue of the ranges, and empties the list. The kernels make
+  // passes over `residue_count` residues in total.
+  template <typename RunKernels>
+  void LoadDuring(size_t residue_count, const RunKernels& run_kernels) {
+    PrefetchQueue queue(ranges_.data(), ranges_.size(), residue_count);
+    run_kernels(queue);
+    ranges_.clear();
+  }
+
+ private:
+  std::vector<ByteRange> ranges_;
+};
 
 // A ciphertext with uninitialized residues.
 Ciphertext AllocateCiphertext(const Context& context, const CiphertextShape& shape, double scale);
@@ -30,10 +55,11 @@ ProductTerm MakeProductTerm(const Context& context, const Plaintext& plaintext, 
 void SumManyProducts(const LimbKernels& kernels, std::span<const ProductTerm> terms,
                      std::span<uint64_t* const> outputs, size_t begin, size_t end);
 
-// Divides `input` by the primes that it has beyond the first `limb_count` data primes, rounding to
-// nearest after each: P, one data prime, or both. Writes the first `limb_count` limbs of `output`,
-// which may be `input`.
+// Divides each of `inputs`, which have one shape, by the primes that it has beyond the first
+// `limb_count` data primes, rounding to nearest after each: P, one data prime, or both. Writes the
+// first `limb_count` limbs of `outputs`, which may be `inputs`.
 void DivideAndRound(const Context& context, const ParallelFor& parallel_for,
-                    const Polynomial& input, size_t limb_count, Polynomial& output);
+                    std::span<const Polynomial> inputs, size_t limb_count,
+                    std::span<Polynomial> outputs);
 
 }  // namespace keylease::ckks

@@ -11,10 +11,11 @@
 #include <set>
 #include <vector>
 
+#include "ckks/kernels/prefetch.h"
+
 namespace keylease::ckks {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kMinBlocksPerSlab = 32;
 

@@ -90,11 +90,12 @@ size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count, KeyS
                          storage == KeyStorage::kSeeded ? encoding : KeyEncoding::kBothHalves);
 }
 
-const uint8_t* BoundKey::GetLimb(size_t digit_index, size_t limb_index, size_t limb_count,
-                                 size_t half_index) const {
+std::array<const uint8_t*, 2> BoundKey::GetLimbs(size_t digit_index, size_t limb_index,
+                                                 size_t limb_count) const {
   const auto [segment_number, entry_index] = LocateKeyEntry(digit_index, limb_index, limb_count);
   CheckPrecondition(segment_number <= segments_.size(), "a key is read within its bound slice");
-  return segments_[segment_number - 1]->halves[2 * entry_index + half_index].GetData<uint8_t>();
+  const Block* halves = &segments_[segment_number - 1]->halves[2 * entry_index];
+  return {halves[0].GetData<uint8_t>(), halves[1].GetData<uint8_t>()};
 }
 
 ResidentKey::ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader header,

@@ -1,6 +1,7 @@
 // Evaluation keys in a worker's memory.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -48,9 +49,10 @@ class BoundKey {
   // The rest is for src/ckks.
   const v1::KeyHeader& GetHeader() const { return *header_; }
   KeyStorage GetStorage() const { return storage_; }
-  // Half 0 is b and half 1 is a. `limb_index` == `limb_count` selects the special prime.
-  const uint8_t* GetLimb(size_t digit_index, size_t limb_index, size_t limb_count,
-                         size_t half_index) const;
+  // The halves b and a, of which a is null under kSeeded. `limb_index` == `limb_count` selects the
+  // special prime.
+  std::array<const uint8_t*, 2> GetLimbs(size_t digit_index, size_t limb_index,
+                                         size_t limb_count) const;
 
  private:
   friend class ResidentKey;

@@ -1,14 +1,13 @@
 // The expansion of a public seed into uniform residues.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <string_view>
 
 #include "ckks/context.h"
-
-struct gcry_cipher_handle;
+#include "ckks/kernels/prefetch.h"
+#include "ckks/key_stream.h"
 
 namespace keylease::ckks {
 
@@ -21,19 +20,22 @@ class SeedExpander {
   SeedExpander(const Context& context, std::string_view seed);
 
   // Writes one tile in bit-packed form. `limb_index` == `limb_count` selects the special prime.
-  // Meanwhile, loads as many bytes at `prefetch` into the cache.
+  // It counts as one pass over the tile for `prefetch`.
   void ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count, size_t tile_index,
-                  uint8_t* packed, const uint8_t* prefetch = nullptr);
+                  uint8_t* packed, PrefetchQueue& prefetch);
   // Writes every tile of a limb.
   void ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count, uint8_t* packed);
 
  private:
-  void ReadStream(size_t byte_count, uint8_t* output);
+  // `offset` is a multiple of kCipherBlockBytes, in the current tile's stream.
+  void ReadStream(size_t offset, size_t byte_count, uint8_t* output);
+  void ReplaceRejectedValues(const LimbKernels& kernels, size_t tile_size, uint8_t* packed);
 
   const Context& context_;
-  std::array<uint8_t, 16> nonce_{};
-  // Libgcrypt's CTR mode uses VAES and is twice as fast as OpenSSL 3.0's. It sees only public data.
-  std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> cipher_;
+  std::unique_ptr<KeyStream> stream_;
+  CipherBlock nonce_{};
+  // Of the current tile.
+  CipherBlock counter_block_{};
 };
 
 }  // namespace keylease::ckks

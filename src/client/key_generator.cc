@@ -62,8 +62,9 @@ class KeyLimbs {
 
   // The result is valid until the next call.
   std::span<uint64_t> Compute(size_t digit_index, size_t limb_index,
-                              const SecretCoefficients& errors) {
-    const std::span<uint64_t> limb = encryptor_.EncryptZero(digit_index, limb_index, errors);
+                              const SecretCoefficients& errors, ckks::ByteRange destination = {}) {
+    const std::span<uint64_t> limb =
+        encryptor_.EncryptZero(digit_index, limb_index, errors, destination);
     if (limb_index == digit_index) {
       const ckks::LimbKernels& kernels = context_.GetKernels(limb_index, limb_count_);
       const uint64_t factor =
@@ -126,7 +127,8 @@ absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
   for (size_t limb_index = 0; limb_index <= slice.limb_count(); ++limb_index) {
     for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
       writer.SetLimb(digit_index, limb_index,
-                     limbs.Compute(digit_index, limb_index, errors[digit_index]));
+                     limbs.Compute(digit_index, limb_index, errors[digit_index],
+                                   writer.GetLimbRange(digit_index, limb_index)));
     }
   }
   return std::move(writer).Finish();

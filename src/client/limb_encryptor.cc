@@ -1,7 +1,5 @@
 #include "client/limb_encryptor.h"
 
-#include <algorithm>
-
 #include "ckks/kernels/limb_kernels.h"
 
 namespace keylease::client {
@@ -12,29 +10,43 @@ LimbEncryptor::LimbEncryptor(const ckks::Context& context, const ckks::Polynomia
       negated_secret_(negated_secret),
       limb_count_(limb_count),
       expander_(context, seed),
-      scratch_(context.GetRingDegree(), 3, ckks::Basis::kQ) {}
+      scratch_(context.GetRingDegree(), 1, ckks::Basis::kQ),
+      packed_mask_(ckks::kMaxTileSize * sizeof(uint64_t)) {}
 
 LimbEncryptor::~LimbEncryptor() { scratch_.Wipe(); }
 
+void LimbEncryptor::MaskTile(size_t digit_index, size_t limb_index, size_t tile_index,
+                             uint64_t* tile) {
+  const size_t tile_size = ckks::GetTileSize(context_.GetRingDegree());
+  auto* const mask = packed_mask_.GetData<uint8_t>();
+  ckks::PrefetchQueue no_prefetch;
+  expander_.ExpandTile(digit_index, limb_index, limb_count_, tile_index, mask, no_prefetch);
+  const uint64_t* secret = negated_secret_.GetMatchingLimb(limb_index, limb_count_);
+  context_.GetKernels(limb_index, limb_count_)
+      .AddPackedProduct(tile, secret + tile_index * tile_size, mask, tile_size, tile);
+}
+
 void LimbEncryptor::ApplyMask(size_t digit_index, size_t limb_index, std::span<uint64_t> limb) {
-  const ckks::LimbKernels& kernels = context_.GetKernels(limb_index, limb_count_);
-  uint64_t* const mask = scratch_.GetLimb(1).data();
-  auto* const packed_mask = reinterpret_cast<uint8_t*>(scratch_.GetLimb(2).data());
-  expander_.ExpandLimb(digit_index, limb_index, limb_count_, packed_mask);
-  kernels.Unpack(packed_mask, limb.size(), mask);
-  const ckks::ProductTerm term{mask, {negated_secret_.GetMatchingLimb(limb_index, limb_count_)}};
-  kernels.SumProducts({&term, 1, 1, {limb.data()}, {limb.data()}}, 0, limb.size() / 2);
+  const size_t tile_size = ckks::GetTileSize(limb.size());
+  for (size_t index = 0; index < limb.size() / tile_size; ++index) {
+    MaskTile(digit_index, limb_index, index, &limb[index * tile_size]);
+  }
 }
 
 std::span<uint64_t> LimbEncryptor::EncryptZero(size_t digit_index, size_t limb_index,
-                                               const SecretCoefficients& errors) {
+                                               const SecretCoefficients& errors,
+                                               ckks::ByteRange destination) {
+  const ckks::LimbKernels& kernels = context_.GetKernels(limb_index, limb_count_);
   const std::span<uint64_t> limb = scratch_.GetLimb(0);
-  auto* const coefficients = reinterpret_cast<int64_t*>(limb.data());
-  std::copy(errors.values.begin(), errors.values.end(), coefficients);
-  context_.GetKernels(limb_index, limb_count_)
-      .ForwardNtt(coefficients, kMaxErrorMagnitude, limb.size(), ckks::Reduction::kCanonical,
-                  limb.data());
-  ApplyMask(digit_index, limb_index, limb);
+  kernels.BeginForwardNttOfBytes(errors.values.data(), limb.size(), limb.data());
+  ckks::PrefetchQueue prefetch(&destination, 1, ckks::kPrefetchingPassCount * limb.size());
+  const size_t tile_size = ckks::GetTileSize(limb.size());
+  for (size_t index = 0; index < limb.size() / tile_size; ++index) {
+    uint64_t* const tile = &limb[index * tile_size];
+    kernels.FinishForwardNtt(limb.data(), limb.size(), index, ckks::Reduction::kLazy, tile,
+                             prefetch);
+    MaskTile(digit_index, limb_index, index, tile);
+  }
   return limb;
 }
 

@@ -28,17 +28,22 @@ class LimbEncryptor {
   // different errors.
   void ApplyMask(size_t digit_index, size_t limb_index, std::span<uint64_t> limb);
 
-  // Returns one limb of `errors` - a s, valid until the next call.
+  // Returns one limb of `errors` - a s, valid until the next call. Meanwhile, it prefetches
+  // `destination`.
   std::span<uint64_t> EncryptZero(size_t digit_index, size_t limb_index,
-                                  const SecretCoefficients& errors);
+                                  const SecretCoefficients& errors, ckks::ByteRange destination);
 
  private:
+  // `tile` holds an error, which may be lazy.
+  void MaskTile(size_t digit_index, size_t limb_index, size_t tile_index, uint64_t* tile);
+
   const ckks::Context& context_;
   const ckks::Polynomial& negated_secret_;
   const size_t limb_count_;
   ckks::SeedExpander expander_;
-  // The result, the mask and the packed mask.
+  // The result of EncryptZero, and one tile of the mask in bit-packed form.
   ckks::Polynomial scratch_;
+  ckks::Block packed_mask_;
 };
 
 }  // namespace keylease::client

@@ -116,7 +116,7 @@ class Compilation {
         }
         KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
         KL_RETURN_IF_ERROR(budget_.Check());
-        if (best) return BuildPlan(*graph, best->schedule, best->analysis);
+        if (best) return BuildPlan(*graph, WidenDigits(*graph, *best));
       }
     }
     return failure_;
@@ -179,6 +179,15 @@ class Compilation {
     return restricted;
   }
 
+  // Returns `candidate` with digits of two primes, unless it would then miss `max_error`.
+  Candidate WidenDigits(const Graph& graph, const Candidate& candidate) const {
+    Candidate widened{candidate.schedule};
+    widened.schedule.two_prime_nodes =
+        ListTwoPrimeNodes(graph, candidate.schedule.scales, parameters_);
+    widened.analysis = AnalyzeErrors(graph, widened.schedule, parameters_);
+    return CheckErrors(graph, widened.analysis).ok() ? widened : candidate;
+  }
+
   absl::Status CheckDepth(const Graph& graph, const std::vector<NodeScale>& scales) const {
     std::vector<size_t> depths(scales.size());
     std::optional<NodeId> first_excess;
@@ -219,15 +228,15 @@ class Compilation {
     return absl::OkStatus();
   }
 
-  absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, const Schedule& schedule,
-                                     const ErrorAnalysis& analysis) const {
+  absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, const Candidate& candidate) const {
     v1::Plan plan;
     plan.set_format_version(kFormatVersion);
     plan.set_circuit_name(circuit_.name);
     plan.set_circuit_digest(circuit_.digest);
     *plan.mutable_parameters() = parameters_.ToProto();
-    Program program = EmitProgram(graph, schedule, parameters_, plan);
-    KL_RETURN_IF_ERROR(DescribeInterface(circuit_, folded_, graph, analysis, program, plan));
+    Program program = EmitProgram(graph, candidate.schedule, parameters_, plan);
+    KL_RETURN_IF_ERROR(
+        DescribeInterface(circuit_, folded_, graph, candidate.analysis, program, plan));
     CutStages(circuit_, std::move(program), parameters_, plan);
     return plan;
   }

@@ -27,6 +27,11 @@ constexpr double GetKeySwitchCost(size_t limb_count) {
          GetDivisionCost(limb_count) / 2;
 }
 
+// Digits of two primes save half of the forward NTTs, but the others read twice the input.
+constexpr double GetTwoPrimeSaving(size_t limb_count) {
+  return 0.4 * GetDecompositionCost(limb_count);
+}
+
 // What the key-aware objective charges per key limb that a plan reads: the transfer, times the
 // chance that a job must make it. See journal/rotation-schedules.md.
 inline constexpr double kKeyLimbCost = 1.5;

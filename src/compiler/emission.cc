@@ -14,6 +14,7 @@ namespace {
 
 using ckks::Basis;
 using ckks::CiphertextShape;
+using ckks::DigitWidth;
 
 struct PendingTerm {
   // Zero for no rotation.
@@ -124,16 +125,22 @@ class Emitter {
     return result;
   }
 
-  uint32_t EmitKeySwitch(uint32_t operand, const v1::KeySlice& key) {
-    EmittedInstruction& emitted = AddInstruction({operand}, GetKeySwitchCost(GetLimbCount()));
+  uint32_t EmitKeySwitch(uint32_t operand, const v1::KeySlice& key,
+                         DigitWidth digit_width = DigitWidth::kOnePrime) {
+    const bool has_two_primes = digit_width == DigitWidth::kTwoPrimes;
+    EmittedInstruction& emitted =
+        AddInstruction({operand}, GetKeySwitchCost(GetLimbCount()) -
+                                      (has_two_primes ? GetTwoPrimeSaving(GetLimbCount()) : 0));
+    emitted.instruction.set_allows_two_prime_digits(has_two_primes);
     *emitted.instruction.mutable_key_switch() = key;
     emitted.keys = {key};
     return AddResult(emitted, {GetLimbCount(), 2, Basis::kQP}, plan_.values(operand).scale());
   }
 
-  uint32_t EmitRotation(uint32_t operand, uint32_t galois_element) {
-    return EmitKeySwitch(operand,
-                         MakeKeySlice(v1::KEY_ROLE_ROTATION, galois_element, GetLimbCount()));
+  uint32_t EmitRotation(uint32_t operand, uint32_t galois_element,
+                        DigitWidth digit_width = DigitWidth::kOnePrime) {
+    return EmitKeySwitch(
+        operand, MakeKeySlice(v1::KEY_ROLE_ROTATION, galois_element, GetLimbCount()), digit_width);
   }
 
   uint32_t EmitModDown(uint32_t operand) {
@@ -249,7 +256,8 @@ class Emitter {
         AddResult(emitted, {GetLimbCount(), node.HasProduct() ? 3U : 2U, GetSumBasis(operands)},
                   GetScale().unrescaled_scale);
     if (!node.HasProduct()) return sum;
-    return EmitKeySwitch(sum, MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetLimbCount()));
+    return EmitKeySwitch(sum, MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetLimbCount()),
+                         schedule_.GetDigitWidth(id_));
   }
 
   // Appends one operand per use.
@@ -360,7 +368,8 @@ class Emitter {
     for (const auto& [step, index] : sums.indices) values[step] = sums.values[index];
     const std::vector<ScheduledRotation>& giants = schedule_.rotations.nodes[id_].giants;
     for (auto giant = giants.rbegin(); giant != giants.rend(); ++giant) {
-      const uint32_t rotated = EmitRotation(values.at(giant->offset), giant->galois_element);
+      const uint32_t rotated = EmitRotation(values.at(giant->offset), giant->galois_element,
+                                            schedule_.GetDigitWidth(id_));
       const auto [parent, is_new] = values.try_emplace(giant->parent, rotated);
       if (is_new) continue;
       parent->second =

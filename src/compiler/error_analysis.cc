@@ -15,6 +15,8 @@ constexpr double kTailFactor = 32;
 constexpr double kErrorDeviation = 3.3;
 // Covers the rounding of coefficients and scales to double precision.
 constexpr double kRelativeScaleError = 0x1p-49;
+// The most noise of a key switch with digits of two primes, over that of the following rescale.
+constexpr double kMaxTwoPrimeNoiseRatio = 8;
 
 // Bounds on what each operation adds to a slot, before the division by the scale.
 class NoiseModel {
@@ -35,12 +37,16 @@ class NoiseModel {
   }
 
   // Includes the later division by the special prime.
-  double GetKeySwitchNoise(size_t limb_count) const {
+  double GetKeySwitchNoise(size_t limb_count, ckks::DigitWidth digit_width) const {
     double variance = rounding_variance_;
-    for (size_t index = 0; index < limb_count; ++index) {
-      const double ratio =
-          static_cast<double>(parameters_.GetDataPrimes()[index]) / parameters_.GetSpecialPrime();
-      variance += std::pow(degree_ * kErrorDeviation * ratio, 2) / 12;
+    for (const ckks::DigitPrimes primes : ckks::ListDigits(limb_count, digit_width)) {
+      double digit_modulus = 1;
+      for (size_t index = primes.begin; index < primes.end; ++index) {
+        digit_modulus *= static_cast<double>(parameters_.GetDataPrimes()[index]);
+      }
+      const double ratio = digit_modulus / parameters_.GetSpecialPrime();
+      // The digit multiplies the key's error for each of its primes.
+      variance += (primes.end - primes.begin) * std::pow(degree_ * kErrorDeviation * ratio, 2) / 12;
     }
     return kTailFactor * std::sqrt(variance);
   }
@@ -129,9 +135,10 @@ class Analyzer {
       default:
         switch_count = node.kind != NodeKind::kSumChunks;
     }
-    error.parts[kKeySwitching] += switch_count *
-                                  model_.GetKeySwitchNoise(entry.GetWorkingLimbCount()) /
-                                  entry.unrescaled_scale;
+    error.parts[kKeySwitching] +=
+        switch_count *
+        model_.GetKeySwitchNoise(entry.GetWorkingLimbCount(), schedule_.GetDigitWidth(id)) /
+        entry.unrescaled_scale;
   }
 
   void AddRescaleNoise(const NodeScale& entry, ErrorBound& error) const {
@@ -163,8 +170,10 @@ class Analyzer {
     const GraphNode& node = graph_.nodes[id];
     const NodeScale& entry = schedule_.scales[id];
     const double operand_scale = schedule_.scales[node.GetOperand()].scale;
-    const double baby_noise = GetTreeHeight(schedule_.rotations.nodes[id].babies) *
-                              model_.GetKeySwitchNoise(entry.GetWorkingLimbCount()) / operand_scale;
+    const double baby_noise =
+        GetTreeHeight(schedule_.rotations.nodes[id].babies) *
+        model_.GetKeySwitchNoise(entry.GetWorkingLimbCount(), ckks::DigitWidth::kOnePrime) /
+        operand_scale;
     const double magnitude = GetNoisyMagnitude(node.GetOperand()) + baby_noise;
     double weight_sum = node.diagonals.empty() ? 1 : 0;
     for (const Diagonal& diagonal : node.diagonals) weight_sum += GetMaxMagnitude(diagonal.weights);
@@ -189,6 +198,23 @@ double ErrorAnalysis::GetLargestError() const {
   double largest = unbounded_node ? INFINITY : 0;
   for (const ErrorBound& error : output_errors) largest = std::max(largest, error.GetTotal());
   return largest;
+}
+
+std::set<NodeId> ListTwoPrimeNodes(const Graph& graph, std::span<const NodeScale> scales,
+                                   const ckks::Parameters& parameters) {
+  const NoiseModel model(parameters);
+  std::set<NodeId> nodes;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    const NodeScale& entry = scales[id];
+    const GraphNode& node = graph.nodes[id];
+    if (entry.rescale_count == 0 || (node.kind != NodeKind::kTransform && !node.HasProduct()))
+      continue;
+    const double noise =
+        model.GetKeySwitchNoise(entry.GetWorkingLimbCount(), ckks::DigitWidth::kTwoPrimes) /
+        entry.unrescaled_scale;
+    if (noise <= kMaxTwoPrimeNoiseRatio * model.GetRescaleNoise() / entry.scale) nodes.insert(id);
+  }
+  return nodes;
 }
 
 ErrorAnalysis AnalyzeErrors(const Graph& graph, const Schedule& schedule,

@@ -1,8 +1,11 @@
 // Pass 5: bounds the error of each value, under the noise model of docs/compiler.md.
 #pragma once
 
+#include <set>
+#include <span>
 #include <vector>
 
+#include "ckks/evaluator.h"
 #include "compiler/graph.h"
 #include "compiler/rotation_scheduling.h"
 #include "compiler/scale_assignment.h"
@@ -13,6 +16,13 @@ namespace keylease::compiler {
 struct Schedule {
   std::vector<NodeScale> scales;
   RotationPlan rotations;
+  // The nodes whose relinearization or giant steps use digits of two primes.
+  std::set<NodeId> two_prime_nodes;
+
+  ckks::DigitWidth GetDigitWidth(NodeId id) const {
+    return two_prime_nodes.contains(id) ? ckks::DigitWidth::kTwoPrimes
+                                        : ckks::DigitWidth::kOnePrime;
+  }
 };
 
 struct ErrorAnalysis {
@@ -25,6 +35,10 @@ struct ErrorAnalysis {
   // Infinite if the bounds are void.
   double GetLargestError() const;
 };
+
+// The nodes at which digits of two primes would add about as much noise as the node's own rescale.
+std::set<NodeId> ListTwoPrimeNodes(const Graph& graph, std::span<const NodeScale> scales,
+                                   const ckks::Parameters& parameters);
 
 ErrorAnalysis AnalyzeErrors(const Graph& graph, const Schedule& schedule,
                             const ckks::Parameters& parameters);

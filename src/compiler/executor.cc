@@ -18,6 +18,11 @@ using v1::Instruction;
 
 Basis GetBasis(bool has_special_prime) { return has_special_prime ? Basis::kQP : Basis::kQ; }
 
+ckks::DigitWidth GetDigitWidth(const Instruction& instruction) {
+  return instruction.allows_two_prime_digits() ? ckks::DigitWidth::kTwoPrimes
+                                               : ckks::DigitWidth::kOnePrime;
+}
+
 // Whether `next` only adds terms of the same input to the sums of `previous`.
 bool IsContinuation(const Instruction& previous, const Instruction& next) {
   return previous.has_sum_rotations() && next.has_sum_rotations() &&
@@ -249,7 +254,7 @@ class Execution {
     const Ciphertext& input = ViewValue(instruction.operands(0), slice.limb_count(), storage);
     switch (slice.role()) {
       case v1::KEY_ROLE_RELINEARIZATION:
-        return evaluator_.Relinearize(input, key);
+        return evaluator_.Relinearize(input, key, GetDigitWidth(instruction));
       case v1::KEY_ROLE_CONJUGATION:
         return evaluator_.Conjugate(input, key);
       default:
@@ -284,24 +289,23 @@ class Execution {
     return absl::OkStatus();
   }
 
-  // Returns each chunk's sums of `terms` over one of its values.
+  // Returns each chunk's sums of `terms` over the first operand of `instruction`.
   static absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumTerms(
-      std::span<Execution> chunks, uint32_t value, size_t limb_count,
+      std::span<Execution> chunks, const Instruction& instruction, size_t limb_count,
       std::span<const ckks::RotationTerm> terms) {
     std::vector<Ciphertext> storage(chunks.size());
     std::vector<const Ciphertext*> inputs(chunks.size());
     for (size_t index = 0; index < chunks.size(); ++index) {
-      inputs[index] = &chunks[index].ViewValue(value, limb_count, storage[index]);
+      inputs[index] = &chunks[index].ViewValue(instruction.operands(0), limb_count, storage[index]);
     }
-    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms);
+    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms, GetDigitWidth(instruction));
   }
 
   static absl::Status Rotate(std::span<Execution> chunks, const Instruction& instruction) {
     const v1::KeySlice& slice = instruction.key_switch();
     KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, chunks.front().GetKey(slice));
     const ckks::RotationTerm term{.key = &key};
-    KL_ASSIGN_OR_RETURN(auto sums,
-                        SumTerms(chunks, instruction.operands(0), slice.limb_count(), {&term, 1}));
+    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, instruction, slice.limb_count(), {&term, 1}));
     for (size_t index = 0; index < chunks.size(); ++index) {
       chunks[index].StoreValue(instruction.results(0), std::move(sums[index].front()));
     }
@@ -318,8 +322,7 @@ class Execution {
         KL_RETURN_IF_ERROR(first.AddRotationTerm(term, limb_count, operands));
       }
     }
-    KL_ASSIGN_OR_RETURN(auto sums,
-                        SumTerms(chunks, group.front()->operands(0), limb_count, operands.terms));
+    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, *group.front(), limb_count, operands.terms));
     for (size_t index = 0; index < chunks.size(); ++index) {
       KL_RETURN_IF_ERROR(chunks[index].StoreSums(group, operands, std::move(sums[index])));
     }

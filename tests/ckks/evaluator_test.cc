@@ -1,3 +1,4 @@
+#include <set>
 #include <thread>
 
 #include "common/digest.h"
@@ -25,7 +26,6 @@ void RunOnThreads(size_t count, const std::function<void(size_t)>& body) {
 
 class EvaluatorTest : public testing::TestWithParam<TestParameters> {
  protected:
-  // More than one group of digits, with a shorter last group.
   static constexpr size_t kLimbCount = 5;
   static constexpr double kTolerance = 1e-4;
 
@@ -247,6 +247,39 @@ TEST_P(EvaluatorTest, RefusesMismatchedOperands) {
     EXPECT_TRUE(FailsWith(status, ErrorCode::kInvalidArgument));
   }
   EXPECT_EQ(GetDigest(input), digest);
+}
+
+// 19 and 18 limbs make several groups of digits at both widths, with and without a single prime.
+TEST(EvaluatorLimitsTest, TwoPrimeDigitsAreAccurateBeforeARescale) {
+  constexpr double kScale = 0x1p45;
+  std::vector<int> bit_sizes(20, 45);
+  bit_sizes.front() = bit_sizes.back() = 50;
+  const Parameters parameters = Parameters::FromBitSizes(4096, bit_sizes).value();
+  std::set<std::string> results;
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    const auto context = std::make_shared<Context>(parameters, instruction_set);
+    const Evaluator evaluator(context);
+    TestScheme scheme(context);
+    const BoundKey relinearization_key = scheme.BindKey(
+        scheme.GenerateKey(MakeSlice(v1::KEY_ROLE_RELINEARIZATION, 19)), KeyStorage::kSeeded);
+    const BoundKey rotation_key = scheme.MakeRotationKey(3, 19);
+    const Slots slots = scheme.SampleSlots();
+    const Slots expected = RotateSlots(CombineSlots(slots, slots, std::multiplies()), 3);
+    std::string bytes;
+    for (const size_t limb_count : {19, 18, 3, 2}) {
+      const Ciphertext input = scheme.Encrypt(slots, kScale, limb_count);
+      for (const DigitWidth width : {DigitWidth::kOnePrime, DigitWidth::kTwoPrimes}) {
+        Ciphertext result = evaluator.Multiply(input, input).value();
+        result = evaluator.Relinearize(result, relinearization_key, width).value();
+        result = evaluator.Rotate(result, rotation_key, width).value();
+        ASSERT_OK(evaluator.RescaleInPlace(result));
+        EXPECT_LT(GetMaxDistance(scheme.Decrypt(result), expected), 1e-8) << limb_count;
+        bytes += SerializeCiphertext(*context, result);
+      }
+    }
+    results.insert(ComputeDigest(bytes));
+  }
+  EXPECT_EQ(results.size(), 1);
 }
 
 TEST(EvaluatorLimitsTest, SwitchesKeysAtTheLargestDegreeAndLimbCount) {

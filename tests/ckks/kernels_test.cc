@@ -80,6 +80,19 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
     }
   }
 
+  // Finishes the NTT in `limb`, and compares it with that of `coefficients`.
+  void ExpectBegunNtt(Residues limb, Residues coefficients) const {
+    kernels_->ForwardNtt(reinterpret_cast<const int64_t*>(coefficients.data()), prime_, degree_,
+                         Reduction::kCanonical, coefficients.data());
+    PrefetchQueue no_prefetch;
+    for (size_t offset = 0; offset < degree_; offset += kMaxTileSize) {
+      kernels_->FinishForwardNtt(limb.data(), degree_, offset / kMaxTileSize, Reduction::kLazy,
+                                 &limb[offset], no_prefetch);
+    }
+    kernels_->Combine(coefficients.data(), 0, limb.data(), 1, degree_, limb.data());
+    EXPECT_EQ(limb, coefficients);
+  }
+
   std::mt19937_64 random_{1};
   size_t degree_ = 0;
   std::unique_ptr<Context> context_;
@@ -99,6 +112,43 @@ TEST_P(KernelsTest, NttEvaluatesAtSealsRootsAndInverts) {
   }
 }
 
+TEST_P(KernelsTest, NttOfASumOrOfBytesEqualsThatOfTheReducedCoefficients) {
+  for (const size_t degree : {kMinRingDegree, kMaxRingDegree}) {
+    SelectDegree(degree);
+    Residues limb(degree_);
+    PrefetchQueue no_prefetch;
+    const auto prime = static_cast<int64_t>(prime_);
+    for (const int64_t magnitude : {2 * prime - 1, int64_t{3} << 48, int64_t{1} << 50}) {
+      const std::vector<int64_t> low = Sample(-magnitude, magnitude);
+      const std::vector<int64_t> high = Sample(-magnitude, magnitude);
+      const uint64_t factor = random_() >> 4;
+      kernels_->BeginForwardNtt({low.data(), static_cast<uint64_t>(magnitude), high.data(), factor},
+                                degree_, limb.data(), no_prefetch);
+      ExpectBegunNtt(limb, Tabulate([&](size_t index) {
+                       return low[index] + __int128{high[index]} * factor;
+                     }));
+    }
+    const std::vector<int> values = Sample(-128, 127);
+    kernels_->BeginForwardNttOfBytes(std::vector<int8_t>(values.begin(), values.end()).data(),
+                                     degree_, limb.data());
+    ExpectBegunNtt(limb, Tabulate([&](size_t index) { return values[index]; }));
+  }
+}
+
+TEST_P(KernelsTest, ScaledDifferenceIsCentered) {
+  const auto half = static_cast<int64_t>(prime_ / 2);
+  const std::vector<int64_t> left = Sample(-half, half);
+  for (const int64_t magnitude : {int64_t{1}, int64_t{1} << 49, int64_t{1} << 59}) {
+    const std::vector<int64_t> right = Sample(-magnitude, magnitude);
+    std::vector<int64_t> actual(degree_);
+    kernels_->ScaleDifference(left.data(), right.data(), magnitude, prime_ - 2, actual.data());
+    for (size_t index = 0; index < degree_; ++index) {
+      ASSERT_EQ(Reduce(actual[index]), Reduce(2 * (right[index] - left[index])));
+      ASSERT_LE(std::abs(actual[index]), half);
+    }
+  }
+}
+
 TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
   const Residues left = SampleResidues();
   const Residues right = SampleResidues();
@@ -114,6 +164,11 @@ TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
   EXPECT_EQ(actual, Tabulate([&](size_t index) {
               return left[index] * factor + __int128{right[index]} * (prime_ / 2);
             }));
+  std::vector<uint8_t> packed(kernels_->GetPackedBytes(degree_) + 64);
+  kernels_->Pack(right.data(), degree_, packed.data());
+  kernels_->AddPackedProduct(right.data(), left.data(), packed.data(), degree_, actual.data());
+  EXPECT_EQ(actual,
+            Tabulate([&](size_t index) { return (__int128{left[index]} + 1) * right[index]; }));
   for (const int shift : {10, 49, 50, 51, 61}) {
     const int64_t magnitude = int64_t{1} << shift;
     const std::vector<int64_t> low = Sample(-magnitude, magnitude);

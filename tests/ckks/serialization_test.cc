@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/digest.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {
@@ -40,6 +41,22 @@ TEST(SeedTest, ExpansionIsTheAesStream) {
   const auto context = Context::FromName("model-256").value();
   EXPECT_EQ(ExpandSeed(*context, std::string(kSeedSize, '\0'), 0, 1, Basis::kQ).GetLimb(0)[0],
             0x3B2C8AEFD44BE966 & ((uint64_t{1} << 50) - 1));
+}
+
+// The digest is from release 0.1.0. The first prime rejects a quarter of the values.
+TEST(SeedTest, EveryInstructionSetReplacesRejectedValuesAsReleased) {
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    const Context context(Parameters::FromBitSizes(4096, {20, 20, 20, 20, 45}).value(),
+                          instruction_set);
+    const Polynomial uniform = ExpandSeed(context, std::string(kSeedSize, 's'), 1, 4, Basis::kQP);
+    Hasher hasher;
+    for (size_t index = 0; index < uniform.GetTotalLimbCount(); ++index) {
+      const std::span<const uint64_t> limb = uniform.GetLimb(index);
+      hasher.Update({reinterpret_cast<const char*>(limb.data()), limb.size_bytes()});
+    }
+    EXPECT_EQ(EncodeHex(hasher.Finish()),
+              "a98535fa0d971c3fedc83f502403e630ac82320ae26ead8db8491ab6c49d3db1");
+  }
 }
 
 class CiphertextFormatTest : public testing::Test {

@@ -26,6 +26,30 @@ TEST(Scheduling, BenchmarkCircuitsTakeTheFewestLimbs) {
   }
 }
 
+TEST(Scheduling, OnlyKeySwitchesBeforeARescaleAllowTwoPrimeDigits) {
+  for (const Circuit& circuit : GenerateBenchmarkCircuits(1)) {
+    const v1::Plan plan = Compile(circuit, GetParameters("full")).value();
+    for (const v1::Stage& stage : plan.stages()) {
+      for (const v1::Instruction& instruction : stage.instructions()) {
+        const bool has_squared_scale = plan.values(instruction.results(0)).scale() > 0x1p70;
+        EXPECT_EQ(instruction.allows_two_prime_digits(),
+                  instruction.has_key_switch() && has_squared_scale);
+      }
+    }
+  }
+}
+
+// A digit of 100 bits exceeds the special prime and the rescale by 15 bits.
+TEST(Scheduling, DigitsHaveOnePrimeIfTwoWouldDominateTheNoise) {
+  const ckks::Parameters parameters = ckks::Parameters::FromBitSizes(512, {60, 40, 45}).value();
+  const v1::Plan plan =
+      VerifyCircuit(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters).plan;
+  ASSERT_EQ(CountKeySwitches(plan, v1::KEY_ROLE_RELINEARIZATION), 1);
+  for (const v1::Instruction& instruction : plan.stages(0).instructions()) {
+    EXPECT_FALSE(instruction.allows_two_prime_digits());
+  }
+}
+
 TEST(Scheduling, ScalesOfSmallInputsAndOutputsStayBelowTheModulusAsSealRequires) {
   const v1::Plan plan = VerifyCircuit(MakeChain(4, 0, 1e-4, {MakeNode("sum")})).plan;
   EXPECT_EQ(plan.inputs(0).limb_count(), 1);

@@ -19,7 +19,7 @@ constexpr double kUnsignedOffset = 0x1p52;
 // The same for integers of magnitude up to 2^51. Adding it rounds to the nearest integer.
 constexpr double kSignedOffset = 0x1.8p52;
 
-// Bounds the output of the forward NTT for a narrow prime: the largest input and 16 stages.
+// Bounds the output of the forward NTT for a narrow prime: the largest input and 17 stages.
 constexpr uint64_t kMaxLazyMagnitude = uint64_t{35} << kMaxNarrowPrimeBits;
 
 __m256i LoadIntegers(const void* source) {
@@ -159,6 +159,9 @@ class FmaArithmetic {
   }
   __m256d LoadSigned(const uint64_t* source) const {
     return CenterIfWide(ToDoubles(LoadIntegers(source), kSignedOffset));
+  }
+  static __m256d LoadBytes(const int8_t* source) {
+    return _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_loadu_si32(source)));
   }
   void StoreCentered(__m256d residues, uint64_t* target) const {
     // Center alone may round either way next to q / 2.

@@ -138,7 +138,7 @@ class IfmaArithmetic {
     value = factor;
     quotient = (Uint128{factor} << 52) / prime;
   }
-  // For a narrow prime, this and a drift of 16 stages stay within 2^51 of the offset.
+  // For a narrow prime, this and a drift of 17 stages stay within 2^51 of the offset.
   static uint64_t GetMaxNttInput(uint64_t prime) {
     return IsNarrow ? uint64_t{3} << 48 : 2 * prime - 1;
   }
@@ -171,6 +171,9 @@ class IfmaArithmetic {
   static Lanes LoadIntermediate(const uint64_t* source) { return Load(source); }
   static void StoreIntermediate(Lanes residues, uint64_t* target) { Store(residues, target); }
   Lanes LoadSigned(const uint64_t* source) const { return Load(source) + input_offset_; }
+  Lanes LoadBytes(const int8_t* source) const {
+    return ToLanes(_mm512_cvtepi8_epi64(_mm_loadu_si64(source))) + input_offset_;
+  }
   void StoreCentered(Lanes residues, uint64_t* target) const {
     const Lanes half = prime_ >> 1;
     Store(ReduceFromFourPrimes(residues + half) - half, target);

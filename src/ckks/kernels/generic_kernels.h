@@ -3,7 +3,7 @@
 //   Vector, Twiddle, Accumulator, Unpacker, Permutation       the types
 //   kLaneCount, kStagesPerPass, kMaxSumLength, kMaxSigned     the constants
 //   Load, Store, Broadcast, LoadRepeated, LoadBiased          canonical or lazy residues in memory
-//   LoadSigned, GetMaxNttInput, StoreCentered                 coefficients, at the ends of an NTT
+//   LoadSigned, LoadBytes, GetMaxNttInput, StoreCentered      coefficients, at the ends of an NTT
 //   LoadIntermediate, StoreIntermediate                       residues between the passes of an NTT
 //   EncodeFactor, LoadCyclic, MultiplyTwiddle, RunForwardButterfly, RunInverseButterfly,
 //   Interleave, Deinterleave, Normalize, MakeLazy             the NTT itself
@@ -30,13 +30,24 @@ class GenericKernels final : public LimbKernels {
         forward_ntt_(arithmetic_, forward_twiddles_.values, forward_twiddles_.quotients),
         inverse_ntt_(arithmetic_, inverse_twiddles_.values, inverse_twiddles_.quotients) {}
 
-  void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size, uint64_t* output,
+  void BeginForwardNtt(const Coefficients& input, size_t size, uint64_t* output,
                        PrefetchQueue& prefetch) const override {
-    if (magnitude > Arithmetic::GetMaxNttInput(modulus_.GetValue())) {
-      ReduceSigned(input, nullptr, 0, magnitude, size, output);
-      input = reinterpret_cast<const int64_t*>(output);
+    Coefficients reduced = input;
+    reduced.high_factor %= modulus_.GetValue();
+    if (input.magnitude > Arithmetic::GetMaxNttInput(modulus_.GetValue())) {
+      ReduceSigned(input.low, input.high, reduced.high_factor, input.magnitude, size, output);
+      reduced = {reinterpret_cast<const int64_t*>(output)};
     }
-    forward_ntt_.BeginForward(input, size, output, prefetch);
+    const auto high_factor = BroadcastTwiddle(reduced.high_factor);
+    forward_ntt_.BeginForward({.residues = reinterpret_cast<const uint64_t*>(reduced.low),
+                               .high = reinterpret_cast<const uint64_t*>(reduced.high),
+                               .high_factor = &high_factor},
+                              size, output, prefetch);
+  }
+
+  void BeginForwardNttOfBytes(const int8_t* input, size_t size, uint64_t* output) const override {
+    PrefetchQueue no_prefetch;
+    forward_ntt_.BeginForward({.bytes = input}, size, output, no_prefetch);
   }
 
   void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index, Reduction reduction,
@@ -45,26 +56,26 @@ class GenericKernels final : public LimbKernels {
   }
 
   void InverseNtt(const uint64_t* input, int64_t* output) const override {
-    inverse_ntt_.Inverse(input, ring_degree_, 1, reinterpret_cast<uint64_t*>(output));
+    inverse_ntt_.Inverse(input, ring_degree_, reinterpret_cast<uint64_t*>(output));
   }
 
   void Add(const uint64_t* left, const uint64_t* right, size_t count,
            uint64_t* output) const override {
-    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+    Generate(count, {left, right}, output, [=](const Arithmetic& arithmetic, size_t index) {
       return arithmetic.Add(Arithmetic::Load(left + index), Arithmetic::Load(right + index));
     });
   }
 
   void Subtract(const uint64_t* left, const uint64_t* right, size_t count,
                 uint64_t* output) const override {
-    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+    Generate(count, {left, right}, output, [=](const Arithmetic& arithmetic, size_t index) {
       return arithmetic.Subtract(Arithmetic::Load(left + index), Arithmetic::Load(right + index));
     });
   }
 
   void Scale(const uint64_t* input, uint64_t factor, uint64_t addend, size_t count,
              uint64_t* output) const override {
-    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+    Generate(count, {input}, output, [=](const Arithmetic& arithmetic, size_t index) {
       Accumulator sum = Arithmetic::StartSum(Arithmetic::Broadcast(addend));
       arithmetic.AddProduct(Arithmetic::Load(input + index), Arithmetic::Broadcast(factor), sum);
       return arithmetic.Reduce(sum);
@@ -73,12 +84,23 @@ class GenericKernels final : public LimbKernels {
 
   void Combine(const uint64_t* left, uint64_t left_factor, const uint64_t* right,
                uint64_t right_factor, size_t count, uint64_t* output) const override {
-    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
+    Generate(count, {left, right}, output, [=](const Arithmetic& arithmetic, size_t index) {
       Accumulator sum{};
       arithmetic.AddProduct(Arithmetic::Load(left + index), Arithmetic::Broadcast(left_factor),
                             sum);
       arithmetic.AddProduct(Arithmetic::Load(right + index), Arithmetic::Broadcast(right_factor),
                             sum);
+      return arithmetic.Reduce(sum);
+    });
+  }
+
+  void AddPackedProduct(const uint64_t* addend, const uint64_t* factor, const uint8_t* packed,
+                        size_t count, uint64_t* output) const override {
+    const Unpacker unpacker = unpacker_;
+    Generate(count, {addend, factor}, output, [=](const Arithmetic& arithmetic, size_t index) {
+      Accumulator sum{};
+      arithmetic.AddProduct(Arithmetic::Load(addend + index), Arithmetic::Broadcast(1), sum);
+      arithmetic.AddProduct(Arithmetic::Load(factor + index), unpacker.Load(packed, index), sum);
       return arithmetic.Reduce(sum);
     });
   }
@@ -89,14 +111,29 @@ class GenericKernels final : public LimbKernels {
       return ReduceSignedByDivision(low, high, high_factor, count, output);
     }
     const uint64_t bias = (magnitude / modulus_.GetValue() + 1) * modulus_.GetValue();
-    Generate(count, output, [=](const Arithmetic& arithmetic, size_t index) {
-      Accumulator sum = Arithmetic::StartSum(Arithmetic::LoadBiased(low + index, bias));
-      if (high != nullptr) {
-        arithmetic.AddProduct(Arithmetic::LoadBiased(high + index, bias),
-                              Arithmetic::Broadcast(high_factor), sum);
-      }
-      return arithmetic.Reduce(sum);
-    });
+    Generate(count, {low, high == nullptr ? low : high}, output,
+             [=](const Arithmetic& arithmetic, size_t index) {
+               Accumulator sum = Arithmetic::StartSum(Arithmetic::LoadBiased(low + index, bias));
+               if (high != nullptr) {
+                 arithmetic.AddProduct(Arithmetic::LoadBiased(high + index, bias),
+                                       Arithmetic::Broadcast(high_factor), sum);
+               }
+               return arithmetic.Reduce(sum);
+             });
+  }
+
+  void ScaleDifference(const int64_t* left, const int64_t* right, uint64_t magnitude,
+                       uint64_t factor, int64_t* output) const override {
+    const Arithmetic arithmetic = arithmetic_;
+    const uint64_t prime = modulus_.GetValue();
+    auto* const target = reinterpret_cast<uint64_t*>(output);
+    ReduceSigned(left, right, prime - 1, magnitude > prime / 2 ? magnitude : prime / 2,
+                 ring_degree_, target);
+    const auto twiddle = BroadcastTwiddle(factor);
+    for (size_t index = 0; index < ring_degree_; index += kLaneCount) {
+      arithmetic.StoreCentered(
+          arithmetic.MultiplyTwiddle(Arithmetic::Load(target + index), twiddle), target + index);
+    }
   }
 
   void SumProducts(const ProductSum& sum, size_t begin, size_t end) const override {
@@ -111,15 +148,17 @@ class GenericKernels final : public LimbKernels {
 
   void Permute(const uint64_t* input, const uint16_t* source_indices, size_t count,
                uint64_t* output) const override {
-    Generate(count, output, [=](const Arithmetic& /*arithmetic*/, size_t index) {
+    Generate(count, {input}, output, [=](const Arithmetic& /*arithmetic*/, size_t index) {
       return Permutation(source_indices + index).Load(input);
     });
   }
 
   void Pack(const uint64_t* input, size_t count, uint8_t* packed) const override {
     if constexpr (requires { typename Arithmetic::Packer; }) {
-      const typename Arithmetic::Packer packer(modulus_.GetBitCount());
+      const size_t bit_count = modulus_.GetBitCount();
+      const typename Arithmetic::Packer packer(bit_count);
       for (size_t index = 0; index < count; index += kLaneCount) {
+        PrefetchLine(packed + (index + 2 * kElementwisePrefetchDistance) / 8 * bit_count);
         packer.Store(Arithmetic::Load(input + index), packed, index);
       }
     } else {
@@ -137,8 +176,11 @@ class GenericKernels final : public LimbKernels {
   // Key products work on two vectors at a time, to hide the latency of the accumulators.
   static constexpr size_t kStep = 2 * kLaneCount;
 
-  // An inner product reads more streams than the hardware prefetcher follows. In bytes.
-  static constexpr size_t kPrefetchDistance = 512;
+  // In residues: for a loop over up to three streams, and for each stream of a sum of products.
+  static constexpr size_t kElementwisePrefetchDistance = 256;
+  static constexpr size_t kProductPrefetchDistance = 64;
+  static constexpr size_t kKeyPrefetchBytes = 512;
+  static constexpr size_t kLineResidueCount = kCacheLineBytes / sizeof(uint64_t);
 
   static EncodedFactor EncodeFactor(uint64_t factor, uint64_t prime) {
     EncodedFactor encoded{};
@@ -146,11 +188,24 @@ class GenericKernels final : public LimbKernels {
     return encoded;
   }
 
-  template <typename Function>
-  [[gnu::flatten]] void Generate(size_t count, uint64_t* output, Function compute_vector) const {
+  typename Arithmetic::Twiddle BroadcastTwiddle(uint64_t factor) const {
+    const EncodedFactor encoded = EncodeFactor(factor, modulus_.GetValue());
+    return {Arithmetic::template LoadCyclic<1>(&encoded.value),
+            Arithmetic::template LoadCyclic<1>(&encoded.quotient)};
+  }
+
+  // `inputs` are the arrays of 64-bit words that `compute_vector` reads.
+  template <size_t InputCount, typename Function>
+  [[gnu::flatten]] void Generate(size_t count, const void* const (&inputs)[InputCount],
+                                 uint64_t* output, Function compute_vector) const {
     const Arithmetic arithmetic = arithmetic_;
-    for (size_t index = 0; index < count; index += kLaneCount) {
-      Arithmetic::Store(compute_vector(arithmetic, index), output + index);
+    for (size_t line = 0; line < count; line += kLineResidueCount) {
+      const size_t ahead = line + kElementwisePrefetchDistance;
+      for (const void* input : inputs) PrefetchLine(static_cast<const uint64_t*>(input) + ahead);
+      PrefetchLine(output + ahead);
+      for (size_t index = line; index < line + kLineResidueCount; index += kLaneCount) {
+        Arithmetic::Store(compute_vector(arithmetic, index), output + index);
+      }
     }
   }
 
@@ -176,6 +231,8 @@ class GenericKernels final : public LimbKernels {
     const Arithmetic arithmetic = arithmetic_;
     for (size_t index = begin; index < end; index += kLaneCount) {
       const size_t offsets[2] = {index, ring_degree_ - kLaneCount - index};
+      const size_t ahead[2] = {offsets[0] + kProductPrefetchDistance,
+                               offsets[1] - kProductPrefetchDistance};
       Accumulator sums[2][OutputCount] = {};
       const auto for_each_sum = [&](const auto& body) {
         Unroll<2>([&](auto side) {
@@ -183,18 +240,21 @@ class GenericKernels final : public LimbKernels {
         });
       };
       for_each_sum([&](size_t side, size_t half, Accumulator& accumulator) {
+        PrefetchLine(sum.outputs[half] + ahead[side]);
         if (sum.addends[half] == nullptr) return;
         accumulator = Arithmetic::StartSum(Arithmetic::Load(sum.addends[half] + offsets[side]));
       });
       ForEachTerm(arithmetic, sum.terms, sum.term_count, sums, [&](const ProductTerm* term) {
         const uint64_t* source = term->factor + (index >> term->repeat_shift);
-        PrefetchForOneUse(source + kPrefetchDistance / sizeof(uint64_t));
+        PrefetchLine(source + kProductPrefetchDistance);
+        if (!term->is_compact) PrefetchLine(term->factor + ahead[1]);
         Vector factors[2];
         factors[0] = term->repeat_shift == 0 ? Arithmetic::Load(source)
                                              : Arithmetic::LoadRepeated(source, term->repeat_shift);
         factors[1] = term->is_compact ? Arithmetic::Reverse(factors[0])
                                       : Arithmetic::Load(term->factor + offsets[1]);
         for_each_sum([&](size_t side, size_t half, Accumulator& accumulator) {
+          PrefetchLine(term->operands[half] + ahead[side]);
           arithmetic.AddProduct(Arithmetic::Load(term->operands[half] + offsets[side]),
                                 factors[side], accumulator);
         });
@@ -208,17 +268,19 @@ class GenericKernels final : public LimbKernels {
   template <bool IsKeyPacked>
   [[gnu::flatten]] void RunKeyProduct(const KeyProduct product, size_t count,
                                       PrefetchQueue& prefetch) const {
-    PrefetchQueue queue = prefetch;
     const Arithmetic arithmetic = arithmetic_;
     const Unpacker unpacker = unpacker_;
     const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
     const size_t key_bit_count = IsKeyPacked ? modulus_.GetBitCount() : 64;
+    PrefetchQueue queue = prefetch;
+    const size_t burst_count = queue.GetBurstCount(kStep * product.term_count);
 
     for (size_t index = 0; index < count; index += kStep) {
       const Permutation permutations[2] = {
           Permutation(product.source_indices + index),
           Permutation(product.source_indices + index + kLaneCount)};
-      const size_t prefetch_offset = index * key_bit_count / 8 + kPrefetchDistance;
+      queue.Advance(burst_count);
+      const size_t prefetch_offset = index * key_bit_count / 8 + kKeyPrefetchBytes;
       Accumulator sums[2][2] = {};
       if (product.accumulates) {
         Unroll<4>([&](auto position) {
@@ -227,10 +289,9 @@ class GenericKernels final : public LimbKernels {
         });
       }
       ForEachTerm(arithmetic, product.terms, product.term_count, sums, [&](const DigitTerm* term) {
-        queue.Advance<(3 * kStep + 15) / 16>();
         for (const uint8_t* key : term->key_halves) {
           Unroll<(kStep + 7) / 8>(
-              [&](auto line) { PrefetchForOneUse(key + prefetch_offset + 64 * line); });
+              [&](auto line) { PrefetchLine(key + prefetch_offset + 64 * line); });
         }
         Unroll<2>([&](auto part) {
           const Vector digit = permutations[part].Load(term->digit);

@@ -29,13 +29,29 @@ class GenericNtt {
              const uint64_t* twiddle_quotients)
       : arithmetic_(arithmetic), values_(twiddle_values), quotients_(twiddle_quotients) {}
 
+  using Twiddle = typename Arithmetic::Twiddle;
+
+  // What a pass reads. The first pass reads signed coefficients instead of residues: `bytes` if it
+  // is set, or else residues + high * high_factor, where `high` may be null.
+  struct PassInput {
+    const uint64_t* residues = nullptr;
+    const uint64_t* high = nullptr;
+    const Twiddle* high_factor = nullptr;
+    const int8_t* bytes = nullptr;
+  };
+
   // Runs the stages that span tiles, or the first pass of a limb that is one tile.
-  void BeginForward(const int64_t* input, size_t size, uint64_t* output,
+  void BeginForward(const PassInput& input, size_t size, uint64_t* output,
                     PrefetchQueue& prefetch) const {
     const size_t end_size = GetBlockSizeAfterBegin(size);
     const size_t stage_count = GetPassStageCount(size, end_size);
-    RunPass<Pass::kFirstForward>(stage_count, reinterpret_cast<const uint64_t*>(input), size, 1,
-                                 output, prefetch);
+    if (input.bytes != nullptr) {
+      RunPass<Pass::kFromBytes>(stage_count, input, size, 1, output, prefetch);
+    } else if (input.high != nullptr) {
+      RunPass<Pass::kFromSum>(stage_count, input, size, 1, output, prefetch);
+    } else {
+      RunPass<Pass::kFromWords>(stage_count, input, size, 1, output, prefetch);
+    }
     RunForwardPasses(output, size, 1, size >> stage_count, end_size, output, prefetch);
   }
 
@@ -55,27 +71,18 @@ class GenericNtt {
     }
   }
 
-  // Depth first, so that the early stages stay in the L1 cache.
-  void Inverse(const uint64_t* input, size_t size, size_t node, uint64_t* output) const {
-    if (size == kLeafSize) return RunInverseLeaf(input, node, output);
-    const size_t stage_count =
-        GetPassStageCount(size, size > kMaxTileSize ? kMaxTileSize : kLeafSize);
-    const size_t child_size = size >> stage_count;
-    for (size_t child = 0; child < size_t{1} << stage_count; ++child) {
-      Inverse(input + child * child_size, child_size, (node << stage_count) + child,
-              output + child * child_size);
+  void Inverse(const uint64_t* input, size_t size, uint64_t* output) const {
+    for (size_t leaf = 0; leaf < kLeafPrefetchDistance; ++leaf) {
+      PrefetchInverseLeaf(input + leaf * kLeafSize, size / kLeafSize + leaf,
+                          output + leaf * kLeafSize);
     }
-    PrefetchQueue no_prefetch;
-    if (node == 1) {
-      RunPass<Pass::kLastInverse>(stage_count, output, size, node, output, no_prefetch);
-    } else {
-      RunPass<Pass::kInverse>(stage_count, output, size, node, output, no_prefetch);
-    }
+    RunInverseSubtree(input, size, 1, output);
   }
 
  private:
   using Vector = typename Arithmetic::Vector;
-  enum class Pass { kFirstForward, kForward, kInverse, kLastInverse };
+  // The first three start a forward NTT.
+  enum class Pass { kFromBytes, kFromWords, kFromSum, kForward, kInverse, kLastInverse };
 
   static constexpr size_t kLaneCount = Arithmetic::kLaneCount;
   static constexpr size_t kLaneStageCount = __builtin_ctzl(kLaneCount);
@@ -83,8 +90,11 @@ class GenericNtt {
   static constexpr size_t kLeafVectorCount = size_t{1} << kMaxStageCount;
   static constexpr size_t kLeafSize = kLeafVectorCount * kLaneCount;
 
-  // In residues.
-  static constexpr size_t kPrefetchDistance = 32;
+  static constexpr size_t kLineResidueCount = kCacheLineBytes / sizeof(uint64_t);
+  // In residues, for each stream of a pass over a long limb.
+  static constexpr size_t kPassPrefetchDistance = 32;
+  // In leaves.
+  static constexpr size_t kLeafPrefetchDistance = 256 / kLeafSize;
 
   // Divides the stages from blocks of `size` to blocks of `end_size` evenly among passes.
   static size_t GetPassStageCount(size_t size, size_t end_size) {
@@ -97,22 +107,57 @@ class GenericNtt {
     return size > kMaxTileSize ? kMaxTileSize : size >> GetPassStageCount(size, kLeafSize);
   }
 
-  // Requests one byte for each byte transformed.
   template <size_t ResidueCount>
-  [[gnu::always_inline]] static void Prefetch(PrefetchQueue& queue) {
-    Unroll<(ResidueCount + 31) / 32>([&](auto /*burst*/) { queue.Advance<4>(); });
+  [[gnu::always_inline]] static void PrefetchResidues(const uint64_t* residues) {
+    Unroll<(ResidueCount + kLineResidueCount - 1) / kLineResidueCount>(
+        [&](auto line) { PrefetchLine(residues + line * kLineResidueCount); });
+  }
+
+  // Covers the levels of the leaf's subtree that take at least half a cache line. The lines of the
+  // others serve several leaves.
+  [[gnu::always_inline]] void PrefetchLeafTwiddles(size_t node) const {
+    Unroll<kMaxStageCount + kLaneStageCount>([&](auto depth) {
+      if constexpr (depth >= 2) {
+        PrefetchResidues<size_t{1} << depth>(values_ + (node << depth));
+        PrefetchResidues<size_t{1} << depth>(quotients_ + (node << depth));
+      }
+    });
+  }
+
+  [[gnu::always_inline]] void PrefetchInverseLeaf(const uint64_t* input, size_t node,
+                                                  const uint64_t* output) const {
+    PrefetchResidues<kLeafSize>(input);
+    PrefetchLeafTwiddles(node);
+    PrefetchResidues<kLeafSize>(output);
+  }
+
+  // Depth first, so that the early stages stay in the L1 cache.
+  void RunInverseSubtree(const uint64_t* input, size_t size, size_t node, uint64_t* output) const {
+    if (size == kLeafSize) return RunInverseLeaf(input, node, output);
+    const size_t stage_count =
+        GetPassStageCount(size, size > kMaxTileSize ? kMaxTileSize : kLeafSize);
+    const size_t child_size = size >> stage_count;
+    for (size_t child = 0; child < size_t{1} << stage_count; ++child) {
+      RunInverseSubtree(input + child * child_size, child_size, (node << stage_count) + child,
+                        output + child * child_size);
+    }
+    PrefetchQueue no_prefetch;
+    if (node == 1) {
+      RunPass<Pass::kLastInverse>(stage_count, {output}, size, node, output, no_prefetch);
+    } else {
+      RunPass<Pass::kInverse>(stage_count, {output}, size, node, output, no_prefetch);
+    }
   }
 
   // The factors of `Count` consecutive nodes, repeated over the lanes.
   template <size_t Count>
-  [[gnu::always_inline]] typename Arithmetic::Twiddle LoadTwiddle(size_t node) const {
+  [[gnu::always_inline]] Twiddle LoadTwiddle(size_t node) const {
     return {Arithmetic::template LoadCyclic<Count>(values_ + node),
             Arithmetic::template LoadCyclic<Count>(quotients_ + node)};
   }
 
   template <bool IsForward>
-  [[gnu::always_inline]] void RunButterfly(Vector& x, Vector& y,
-                                           const typename Arithmetic::Twiddle& twiddle) const {
+  [[gnu::always_inline]] void RunButterfly(Vector& x, Vector& y, const Twiddle& twiddle) const {
     if constexpr (IsForward) {
       arithmetic_.RunForwardButterfly(x, y, twiddle);
     } else {
@@ -156,8 +201,25 @@ class GenericNtt {
     }
   }
 
+  template <Pass Kind>
+  [[gnu::always_inline]] Vector LoadPassInput(const PassInput& input, size_t offset) const {
+    if constexpr (Kind == Pass::kFromBytes) {
+      return arithmetic_.LoadBytes(input.bytes + offset);
+    } else if constexpr (Kind == Pass::kFromWords) {
+      return arithmetic_.LoadSigned(input.residues + offset);
+    } else if constexpr (Kind == Pass::kFromSum) {
+      // The sum is the first output of one more stage.
+      Vector low = arithmetic_.LoadSigned(input.residues + offset);
+      Vector high = arithmetic_.LoadSigned(input.high + offset);
+      arithmetic_.RunForwardButterfly(low, high, *input.high_factor);
+      return low;
+    } else {
+      return arithmetic_.LoadIntermediate(input.residues + offset);
+    }
+  }
+
   template <Pass Kind, size_t StageCount = kMaxStageCount>
-  [[gnu::flatten]] void RunPass(size_t stage_count, const uint64_t* input, size_t size, size_t node,
+  [[gnu::flatten]] void RunPass(size_t stage_count, const PassInput input, size_t size, size_t node,
                                 uint64_t* output, PrefetchQueue& prefetch) const {
     if constexpr (StageCount > 1) {
       if (stage_count < StageCount) {
@@ -165,26 +227,27 @@ class GenericNtt {
       }
     }
     constexpr size_t kVectorCount = size_t{1} << StageCount;
-    constexpr bool kIsForward = Kind == Pass::kFirstForward || Kind == Pass::kForward;
+    constexpr bool kIsForward = Kind <= Pass::kForward;
     // The copies cannot alias `output`, so they stay in registers.
     const GenericNtt ntt = *this;
-    PrefetchQueue ranges = prefetch;
+    const size_t burst_count = prefetch.GetBurstCount(kVectorCount * kLaneCount);
     const size_t stride = size / kVectorCount;
 
     for (size_t offset = 0; offset < stride; offset += kLaneCount) {
+      if (size > kMaxTileSize && offset % kLineResidueCount == 0) {
+        Unroll<kVectorCount>([&](auto index) {
+          const size_t ahead = offset + index * stride + kPassPrefetchDistance;
+          if (Kind == Pass::kFromWords || Kind == Pass::kFromSum)
+            PrefetchLine(input.residues + ahead);
+          if (Kind == Pass::kFromSum) PrefetchLine(input.high + ahead);
+          PrefetchLine(output + ahead);
+        });
+      }
+      if constexpr (kIsForward) prefetch.Advance(burst_count);
       Vector vectors[kVectorCount];
       Unroll<kVectorCount>([&](auto index) {
-        const uint64_t* source = input + offset + index * stride;
-        if (kIsForward && size > kMaxTileSize) {
-          // A pass over a long limb has too many streams for the hardware prefetcher.
-          __builtin_prefetch(source + kPrefetchDistance, 0, 2);
-          __builtin_prefetch(output + offset + index * stride + kPrefetchDistance, 0, 2);
-        }
-
-        vectors[index] = Kind == Pass::kFirstForward ? ntt.arithmetic_.LoadSigned(source)
-                                                     : ntt.arithmetic_.LoadIntermediate(source);
+        vectors[index] = ntt.template LoadPassInput<Kind>(input, offset + index * stride);
       });
-      if constexpr (kIsForward) Prefetch<kVectorCount * kLaneCount>(ranges);
       ntt.template RunVectorStages<kIsForward, StageCount>(vectors, node);
       Unroll<kVectorCount>([&](auto index) {
         uint64_t* target = output + offset + index * stride;
@@ -199,7 +262,6 @@ class GenericNtt {
         }
       });
     }
-    prefetch = ranges;
   }
 
   // Transforms the `size` residues at `node` from blocks of `block_size` to blocks of `end_size`.
@@ -209,7 +271,7 @@ class GenericNtt {
       const size_t stage_count = GetPassStageCount(block_size, end_size);
       const size_t block_count = size / block_size;
       for (size_t index = 0; index < block_count; ++index) {
-        RunPass<Pass::kForward>(stage_count, input + index * block_size, block_size,
+        RunPass<Pass::kForward>(stage_count, {input + index * block_size}, block_size,
                                 node * block_count + index, output + index * block_size, prefetch);
       }
       block_size >>= stage_count;
@@ -221,14 +283,16 @@ class GenericNtt {
   [[gnu::flatten]] void RunForwardLeaves(const uint64_t* input, size_t leaf_count, size_t node,
                                          uint64_t* output, PrefetchQueue& prefetch) const {
     const GenericNtt ntt = *this;
-    PrefetchQueue ranges = prefetch;
+    const size_t burst_count = prefetch.GetBurstCount(kLeafSize);
+    // The twiddle factors of a limb that is one tile usually stay cached from the last transform.
+    const bool is_long_limb = node > leaf_count;
     for (size_t offset = 0; offset < leaf_count * kLeafSize; offset += kLeafSize, ++node) {
+      if (is_long_limb) ntt.PrefetchLeafTwiddles(node + kLeafPrefetchDistance);
+      prefetch.Advance(burst_count);
       Vector vectors[kLeafVectorCount];
       Unroll<kLeafVectorCount>([&](auto index) {
         vectors[index] = ntt.arithmetic_.LoadIntermediate(input + offset + index * kLaneCount);
       });
-      Prefetch<kLeafSize>(ranges);
-
       ntt.template RunVectorStages<true, kMaxStageCount>(vectors, node);
       ntt.template RunLaneStages<true>(vectors, node);
       Unroll<kLeafVectorCount>([&](auto index) {
@@ -237,11 +301,12 @@ class GenericNtt {
                           output + offset + index * kLaneCount);
       });
     }
-    prefetch = ranges;
   }
 
   [[gnu::flatten, gnu::noinline]] void RunInverseLeaf(const uint64_t* input, size_t node,
                                                       uint64_t* output) const {
+    constexpr size_t kAhead = kLeafPrefetchDistance * kLeafSize;
+    PrefetchInverseLeaf(input + kAhead, node + kLeafPrefetchDistance, output + kAhead);
     Vector vectors[kLeafVectorCount];
     Unroll<kLeafVectorCount>(
         [&](auto index) { vectors[index] = Arithmetic::Load(input + index * kLaneCount); });

@@ -36,7 +36,7 @@ LimbKernels::~LimbKernels() = default;
 void LimbKernels::ForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
                              Reduction reduction, uint64_t* output) const {
   PrefetchQueue no_prefetch;
-  BeginForwardNtt(input, magnitude, size, output, no_prefetch);
+  BeginForwardNtt({input, magnitude}, size, output, no_prefetch);
   for (size_t tile_index = 0; tile_index < size / GetTileSize(size); ++tile_index) {
     FinishForwardNtt(output, size, tile_index, reduction, output + tile_index * kMaxTileSize,
                      no_prefetch);

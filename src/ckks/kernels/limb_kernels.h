@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "ckks/kernels/prefetch.h"
 #include "ckks/memory_pool.h"
 #include "ckks/modulus.h"
 
@@ -27,33 +28,17 @@ inline constexpr int kMaxVectorPrimeBits = 50;
 
 enum class Reduction { kLazy, kCanonical };
 
-// Requests a cache line that is read once, so that it does not displace the digits.
-[[gnu::always_inline]] inline void PrefetchForOneUse(const void* address) {
-  __builtin_prefetch(address, 0, 0);
-}
-
-struct ByteRange {
-  const uint8_t* begin = nullptr;
-  const uint8_t* end = nullptr;
+// The integers low[i] + high[i] * high_factor. `high` may be null.
+struct Coefficients {
+  const int64_t* low;
+  // Bounds the entries of both arrays, and is below 2^62.
+  uint64_t magnitude;
+  const int64_t* high = nullptr;
+  uint64_t high_factor = 0;
 };
 
-// Memory that later kernels will read. A kernel requests it in order, a few cache lines per
-// iteration, so that the loads overlap its arithmetic.
-struct PrefetchQueue {
-  const ByteRange* next_range = nullptr;
-  const ByteRange* ranges_end = nullptr;
-  ByteRange current;
-
-  template <size_t LineCount>
-  [[gnu::always_inline]] void Advance() {
-    if (current.begin >= current.end) {
-      if (next_range == ranges_end) return;
-      current = *next_range++;
-    }
-    for (size_t line = 0; line < LineCount; ++line) PrefetchForOneUse(current.begin + 64 * line);
-    current.begin += 64 * LineCount;
-  }
-};
+// The passes that a forward NTT makes over each residue while it advances a PrefetchQueue.
+inline constexpr size_t kPrefetchingPassCount = 2;
 
 // Term of a sum of products: `factor` times each operand. All are canonical.
 struct ProductTerm {
@@ -111,8 +96,9 @@ class LimbKernels {
                   uint64_t* output) const;
   // The same in two phases: the stages that span tiles, then those within each tile.
   // `tile` receives the finished tile; it is that part of `limb`, or does not overlap it.
-  virtual void BeginForwardNtt(const int64_t* input, uint64_t magnitude, size_t size,
-                               uint64_t* output, PrefetchQueue& prefetch) const = 0;
+  virtual void BeginForwardNtt(const Coefficients& input, size_t size, uint64_t* output,
+                               PrefetchQueue& prefetch) const = 0;
+  virtual void BeginForwardNttOfBytes(const int8_t* input, size_t size, uint64_t* output) const = 0;
   virtual void FinishForwardNtt(const uint64_t* limb, size_t size, size_t tile_index,
                                 Reduction reduction, uint64_t* tile,
                                 PrefetchQueue& prefetch) const = 0;
@@ -130,9 +116,17 @@ class LimbKernels {
   // output = left * left_factor + right * right_factor.
   virtual void Combine(const uint64_t* left, uint64_t left_factor, const uint64_t* right,
                        uint64_t right_factor, size_t count, uint64_t* output) const = 0;
+  // output = addend + factor * the bit-packed residues. `addend` may be lazy. This may read 64
+  // bytes past the packed range.
+  virtual void AddPackedProduct(const uint64_t* addend, const uint64_t* factor,
+                                const uint8_t* packed, size_t count, uint64_t* output) const = 0;
   // output = low + high * high_factor, for integers of at most `magnitude`. `high` may be null.
   virtual void ReduceSigned(const int64_t* low, const int64_t* high, uint64_t high_factor,
                             uint64_t magnitude, size_t count, uint64_t* output) const = 0;
+  // output = (left - right) * factor, on a limb of centered coefficients. `right` may have any
+  // integers of at most `magnitude`.
+  virtual void ScaleDifference(const int64_t* left, const int64_t* right, uint64_t magnitude,
+                               uint64_t factor, int64_t* output) const = 0;
 
   // Covers residues i and N - 1 - i for each i from `begin` to `end`, which is at most N / 2.
   virtual void SumProducts(const ProductSum& sum, size_t begin, size_t end) const = 0;

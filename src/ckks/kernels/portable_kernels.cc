@@ -71,6 +71,7 @@ class PortableArithmetic {
   static uint64_t LoadIntermediate(const uint64_t* source) { return *source; }
   static void StoreIntermediate(uint64_t residue, uint64_t* target) { *target = residue; }
   uint64_t LoadSigned(const uint64_t* source) const { return *source + 2 * prime_; }
+  uint64_t LoadBytes(const int8_t* source) const { return int64_t{*source} + 2 * prime_; }
   void StoreCentered(uint64_t residue, uint64_t* target) const {
     const uint64_t half = prime_ / 2;
     *target = Normalize(residue + half) - half;

@@ -137,7 +137,7 @@ std::vector<std::string> ListResidentLimbs(const std::shared_ptr<const ckks::Con
     for (size_t limb_index = 0; limb_index <= limb_count; ++limb_index) {
       for (const size_t half_index : {0, 1}) {
         limbs.emplace_back(reinterpret_cast<const char*>(
-                               bound.GetLimb(digit_index, limb_index, limb_count, half_index)),
+                               bound.GetLimbs(digit_index, limb_index, limb_count)[half_index]),
                            context->GetParameters().GetPackedLimbBytes(limb_index, limb_count));
       }
     }

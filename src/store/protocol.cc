@@ -24,10 +24,12 @@ Reply ParseReply(absl::StatusOr<transport::Frame> frame) {
 
 absl::Status SendRequest(transport::FrameChannel& channel, const v1::StoreRequest& request,
                          SharedBytes payload, std::function<void(Reply)> done) {
-  return channel.Call(request.SerializeAsString(), std::move(payload), request.read().length(),
-                      [done = std::move(done)](absl::StatusOr<transport::Frame> frame) {
-                        done(ParseReply(std::move(frame)));
-                      });
+  return channel.Call(
+      request.SerializeAsString(), std::move(payload), request.read().length(),
+      [done = std::move(done)](absl::StatusOr<transport::Frame> frame) {
+        done(ParseReply(std::move(frame)));
+      },
+      request.is_deferrable() ? kMaxDeferral : Clock::duration());
 }
 
 absl::Status ValidateObjectName(std::string_view name) {

@@ -17,6 +17,8 @@ using transport::StreamedPayload;
 
 inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;
+// How long a replica may hold a deferrable change.
+inline constexpr std::chrono::milliseconds kMaxDeferral{50};
 
 // The outcome of one request to one replica.
 struct Reply {

@@ -17,7 +17,7 @@ struct ClientOptions {
   // seconds. They are sent to two replicas, and to the third only if one is slow or fails.
   // Anti-entropy makes the third copy of those that remain.
   std::string short_lived_prefix;
-  // Lets each write and deletion wait up to 20 ms, to share the commit of another client's.
+  // Lets each write and deletion wait up to 50 ms, to share the commit of another client's.
   bool is_background = false;
 };
 

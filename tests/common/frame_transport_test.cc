@@ -117,6 +117,16 @@ TEST_F(FrameTransportTest, ClosesAnIdleConnectionForLargeCallsAndOpensItAgain) {
   }
 }
 
+TEST_F(FrameTransportTest, BacklogAgeExcludesTheAllowedDelay) {
+  server_.reset();
+  const FileDescriptor silent_listener = ListenOnAddress(address_).value();
+  const auto ignore = [](const absl::StatusOr<Frame>& /*response*/) {};
+  ASSERT_EQ(channel_.Call("", nullptr, 1, ignore, std::chrono::hours(1)), absl::OkStatus());
+  EXPECT_EQ(channel_.GetBacklog().oldest_call_age, Clock::duration());
+  ASSERT_EQ(channel_.Call("", nullptr, 1 << 20, ignore), absl::OkStatus());
+  EXPECT_GT(channel_.GetBacklog().oldest_call_age, Clock::duration());
+}
+
 TEST_F(FrameTransportTest, AnswersABurstThatExceedsEveryBuffer) {
   constexpr int kCallCount = 5000;
   const auto payload = std::make_shared<std::string>(GenerateRandomBytes(20'000));

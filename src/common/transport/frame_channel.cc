@@ -35,7 +35,7 @@ void FrameChannel::Close() {
 }
 
 absl::Status FrameChannel::Call(std::string_view header, SharedBytes payload, size_t response_size,
-                                ResponseHandler handler) {
+                                ResponseHandler handler, Clock::duration allowed_delay) {
   const size_t byte_count = (payload ? payload->size() : 0) + response_size;
   const Clock::time_point now = Clock::now();
   std::unique_lock lock(mutex_);
@@ -52,8 +52,9 @@ absl::Status FrameChannel::Call(std::string_view header, SharedBytes payload, si
       now + kCallTimeout + std::chrono::milliseconds(lane.byte_count / kMinBytesPerMillisecond);
   if (lane.calls.empty()) connection->SetDeadline(deadline);
   const uint64_t call_id = next_call_id_++;
-  lane.calls.emplace_hint(lane.calls.end(), call_id,
-                          PendingCall{std::move(handler), byte_count, now, deadline});
+  lane.calls.emplace_hint(
+      lane.calls.end(), call_id,
+      PendingCall{std::move(handler), byte_count, now + allowed_delay, deadline});
   lock.unlock();
   connection->Send(call_id, header, std::move(payload));
   if (is_new) {

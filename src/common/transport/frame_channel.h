@@ -36,8 +36,9 @@ class FrameChannel {
 
   // `response_size` is the expected payload size. A call that is unanswered for 5 s, plus 1 s per
   // 4 MiB outstanding, fails its connection. An error means that `handler` will not be called.
+  // The server may hold the call for `allowed_delay`, which does not count toward its age.
   absl::Status Call(std::string_view header, SharedBytes payload, size_t response_size,
-                    ResponseHandler handler);
+                    ResponseHandler handler, Clock::duration allowed_delay = {});
 
   Backlog GetBacklog() const;
   const std::string& GetAddress() const { return address_; }

@@ -18,7 +18,6 @@ constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
 constexpr size_t kMaxUnwrittenBytes = size_t{32} << 20;
 // Bounds the size of a log entry.
 constexpr ptrdiff_t kMaxCommitChangeCount = 4096;
-constexpr std::chrono::milliseconds kMaxDeferral{20};
 constexpr std::chrono::milliseconds kReclaimInterval{500};
 // Lets reads in progress end, and lets most segments empty completely before holes are punched.
 constexpr std::chrono::seconds kReclaimDelay{1};

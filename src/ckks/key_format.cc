@@ -5,6 +5,7 @@
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/key_layout.h"
+#include "ckks/segment_hasher.h"
 #include "common/digest.h"
 #include "common/format_version.h"
 #include "common/identifiers.h"
@@ -204,8 +205,8 @@ absl::StatusOr<v1::KeyHeader> ParseKeyHeader(const Parameters& parameters,
                        "the header of the {} does not match its key_digest",
                        DescribeKeySlice(entry.slice()));
   }
-  KL_ASSIGN_OR_RETURN(v1::KeyHeader header,
-                      ParseVersioned<v1::KeyHeader>("the key header", header_bytes));
+  KL_ASSIGN_OR_RETURN(v1::KeyHeader header, ParseVersioned<v1::KeyHeader>(
+                                                "the key header", header_bytes, kKeyFormatVersion));
   KL_RETURN_IF_ERROR(CheckKeyIdentity(header, identity, entry.slice()));
   KL_RETURN_IF_ERROR(ValidateHeaderFields(parameters, header));
   const size_t limb_count = header.slice().limb_count();
@@ -224,7 +225,7 @@ absl::StatusOr<v1::KeyHeader> ParseKeyHeader(const Parameters& parameters,
 absl::StatusOr<KeyWriter> KeyWriter::Create(std::shared_ptr<const Context> context,
                                             v1::KeyHeader header) {
   KL_RETURN_IF_ERROR(ValidateHeaderFields(context->GetParameters(), header));
-  header.set_format_version(kFormatVersion);
+  header.set_format_version(kKeyFormatVersion);
   header.clear_segment_digests();
   for (size_t index = 0; index < header.slice().limb_count(); ++index) {
     header.add_segment_digests(std::string(kDigestSize, '\0'));
@@ -275,7 +276,9 @@ SerializedKey KeyWriter::Finish() && {
   for (size_t number = 1; number <= header_.slice().limb_count(); ++number) {
     const size_t size =
         GetWireSegmentBytes(context_->GetParameters(), number, GetKeyEncoding(header_));
-    header_.set_segment_digests(number - 1, ComputeDigest(remaining.substr(0, size)));
+    header_.set_segment_digests(
+        number - 1, ComputeSegmentDigest(context_->GetInstructionSet(), kKeyFormatVersion,
+                                         remaining.substr(0, size)));
     remaining.remove_prefix(size);
   }
   header_.SerializeToArray(bytes_.data(), header_size_);

@@ -1,11 +1,9 @@
 #include "ckks/key_stream.h"
 
 #include <gcrypt.h>
-#ifdef __x86_64__
-#include <intel-ipsec-mb.h>
-#endif
 
 #include "ckks/errors.h"
+#include "ckks/ipsec_manager.h"
 
 namespace keylease::ckks {
 namespace {
@@ -42,19 +40,13 @@ class GcryptKeyStream final : public KeyStream {
 #ifdef __x86_64__
 class IpsecKeyStream final : public KeyStream {
  public:
-  static bool IsSupported() {
-    static const bool has_vaes =
-        (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
-    return has_vaes;
-  }
-
   explicit IpsecKeyStream(const CipherBlock& key) {
     alignas(16) RoundKeys decryption_keys;
-    IMB_AES_KEYEXP_128(GetManager(), key.data(), round_keys_.data(), decryption_keys.data());
+    IMB_AES_KEYEXP_128(GetIpsecManager(), key.data(), round_keys_.data(), decryption_keys.data());
   }
 
   void Generate(const CipherBlock& counter_block, size_t byte_count, uint8_t* output) override {
-    IMB_MGR* const manager = GetManager();
+    IMB_MGR* const manager = GetIpsecManager();
     IMB_JOB* const job = IMB_GET_NEXT_JOB(manager);
     job->cipher_mode = IMB_CIPHER_CNTR;
     job->cipher_direction = IMB_DIR_ENCRYPT;
@@ -74,20 +66,6 @@ class IpsecKeyStream final : public KeyStream {
 
  private:
   using RoundKeys = std::array<CipherBlock, 11>;
-  using Manager = std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)>;
-
-  static Manager CreateManager() {
-    Manager manager(alloc_mb_mgr(0), free_mb_mgr);
-    CheckPrecondition(manager != nullptr, "ipsec-mb allocates a manager");
-    init_mb_mgr_avx512(manager.get());
-    return manager;
-  }
-
-  // A manager is not thread-safe, and too large to create for each stream.
-  static IMB_MGR* GetManager() {
-    thread_local const Manager manager = CreateManager();
-    return manager.get();
-  }
 
   alignas(16) RoundKeys round_keys_{};
 };
@@ -98,7 +76,7 @@ class IpsecKeyStream final : public KeyStream {
 std::unique_ptr<KeyStream> KeyStream::Create(const CipherBlock& key,
                                              [[maybe_unused]] InstructionSet instruction_set) {
 #ifdef __x86_64__
-  if (instruction_set == InstructionSet::kAvx512Ifma && IpsecKeyStream::IsSupported()) {
+  if (CanUseIpsecManager(instruction_set)) {
     return std::make_unique<IpsecKeyStream>(key);
   }
 #endif

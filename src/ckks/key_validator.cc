@@ -1,10 +1,12 @@
 // KeyValidator, which key_format.h declares.
 
+#include <optional>
+
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/key_format.h"
 #include "ckks/key_layout.h"
-#include "common/digest.h"
+#include "ckks/segment_hasher.h"
 
 namespace keylease::ckks {
 
@@ -49,6 +51,7 @@ class KeyValidator::State {
   absl::Status CheckHeader(std::string_view bytes) {
     KL_ASSIGN_OR_RETURN(header_,
                         ParseKeyHeader(context_->GetParameters(), identity_, entry_, bytes));
+    hasher_.emplace(context_->GetInstructionSet(), header_.format_version());
     segment_number_ = 1;
     return absl::OkStatus();
   }
@@ -58,11 +61,10 @@ class KeyValidator::State {
                                  context_->GetRingDegree(), nullptr)) {
       return MakeKeyResidueError(header_, segment_number_);
     }
-    hasher_.Update(bytes);
+    hasher_->Update(bytes);
     if (++unit_index_ ==
         CountKeyEntries(segment_number_) * CountStoredHalves(GetKeyEncoding(header_))) {
-      KL_RETURN_IF_ERROR(CheckSegmentDigest(header_, segment_number_, hasher_.Finish()));
-      hasher_ = Hasher();
+      KL_RETURN_IF_ERROR(CheckSegmentDigest(header_, segment_number_, hasher_->Finish()));
       unit_index_ = 0;
       ++segment_number_;
     }
@@ -83,7 +85,7 @@ class KeyValidator::State {
   size_t segment_number_ = 0;
   size_t unit_index_ = 0;
   std::string partial_unit_;
-  Hasher hasher_;
+  std::optional<SegmentHasher> hasher_;
 };
 
 absl::StatusOr<KeyValidator> KeyValidator::Create(std::shared_ptr<const Context> context,

@@ -6,6 +6,7 @@
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/key_layout.h"
 #include "ckks/seed_expander.h"
+#include "ckks/segment_hasher.h"
 #include "common/digest.h"
 #include "common/identifiers.h"
 
@@ -41,7 +42,7 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
   if (!header.seed().empty() && storage != KeyStorage::kSeeded) {
     expander.emplace(context, header.seed());
   }
-  Hasher hasher;
+  const std::string_view all_bytes = bytes;
   bool is_canonical = true;
   KeySegment segment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
   for (size_t index = 0; index < segment.halves.size(); ++index) {
@@ -52,7 +53,6 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
     const size_t size = kernels.GetPackedBytes(degree);
     Block packed(size);
     if (is_stored) {
-      hasher.Update(bytes.substr(0, size));
       bytes.remove_prefix(bytes.copy(packed.GetData<char>(), size));
       is_canonical &= kernels.Unpack(packed.GetData<uint8_t>(), degree, nullptr);
     } else {
@@ -63,7 +63,9 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
                                 ? UnpackLimb(kernels, packed.GetData<uint8_t>(), degree)
                                 : std::move(packed);
   }
-  KL_RETURN_IF_ERROR(CheckSegmentDigest(header, segment_number, hasher.Finish()));
+  KL_RETURN_IF_ERROR(CheckSegmentDigest(
+      header, segment_number,
+      ComputeSegmentDigest(context.GetInstructionSet(), header.format_version(), all_bytes)));
   if (!is_canonical) return MakeKeyResidueError(header, segment_number);
   return segment;
 }

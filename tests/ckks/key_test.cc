@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "ckks/segment_hasher.h"
 #include "common/digest.h"
 #include "tests/ckks/test_scheme.h"
 
@@ -82,8 +83,10 @@ TEST_P(KeyTest, InvalidContentIsRefusedDespiteConsistentDigests) {
   SerializedKey unreduced = key_;
   unreduced.bytes.replace(unreduced.bytes.size() - 8, 8, 8, '\xFF');
   std::vector<v1::KeyHeader> headers(7, GetHeader());
-  headers[0].set_segment_digests(kLimbCount - 1, ComputeDigest(GetSegment(unreduced, kLimbCount)));
-  headers[1].set_format_version(2);
+  headers[0].set_segment_digests(kLimbCount - 1,
+                                 ComputeSegmentDigest(InstructionSet::kPortable, kKeyFormatVersion,
+                                                      GetSegment(unreduced, kLimbCount)));
+  headers[1].set_format_version(kKeyFormatVersion + 1);
   headers[2].mutable_segment_digests()->RemoveLast();
   headers[3].set_seed("short");
   headers[4].mutable_slice()->set_galois_element(9);
@@ -94,6 +97,42 @@ TEST_P(KeyTest, InvalidContentIsRefusedDespiteConsistentDigests) {
     ReplaceHeader(headers[index], key);
     EXPECT_FALSE(Validate(key.entry, key.bytes).ok()) << index;
     EXPECT_FALSE(Load(key).ok()) << index;
+  }
+}
+
+TEST_P(KeyTest, VersionOneStillOpensAndDigestsAreBoundToTheVersion) {
+  v1::KeyHeader header = GetHeader();
+  header.set_format_version(1);
+  SerializedKey key = key_;
+  ReplaceHeader(header, key);
+  EXPECT_TRUE(FailsWith(Validate(key.entry, key.bytes), ErrorCode::kDataLoss));
+  EXPECT_TRUE(FailsWith(Load(key).status(), ErrorCode::kDataLoss));
+  for (size_t index = 0; index < kLimbCount; ++index) {
+    header.set_segment_digests(index, ComputeDigest(GetSegment(key, index + 1)));
+  }
+  ReplaceHeader(header, key);
+  EXPECT_EQ(Validate(key.entry, key.bytes), absl::OkStatus());
+  EXPECT_EQ(Load(key).value()->SerializeSegment(kLimbCount).value(), GetSegment(key, kLimbCount));
+}
+
+TEST(SegmentHasherTest, MatchesTheDefinitionForEverySplitAndInstructionSet) {
+  TestScheme scheme(Context::FromName("model-256").value());
+  // The longest has more pieces than the library's queue has jobs.
+  for (const size_t size : {1, 8192, 8193, 7 * 8192, 17 * 8192 + 5, 600 * 8192 - 1}) {
+    const std::string segment = scheme.SampleBytes(size);
+    std::string piece_digests;
+    for (size_t begin = 0; begin < size; begin += 8192) {
+      piece_digests += ComputeDigest(std::string_view(segment).substr(begin, 8192));
+    }
+    for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+      SegmentHasher hasher(instruction_set, 2);
+      for (const size_t step : {size_t{1000}, size_t{8192}, size_t{100000}, size}) {
+        for (size_t begin = 0; begin < size; begin += step) {
+          hasher.Update(std::string_view(segment).substr(begin, step));
+        }
+        EXPECT_EQ(hasher.Finish(), ComputeDigest(piece_digests)) << size << ", " << step;
+      }
+    }
   }
 }
 

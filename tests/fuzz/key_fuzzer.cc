@@ -1,6 +1,7 @@
 // The gateway's validator and the worker's loader agree on a key object, and what they accept can
 // be used. A tenant chooses the digests too, so the target makes them match the edited bytes.
 #include "ckks/evaluator.h"
+#include "ckks/segment_hasher.h"
 #include "common/digest.h"
 #include "compiler/plan.h"
 #include "tests/fuzz/fuzz_input.h"
@@ -40,7 +41,10 @@ void UpdateSegmentDigests(std::string_view segments, ckks::KeyEncoding encoding,
   size_t begin = 0;
   for (int index = 0; index < header.segment_digests_size() && begin <= segments.size(); ++index) {
     const size_t end = ckks::GetWireKeyBytes(GetContext()->GetParameters(), index + 1, encoding);
-    header.set_segment_digests(index, ComputeDigest(segments.substr(begin, end - begin)));
+    header.set_segment_digests(
+        index,
+        ckks::ComputeSegmentDigest(GetContext()->GetInstructionSet(), header.format_version(),
+                                   segments.substr(begin, end - begin)));
     begin = end;
   }
   header_bytes = header.SerializeAsString();

@@ -185,10 +185,10 @@ absl::Status FromGrpcStatus(const grpc::Status& status) {
     return FromErrorProto(error);
   }
   // A server at its ServerOptions::max_buffered_bytes resets streams. Only the text tells that from
-  // a message that is too large.
+  // a message that is too large. OVERLOADED would say that the call had no effect.
   if (status.error_code() == grpc::StatusCode::RESOURCE_EXHAUSTED &&
       status.error_message().find("RST_STREAM") != std::string::npos) {
-    return MakeError(ErrorCode::kOverloaded, "the server's receive buffers are full");
+    return MakeError(ErrorCode::kUnavailable, "the server's receive buffers are full");
   }
   switch (status.error_code()) {
     case grpc::StatusCode::CANCELLED:

@@ -24,7 +24,7 @@ struct ServerOptions {
   // If set, the server does not listen, and serves the sockets that are passed to `*acceptor`.
   std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr;
   // Unless zero, bounds the received bytes that no handler has taken yet. Above it, gRPC cancels
-  // calls, which FromGrpcStatus reports as OVERLOADED.
+  // calls, which FromGrpcStatus reports as UNAVAILABLE.
   size_t max_buffered_bytes = 0;
 };
 

@@ -79,9 +79,9 @@ TEST_F(MessageStreamTest, ABurstAboveTheMessageLimitArrivesInOrder) {
   EXPECT_EQ(answered_ids_, expected_ids);
 }
 
-TEST_F(MessageStreamTest, ACallAboveTheServersBufferLimitEndsWithARetryableError) {
+TEST_F(MessageStreamTest, ACallAboveTheServersBufferLimitEndsAsUnavailable) {
   const absl::Status status = SendBurst({.max_buffered_bytes = 4 << 20}, 30);
-  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_TRUE(HasErrorCode(status, ErrorCode::kUnavailable)) << status;
 }
 
 }  // namespace

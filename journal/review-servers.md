@@ -31,19 +31,37 @@ and three hand-written descriptor closers. The accessors of the cluster and sess
 a verb. `duplicates --most 40` reported only similar declarations in these directories; all of the
 above were found by reading.
 
+## Fixed after the first release
+
+The designs and measurements are in tenant-limits.md.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A coordinator whose clock is far ahead deleted results early | A retention period must also pass in cell time | `RetentionIgnoresACoordinatorsClockThatIsFarAhead` |
+| `recover-metadata` could lose the newest epoch, and tickets then repeated below a tombstone | The first leader after a recovery skips 100,000 epochs | `TheOverrideNeverRepeatsAnEpochThatItLost` |
+| gRPC received and parsed up to 128 MiB before the quota saw it, and streams were unlimited | Raw streams, charged at their headers; fields are counted first; receive buffers are bounded | `ARequestWithExcessFieldsIsRefusedBeforeItIsParsed`, `CallsThatSendNoRequestAreChargedToTheTenant`, `ACallAboveTheServersBufferLimitEndsAsUnavailable` |
+| Found on the way: servers accepted compressed requests, whose size is known only after expansion | Compression is refused | `ACompressedRequestIsRefused` |
+| `GetPlan` and `GetCircuit` released their charge before the response was sent; `UploadKey` had no timeout | Every call holds its charges to its end, and has a transfer timeout | `AStalledUploadAndAnUnreadResponseAreCancelled`, for the timeout |
+| Two tenants could hold a gateway's whole quota | A tenant gets half of what the others leave | `TenantsAtTheirLimitsLeaveMemoryForAnother` |
+| No limit on request rate, stored bytes, replaced circuits or uncommitted keys | Four quotas per tenant | `TenantQuotaTest`, `RateLimiterTest` |
+| Receipts were checked only for form | An HMAC under a key of the coordinator's term | `OnlyASignedReceiptIsAcceptedAndByEveryGateway` |
+| The attach streams merged messages without a size limit | Lists of requests and responses are split at 32 MiB | `ABurstAboveTheMessageLimitArrivesInOrder` |
+| The frame server started a thread per connection before the handshake | At most 256 handshakes | `SilentConnectionsOccupyALimitedNumberOfThreads` |
+| `retried_task_count` and `open_work_us` were never read | `cluster top` shows them | `OperatorCommandTest` |
+
+The tests for retention, the epoch, the burst and the handshakes were also run with their fixes
+undone, and failed.
+
 ## Not fixed
 
-| Finding | Why it matters | Remedy |
-|---|---|---|
-| gRPC receives and parses a request of up to 128 MiB before the quota sees it, and streams are unlimited. Empty repeated elements grow 20 to 30 times | A tenant with a valid certificate can exhaust a gateway's memory. A gateway has no state, so no data is lost | Raw methods that charge, and count fields, before parsing |
-| No limit on a tenant's request rate, stored bytes, replaced circuits or uncommitted keys | One tenant can fill the stores or keep the coordinator busy | Per-tenant quotas |
-| Receipts are checked for form, not against the stores | A forged one gives an accepted job that fails, with a record of up to 300 KB in etcd and no upload | Sign receipts |
-| The attach streams merge messages without a size limit | A burst above 128 MiB closes a gateway's stream, and all its calls are retried | Start a new message at a size limit |
-| `GetPlan` and `GetCircuit` release their charge before the response is sent; `UploadKey` has no idle timeout | Slow clients hold threads and memory. Two tenants can hold a gateway's whole quota | Callback methods with deadlines |
-| `recover-metadata` can lose the newest epoch, and tickets then repeat below a tombstone | Submissions get `UNAVAILABLE` until the coordinator has been restarted past the lost epoch | Raise the epoch in a forced recovery |
-| The frame server starts a thread per connection before the handshake | Store and worker ports must not be reachable by tenants | Limit pending handshakes |
-| Retention compares wall clocks | A coordinator whose clock is far ahead deletes results early | Refuse to sweep on a large skew |
-| `PoolSnapshot.retried_task_count` and `open_work_us` are written and never read | Dead fields | Show them in `cluster status` |
+| Finding | Why it stays |
+|---|---|
+| The receive buffers' limit is shared, so a tenant that fills them gets other tenants' calls cancelled too | gRPC reveals neither a message's size nor its progress before it is complete. Clients repeat the call on another gateway |
+| A tenant may run as many compilations as its memory share allows, about 128 | They cost time, not memory or data. Each has a work budget and its outcome is cached |
+| The number of a tenant's connections is not limited | gRPC offers no per-connection hook with the peer's identity |
+| One worker's command or report is not split | It is one nested message, whose size follows the worker's tasks and cache |
+| 256 silent connections delay new connections to a store or worker | Established connections continue. Those ports are not meant to be reachable by tenants |
+| Recovering twice from the same old disk repeats the epochs after the first recovery | Nothing in that log shows the first one |
 
 ## Kept on purpose
 

@@ -6,6 +6,7 @@
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/security/tls_certificate_provider.h>
 #include <grpcpp/security/tls_credentials_options.h>
+#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -44,6 +45,12 @@ void RetainCallbackQueue() {
   static auto* const kCall = new RetainedCall;
   kCall->stub.UnaryCall(&kCall->context, "/", {}, &kCall->request, &kCall->response,
                         [](const grpc::Status& /*status*/) {});
+}
+
+// gRPC's threads outlive main, and may still be in a handshake or closing a channel. By default
+// OpenSSL frees its state under them at exit. Only its first initialization can prevent that.
+[[gnu::constructor]] void DisableOpenSslCleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 void InitializeGrpc() {

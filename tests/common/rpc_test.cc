@@ -1,7 +1,9 @@
 #include "common/rpc.h"
 
 #include <gtest/gtest.h>
+#include <openssl/crypto.h>
 
+#include <cstdlib>
 #include <fstream>
 
 #include "common/await.h"
@@ -93,6 +95,19 @@ TEST(CallbackQueueTest, OutlivesTheLastChannel) {
         [&](auto done) { stub->async()->GetNodeStatus(&context, &request, &response, done); });
   }
   EXPECT_TRUE(HasCallbackThread());
+}
+
+// Exit handlers run in reverse order, so this one follows any that OpenSSL registers later.
+[[noreturn]] void ExitWithOpenSslState() {
+  std::atexit([] { std::_Exit(OPENSSL_init_crypto(0, nullptr) == 1 ? 0 : 1); });
+  test::TestAuthority().IssueContext(Role::kOperator, "root");
+  std::exit(2);
+}
+
+// A crash needs a gRPC thread that is busy at that moment, so this checks the cause.
+TEST(ProcessExitDeathTest, OpenSslStaysInitializedForTheThreadsOfGrpc) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(ExitWithOpenSslState(), testing::ExitedWithCode(0), "");
 }
 
 TEST(GrpcStatusTest, KeepsCodeMessageAndRetryHint) {

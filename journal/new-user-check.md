@@ -27,5 +27,18 @@ cache. Times are single runs.
 - operations.md did not lead to `capacity`, and a job's log has only its outcome at the default level.
 - The Python example prints a probability of -0.0001. That is within the bound, and now documented.
 
-Not run: `make test`, the benchmarks, the installation of missing dependencies, `cmake --install`,
-and the generated units under systemd.
+Not run: `make test`, the benchmarks, the installation of missing dependencies, and `cmake --install`.
+
+## The generated units
+
+`systemd-analyze verify` accepts the 13 units of `deploy/topology.json` and the 15 of a cluster of
+three hosts without a message. The latter's `ExecStartPre` and `ExecStart` lines were then run in
+private namespaces that imitate the units' sandbox: the nodes' files in `/etc/keylease`, the user
+`keylease` without new privileges, an empty environment, a private `/tmp`, and a read-only root except
+for the data directory. The cluster served a verified job, and every node exited with 0 on `SIGTERM`.
+`multi_host_test.sh` now verifies its units and starts its nodes from their `ExecStart` lines.
+
+operations.md had the operator enable a unit file that the user `keylease` owned, although one of its
+lines runs as root. It now installs a copy that root owns.
+
+The units have still not run under systemd itself, which this machine does not boot.

@@ -62,18 +62,20 @@ circuit an optimization.
 - The 40 largest repeated passages in the repository include no logic of these directories, apart
   from the instruction-set variants of two kernels.
 
+## Fixed after the first release
+
+| Finding | Fix | Test |
+|---|---|---|
+| Without `--id-column`, a row of empty cells was skipped, so later output rows moved up by one | Refused between records. A line without any delimiter is still skipped | `SkipsEmptyCellsBetweenRecordsOnlyWithIdentifiers` |
+| A gateway cached plans but not refusals, so each request for a circuit at the limit cost the whole budget again | Refusals are cached under the same key | `ACircuitThatWasRefusedIsNotCompiledAgain` |
+| The Python client did not report skipped circuits | `KeyReport.skipped_circuit_errors` | `test_key_report_names_a_circuit_that_does_not_compile` |
+| `Pool::prefetch_count` was a bare noun | Renamed | |
+
 ## Not fixed
 
-- A gateway caches plans but not refusals, so each request for a circuit at the limit costs the whole
-  budget again. The gateway's time with restricted keys was not measured.
-- A circuit just below the offline limit may exceed the gateway's, if composing steps from the
-  tenant's keys costs more than the free search.
-- The Python client does not report skipped circuits. Running one raises the compiler's error.
-- Public masks come from Libgcrypt's AES-128-CTR with a 96-bit nonce, not from a 256-bit key.
-- `ReadKeyDigit`, `AddGadgetTerm`, `SubtractPolynomial` and `ExecuteStages` serve only tests. The
-  first two let the tests check keys independently of the key generator.
-- `Pool::prefetch_count` is still a bare noun.
-- A convolution counts as its full matrix, so 500 taps over 10,000 elements exceed the limit on
-  weights. `sigmoid` over ±500 needs a degree above 511. Both refusals are clear.
-- Without `--id-column`, a row whose cells are all empty is skipped as a blank row, so later output
-  rows move up by one.
+| Finding | Why it stays |
+|---|---|
+| A circuit just below the offline limit may exceed the gateway's, if composing steps from the tenant's keys costs more than the free search. The gateway's time with restricted keys was not measured | No such circuit is known, and the outcome would be a refusal |
+| Public masks come from AES-128-CTR with a 96-bit nonce, not from a 256-bit key | The parameter sets claim 128 bits, and the expansion is part of the released key and ciphertext formats |
+| `ReadKeyDigit`, `AddGadgetTerm`, `SubtractPolynomial` and `ExecuteStages` serve only tests | The first three let the tests check keys and ciphertexts independently of the client's code. The last is the one-chunk form of `ExecuteStagesOnChunks` |
+| A convolution counts as its full matrix, so 500 taps over 10,000 elements exceed the limit on weights. `sigmoid` over ±500 needs a degree above 511 | These are stated limits with clear refusals. Lifting them is a new feature of the compiler |

@@ -74,6 +74,27 @@ aborted with that assertion in 3 of 5 runs without the retained call and in 0 of
 kept all 16 queue threads. So the retention works, and `CallbackQueueTest` now guards it. The later
 abort has no backtrace, did not recur in any sanitizer run, and remains unexplained.
 
+`CallUnary` was suspected too, but its context and stub end on the caller's thread. 1,500 processes
+that opened and closed a `Client` and a `ClusterClient` twice, at a load average of 50, did not abort.
+
+## A crash at exit
+
+That search found another defect. Of 800 processes that let a gRPC thread destroy their channels, one
+began to report `SIGSEGV` and still exited with 0, so the crash was during `exit`. A pause in an exit
+handler was meant to get its backtrace, but with the teardown spread over 6 ms nothing crashed in
+1,000 runs; over 0.5 ms, one of 3,500 aborted in `malloc`. The cause is OpenSSL's exit handler, which
+frees locks and tables while gRPC's threads, which are never joined, still use them.
+
+| 300 processes, each kept alive for 0.2 s after its last exit handler | Crashes before | With `OPENSSL_INIT_NO_ATEXIT` |
+|---|---|---|
+| Exits with eight handshakes in progress | 198 | 0 |
+| Exits while gRPC's threads close eight channels | 1 | 0 |
+
+`ProcessExitDeathTest` guards the fix. None of the reports that were read showed `prior > 0`, so this
+is a possible cause of that abort in a short-lived client, not a proven one. The option works only in
+OpenSSL's first initialization: a Python process that has imported `hashlib` or `ssl` before
+`keylease` keeps the exit handler.
+
 ## The short fault run under ThreadSanitizer
 
 On the code after the last fixes it ran to the end and passed in 1,435 s, with no report.

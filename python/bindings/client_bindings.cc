@@ -186,7 +186,8 @@ void BindRecords(nb::module_& module) {
                    [](const KeyReport& self) { return self.manifest.identity().generation(); })
       .def_prop_ro("key_count", [](const KeyReport& self) { return self.manifest.keys_size(); })
       .def_ro("uploaded_key_count", &KeyReport::uploaded_key_count)
-      .def_ro("uploaded_byte_count", &KeyReport::uploaded_byte_count);
+      .def_ro("uploaded_byte_count", &KeyReport::uploaded_byte_count)
+      .def_ro("skipped_circuit_errors", &KeyReport::skipped_circuit_errors);
 }
 
 }  // namespace

@@ -148,6 +148,12 @@ def test_new_circuit_needs_extended_keys(client):
     assert_within_bound(client.run(SCORE, make_records(1)), SCORE, make_records(1))
 
 
+def test_key_report_names_a_circuit_that_does_not_compile(client):
+    too_precise = Circuit.from_outputs("too_precise", X * Y, max_error=1e-18)
+    (error,) = prepare_keys(client, SCORE, too_precise).skipped_circuit_errors
+    assert "too_precise" in error
+
+
 def test_circuit_object_runs_even_if_its_name_was_reused(client):
     prepare_keys(client, SCORE)
     keylease.Client(client.home).register_circuit(Circuit.from_outputs("score", -X))

@@ -88,7 +88,7 @@ class Pool {
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
   void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);
-  uint64_t prefetch_count() const { return prefetch_count_; }
+  uint64_t GetPrefetchCount() const { return prefetch_count_; }
 
   void NotifyWorkerFreed(Worker& worker) { changes_.workers[worker.id] = &worker; }
   PoolChanges TakeChanges() { return std::exchange(changes_, {}); }

@@ -40,7 +40,7 @@ v1::WorkerSnapshot DescribeWorker(const Worker& worker) {
 
 v1::PoolSnapshot DescribePool(const Pool& pool, const TenantLedger& ledger) {
   v1::PoolSnapshot snapshot;
-  snapshot.set_prefetch_count(pool.prefetch_count());
+  snapshot.set_prefetch_count(pool.GetPrefetchCount());
   std::map<std::string_view, const Worker*> workers;
   for (const Worker* worker : pool.GetWorkers()) workers[worker->name] = worker;
   for (const auto& entry : workers) *snapshot.add_workers() = DescribeWorker(*entry.second);

@@ -105,6 +105,11 @@ TEST(TableReaderTest, NamesTheRowAndColumnOfAnError) {
        {"", "no records"}});
 }
 
+TEST(TableReaderTest, SkipsEmptyCellsBetweenRecordsOnlyWithIdentifiers) {
+  ExpectErrors(kPositionalSchema, {{"1,2\n,\n3,4\n", "row 3 follows a row of empty cells"}});
+  ExpectSampleValues(kNamedSchema, {"id,age,blood_pressure\na,45,120.5\n,,\nb,61,-0.25\n"});
+}
+
 TEST(TableReaderTest, NeverTakesARecordForAHeader) {
   ExpectErrors(kPositionalSchema, {{"NA,NA\n1,2\n", "row 1, column 1"},
                                    {"x,2\n1,2\n", "row 1, column 1"},

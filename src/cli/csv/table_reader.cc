@@ -39,12 +39,21 @@ absl::Status TableReader::Rewind() {
 }
 
 absl::StatusOr<bool> TableReader::ReadRecord() {
+  bool follows_empty_cells = false;
   do {
     const absl::StatusOr<const CsvRow*> row = rows_->ReadRow();
     if (!row.ok()) return AddContext(row.status(), path_);
     row_ = *row;
     if (row_ == nullptr) return false;
+    if (row_->GetWidth() == 0 && row_->cells.size() > 1) follows_empty_cells = true;
   } while (row_->number < layout_.first_record_row || row_->GetWidth() == 0);
+  // Without identifiers, only its position relates an output row to its record.
+  if (follows_empty_cells && previous_record_row_ > 0 && !HasIdColumn()) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("{} follows a row of empty cells, which may be a record without "
+                                 "values; fill it in, remove it, or pass --id-column",
+                                 DescribeRow()));
+  }
   KL_RETURN_IF_ERROR(CheckRow(previous_record_row_ > 0 && row_->number > previous_record_row_ + 1));
   previous_record_row_ = row_->number;
   return true;

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr auto kAttemptTimeout = 10min;
 constexpr auto kSilenceCheckInterval = 250ms;
 constexpr auto kSilenceBeforeProbe = 400ms;
+constexpr auto kSharedProbeTimeout = 400ms;
 constexpr auto kProbeTimeout = 800ms;
 // One thread at a time encrypts for a connection. A request takes the next connection when the
 // previous ones each have this many more bytes outstanding, so a light client opens only one.
@@ -26,6 +27,16 @@ constexpr auto kMaxBackoff = 400ms;
 double DrawFraction() {
   thread_local std::minstd_rand generator{std::random_device()()};
   return std::uniform_real_distribution<double>()(generator);
+}
+
+// Returns whether the gateway answered.
+bool SendProbe(GatewayPool::Stub& stub, std::chrono::milliseconds timeout) {
+  grpc::ClientContext context;
+  SetTimeout(context, timeout);
+  v1::GetTenantResponse response;
+  const grpc::Status status = stub.GetTenant(&context, {}, &response);
+  // Only a gateway's own errors have details.
+  return status.ok() || !status.error_details().empty();
 }
 
 absl::Status MakeShutdownError() {
@@ -193,12 +204,7 @@ void GatewayPool::CheckSilence() {
     const Clock::time_point silent_since = gateway.silent_since;
     if (gateway.contexts.empty() || Clock::now() - silent_since < kSilenceBeforeProbe) continue;
     lock.unlock();
-    size_t responsive_index = index;
-    for (size_t offset = 0; offset < gateways_.size(); ++offset) {
-      if (!ProbeGateway((index + offset) % gateways_.size())) continue;
-      responsive_index = (index + offset) % gateways_.size();
-      break;
-    }
+    const size_t responsive_index = FindResponsiveGateway(index);
     lock.lock();
     const bool is_still_silent = std::exchange(gateway.silent_since, Clock::now()) == silent_since;
     if (responsive_index == index || !is_still_silent) continue;
@@ -212,14 +218,16 @@ void GatewayPool::CheckSilence() {
   if (std::any_of(gateways_.begin(), gateways_.end(), is_busy)) ScheduleSilenceCheck();
 }
 
-bool GatewayPool::ProbeGateway(size_t gateway_index) const {
-  grpc::ClientContext context;
-  SetTimeout(context, kProbeTimeout);
-  v1::GetTenantResponse response;
-  const grpc::Status status =
-      gateways_[gateway_index].probe_stub->GetTenant(&context, {}, &response);
-  // Only a gateway's own errors have details.
-  return status.ok() || !status.error_details().empty();
+size_t GatewayPool::FindResponsiveGateway(size_t silent_index) const {
+  // A TLS handshake takes about 10 ms of CPU time, so the one in use is tried first.
+  if (SendProbe(*gateways_[silent_index].connections.front().stub, kSharedProbeTimeout)) {
+    return silent_index;
+  }
+  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
+    const size_t index = (silent_index + offset) % gateways_.size();
+    if (SendProbe(*gateways_[index].probe_stub, kProbeTimeout)) return index;
+  }
+  return silent_index;
 }
 
 void GatewayPool::CancelAttempts(size_t gateway_index) {

@@ -29,9 +29,9 @@ struct RetryOptions {
 };
 
 // All calls go to one gateway until it fails, then to the next. A gateway that has been silent
-// with calls outstanding is probed on a separate connection; if it does not answer and another
-// does, its calls move there. So a paused gateway costs about a second, while a slow transfer or a
-// long poll is left alone. Thread-safe.
+// with calls outstanding is probed, and then again on a separate connection; if it does not answer
+// and another does, its calls move there. So a paused gateway costs under 2 s, while a slow
+// transfer or a long poll is left alone. Thread-safe.
 class GatewayPool {
  public:
   using Stub = v1::Gateway::Stub;
@@ -154,7 +154,8 @@ class GatewayPool {
   Verdict DecideRetry(const absl::Status& status, RetryState& retry) const;
   void ScheduleSilenceCheck();
   void CheckSilence();
-  bool ProbeGateway(size_t gateway_index) const;
+  // Returns `silent_index` unless that gateway does not answer and another does.
+  size_t FindResponsiveGateway(size_t silent_index) const;
   void CancelAttempts(size_t gateway_index);
 
   const RetryOptions retry_options_;

@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <deque>
-#include <semaphore>
 
 #include "common/await.h"
 #include "tests/client/test_support.h"
@@ -21,6 +20,7 @@ using testing::ElementsAre;
 struct Backend {
   std::mutex mutex;
   std::condition_variable changed;
+  std::condition_variable submitted;
   // Each submission takes the next status, if there is one.
   std::deque<absl::Status> submission_errors;
   std::vector<std::string> submitted_job_ids;
@@ -57,6 +57,7 @@ class ScriptedGateway final : public v1::Gateway::Service {
     {
       const std::lock_guard lock(backend_.mutex);
       backend_.submitted_job_ids.push_back(request->header().job_id());
+      backend_.submitted.notify_all();
       is_paused_ |= std::exchange(backend_.pause_on_submission, false);
     }
     const auto lock = Enter(*context);
@@ -119,7 +120,7 @@ class JobServiceTest : public testing::Test {
 
   static absl::StatusOr<JobResult> RunAsync(JobService& jobs, const MemoryBatch& batch) {
     return AwaitResult<absl::StatusOr<JobResult>>(
-        [&](auto done) { jobs.SubmitAndWaitAsync(batch, {.on_finished = done}); });
+        [&](auto done) { jobs.SubmitAndWaitAsync(batch, done); });
   }
 
   const test::TestAuthority authority_{};
@@ -221,17 +222,18 @@ TEST_F(JobServiceTest, ShutdownFinishesEveryAsynchronousJobOnce) {
   backend_.final_state = v1::JOB_STATE_RUNNING;
   backend_.submission_errors.assign(kJobCount / 2, MakeError(ErrorCode::kOverloaded, "full", 1h));
   JobService& jobs = Connect();
-  std::counting_semaphore<> accepted(0);
   std::atomic<int> cancelled_count = 0;
   for (int index = 0; index < kJobCount; ++index) {
-    jobs.SubmitAndWaitAsync(batch_.CopyWithNewJobId(),
-                            {[&] { accepted.release(); },
-                             [&](const absl::StatusOr<JobResult>& result) {
-                               cancelled_count +=
-                                   HasErrorCode(result.status(), ErrorCode::kCancelled);
-                             }});
+    jobs.SubmitAndWaitAsync(
+        batch_.CopyWithNewJobId(), [&](const absl::StatusOr<JobResult>& result) {
+          cancelled_count += HasErrorCode(result.status(), ErrorCode::kCancelled);
+        });
   }
-  for (int index = 0; index < kJobCount / 2; ++index) accepted.acquire();
+  {
+    std::unique_lock lock(backend_.mutex);
+    backend_.submitted.wait(lock,
+                            [this] { return backend_.submitted_job_ids.size() == kJobCount; });
+  }
   pool_->Shutdown();
   EXPECT_EQ(cancelled_count, kJobCount);
 }

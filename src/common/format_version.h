@@ -23,18 +23,17 @@ inline absl::Status CheckFormatVersion(std::string_view kind, uint32_t version,
 }
 
 // Parses a serialized protobuf message that has a `format_version` field, from 1 to
-// `latest_version`.
-template <typename Message>
-absl::StatusOr<Message> ParseVersioned(std::string_view kind, std::string_view bytes,
-                                       uint32_t latest_version = kFormatVersion) {
+// `LatestVersion`.
+template <typename Message, uint32_t LatestVersion = kFormatVersion>
+absl::StatusOr<Message> ParseVersioned(std::string_view kind, std::string_view bytes) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("{} of {} bytes is malformed", kind, bytes.size()));
   }
   const uint32_t version = message.format_version();
-  if (version == 0 || version > latest_version) {
-    return CheckFormatVersion(kind, version, latest_version);
+  if (version == 0 || version > LatestVersion) {
+    return CheckFormatVersion(kind, version, LatestVersion);
   }
   return message;
 }

@@ -205,8 +205,8 @@ absl::StatusOr<v1::KeyHeader> ParseKeyHeader(const Parameters& parameters,
                        "the header of the {} does not match its key_digest",
                        DescribeKeySlice(entry.slice()));
   }
-  KL_ASSIGN_OR_RETURN(v1::KeyHeader header, ParseVersioned<v1::KeyHeader>(
-                                                "the key header", header_bytes, kKeyFormatVersion));
+  KL_ASSIGN_OR_RETURN(v1::KeyHeader header, (ParseVersioned<v1::KeyHeader, kKeyFormatVersion>(
+                                                "the key header", header_bytes)));
   KL_RETURN_IF_ERROR(CheckKeyIdentity(header, identity, entry.slice()));
   KL_RETURN_IF_ERROR(ValidateHeaderFields(parameters, header));
   const size_t limb_count = header.slice().limb_count();

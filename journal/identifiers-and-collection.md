@@ -16,7 +16,8 @@ read is in flight. Relying on the two-second archival delay would make safety de
 archival marks the lookups in flight as stale and they run again.
 
 A deleted job keeps a tombstone under its record's name. That is the only space that grows with the
-number of deleted jobs, and it is what keeps the identifier in use.
+number of deleted jobs, and it is what keeps the identifier in use. Bounding that space later brought
+a window back, in a weaker form: see [tombstone-merging.md](tombstone-merging.md).
 
 ## Inputs
 

@@ -37,8 +37,12 @@ absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchClus
   const std::filesystem::path home = cluster.GetTenantHome(name);
   auto tenant = std::make_unique<BenchTenant>(std::move(spec));
   tenant->name_ = name;
-  KL_RETURN_IF_ERROR(
-      deployment::CreateTenant(cluster.GetClient(), name, home, tenant->spec_.settings).status());
+  KL_RETURN_IF_ERROR(deployment::CreateTenant(cluster.GetClient(), name, home).status());
+  // An earlier run may have created the tenant.
+  v1::UpdateTenantRequest update;
+  update.set_name(name);
+  *update.mutable_settings() = tenant->spec_.settings;
+  KL_RETURN_IF_ERROR(cluster.GetClient().UpdateTenant(update).status());
   KL_ASSIGN_OR_RETURN(tenant->client_,
                       client::Client::Open(home, {.thread_count = kClientThreadCount}));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse state, tenant->client_->GetTenant());

@@ -134,6 +134,10 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
   if (options.max_buffered_bytes != 0) {
     builder.SetResourceQuota(grpc::ResourceQuota().Resize(options.max_buffered_bytes));
   }
+  if (options.idle_timeout.count() != 0) {
+    builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS,
+                               static_cast<int>(options.idle_timeout.count()));
+  }
   // A second process on the same port must fail instead of sharing its connections.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);

@@ -26,6 +26,9 @@ struct ServerOptions {
   // Unless zero, bounds the received bytes that no handler has taken yet. Above it, gRPC cancels
   // calls, which FromGrpcStatus reports as UNAVAILABLE.
   size_t max_buffered_bytes = 0;
+  // Unless zero, a connection without a call for one to two such periods is closed. Its channel
+  // connects again at the next call.
+  std::chrono::milliseconds idle_timeout{0};
 };
 
 // One process's certificate and the authority that it trusts. The files are read again every few

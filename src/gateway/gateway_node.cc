@@ -10,6 +10,8 @@ namespace {
 
 // For requests that have arrived in part. The call quota cannot know their sizes yet.
 constexpr size_t kMaxBufferedBytes = size_t{2} << 30;
+// A client opens more connections for a burst or a key upload, and never closes them itself.
+constexpr std::chrono::seconds kIdleConnectionTimeout{60};
 
 class GatewayNode final : public Node {
  public:
@@ -23,7 +25,8 @@ class GatewayNode final : public Node {
 
   absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
     KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {service_.get()},
-                                                   {.max_buffered_bytes = kMaxBufferedBytes}));
+                                                   {.max_buffered_bytes = kMaxBufferedBytes,
+                                                    .idle_timeout = kIdleConnectionTimeout}));
     return absl::OkStatus();
   }
 

@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "keylease/v1/node.grpc.pb.h"
 #include "tests/common/test_authority.h"
+#include "tests/support/wait_until.h"
 
 namespace keylease {
 namespace {
@@ -69,6 +70,21 @@ TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
   files.set_identity(other_authority.IssueFiles(Role::kOperator, "root").identity());
   const auto status = GetStatus(TlsContext::Load(files).value(), Role::kStore);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+}
+
+TEST_F(RpcTest, ClosesAnIdleConnectionAndServesTheNextCall) {
+  server_.reset();
+  server_ = NodeServer::Start(config_, authority_.IssueContext(Role::kStore, "store-1"), node_, {},
+                              {.idle_timeout = std::chrono::seconds(1)})
+                .value();
+  const auto channel = authority_.IssueContext(Role::kOperator, "root")
+                           .CreateChannel(config_.node().address(), Role::kStore);
+  for (int round = 0; round < 2; ++round) {
+    grpc::ClientContext context;
+    v1::NodeStatus status;
+    ASSERT_TRUE(v1::NodeService::NewStub(channel)->GetNodeStatus(&context, {}, &status).ok());
+    EXPECT_TRUE(test::WaitUntil([&] { return channel->GetState(false) == GRPC_CHANNEL_IDLE; }));
+  }
 }
 
 bool HasCallbackThread() {

@@ -74,7 +74,7 @@ rocksdb::DBOptions MakeDatabaseOptions() {
 // In the order of ObjectIndex::Table.
 std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(size_t{64} << 20);
+  table_options.block_cache = rocksdb::NewLRUCache(size_t{32} << 20);
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = size_t{16} << 20;
   options.max_write_buffer_number = 4;

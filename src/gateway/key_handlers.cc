@@ -164,7 +164,7 @@ absl::Status BeginKeyUpload(const CallContext& call, const v1::BeginKeyUploadReq
 
 absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& request,
                        const MessageReader& read_next, v1::ManifestEntry& response) {
-  // The next message replaces the request.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `read_next` replaces `request`.
   const v1::GenerationIdentity identity = request.identity();
   response = request.entry();
   const uint64_t size = response.object().size();

@@ -68,7 +68,7 @@ size_t CountThreads() {
 TEST_F(FrameTransportTest, SilentConnectionsOccupyALimitedNumberOfThreads) {
   const size_t initial_count = CountThreads();
   std::vector<FileDescriptor> sockets;
-  for (int count = 0; count < 100; ++count) sockets.push_back(StartConnecting(address_).value());
+  while (sockets.size() < 100) sockets.push_back(StartConnecting(address_).value());
   ASSERT_TRUE(
       test::WaitUntil([&] { return CountThreads() >= initial_count + kMaxHandshakeCount / 2; }));
   EXPECT_FALSE(

@@ -65,7 +65,7 @@ class MessageStreamTest : public testing::Test {
     return answered_ids_.size() > request_count ? absl::OkStatus() : status;
   }
 
-  const test::TestAuthority authority_;
+  const test::TestAuthority authority_{};
   EchoService service_;
   std::unique_ptr<grpc::Server> server_;
   std::vector<uint64_t> answered_ids_;

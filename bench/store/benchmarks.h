@@ -15,7 +15,7 @@ nlohmann::ordered_json MeasureTransport(const std::string& transport, const Load
 nlohmann::ordered_json MeasureLayout(const std::string& layout, const LoadOptions& options);
 
 // Runs `workload` on a store group: "jobs", the store operations of a job whose input has the
-// object size; or "keys", range reads of that size.
+// object size; "keys", range reads of that size; or "verified-keys", which also hashes them.
 nlohmann::ordered_json MeasureGroup(const std::string& workload, const LoadOptions& options);
 
 }  // namespace keylease::store

@@ -1,5 +1,6 @@
 #include "bench/store/benchmarks.h"
 #include "bench/store/collector.h"
+#include "ckks/segment_hasher.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -44,13 +45,29 @@ nlohmann::ordered_json MeasureJobs(StoreClient& client, const LoadOptions& optio
   });
 }
 
-// The verifier accepts everything, so the figures exclude the worker's SHA-256.
-nlohmann::ordered_json MeasureKeyReads(TestGroup& group, const LoadOptions& options) {
-  const v1::ObjectReference key = group.PutEverywhere("key", GenerateRandomBytes(kKeySize));
+std::string HashRange(std::string_view range) {
+  return ckks::ComputeSegmentDigest(ckks::GetDefaultInstructionSet(), ckks::kKeyFormatVersion,
+                                    range);
+}
+
+// With `is_verified`, each range is hashed as a worker hashes a key's segment.
+nlohmann::ordered_json MeasureKeyReads(TestGroup& group, bool is_verified,
+                                       const LoadOptions& options) {
+  const size_t range_size = options.object_size;
+  const std::string content = GenerateRandomBytes(kKeySize);
+  const v1::ObjectReference key = group.PutEverywhere("key", content);
+  std::vector<std::string> digests(kKeySize / range_size);
+  for (size_t index = 0; index < digests.size(); ++index) {
+    digests[index] = HashRange(std::string_view(content).substr(index * range_size, range_size));
+  }
   return MeasureLoad(options, 1, [&](uint64_t index, const OperationDone& done) {
+    const size_t range_index = index % digests.size();
     group.GetClient().GetRangeAsync(
-        key, index % (kKeySize / options.object_size) * options.object_size, options.object_size,
-        [](std::string_view) { return true; }, [done](const auto& read) { done(read.status()); });
+        key, range_index * range_size, range_size,
+        [is_verified, digest = digests[range_index]](std::string_view range) {
+          return !is_verified || HashRange(range) == digest;
+        },
+        [done](const auto& read) { done(read.status()); });
   });
 }
 
@@ -59,8 +76,8 @@ nlohmann::ordered_json MeasureKeyReads(TestGroup& group, const LoadOptions& opti
 nlohmann::ordered_json MeasureGroup(const std::string& workload, const LoadOptions& options) {
   TestGroup group({});
   group.StartAllNodes();
-  return workload == "keys" ? MeasureKeyReads(group, options)
-                            : MeasureJobs(group.GetClient(), options);
+  return workload == "jobs" ? MeasureJobs(group.GetClient(), options)
+                            : MeasureKeyReads(group, workload == "verified-keys", options);
 }
 
 }  // namespace keylease::store

@@ -17,7 +17,8 @@ int main(int argument_count, char** arguments) {
       {"rocksdb", keylease::store::MeasureLayout},
       {"rocksdb-blobs", keylease::store::MeasureLayout},
       {"jobs", keylease::store::MeasureGroup},
-      {"keys", keylease::store::MeasureGroup}};
+      {"keys", keylease::store::MeasureGroup},
+      {"verified-keys", keylease::store::MeasureGroup}};
   std::string name;
   LoadOptions options;
   CLI::App app("Measures a transport, a disk layout or a store group in this process");

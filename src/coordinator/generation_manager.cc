@@ -97,7 +97,8 @@ void GenerationManager::CommitManifest(v1::TenantRecord& tenant,
                                        const v1::TenantRequest::CommitManifest& request,
                                        Reply reply) {
   const Clock::time_point now = Clock::now();
-  const auto commit = [this, &tenant, request, waiter = Waiter{now + kReplyTimeout, reply}] {
+  const auto commit = [this, &tenant, request,
+                       waiter = Waiter{now + kReplyTimeout, std::move(reply)}] {
     if (const absl::Status status = ApplyManifest(tenant, request); !status.ok()) {
       return context_.FailWhenDurable(waiter.reply, status);
     }

@@ -35,7 +35,8 @@ struct Tuning {
   bool constant_cost = true;
   // A working set gets more copies while its tasks wait and other workers are idle.
   bool replication = true;
-  // Keys of a job's later stages, and of a tenant's next generation, are loaded in advance.
+  // Keys of a tenant's next generation are loaded in advance, and those of a job's later stages
+  // while cores and memory are spare.
   bool prefetch = true;
   // The stages of a job with many keys are placed separately.
   bool stage_splitting = true;

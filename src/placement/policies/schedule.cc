@@ -21,6 +21,8 @@ constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
 // The fraction of the pool that must be idle for transfers that only shorten latency.
 constexpr double kMinSpareFraction = 0.3;
+// Such a transfer may evict keys with at most this many uses per second.
+constexpr double kMaxSpareVictimRate = 0.02;
 // Waste decays over many transfer times, or it could never pay for a slow transfer.
 constexpr double kMinWasteDecaySeconds = 2;
 constexpr double kWasteDecayTransferCount = 30;
@@ -53,8 +55,7 @@ class SchedulePolicy final : public Policy {
         !working_set.queue.empty() || !has_spare_capacity_ || pool_.AreStoresBusy()) {
       return;
     }
-    Worker* worker = placer_.ChooseLoader(working_set, now).worker;
-    if (worker != nullptr && worker->IsIdle()) AddCopy(*worker, working_set, now);
+    AddCopyOnSpareWorker(working_set, now);
   }
 
   void PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
@@ -256,9 +257,15 @@ class SchedulePolicy final : public Policy {
     working_set.delay_s.Add(std::min(working_set.chunk_s, holder.GetBacklogSeconds()), now);
     if (working_set.delay_s.GetSum(now) < tuning_.spare_copy_threshold * fetch_s) return;
     working_set.delay_s.Add(-working_set.delay_s.GetSum(now), now);
+    AddCopyOnSpareWorker(working_set, now);
+  }
+
+  // Does nothing unless the best worker is idle and would evict only keys that are hardly used.
+  void AddCopyOnSpareWorker(WorkingSet& working_set, TimePoint now) {
     Worker* worker = placer_.ChooseLoader(working_set, now).worker;
     if (worker != nullptr && worker->IsIdle() &&
-        placer_.GetLossRate(*worker, working_set, now) == 0) {
+        placer_.GetLossRate(*worker, working_set, now) <=
+            kMaxSpareVictimRate * pool_.GetFetchSeconds(working_set.key_bytes)) {
       AddCopy(*worker, working_set, now);
     }
   }

@@ -60,3 +60,18 @@ keys, plans and results exclude by a digest or an attempt number.
 - **A fixed hedge delay of 25 ms hedged healthy stores.** With `store_benchmark jobs --size 70000` on
   a busy disk, 3.19 to 3.63 bytes were written per input byte where two input copies need about 3.0.
   The delay now follows the recent latency.
+
+## A restart while another store is down, again
+
+The group then stops taking writes, which is the most likely way to lose it in practice. We looked for a
+way out and built none.
+
+| Option | Why not |
+|---|---|
+| Count the recovering store's acknowledgments for writes only | Two copies would exist, but a Put could succeed on a deleted name or over other content. Archived jobs would stay unreadable, so a client could submit and then not fetch |
+| While A is down, B promises C not to pair with A, and C copies B's log up to there | C is then complete, and B can recover from C alone. But if A was only cut off and C fails next, A and B cannot serve, as they do today. Neither can revoke the promise without C |
+| Record the current pair in etcd | Solves both, except for a restart in the seconds before the record. It is a reconfiguration protocol of our own, and makes the stores depend on etcd |
+| A store that stops cleanly gives its log head to a running peer, and resumes if its disk ends there | Safe, since that is only a pause. It covers a planned restart, which an operator can postpone anyway, and no crash |
+
+Without a third party the two failures exclude each other. If A and B may acknowledge a write without C,
+then B with an old disk and C cannot know of it.

@@ -74,8 +74,12 @@ JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
 
 absl::Status JobTracker::Connect() {
   return client::RunInParallel(tenants_.size(), kConcurrentCallCount, [&](size_t index) {
-    KL_ASSIGN_OR_RETURN(submitters_[index],
-                        client::Client::Open(tenants_[index]->GetClient().GetHomeDirectory()));
+    client::ClientOptions options;
+    // Retries would multiply the load that a noisy tenant offers.
+    if (index < target_.first_tenant_index) options.retry.overloaded_timeout = {};
+    KL_ASSIGN_OR_RETURN(
+        submitters_[index],
+        client::Client::Open(tenants_[index]->GetClient().GetHomeDirectory(), options));
     return submitters_[index]->GetTenant().status();
   });
 }

@@ -85,9 +85,9 @@ struct Tuning {
   double max_backlog_s = 60;
 
   // `bounded-hash`: a worker is full at this multiple of the mean backlog...
-  double hash_load_factor = 1.25;
+  double hash_load_factor = 1.6;
   // ...but never below this backlog.
-  double hash_min_backlog_s = 0.05;
+  double hash_min_backlog_s = 0.15;
   // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
   // has at least this many.
   double pinned_worker_factor = 1;

@@ -53,6 +53,8 @@ absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchClus
     KL_RETURN_IF_ERROR(tenant->GenerateKeys({}));
   }
   KL_RETURN_IF_ERROR(tenant->EncryptBatches());
+  // All tenants share this process's gRPC threads, so one's handshake would delay the others' jobs.
+  tenant->client_->GetGatewayPool().OpenConnections();
   return tenant;
 }
 

@@ -61,6 +61,13 @@ GatewayPool::GatewayPool(const TlsContext& tls, const std::vector<std::string>& 
 
 GatewayPool::~GatewayPool() { Shutdown(); }
 
+void GatewayPool::OpenConnections() const {
+  for (const Gateway& gateway : gateways_) {
+    SendProbe(*gateway.connections.front().stub, kProbeTimeout);
+    if (gateways_.size() > 1) SendProbe(*gateway.probe_stub, kProbeTimeout);
+  }
+}
+
 void GatewayPool::Shutdown() {
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests;
   {

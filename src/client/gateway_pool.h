@@ -48,6 +48,9 @@ class GatewayPool {
               RetryOptions retry_options);
   ~GatewayPool();
 
+  // Opens the connections that light traffic and failovers use, instead of at their first use.
+  void OpenConnections() const;
+
   // Ends the outstanding and all later requests with CANCELLED, and waits for the callbacks.
   void Shutdown();
 

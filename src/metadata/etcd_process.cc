@@ -81,16 +81,18 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
   return arguments;
 }
 
-// Runs between fork and exec, so it makes only async-signal-safe calls. The environment is empty
-// because etcd reads settings and proxies from it.
-[[noreturn]] void ExecuteChild(pid_t parent_pid, char* const* arguments) {
+// Nothing is inherited, because etcd reads settings and proxies from its environment.
+// One writer sends all transactions, so more than two threads only add wake-ups.
+std::vector<std::string> MakeEnvironment() { return {"GOMAXPROCS=2"}; }
+
+// Runs between fork and exec, so it makes only async-signal-safe calls.
+[[noreturn]] void ExecuteChild(pid_t parent_pid, char* const* arguments, char* const* environment) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   closefrom(STDERR_FILENO + 1);
-  std::array<char*, 1> environment{};
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid) {
-    execve(arguments[0], arguments, environment.data());
+    execve(arguments[0], arguments, environment);
   }
   _exit(EXIT_FAILURE);
 }
@@ -123,10 +125,12 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
   std::vector<std::string> arguments = MakeArguments(config, mode, members);
   arguments.insert(arguments.begin(), program);
   const std::vector<char*> argument_pointers = MakeArgumentPointers(arguments);
+  std::vector<std::string> environment = MakeEnvironment();
+  const std::vector<char*> environment_pointers = MakeArgumentPointers(environment);
   const pid_t parent_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) return MakeFileError("start", program, errno);
-  if (pid == 0) ExecuteChild(parent_pid, argument_pointers.data());
+  if (pid == 0) ExecuteChild(parent_pid, argument_pointers.data(), environment_pointers.data());
   return std::make_unique<EtcdProcess>(pid);
 }
 

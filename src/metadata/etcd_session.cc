@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <future>
 
 #include "common/logging.h"
@@ -14,6 +15,10 @@ namespace {
 // A batch stays within these unless its first commit alone exceeds them.
 constexpr size_t kBatchMutationCount = 2048;
 constexpr size_t kBatchBytes = size_t{1} << 20;
+// Most of the members' CPU time is per transaction, not per record. So transactions that
+// many callers share are spaced out, while that of a lone caller is followed by the next at once.
+constexpr std::chrono::milliseconds kIntervalPerCommit{1};
+constexpr std::chrono::milliseconds kMaxBatchInterval{20};
 
 }  // namespace
 
@@ -53,9 +58,12 @@ void EtcdSession::Commit(std::vector<Mutation> mutations, StatusCallback done) {
   for (const Mutation& mutation : mutations) {
     byte_count += mutation.key.size() + (mutation.value ? mutation.value->size() : 0);
   }
-  const std::lock_guard lock(mutex_);
+  const bool is_awaited = done != nullptr;
+  std::unique_lock lock(mutex_);
   if (!status_.ok()) return QueueCallback(std::move(done));
   commits_.push_back({std::move(mutations), byte_count, std::move(done)});
+  if (!is_awaited || std::exchange(is_batch_due_, true)) return;
+  lock.unlock();
   commit_queued_.notify_one();
 }
 
@@ -80,11 +88,13 @@ void EtcdSession::RunWriter(const std::stop_token& stop_token) {
   absl::Status status;
   while (status.ok()) {
     std::vector<PendingCommit> batch = TakeBatch(stop_token);
+    const CellStorage::Clock::time_point next_batch_time =
+        CellStorage::Clock::now() + UpdateBatchInterval(batch);
     const bool is_closing = stop_token.stop_requested();
     status = is_closing ? absl::CancelledError("it was closed") : WriteBatch(batch, stop_token);
     if (is_closing) Resign();
 
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (!status.ok()) {
       status_ =
           MakeError(ErrorCode::kUnavailable, fmt::format("the session of epoch {} has ended: {}",
@@ -94,6 +104,9 @@ void EtcdSession::RunWriter(const std::stop_token& stop_token) {
       commits_.clear();
     }
     for (PendingCommit& commit : batch) QueueCallback(std::move(commit.done));
+    const bool is_full = commits_.size() >= kBatchMutationCount / 4;
+    lock.unlock();
+    if (!is_full) std::this_thread::sleep_until(next_batch_time);
   }
   LogEvent(LogLevel::kInfo, "cell_session_ended", {{"epoch", epoch_}, {"reason", status}});
 }
@@ -101,7 +114,7 @@ void EtcdSession::RunWriter(const std::stop_token& stop_token) {
 std::vector<EtcdSession::PendingCommit> EtcdSession::TakeBatch(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   commit_queued_.wait_for(lock, stop_token, config_.heartbeat_interval,
-                          [this] { return !commits_.empty(); });
+                          [this] { return is_batch_due_; });
   std::vector<PendingCommit> batch;
   size_t mutation_count = 0;
   size_t byte_count = 0;
@@ -111,7 +124,20 @@ std::vector<EtcdSession::PendingCommit> EtcdSession::TakeBatch(const std::stop_t
     if (!batch.empty() && (mutation_count > kBatchMutationCount || byte_count > kBatchBytes)) break;
     batch.push_back(std::move(commits_.front()));
   }
+  is_batch_due_ = !commits_.empty();
   return batch;
+}
+
+CellStorage::Clock::duration EtcdSession::UpdateBatchInterval(
+    const std::vector<PendingCommit>& batch) {
+  const size_t awaited_count =
+      std::count_if(batch.begin(), batch.end(),
+                    [](const PendingCommit& commit) { return commit.done != nullptr; });
+  // One large batch alone, such as a client's list of deletions, is no sign of load.
+  const size_t sustained_count =
+      std::min(awaited_count, std::exchange(last_awaited_count_, awaited_count));
+  return std::min<CellStorage::Clock::duration>(sustained_count * kIntervalPerCommit,
+                                                kMaxBatchInterval);
 }
 
 absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,

@@ -39,8 +39,10 @@ class EtcdSession final : public CellSession {
 
   void RunWriter(const std::stop_token& stop_token);
   void RunCallbacks(const std::stop_token& stop_token);
-  // Waits for a commit or the next heartbeat, and removes a prefix of the queue.
+  // Waits for `is_batch_due_` or the next heartbeat, and removes a prefix of the queue.
   std::vector<PendingCommit> TakeBatch(const std::stop_token& stop_token);
+  // Returns the least time from the start of `batch` to the start of the next.
+  CellStorage::Clock::duration UpdateBatchInterval(const std::vector<PendingCommit>& batch);
   absl::Status WriteBatch(std::vector<PendingCommit>& batch, const std::stop_token& stop_token);
   void Resign();
   // Requires `mutex_`.
@@ -52,6 +54,7 @@ class EtcdSession final : public CellSession {
   // Only the writer thread uses these.
   CellStorage storage_;
   v1::LeaderRecord record_;
+  size_t last_awaited_count_ = 0;
 
   // Guards the members below.
   std::mutex mutex_;
@@ -59,6 +62,8 @@ class EtcdSession final : public CellSession {
   std::condition_variable_any callback_queued_;
   Snapshot snapshot_;
   std::deque<PendingCommit> commits_;
+  // A commit without a callback waits for one with a callback, or for the next heartbeat.
+  bool is_batch_due_ = false;
   std::vector<std::pair<StatusCallback, absl::Status>> callbacks_;
   StatusCallback on_lost_;
   // Not OK once the session has ended.

@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace keylease {
+namespace {
+
+// A lone request causes smaller batches, so it is never delayed.
+constexpr size_t kLoadedBatchSize = 3;
+
+}  // namespace
 
 EventLoop::~EventLoop() { Stop(); }
 
@@ -60,9 +66,11 @@ void EventLoop::Run() {
     }
     lock.unlock();
     for (const Task& task : batch) task();
+    const bool is_loaded = batch.size() >= kLoadedBatchSize;
     batch.clear();
     if (after_batch_) after_batch_();
     busy_time_ += Clock::now() - start;
+    if (is_loaded) std::this_thread::sleep_until(start + loaded_batch_interval_);
     lock.lock();
   }
 }

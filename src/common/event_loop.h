@@ -20,7 +20,9 @@ class EventLoop {
   // Starts at once.
   EventLoop() { Start(); }
   // Runs nothing until Start. `after_batch` runs each time the functions that were due have run.
-  explicit EventLoop(Task after_batch) : after_batch_(std::move(after_batch)) {}
+  // Under load, batches start at least `loaded_batch_interval` apart, and so are fewer and larger.
+  explicit EventLoop(Task after_batch, Clock::duration loaded_batch_interval = {})
+      : after_batch_(std::move(after_batch)), loaded_batch_interval_(loaded_batch_interval) {}
   ~EventLoop();
 
   void Start();
@@ -43,6 +45,7 @@ class EventLoop {
   void Run();
 
   const Task after_batch_;
+  const Clock::duration loaded_batch_interval_{};
   Clock::duration busy_time_{};
 
   // Guards the members below.

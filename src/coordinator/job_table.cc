@@ -120,23 +120,31 @@ void JobTable::Find(const v1::TenantRecord& tenant, const std::string& job_id, F
 }
 
 void JobTable::ReadArchive(const v1::TenantRecord& tenant, const JobKey& key) {
-  context_.GetStores().GetByNameAsync(
-      tenant.home_group(), GetJobRecordPrefix(key.first) + key.second,
-      context_.BindToLoop([this, &tenant, key](const absl::StatusOr<store::Object>& object) {
-        const Lookup lookup = std::move(lookups_.extract(key).mapped());
-        absl::StatusOr<JobPointer> archived = ParseArchivedJob(key, object);
-        if (HasErrorCode(archived.status(), ErrorCode::kNotFound) ||
-            HasErrorCode(archived.status(), ErrorCode::kDeleted)) {
-          if (absl::Status status = CheckHorizon(key); !status.ok()) archived = std::move(status);
-        }
-        for (const FindCallback& done : lookup.callbacks) {
-          if (lookup.is_stale || recent_jobs_.contains(key)) {
-            Find(tenant, key.second, done);
-          } else {
-            done(archived);
-          }
-        }
-      }));
+  auto finish = context_.BindToLoop([this, &tenant, key](absl::StatusOr<JobPointer> archived) {
+    FinishLookup(tenant, key, std::move(archived));
+  });
+  store_loop_.Post([&stores = context_.GetStores(), group = tenant.home_group(), key, finish] {
+    stores.GetByNameAsync(group, GetJobRecordPrefix(key.first) + key.second,
+                          [key, finish](const absl::StatusOr<store::Object>& object) {
+                            finish(ParseArchivedJob(key, object));
+                          });
+  });
+}
+
+void JobTable::FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
+                            absl::StatusOr<JobPointer> archived) {
+  const Lookup lookup = std::move(lookups_.extract(key).mapped());
+  if (HasErrorCode(archived.status(), ErrorCode::kNotFound) ||
+      HasErrorCode(archived.status(), ErrorCode::kDeleted)) {
+    if (absl::Status status = CheckHorizon(key); !status.ok()) archived = std::move(status);
+  }
+  for (const FindCallback& done : lookup.callbacks) {
+    if (lookup.is_stale || recent_jobs_.contains(key)) {
+      Find(tenant, key.second, done);
+    } else {
+      done(archived);
+    }
+  }
 }
 
 void JobTable::Save(const JobPointer& job, EventLoop::Task on_durable) {

@@ -69,6 +69,8 @@ class JobTable {
   };
 
   void ReadArchive(const v1::TenantRecord& tenant, const JobKey& key);
+  void FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
+                    absl::StatusOr<JobPointer> archived);
 
   TermContext& context_;
   JobMap<JobPointer> recent_jobs_;
@@ -77,6 +79,8 @@ class JobTable {
   // By tenant.
   std::unordered_map<std::string, v1::HorizonRecord> horizons_;
   std::map<JobKey, Lookup> lookups_;
+  // A backlog makes most lookups reach the stores, and sending them would slow the event loop more.
+  EventLoop store_loop_;
 };
 
 }  // namespace keylease::coordinator

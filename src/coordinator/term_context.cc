@@ -3,13 +3,19 @@
 #include "common/status.h"
 
 namespace keylease::coordinator {
+namespace {
+
+// Each batch wakes other threads and writes to streams, whatever its size.
+constexpr std::chrono::milliseconds kLoadedBatchInterval{1};
+
+}  // namespace
 
 TermContext::TermContext(std::string cell_name, metadata::CellSession& session,
                          store::StoreClient& stores, EventLoop::Task after_batch)
     : cell_name_(std::move(cell_name)),
       session_(session),
       stores_(stores),
-      loop_(std::make_shared<EventLoop>(std::move(after_batch))) {}
+      loop_(std::make_shared<EventLoop>(std::move(after_batch), kLoadedBatchInterval)) {}
 
 void TermContext::Commit(std::vector<metadata::Mutation> mutations, EventLoop::Task on_durable) {
   session_.Commit(std::move(mutations),

@@ -4,7 +4,9 @@
 
 #include <fstream>
 
+#include "common/await.h"
 #include "store/node/index_batch.h"
+#include "store/node/local_store.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -49,6 +51,34 @@ TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
   EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "bulk/", "bulk0").ok(); }));
   EXPECT_TRUE(WaitUntil([&] { return client.Put(0, "new", content_).ok(); }));
   EXPECT_TRUE(client.Get(reference).value() == content_);
+}
+
+TEST_F(FullDiskTest, FailedWriteOfAPayloadIsNotAcknowledged) {
+  const auto store = LocalStore::Open(DataDirectory(disk_.GetPath() / "store"), 0, 1).value();
+  const auto put_payload = [&](const std::string& name) {
+    v1::StoredObject object;
+    object.set_name(name);
+    object.set_size(content_.size());
+    object.set_digest(ComputeDigest(content_));
+    return AwaitResult<absl::Status>([&](auto done) {
+      store->PutPayloadAsync(object, std::make_shared<std::string>(content_), /*expects_read=*/true,
+                             done, Urgency::kUrgent);
+    });
+  };
+  // After this write the store does not query the free space for several more.
+  ASSERT_EQ(put_payload("first"), absl::OkStatus());
+  FillDisk();
+  // It succeeds only if the store has just removed its reserve file.
+  const absl::Status status = put_payload("second");
+  const std::optional<v1::ObjectEntry> entry = store->GetIndex().FindName("second").value().entry;
+  EXPECT_EQ(GetOutcome(status), entry ? "OK" : "DISK_FULL");
+  EXPECT_EQ(store->GetPayloadCache().Take("second", ComputeDigest(content_)) != nullptr,
+            status.ok());
+  EXPECT_TRUE(!entry || store->VerifyContent(*entry).ok());
+
+  std::filesystem::remove(filler_path_);
+  ASSERT_EQ(put_payload("third"), absl::OkStatus());
+  EXPECT_EQ(store->VerifyContent(*store->GetIndex().FindName("third")->entry), absl::OkStatus());
 }
 
 TEST_F(FullDiskTest, IndexFailsCleanlyAndKeepsItsCommitsWhenReopened) {

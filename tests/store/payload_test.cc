@@ -1,10 +1,12 @@
 // Inputs and results, which bypass the page cache and have a cache of their own.
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <future>
 #include <latch>
 
 #include "common/object_names.h"
+#include "store/node/direct_io.h"
 #include "store/node/payload_cache.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -67,6 +69,12 @@ TEST_F(PayloadTest, OnlyTheFirstReadComesFromMemory) {
   EXPECT_EQ(GetOutcome(client_.Get(reference)), "DATA_LOSS");
 }
 
+TEST_F(PayloadTest, APrefixFromMemoryDoesNotPassForTheObject) {
+  v1::ObjectReference reference = group_.PutEverywhere(name_, content_);
+  reference.set_size(content_.size() - 1);
+  EXPECT_EQ(GetOutcome(client_.Get(reference)), "DATA_LOSS");
+}
+
 TEST_F(PayloadTest, DeletedAndRefusedContentIsNotReturned) {
   const v1::ObjectReference reference = group_.PutEverywhere(name_, content_);
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
@@ -104,6 +112,18 @@ TEST_F(PayloadTest, DeferredWritesCommitWithoutAnUrgentOne) {
   EXPECT_EQ(GetOutcome(client_.Stat(0, name_)), "OK");
   ASSERT_EQ(GetOutcome(client->Delete(0, name_)), "OK");
   EXPECT_EQ(GetOutcome(client_.Stat(0, name_)), "DELETED");
+}
+
+TEST(DirectIoTest, UsesThePageCacheForAnAlignmentThatTheDeviceRefuses) {
+  const test::TemporaryDirectory directory;
+  const FileDescriptor file(open((directory.GetPath() / "file").c_str(), O_RDWR | O_CREAT, 0600));
+  EnableDirectIo(file);
+  ASSERT_EQ(WriteAt(file, 1, "abc"), 0);
+  EnableDirectIo(file);
+  std::string bytes(3, '\0');
+  ASSERT_EQ(ReadAt(file, 1, bytes, bytes.size()), 0);
+  EXPECT_EQ(bytes, "abc");
+  EXPECT_EQ(ReadAt(file, 2, bytes, bytes.size()), ENODATA);
 }
 
 TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {

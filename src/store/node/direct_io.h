@@ -1,13 +1,13 @@
-// File I/O that bypasses the page cache.
+// File I/O that can bypass the page cache.
 #pragma once
 
-#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <cstdint>
 #include <memory>
 #include <new>
 #include <span>
+#include <string_view>
 
 #include "common/file_descriptor.h"
 
@@ -20,8 +20,13 @@ inline uint64_t AlignToBlock(uint64_t size) {
   return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
 }
 
-// A file system that refuses it keeps using the page cache.
-inline void EnableDirectIo(const FileDescriptor& file) { fcntl(file.Get(), F_SETFL, O_DIRECT); }
+// `file` keeps using the page cache if its file system has no direct I/O, and returns to it once
+// the device refuses the alignment of a transfer.
+void EnableDirectIo(const FileDescriptor& file);
+
+// These two return the error number or 0. ReadAt fills `min_size` bytes of `buffer` or more.
+int WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes);
+int ReadAt(const FileDescriptor& file, uint64_t offset, std::span<char> buffer, size_t min_size);
 
 // One huge page where the system has them, which the kernel pins and maps for the disk at once.
 class DirectIoBuffer {

@@ -147,7 +147,7 @@ void Replica::HandleRead(const v1::ReadObjectRequest& request, bool is_serving, 
   absl::StatusOr<StreamedPayload> bytes = ReadObject(request, writer_copy);
   v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
   if (!request.awaits_put() || !HasErrorCode(bytes.status(), ErrorCode::kNotFound)) {
-    response.set_is_writer_copy(writer_copy != nullptr);
+    response.set_is_writer_copy(writer_copy && writer_copy->size() == request.length());
     return respond(response, std::move(bytes).value_or(StreamedPayload()));
   }
   cache.TakeAsync(request.name(), request.digest(),

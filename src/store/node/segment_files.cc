@@ -22,35 +22,6 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, kPrivateFileMode));
 }
 
-// Calls `transfer(done_size)`, which returns like pread, until `size` bytes are done. Returns the
-// error number or 0.
-template <typename Transfer>
-int TransferAll(size_t size, const Transfer& transfer) {
-  for (size_t done_size = 0; done_size < size;) {
-    const ssize_t result = transfer(done_size);
-    if (result == 0) return ENODATA;
-    if (result < 0 && errno != EINTR) return errno;
-    if (result > 0) done_size += result;
-  }
-  return 0;
-}
-
-// Returns the error number or 0.
-int WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
-  return TransferAll(bytes.size(), [&](size_t done_size) {
-    return pwrite(file.Get(), bytes.data() + done_size, bytes.size() - done_size,
-                  static_cast<off_t>(offset + done_size));
-  });
-}
-
-// Fills the first `min_size` bytes of `buffer` or more. Returns the error number or 0.
-int ReadAt(const FileDescriptor& file, uint64_t offset, std::span<char> buffer, size_t min_size) {
-  return TransferAll(min_size, [&](size_t done_size) {
-    return pread(file.Get(), buffer.data() + done_size, buffer.size() - done_size,
-                 static_cast<off_t>(offset + done_size));
-  });
-}
-
 // If the file system cannot punch holes, the space returns when the file is removed.
 void PunchHoles(const std::filesystem::path& path, std::vector<Extent> extents) {
   std::sort(extents.begin(), extents.end(),

@@ -179,7 +179,7 @@ class GenericKernels final : public LimbKernels {
   // In residues: for a loop over up to three streams, and for each stream of a sum of products.
   static constexpr size_t kElementwisePrefetchDistance = 256;
   static constexpr size_t kProductPrefetchDistance = 64;
-  static constexpr size_t kKeyPrefetchBytes = 512;
+  static constexpr size_t kKeyPrefetchBytes = 256;
   static constexpr size_t kLineResidueCount = kCacheLineBytes / sizeof(uint64_t);
 
   static EncodedFactor EncodeFactor(uint64_t factor, uint64_t prime) {
@@ -273,13 +273,12 @@ class GenericKernels final : public LimbKernels {
     const Vector addend_factor = Arithmetic::Broadcast(product.addend_factor);
     const size_t key_bit_count = IsKeyPacked ? modulus_.GetBitCount() : 64;
     PrefetchQueue queue = prefetch;
-    const size_t burst_count = queue.GetBurstCount(kStep * product.term_count);
+    const size_t burst_count = queue.GetBurstCount(kStep);
 
     for (size_t index = 0; index < count; index += kStep) {
       const Permutation permutations[2] = {
           Permutation(product.source_indices + index),
           Permutation(product.source_indices + index + kLaneCount)};
-      queue.Advance(burst_count);
       const size_t prefetch_offset = index * key_bit_count / 8 + kKeyPrefetchBytes;
       Accumulator sums[2][2] = {};
       if (product.accumulates) {
@@ -289,6 +288,7 @@ class GenericKernels final : public LimbKernels {
         });
       }
       ForEachTerm(arithmetic, product.terms, product.term_count, sums, [&](const DigitTerm* term) {
+        queue.Advance(burst_count);
         for (const uint8_t* key : term->key_halves) {
           Unroll<(kStep + 7) / 8>(
               [&](auto line) { PrefetchLine(key + prefetch_offset + 64 * line); });

@@ -129,21 +129,26 @@ class MemoryPool {
     return pool;
   }
 
-  void* Allocate(size_t byte_count) {
+  void* Allocate(size_t byte_count, BlockUse use) {
     const std::lock_guard lock(mutex_);
     SizeClass& size_class = size_classes_.try_emplace(byte_count, byte_count).first->second;
     void* block = nullptr;
     ChangeSizeClass(size_class, [&] { block = size_class.Allocate(); });
     usage_.allocated_bytes += byte_count;
     usage_.peak_allocated_bytes = std::max(usage_.peak_allocated_bytes, usage_.allocated_bytes);
+    if (use == BlockUse::kKey) {
+      key_bytes_ += byte_count;
+      EnforceIdleLimit();
+    }
     return block;
   }
 
-  void Free(void* block, size_t byte_count) {
+  void Free(void* block, size_t byte_count, BlockUse use) {
     const std::lock_guard lock(mutex_);
     SizeClass& size_class = size_classes_.at(byte_count);
     ChangeSizeClass(size_class, [&] { size_class.Free(block); });
     usage_.allocated_bytes -= byte_count;
+    if (use == BlockUse::kKey) key_bytes_ -= byte_count;
     EnforceIdleLimit();
   }
 
@@ -157,9 +162,10 @@ class MemoryPool {
     usage_.peak_allocated_bytes = usage_.allocated_bytes;
   }
 
-  void SetIdleLimit(size_t max_idle_bytes) {
+  void SetIdleLimit(size_t max_idle_bytes, size_t key_budget_bytes) {
     const std::lock_guard lock(mutex_);
     max_idle_bytes_ = max_idle_bytes;
+    key_budget_bytes_ = key_budget_bytes;
     EnforceIdleLimit();
   }
 
@@ -172,7 +178,8 @@ class MemoryPool {
   }
 
   void EnforceIdleLimit() {
-    while (usage_.idle_bytes > max_idle_bytes_) {
+    const size_t unused_key_bytes = key_budget_bytes_ - std::min(key_bytes_, key_budget_bytes_);
+    while (usage_.idle_bytes > max_idle_bytes_ + unused_key_bytes) {
       SizeClass& largest =
           std::max_element(size_classes_.begin(), size_classes_.end(), [](auto& left, auto& right) {
             return left.second.GetIdleBytes() < right.second.GetIdleBytes();
@@ -186,6 +193,8 @@ class MemoryPool {
   std::map<size_t, SizeClass> size_classes_;
   MemoryPoolUsage usage_;
   size_t max_idle_bytes_ = kDefaultMaxIdleBytes;
+  size_t key_budget_bytes_ = 0;
+  size_t key_bytes_ = 0;
 };
 
 }  // namespace
@@ -194,13 +203,15 @@ MemoryPoolUsage GetMemoryPoolUsage() { return MemoryPool::Get().GetUsage(); }
 
 void ResetPeakMemoryUsage() { MemoryPool::Get().ResetPeakUsage(); }
 
-void SetMaxIdleBytes(size_t max_idle_bytes) { MemoryPool::Get().SetIdleLimit(max_idle_bytes); }
+void SetMaxIdleBytes(size_t max_idle_bytes, size_t key_budget_bytes) {
+  MemoryPool::Get().SetIdleLimit(max_idle_bytes, key_budget_bytes);
+}
 
-Block::Block(size_t byte_count)
-    : data_(MemoryPool::Get().Allocate(byte_count)), byte_count_(byte_count) {}
+Block::Block(size_t byte_count, BlockUse use)
+    : data_(MemoryPool::Get().Allocate(byte_count, use)), byte_count_(byte_count), use_(use) {}
 
 Block::~Block() {
-  if (data_ != nullptr) MemoryPool::Get().Free(data_, byte_count_);
+  if (data_ != nullptr) MemoryPool::Get().Free(data_, byte_count_, use_);
 }
 
 }  // namespace keylease::ckks

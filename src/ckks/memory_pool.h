@@ -23,19 +23,26 @@ void ResetPeakMemoryUsage();
 
 inline constexpr size_t kDefaultMaxIdleBytes = size_t{512} << 20;
 
-// Idle blocks beyond `max_idle_bytes` return to the operating system.
-void SetMaxIdleBytes(size_t max_idle_bytes);
+// Idle blocks return to the operating system beyond `max_idle_bytes` plus the part of
+// `key_budget_bytes` that key blocks do not occupy. An evicted key's pages so serve its
+// replacement.
+void SetMaxIdleBytes(size_t max_idle_bytes, size_t key_budget_bytes = 0);
+
+enum class BlockUse : bool { kGeneral, kKey };
 
 // An uninitialized block, aligned to 64 bytes. Kernels may read 64 bytes past its end.
 class Block {
  public:
   Block() = default;
-  explicit Block(size_t byte_count);
+  explicit Block(size_t byte_count, BlockUse use = BlockUse::kGeneral);
   Block(Block&& other) noexcept
-      : data_(std::exchange(other.data_, nullptr)), byte_count_(other.byte_count_) {}
+      : data_(std::exchange(other.data_, nullptr)),
+        byte_count_(other.byte_count_),
+        use_(other.use_) {}
   Block& operator=(Block&& other) noexcept {
     std::swap(data_, other.data_);
     std::swap(byte_count_, other.byte_count_);
+    std::swap(use_, other.use_);
     return *this;
   }
   ~Block();
@@ -48,6 +55,7 @@ class Block {
  private:
   void* data_ = nullptr;
   size_t byte_count_ = 0;
+  BlockUse use_ = BlockUse::kGeneral;
 };
 
 }  // namespace keylease::ckks

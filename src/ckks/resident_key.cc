@@ -27,7 +27,7 @@ KeyStorage GetEffectiveStorage(KeyStorage storage, KeyEncoding encoding) {
 }
 
 Block UnpackLimb(const LimbKernels& kernels, const uint8_t* packed, size_t degree) {
-  Block words(degree * sizeof(uint64_t));
+  Block words(degree * sizeof(uint64_t), BlockUse::kKey);
   kernels.Unpack(packed, degree, words.GetData());
   return words;
 }
@@ -51,7 +51,7 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
     const bool is_stored = index % 2 < stored_half_count;
     if (!is_stored && !expander) continue;
     const size_t size = kernels.GetPackedBytes(degree);
-    Block packed(size);
+    Block packed(size, BlockUse::kKey);
     if (is_stored) {
       bytes.remove_prefix(bytes.copy(packed.GetData<char>(), size));
       is_canonical &= kernels.Unpack(packed.GetData<uint8_t>(), degree, nullptr);

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "ckks/memory_pool.h"
-
 namespace keylease::worker {
 namespace {
 
@@ -91,22 +89,11 @@ void KeyCache::ApplyEviction(const std::string& key_digest, uint32_t limb_count)
   const auto found = entries_.find(key_digest);
   Entry& entry = found->second;
   if (limb_count < entry.limb_count) {
-    ChangeAllocatedBytes(entry.key->GetResidentBytes(entry.limb_count),
-                         entry.key->GetResidentBytes(limb_count));
     entry.limb_count = limb_count;
     entry.resident->Trim(limb_count);
     DescribeResidency(entry, *environment_.report.add_keys());
   }
   if (limb_count == 0) entries_.erase(found);
-}
-
-// The allocator may keep evicted segments' pages while they are within the key budget, so that the
-// keys that replace them take no page faults.
-void KeyCache::ChangeAllocatedBytes(uint64_t old_bytes, uint64_t new_bytes) {
-  allocated_bytes_ += new_bytes - old_bytes;
-  const WorkerOptions& options = environment_.options;
-  ckks::SetMaxIdleBytes(options.idle_block_bytes + options.key_budget_bytes -
-                        std::min(allocated_bytes_, options.key_budget_bytes));
 }
 
 size_t KeyCache::Load(LeaseId lease_id, uint64_t rank, const KeySources& sources,
@@ -163,8 +150,6 @@ void KeyCache::StartTransfers() {
     // The waiter's lease covers these segments, so this charges nothing and cannot fail.
     const LeaseId lease_id =
         ReserveFor({transfer.target}, LeaseCache::Purpose::kPeerRequest).value();
-    ChangeAllocatedBytes(entry->key->GetResidentBytes(entry->limb_count),
-                         transfer.target.GetResidentBytes());
     entry->is_in_transfer = true;
     ++transfer_count_;
     environment_.key_threads.Post(0, [this, transfer, buffer_bytes, lease_id]() mutable {
@@ -190,8 +175,6 @@ void KeyCache::FinishTransfer(const KeyTransfer& transfer, const absl::Status& s
     entry.limb_count = transfer.resident->GetLimbCount();
     DescribeResidency(entry, *environment_.report.add_keys());
   }
-  ChangeAllocatedBytes(transfer.target.GetResidentBytes(),
-                       entry.key->GetResidentBytes(entry.limb_count));
   if (!entry.waiters.empty()) entry.waiters.front().traffic += transfer.traffic;
 
   std::vector<std::pair<Waiter, absl::Status>> finished;

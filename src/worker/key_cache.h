@@ -89,8 +89,6 @@ class KeyCache {
   std::optional<LeaseId> ReserveFor(const std::vector<KeyRequirement>& keys,
                                     placement::LeaseCache::Purpose purpose);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
-  // Call it before segments are allocated or freed.
-  void ChangeAllocatedBytes(uint64_t old_bytes, uint64_t new_bytes);
   void StartTransfers();
   Entry* FindNextTransfer();
   void FinishTransfer(const KeyTransfer& transfer, const absl::Status& status, LeaseId lease_id);
@@ -106,8 +104,6 @@ class KeyCache {
   absl::flat_hash_set<std::string> requested_digests_;
   absl::flat_hash_map<std::string, uint64_t> generation_floors_;
   TransferBudget transfer_budget_;
-  // Of resident segments and those in transfer.
-  uint64_t allocated_bytes_ = 0;
   size_t transfer_count_ = 0;
   uint64_t request_count_ = 0;
   KeyTraffic total_traffic_;

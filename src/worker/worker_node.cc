@@ -27,7 +27,7 @@ constexpr std::chrono::seconds kMetricsInterval{1};
 // an arena per thread would each retain its own peak. Fixed thresholds keep a freed buffer mapped
 // for the next task, which then takes no page faults.
 void ConfigureAllocators(const WorkerOptions& options) {
-  ckks::SetMaxIdleBytes(options.idle_block_bytes);
+  ckks::SetMaxIdleBytes(options.idle_block_bytes, options.key_budget_bytes);
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 32 << 20);

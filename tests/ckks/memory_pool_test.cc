@@ -16,6 +16,27 @@ bool IsResident(const uint8_t* address) {
   return mincore(reinterpret_cast<void*>(page), 1, &state) == 0 && (state & 1) != 0;
 }
 
+TEST(MemoryPoolTest, EvictedKeysStayIdleUntilOtherKeysTakeTheirBudget) {
+  constexpr size_t kBlockBytes = 1 << 20;
+  constexpr size_t kBudgetBytes = 32 * kBlockBytes;
+  const auto allocate_keys = [](size_t count, size_t byte_count) {
+    std::vector<Block> blocks(count);
+    for (Block& block : blocks) block = Block(byte_count, BlockUse::kKey);
+    return blocks;
+  };
+  SetMaxIdleBytes(0);
+  SetMaxIdleBytes(4 * kBlockBytes, kBudgetBytes);
+  allocate_keys(32, kBlockBytes);
+  EXPECT_GE(GetMemoryPoolUsage().idle_bytes, kBudgetBytes);
+  {
+    const std::vector<Block> replacement = allocate_keys(8, kBlockBytes);
+    EXPECT_GE(GetMemoryPoolUsage().idle_bytes, 24 * kBlockBytes);
+    const std::vector<Block> other_size = allocate_keys(48, kBlockBytes / 2);
+    EXPECT_LE(GetMemoryPoolUsage().idle_bytes, 4 * kBlockBytes);
+  }
+  SetMaxIdleBytes(kDefaultMaxIdleBytes);
+}
+
 TEST(MemoryPoolTest, IdleBlocksBeyondTheLimitLeaveTheResidentSet) {
   constexpr size_t kBlockBytes = 200'000;
   std::vector<Block> blocks(200);

@@ -229,10 +229,11 @@ class GenericKernels final : public LimbKernels {
   template <size_t OutputCount>
   [[gnu::flatten]] void RunSumProducts(const ProductSum sum, size_t begin, size_t end) const {
     const Arithmetic arithmetic = arithmetic_;
+    // The miss buffers hold about 32 lines, which the operands of a long sum would exceed.
+    const size_t distance = sum.term_count > 2 ? 2 * kLineResidueCount : kProductPrefetchDistance;
     for (size_t index = begin; index < end; index += kLaneCount) {
       const size_t offsets[2] = {index, ring_degree_ - kLaneCount - index};
-      const size_t ahead[2] = {offsets[0] + kProductPrefetchDistance,
-                               offsets[1] - kProductPrefetchDistance};
+      const size_t ahead[2] = {offsets[0] + distance, offsets[1] - distance};
       Accumulator sums[2][OutputCount] = {};
       const auto for_each_sum = [&](const auto& body) {
         Unroll<2>([&](auto side) {

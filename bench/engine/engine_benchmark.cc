@@ -11,7 +11,7 @@
 
 #include "bench/engine/keylease_library.h"
 #include "bench/engine/timing.h"
-#include "ckks/encoder.h"
+#include "ckks/evaluator.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "common/status.h"
 
@@ -249,15 +249,19 @@ Json ComputeFloor(const Operation& operation, const ckks::Parameters& parameters
                   const HardwareProbe& probe) {
   const size_t limbs = operation.limb_count;
   const size_t key_bytes = ckks::GetResidentKeyBytes(parameters, limbs, options.key_storage);
-  const size_t switch_ntt_count = (limbs + 2) * (limbs + 1);
-  if (operation.make_trial == &TrialFactory::MakeRotation ||
-      operation.make_trial == &TrialFactory::MakeProduct) {
-    return probe.GetFloor(switch_ntt_count, key_bytes);
+  // Each digit, and each polynomial that is divided by P, takes one transform per limb.
+  const size_t rotation_ntt_count = (limbs + 2) * (limbs + 1);
+  const size_t two_prime_digit_count = ckks::ListDigits(limbs, ckks::DigitWidth::kTwoPrimes).size();
+  if (operation.make_trial == &TrialFactory::MakeRotation) {
+    return probe.GetFloor(rotation_ntt_count, key_bytes);
+  }
+  if (operation.make_trial == &TrialFactory::MakeProduct) {
+    return probe.GetFloor((two_prime_digit_count + 2) * (limbs + 1), key_bytes);
   }
   if (operation.make_trial != &TrialFactory::MakeMatrixProduct) return nullptr;
   const size_t giant_count = kMatrixSize / baby_count;
   return probe.GetFloor(
-      switch_ntt_count + (giant_count - 1) * (limbs + 1) * (limbs + 1),
+      rotation_ntt_count + (giant_count - 1) * (two_prime_digit_count + 1) * (limbs + 1),
       (baby_count + giant_count - 2) * key_bytes +
           kMatrixSize * ckks::GetPlaintextBytes(parameters, parameters.GetSlotCount(), limbs,
                                                 ckks::Basis::kQP));

@@ -8,8 +8,8 @@
 #include <array>
 
 #include "ckks/automorphism.h"
+#include "ckks/decomposition.h"
 #include "ckks/limb_operations.h"
-#include "ckks/remainder.h"
 #include "ckks/seed_expander.h"
 
 namespace keylease::ckks {
@@ -71,49 +71,6 @@ Schedule MakeSchedule(std::span<const RotationTerm> terms, size_t sum_count, siz
   }
   return schedule;
 }
-
-// The polynomial to be switched, over Q, and its digits.
-class Decomposition {
- public:
-  struct Digit {
-    DigitPrimes primes;
-    Remainder remainder;
-  };
-
-  Decomposition(const Context& context, const ParallelFor& parallel_for, const Ciphertext& input,
-                DigitWidth digit_width)
-      : input_(&input) {
-    const size_t limb_count = input.GetLimbCount();
-    if (input.GetBasis() == Basis::kQP) {
-      divided_ = Polynomial(context.GetRingDegree(), limb_count, Basis::kQ);
-      DivideAndRound(context, parallel_for, {&input.polynomials.back(), 1}, limb_count,
-                     {&divided_, 1});
-    }
-    for (const DigitPrimes primes : ListDigits(limb_count, digit_width))
-      digits_.push_back({primes});
-    RunLoop(parallel_for, digits_.size(), [&](size_t index) {
-      const auto [first, end] = digits_[index].primes;
-      Remainder& remainder = digits_[index].remainder;
-      remainder = {context.GetKernels(first, limb_count), GetLimb(first), context.GetRingDegree()};
-      if (first + 1 < end) {
-        remainder.Extend(context.GetKernels(first + 1, limb_count), GetLimb(first + 1));
-      }
-    });
-  }
-
-  const Ciphertext& GetInput() const { return *input_; }
-  std::span<const Digit> GetDigits() const { return digits_; }
-  // This is also a digit's NTT modulo one of its own primes, which so needs no computation.
-  const uint64_t* GetLimb(size_t index) const {
-    const bool is_divided = input_->GetBasis() == Basis::kQP;
-    return (is_divided ? divided_ : input_->polynomials.back()).GetLimb(index).data();
-  }
-
- private:
-  const Ciphertext* input_;
-  Polynomial divided_;
-  std::vector<Digit> digits_;
-};
 
 // Computes one limb of every sum, for one input.
 class LimbSwitcher {
@@ -283,8 +240,7 @@ class LimbSwitcher {
   // One tile of each digit of the next group, which may be the first group of the next limb.
   void ListNextCoefficients(size_t tile) {
     std::span<const Digit> digits = decomposition_.GetDigits();
-    if (&group_.back() != &digits.back())
-      digits = digits.subspan(&group_.back() - digits.data() + 1);
+    digits = digits.subspan((&group_.back() - digits.data() + 1) % digits.size());
     for (const Digit& digit : digits.first(GetGroupSize(digits.size()))) {
       const Coefficients coefficients = digit.remainder.GetCoefficients();
       for (const int64_t* array : {coefficients.low, coefficients.high}) {
@@ -457,15 +413,6 @@ std::vector<std::vector<Ciphertext>> SumKeySwitches(const Context& context,
     }
   });
   return results;
-}
-
-std::vector<DigitPrimes> ListDigits(size_t limb_count, DigitWidth digit_width) {
-  std::vector<DigitPrimes> digits;
-  for (size_t begin = 0; begin < limb_count; begin = digits.back().end) {
-    const bool is_pair = digit_width == DigitWidth::kTwoPrimes && (limb_count - begin) % 2 == 0;
-    digits.push_back({begin, begin + (is_pair ? 2 : 1)});
-  }
-  return digits;
 }
 
 size_t GetWorkspaceBytes(const Parameters& parameters, size_t limb_count, size_t key_count,

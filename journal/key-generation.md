@@ -54,3 +54,33 @@ Storing coefficients would tie a `switch_key` target to one ring degree. A seed 
 per parameter digest lets one archive secret outlive a change of parameters, and keeps the secret of
 an insecure test parameter set unrelated to that of a secure one. The cost is that the derivation
 can never change; a test pins it to values computed with the `openssl` command.
+
+## Tiles, and a digest that vector code can compute
+
+On idle guests, generation was 4.0 times SEAL with HEXL. SHA-256 took about half of the time.
+
+**Multi-buffer SHA-256 of the 16 segments** would have kept the format. Debian's only library for it,
+ipsec-mb 1.3, refuses messages above 64 KB, and has no way to continue a digest. The segments also differ
+in length by a factor of 16, which would leave half of the lanes empty. On pieces of 45 KB it hashed a
+key's 50 MB in 13 ms, against OpenSSL's 35 ms, on an idle 8-vCPU guest. With a busy sibling thread it took
+22 to 24 ms against 35 to 41. Its AVX2 and SSE code took 24 ms.
+
+Version 2 of the key format therefore hashes each piece of a segment, and then the pieces' digests. The
+header fixes each segment's length, and the version is under the key digest, so neither can be confused.
+Version 1 still opens. Processors without AVX-512 hash the pieces with OpenSSL.
+
+Time over that of release 0.1.0; medians of 11 paired rounds on the 8-vCPU guest:
+
+| Version | Generate, `full` | Load, `full` | Generate, `model-2048` | Load, `model-2048` |
+|---|---|---|---|---|
+| Release 0.1.0, ms | 96.2 | 45.6 | 4.60 | 3.04 |
+| Tile by tile, with AES from ipsec-mb | 0.84 | 0.95 | 0.87 | 0.96 |
+| Also pieces of 32 KB | 0.59 | 0.54 | 0.76 | 0.83 |
+| **Instead pieces of 8 KB** | 0.57 | 0.55 | 0.61 | 0.61 |
+
+"Tile by tile" finishes the error's NTT for one tile, expands that tile of the mask, and multiplies it
+in packed form, all in the L1 cache. That alone gave 0.93 and 0.91 on two guests. Reading the 8-bit errors
+in the NTT's first pass, and prefetching the key's bytes during the NTT, made it 0.91 and 0.88.
+
+Loading is what a worker does with every fetched slice, so the new digest also helps the policies that
+move the most keys, the baselines included.

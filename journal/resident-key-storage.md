@@ -60,3 +60,17 @@ bought nothing in these runs, because the slices already fit: key traffic was un
 It was not measured where the slices do not fit, which is where it should win. Using it fully there
 also needs a scheduler that knows each key's size: the scheduler counts `packed` bytes, and a key
 imported from SEAL has no seed and cannot shrink.
+
+## A faster cipher did not change the default
+
+ipsec-mb's AES-CTR uses 512-bit VAES, and produced 17 to 27 GB/s on a loaded guest where Libgcrypt's best
+was 13. Seeds now expand with it where the processor allows. Time over that of release 0.1.0 with `packed`
+keys, medians of 11 paired rounds on the 32-vCPU guest at a load of 30:
+
+| `model-2048` | `packed` | `seeded`, Libgcrypt | `seeded`, ipsec-mb |
+|---|---|---|---|
+| Deep network | 0.90 | 0.80 | 0.76 |
+| Risk score | 0.91 | 0.98 | 0.98 |
+
+On an idle guest, `seeded` made the 64 × 64 matrix at `full` 0 to 21% slower than `packed`. It wins where
+memory is saturated and the circuit is deep, and loses elsewhere.

@@ -67,3 +67,21 @@ about 35%. CPU time per job followed the key traffic and showed no difference be
 Cached plans and manifests have fixed limits outside the budgets. The tables of a parameter set
 (18 MB at `full`) are shared by all tenants that use it and are not charged, so many tenants with
 distinct custom primes would add to the overhead.
+
+## Evicted pages were released just before their reuse
+
+A profile of `starved` had 17% of the workers' time in page faults and `madvise`, although evicted keys'
+pages were meant to serve their replacements. The key cache raised the pool's idle limit at an eviction,
+and lowered it again when the next transfer started, before that had allocated anything. Scratch blocks
+already filled the rest of the limit, so the pool released the evicted blocks at that moment.
+
+The pool now knows which blocks are keys, and lowers the allowance block by block as they are allocated.
+The bound on the resident set is the same. Worker milliseconds per job in `starved` with 8 tenants, 4
+workers and 6,000 jobs a minute, three alternating runs on an 8-vCPU guest:
+
+| Policy | Before | After |
+|---|---|---|
+| `schedule` | 11.4, 10.7, 11.6 | 9.2, 10.4, 9.2 |
+| `bounded-hash-slices` | 14.6, 15.4, 15.2 | 13.4, 13.6, 14.1 |
+
+The later build also had a change of prefetch distance that is worth about 2% of the arithmetic.

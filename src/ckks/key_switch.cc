@@ -161,7 +161,6 @@ class LimbSwitcher {
     for (size_t tile = 0; tile < tile_count; ++tile) {
       ListProductOperands(keyed_rotations_.front(), tile);
       ListInputTiles(tile);
-      if (tile_count > 1 && keyed_rotations_.size() == 1) ListNextCoefficients(tile);
       prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count * tile_size_,
                                 [&](PrefetchQueue& queue) {
                                   if (tile_count == 1) BeginTransforms(queue);
@@ -234,18 +233,6 @@ class LimbSwitcher {
     for (const Digit& digit : group_) {
       if (!IsOwnDigit(digit)) continue;
       prefetch_list_.Add(decomposition_.GetLimb(limb_index_) + tile * tile_size_, tile_size_);
-    }
-  }
-
-  // One tile of each digit of the next group, which may be the first group of the next limb.
-  void ListNextCoefficients(size_t tile) {
-    std::span<const Digit> digits = decomposition_.GetDigits();
-    digits = digits.subspan((&group_.back() - digits.data() + 1) % digits.size());
-    for (const Digit& digit : digits.first(GetGroupSize(digits.size()))) {
-      const Coefficients coefficients = digit.remainder.GetCoefficients();
-      for (const int64_t* array : {coefficients.low, coefficients.high}) {
-        if (array != nullptr) prefetch_list_.Add(array + tile * tile_size_, tile_size_);
-      }
     }
   }
 

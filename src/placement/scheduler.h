@@ -84,6 +84,7 @@ struct SchedulerOutput {
 //
 // Every job that is added is either removed by the caller or completed exactly once. Failures of
 // workers, peers and stores are retried. A job fails if its own data is at fault, or with
+// ATTEMPTS_EXHAUSTED if it keeps crashing workers. The caller enforces deadlines with RemoveJob.
 //
 // Unknown worker names and job identifiers are ignored. Not thread-safe.
 class Scheduler {

@@ -107,11 +107,12 @@ void TimeCompilation(const ckks::Parameters& parameters, size_t round_count) {
   }
 }
 
-bool CheckRandomCircuits(uint64_t first_seed, size_t count) {
+bool CheckRandomCircuits(uint64_t first_seed, size_t count,
+                         const std::optional<ckks::Parameters>& fixed_parameters) {
   std::map<std::string, size_t> counts;
   double bound_fraction = 0;
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed);
+    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, fixed_parameters);
     ++counts[!outcome.ok() ? "violations" : outcome->refusal.empty() ? "verified" : "refused"];
     if (!outcome.ok() || !outcome->refusal.empty()) {
       fmt::print(stderr, "seed {}: {}\n", seed,
@@ -119,6 +120,7 @@ bool CheckRandomCircuits(uint64_t first_seed, size_t count) {
       continue;
     }
     counts["with random keysets"] += outcome->has_random_keys;
+    counts["with two-prime digits"] += outcome->has_two_prime_digits;
     counts["slices removed"] += outcome->removed_slice_count;
     bound_fraction = std::max(bound_fraction, outcome->bound_fraction);
   }
@@ -137,7 +139,8 @@ int RunMeasurement(int argument_count, char** arguments) {
       ->required()
       ->check(
           CLI::IsMember({"objectives", "variants", "compile-time", "random", "print-circuits"}));
-  application.add_option("--parameters", parameter_name);
+  const CLI::Option* parameters_option = application.add_option(
+      "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
       ->check(CLI::PositiveNumber);
@@ -149,7 +152,11 @@ int RunMeasurement(int argument_count, char** arguments) {
   for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {
     fmt::print("{}\n", GenerateRandomCircuit(seed + index, 4));
   }
-  return measurement == "random" && !CheckRandomCircuits(seed, count) ? 1 : 0;
+  if (measurement != "random") return 0;
+  return CheckRandomCircuits(seed, count,
+                             *parameters_option ? std::optional(parameters) : std::nullopt)
+             ? 0
+             : 1;
 }
 
 }  // namespace

@@ -273,6 +273,15 @@ absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& pla
   return absl::OkStatus();
 }
 
+bool HasTwoPrimeDigits(const v1::Plan& plan) {
+  for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::Instruction& instruction : stage.instructions()) {
+      if (instruction.allows_two_prime_digits()) return true;
+    }
+  }
+  return false;
+}
+
 absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameters,
                        const v1::Plan& plan, std::mt19937_64& random,
                        RandomCircuitOutcome& outcome) {
@@ -292,6 +301,7 @@ absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameter
                                      report.error, plan.error_bound(), circuit.max_error,
                                      report.bound_fraction));
   }
+  outcome.has_two_prime_digits = HasTwoPrimeDigits(plan);
   outcome.removed_slice_count = GetRequiredKeys(plan).size();
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
 }
@@ -302,9 +312,11 @@ std::string GenerateRandomCircuit(uint64_t seed, size_t max_length) {
   return CircuitGenerator(seed, max_length).Generate().dump();
 }
 
-absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(uint64_t seed) {
+absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
+    uint64_t seed, const std::optional<ckks::Parameters>& fixed_parameters) {
   std::mt19937_64 random(~seed);
-  KL_ASSIGN_OR_RETURN(const ckks::Parameters parameters, DrawParameters(random));
+  KL_ASSIGN_OR_RETURN(const ckks::Parameters drawn_parameters, DrawParameters(random));
+  const ckks::Parameters parameters = fixed_parameters.value_or(drawn_parameters);
   const std::string json =
       GenerateRandomCircuit(seed, std::min<size_t>(256, parameters.GetSlotCount()));
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));

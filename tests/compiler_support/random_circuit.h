@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "ckks/parameters.h"
 
 namespace keylease::compiler::test {
 
@@ -16,6 +18,7 @@ struct RandomCircuitOutcome {
   std::string refusal;
   // Whether it ran with a random keyset instead of the keys that the compiler selected.
   bool has_random_keys = false;
+  bool has_two_prime_digits = false;
   size_t removed_slice_count = 0;
   // As in RunReport.
   double bound_fraction = 0;
@@ -23,7 +26,9 @@ struct RandomCircuitOutcome {
 
 // Draws parameters, a circuit, a keyset, inputs and stage cuts from `seed`, and runs them. Returns
 // an error if an output is outside its bound, a key is read outside the requirements, or a job
-// does not fail with MISSING_KEY when any one of its slices is a limb short.
-absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(uint64_t seed);
+// does not fail with MISSING_KEY when any one of its slices is a limb short. `fixed_parameters`
+// replaces the drawn parameters.
+absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
+    uint64_t seed, const std::optional<ckks::Parameters>& fixed_parameters = {});
 
 }  // namespace keylease::compiler::test

@@ -46,7 +46,8 @@ def make_row(step: Step, seed: int, report: Report) -> dict[str, object]:
     probes = [probe for probe in report.get("probes", []) if not probe.get("is_priming")]
     rate = report["offered_jobs_per_minute"]
     higher_rates = [probe["offered_jobs_per_minute"] for probe in probes]
-    p99_values = [sample["p99_s"] or float("inf") for sample in report["time_series"]]
+    busy_samples = [sample for sample in report["time_series"] if sample["job_count"] > 0]
+    p99_values = [sample["p99_s"] or float("inf") for sample in busy_samples]
     cpu_seconds = report["core_seconds_per_job_by_role"]
     return {
         "step": step.name,
@@ -81,8 +82,8 @@ def append_row(path: Path, row: dict[str, object]) -> None:
 class SuiteRunner:
     programs: dict[str, str]
     output_directory: Path
-    # The latest result of each search, by step name, program and policy.
-    found_rates: dict[tuple[str, str, str], float] = field(default_factory=dict)
+    # The report of the latest search, by step name, program and policy.
+    search_reports: dict[tuple[str, str, str], Report] = field(default_factory=dict)
     failure_count: int = 0
 
     def run_seed(self, steps: list[Step], seed: int) -> None:
@@ -95,12 +96,13 @@ class SuiteRunner:
 
     def choose_rates(self, step: Step, policy: str) -> list[float]:
         if step.rate_source:
-            rate = self.found_rates.get(
+            report = self.search_reports.get(
                 (step.rate_source, step.program, step.rate_policy or policy)
             )
-            return [] if rate is None else [step.rate_fraction * rate]
-        rate = self.found_rates.get((step.name, step.program, policy))
-        return step.rates[policy] if rate is None else [rate]
+            return [step.rate_fraction * report["offered_jobs_per_minute"]] if report else []
+        report = self.search_reports.get((step.name, step.program, policy))
+        # A search without a passing rate ends at its lowest, and the next would only descend.
+        return [report["max_rate"]] if report and report["max_rate"] > 0 else step.rates[policy]
 
     def run_policy(self, step: Step, policy: str, seed: int, directory: Path) -> list[Report]:
         rates = self.choose_rates(step, policy)
@@ -126,8 +128,7 @@ class SuiteRunner:
 
     def record_report(self, step: Step, seed: int, report: Report) -> None:
         if step.find_max_rate:
-            key = (step.name, step.program, report["policy"])
-            self.found_rates[key] = report["offered_jobs_per_minute"]
+            self.search_reports[step.name, step.program, report["policy"]] = report
         append_row(self.output_directory / "results.csv", make_row(step, seed, report))
 
 

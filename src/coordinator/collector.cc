@@ -11,9 +11,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kInputCollectionInterval{500};
 constexpr std::chrono::milliseconds kArchivalInterval{50};
-// Within this time most clients have fetched the result, and one range deletion has covered the
-// inputs of many jobs.
-constexpr std::chrono::seconds kArchivalDelay{2};
+// Within this time most clients have fetched and deleted the result, and one range deletion has
+// covered the inputs of many jobs.
+constexpr std::chrono::seconds kArchivalDelay{4};
 constexpr size_t kMaxArchivingCount = 4096;
 
 }  // namespace

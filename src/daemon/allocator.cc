@@ -19,6 +19,8 @@ void MaybeRestartWithJemalloc(char** arguments) {
     return;
   }
   setenv("LD_PRELOAD", (library + " " + preloaded).c_str(), 1);
+  // With huge pages, the event loop takes fewer page faults and TLB misses. Each arena adds some.
+  setenv("MALLOC_CONF", "thp:always,metadata_thp:always,narenas:4", 0);
   execv(program.c_str(), arguments);
 }
 

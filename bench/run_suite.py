@@ -43,7 +43,7 @@ def round_value(value: float | None) -> str:
 
 
 def make_row(step: Step, seed: int, report: Report) -> dict[str, object]:
-    probes = [probe for probe in report.get("probes", []) if not probe.get("is_priming")]
+    probes = [p for p in report.get("probes", []) if p["duration_s"] == report["duration_s"]]
     rate = report["offered_jobs_per_minute"]
     higher_rates = [probe["offered_jobs_per_minute"] for probe in probes]
     busy_samples = [sample for sample in report["time_series"] if sample["job_count"] > 0]

@@ -34,7 +34,8 @@ def load_results(paths: list[Path], step_names: list[str]) -> dict[str, Variants
         for row in csv.DictReader(path.read_text().splitlines()):
             if row["wrong"] != "0":
                 raise SystemExit(f"{path} has a run with wrong results: {row}")
-            variant = row["policy"] if row["program"] == CURRENT_PROGRAM else row["program"]
+            policy = row["policy"].partition(":")[0]
+            variant = policy if row["program"] == CURRENT_PROGRAM else row["program"]
             steps[row["step"]][variant].append(row)
     if unknown_names := set(step_names) - steps.keys():
         raise SystemExit(f"no run is of step {min(unknown_names)}; there are {', '.join(steps)}")

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "bench/driver/rate_search.h"
 #include "common/status.h"
 
@@ -126,7 +128,8 @@ class ScenarioRunner {
   absl::StatusOr<Json> SearchRate(const v1::Scenario& scenario) {
     double& start_rate = start_rates_[policy_];
     Json probes = Json::array();
-    std::map<double, Json> passing_reports;
+    // By rate, rounded so that two routes to one rate share its run.
+    std::map<int64_t, Json> full_reports;
     Json report;
     const auto run_probe = [&](const v1::Scenario& probed, double rate, bool stop_early) {
       KL_ASSIGN_OR_RETURN(report, RunAtRate(probed, rate, {stop_early, probes.size()}));
@@ -140,12 +143,14 @@ class ScenarioRunner {
         KL_RETURN_IF_ERROR(run_probe(Shorten(scenario, scenario.warmup_s()), rate / 2, false));
         probes.back()["is_priming"] = true;
       }
-      if (passing_reports.contains(rate)) return true;
+      if (const auto known = full_reports.find(std::llround(rate)); known != full_reports.end()) {
+        return known->second["meets_limit"].get<bool>();
+      }
       const bool is_short =
           length == ProbeLength::kShort && options_.probe_duration_s < scenario.duration_s();
       KL_RETURN_IF_ERROR(run_probe(
           is_short ? Shorten(scenario, options_.probe_duration_s) : scenario, rate, true));
-      if (!is_short && report["meets_limit"] == true) passing_reports[rate] = report;
+      if (!is_short) full_reports[std::llround(rate)] = report;
       return report["meets_limit"].get<bool>();
     };
     const absl::StatusOr<double> rate = FindMaxRate(start_rate, options_.rate_resolution, probe);
@@ -155,7 +160,7 @@ class ScenarioRunner {
     absl::Status status = rate.status();
     if (rate.value_or(0) > 0) {
       start_rate = *rate;
-      report = passing_reports[*rate];
+      report = full_reports[std::llround(*rate)];
     } else if (rate.ok() && !is_complete()) {
       status = run_probe(scenario, report["offered_jobs_per_minute"], /*stop_early=*/false);
     }

@@ -18,30 +18,25 @@ constexpr double kMaxAscentFactor = 3;
 constexpr double kMaxDescentFactor = 1.5;
 constexpr double kMaxTotalDescentFactor = 16;
 
-struct RateBracket {
+// Returns the highest rate that passed, starting at `rate`, or zero if none from `min_rate` does.
+absl::StatusOr<double> BracketRate(double rate, double min_rate, double resolution,
+                                   ProbeLength length, const RateProbe& probe) {
   // Zero until a probe has passed or failed.
   double passing_rate = 0;
   double failing_rate = 0;
-};
-
-// Probes from `rate` on, until `bracket` is within `resolution` or no rate from `min_rate` passes.
-absl::StatusOr<RateBracket> NarrowBracket(
-    RateBracket bracket, double rate, double min_rate, double resolution,
-    const std::function<absl::StatusOr<bool>(double)>& probe) {
-  auto& [passing_rate, failing_rate] = bracket;
   // The factor starts small, so that a good first guess needs few probes.
   for (double factor = 1 + resolution;; factor = std::min(kMaxAscentFactor, factor * factor)) {
-    KL_ASSIGN_OR_RETURN(const bool has_passed, probe(rate));
+    KL_ASSIGN_OR_RETURN(const bool has_passed, probe(rate, length));
     (has_passed ? passing_rate : failing_rate) = rate;
     if (failing_rate == 0) {
       rate *= factor;
     } else if (passing_rate == 0) {
       rate /= std::min(factor, kMaxDescentFactor);
-      if (rate < min_rate) return bracket;
+      if (rate < min_rate) return 0;
     } else if (failing_rate > passing_rate * (1 + 1.01 * resolution)) {
       rate = std::sqrt(passing_rate * failing_rate);
     } else {
-      return bracket;
+      return passing_rate;
     }
   }
 }
@@ -50,14 +45,10 @@ absl::StatusOr<RateBracket> NarrowBracket(
 
 absl::StatusOr<double> FindMaxRate(double initial_rate, double resolution, const RateProbe& probe) {
   const double min_rate = std::clamp(initial_rate / kMaxTotalDescentFactor, kMinRate, kLowRate);
-  RateBracket bracket{.passing_rate = initial_rate};
-  for (const ProbeLength length : {ProbeLength::kShort, ProbeLength::kFull}) {
-    KL_ASSIGN_OR_RETURN(bracket, NarrowBracket({.failing_rate = bracket.failing_rate},
-                                               bracket.passing_rate, min_rate, resolution,
-                                               [&](double rate) { return probe(rate, length); }));
-    if (bracket.passing_rate == 0) break;
-  }
-  return bracket.passing_rate;
+  KL_ASSIGN_OR_RETURN(const double estimate,
+                      BracketRate(initial_rate, min_rate, resolution, ProbeLength::kShort, probe));
+  if (estimate == 0) return 0;
+  return BracketRate(estimate, min_rate, resolution, ProbeLength::kFull, probe);
 }
 
 }  // namespace keylease::bench

@@ -103,6 +103,13 @@ TEST(RateSearchTest, ReturnsARateThatPassedAtFullLength) {
   EXPECT_EQ(FindMaxRate(1000, 0.05, [](double, ProbeLength) { return false; }).value(), 0);
 }
 
+TEST(RateSearchTest, AFailedShortProbeDoesNotCapTheRate) {
+  const auto probe = [](double rate, ProbeLength length) {
+    return rate <= (length == ProbeLength::kShort ? 7000 : 9000);
+  };
+  EXPECT_GT(FindMaxRate(5000, 0.05, probe).value(), 8500);
+}
+
 TEST(RateSearchTest, FindsPassingRatesAboveFailingLowOnes) {
   const auto probe = [](double rate, ProbeLength) { return rate >= 5000 && rate <= 8000; };
   EXPECT_GT(FindMaxRate(60000, 0.05, probe).value(), 7500);

@@ -18,9 +18,10 @@ TermContext::TermContext(std::string cell_name, metadata::CellSession& session,
       loop_(std::make_shared<EventLoop>(std::move(after_batch), kLoadedBatchInterval)) {}
 
 void TermContext::Commit(std::vector<metadata::Mutation> mutations, EventLoop::Task on_durable) {
+  if (!on_durable) return session_.Commit(std::move(mutations), nullptr);
   session_.Commit(std::move(mutations),
                   [loop = loop_, task = std::move(on_durable)](const absl::Status& status) mutable {
-                    if (status.ok() && task) loop->Post(std::move(task));
+                    if (status.ok()) loop->Post(std::move(task));
                   });
 }
 

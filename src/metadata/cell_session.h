@@ -60,10 +60,10 @@ class CellSession {
   // Applies `mutations` atomically, exactly once and after those of all earlier calls. Within a
   // call, the last mutation of a key wins. Never blocks: many calls share one etcd transaction.
   //
-  // `done` may be null. Callbacks run in call order on one thread of the session, never inside
-  // Commit and with no lock held; they may call Commit. OK means that the mutations are durable
-  // and that this session was the leader at some time after the call, so an empty commit
-  // confirms leadership.
+  // If `done` is null, the mutations may wait for the next heartbeat. Callbacks run in call order
+  // on one thread of the session, never inside Commit and with no lock held; they may call Commit.
+  // OK means that the mutations are durable and that this session was the leader at some time after
+  // the call, so an empty commit confirms leadership.
   //
   // A commit fails (UNAVAILABLE) only when the session is lost, and then all later ones fail. A
   // failed commit may have been applied: the next session's snapshot holds a prefix of the commits

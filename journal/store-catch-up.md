@@ -46,7 +46,8 @@ let two stores call it "not found".
 **Known gap.** A failed write can leave other content under a name on one replica, which the majority
 replaces about 5 s later. If a disk of that majority is lost within those seconds, the rebuilt store
 may copy the wrong one. That takes two writes of different content to one name, which the names of
-keys, plans and results exclude by a digest or an attempt number.
+keys, plans and results exclude by a digest or an attempt number. The names of inputs did not, until
+[the fault check](fault-check.md) lost one that way; they now end in a random number.
 
 ## What went wrong
 

@@ -65,8 +65,14 @@ void RequestAdmission(const Call& call, const v1::JobHeader& header, AdmissionHa
       });
 }
 
-std::string GetPartName(const Admission& admission, uint32_t part_index) {
-  return fmt::format("{}{}", admission.input_prefix, part_index);
+std::string GetPartPrefix(const Admission& admission, uint32_t part_index) {
+  return fmt::format("{}{}-", admission.input_prefix, part_index);
+}
+
+// Unique to one upload. Two payloads under one name could leave the replicas in disagreement, and a
+// rebuilt replica could then outvote the accepted payload.
+std::string GeneratePartName(const Admission& admission, uint32_t part_index) {
+  return fmt::format("{}{:x}", GetPartPrefix(admission, part_index), GenerateNonzeroNumber());
 }
 
 // gRPC passes its own mutable message as const and does not read it again. Moving the payload saves
@@ -83,7 +89,7 @@ absl::StatusOr<v1::ObjectReference> StorePart(
   KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseJobPart(admission.loaded->plan, payload));
   KL_RETURN_IF_ERROR(compiler::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan,
                                                header, part));
-  const std::string name = GetPartName(admission, part.part_index());
+  const std::string name = GeneratePartName(admission, part.part_index());
   store::StoreClient& stores = call.backend.GetStores();
   return stores.PutAsync(
       stores.ChooseGroup(name), name, std::move(payload),
@@ -104,7 +110,8 @@ absl::Status ValidateReceipts(const Admission& admission, const v1::SubmitJobReq
                               std::string_view key) {
   for (int index = 0; index < request.receipts_size(); ++index) {
     const v1::ObjectReference& receipt = request.receipts(index);
-    if (receipt.name() != GetPartName(admission, index) || !IsReceiptAuthentic(key, receipt)) {
+    if (!receipt.name().starts_with(GetPartPrefix(admission, index)) ||
+        !IsReceiptAuthentic(key, receipt)) {
       return MakeError(ErrorCode::kFailedPrecondition,
                        fmt::format("the receipt of part {} of job {} has expired or is not that "
                                    "part's; upload the parts again",

@@ -126,6 +126,24 @@ TEST_F(JobLifecycleTest, AnUploadThatTheHorizonPassesIsNotAccepted) {
               HasCode(ErrorCode::kDeleted));
 }
 
+TEST_F(JobLifecycleTest, TwoPayloadsOfOneIdentifierAreStoredUnderDifferentNames) {
+  auto& gateways = tenant_.GetClient().GetGatewayPool();
+  v1::SubmitJobRequest submission;
+  *submission.mutable_header() = batch_.ciphertexts.GetHeader();
+  const auto upload_payload = [&](const TestBatch& batch) {
+    v1::UploadJobPartRequest upload;
+    *upload.mutable_header() = submission.header();
+    upload.set_payload(batch.ciphertexts.GetParts().at(0));
+    return gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().receipt();
+  };
+  const v1::ObjectReference other_receipt =
+      upload_payload(tenant_.EncryptRecords(submission.header().record_count()));
+  *submission.add_receipts() = upload_payload(batch_);
+  EXPECT_NE(submission.receipts(0).name(), other_receipt.name());
+  ASSERT_TRUE(gateways.Call(&client::GatewayPool::Calls::SubmitJob, submission).ok());
+  EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+}
+
 TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = batch_.ciphertexts.GetHeader();

@@ -89,6 +89,15 @@ size_t DrawInteger(Random& random, size_t min, size_t max) {
   return std::uniform_int_distribution<size_t>(min, max)(random);
 }
 
+bool DrawEvent(Random& random, double probability) {
+  return std::bernoulli_distribution(probability)(random);
+}
+
+std::chrono::milliseconds DrawDelay(Random& random, double mean_seconds) {
+  const double seconds = std::exponential_distribution(1 / mean_seconds)(random);
+  return std::chrono::milliseconds(std::lround(1000 * seconds));
+}
+
 std::vector<double> DrawValues(Random& random, size_t count) {
   std::vector<double> values(count);
   for (double& value : values) value = std::uniform_real_distribution<double>(-1, 1)(random);

@@ -1,6 +1,7 @@
 // The circuits of the fault check, with cleartext arithmetic that shares no code with the compiler.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
 #include <random>
@@ -16,6 +17,9 @@ inline constexpr double kMaxError = 0.001;
 
 // Returns an integer in [min, max].
 size_t DrawInteger(Random& random, size_t min, size_t max);
+bool DrawEvent(Random& random, double probability);
+// Exponentially distributed.
+std::chrono::milliseconds DrawDelay(Random& random, double mean_seconds);
 // Returns numbers in [-1, 1].
 std::vector<double> DrawValues(Random& random, size_t count);
 

@@ -14,6 +14,10 @@ namespace {
 
 constexpr size_t kTenantCount = 8;
 constexpr size_t kClientThreadCount = 32;
+constexpr size_t kLightClientThreadCount = 3;
+constexpr double kLightJobsPerSecond = 24;
+constexpr std::array kSubmissionWindowsSeconds = {20, 3};
+constexpr uint64_t kResultQuotaBytes = 48 << 20;
 constexpr double kZipfExponent = 1.1;
 constexpr double kArchivalTimeoutSeconds = 180;
 // In the order of MakeTrafficCircuits.
@@ -21,14 +25,12 @@ constexpr std::array kCircuitWeights = {43, 24, 19, 10, 4};
 
 std::string GetTrafficTenantName(size_t index) { return fmt::format("tenant-{}", index); }
 
+std::string GetMergingTenantName(size_t index) { return fmt::format("merging-{}", index); }
+
 std::vector<Circuit> MakeTrafficCircuits(Random& random, size_t slot_count) {
   return {GenerateRiskScore(random), GenerateMatrixProduct(random),
           GenerateRollingSum(random, slot_count), GenerateDeepNetwork(random, slot_count),
           MakeElementProduct()};
-}
-
-bool DrawEvent(Random& random, double probability) {
-  return std::bernoulli_distribution(probability)(random);
 }
 
 void VisitIndexes(size_t index_count, const std::function<void(size_t)>& visit) {
@@ -36,11 +38,6 @@ void VisitIndexes(size_t index_count, const std::function<void(size_t)>& visit) 
     visit(index);
     return absl::OkStatus();
   }));
-}
-
-std::chrono::milliseconds DrawDelay(Random& random, double mean_seconds) {
-  const double seconds = std::exponential_distribution(1 / mean_seconds)(random);
-  return std::chrono::milliseconds(std::lround(1000 * seconds));
 }
 
 }  // namespace
@@ -53,7 +50,17 @@ Load::Load(LoadOptions options)
   for (size_t index = 0; index < kClientThreadCount; ++index) {
     traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunClient(stop); });
   }
-  traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunRegenerations(stop); });
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) {
+    RunRegenerations(stop, std::bind_front(&Load::DrawTenant, this));
+  });
+  light_traffic_ = std::make_unique<LightTraffic>(
+      std::vector{&GetTenant(GetMergingTenantName(0)), &GetTenant(GetMergingTenantName(1))});
+  for (size_t index = 0; index < kLightClientThreadCount; ++index) {
+    traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunLightClient(stop); });
+  }
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) {
+    RunRegenerations(stop, std::bind_front(&LightTraffic::DrawTenant, light_traffic_.get()));
+  });
 }
 
 void Load::CreateTenants() {
@@ -61,6 +68,7 @@ void Load::CreateTenants() {
     std::string name;
     std::string parameters_name;
     std::vector<Circuit> circuits;
+    v1::TenantSettings settings = {};
   };
   Random random = MakeRandom();
   std::vector<Definition> definitions = {
@@ -72,11 +80,26 @@ void Load::CreateTenants() {
     definitions.push_back({GetTrafficTenantName(index), fmt::format("model-{}", ring_degree),
                            MakeTrafficCircuits(random, ring_degree / 2)});
   }
+  for (size_t index = 0; index < kSubmissionWindowsSeconds.size(); ++index) {
+    definitions.push_back(
+        {GetMergingTenantName(index), "model-256", MakeTrafficCircuits(random, 128)});
+    definitions.back().settings.set_submission_window_s(kSubmissionWindowsSeconds[index]);
+  }
+  // Rereading this tenant's jobs exceeds its call rate.
+  definitions.back().settings.set_call_rate_quota(300);
+  definitions.push_back({"limited", "model-512", {MakeElementProduct()}});
+  definitions.back().settings.set_result_quota_bytes(kResultQuotaBytes);
+  definitions.back().settings.set_open_job_quota(4);
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];
     const auto home_directory = options_.output_directory / "homes" / definition.name;
-    RequireValue(deployment::CreateTenant(*cluster_, definition.name, home_directory));
+    Json event = History::BeginEvent("create_tenant", definition.name);
+    RequireValue(
+        deployment::CreateTenant(*cluster_, definition.name, home_directory, definition.settings));
+    event["submission_window_s"] = definition.settings.submission_window_s();
+    event["result_quota_bytes"] = definition.settings.result_quota_bytes();
+    history_.AppendEvent(event);
     tenants_.at(definition.name) = std::make_unique<RecordedTenant>(
         home_directory, definition.parameters_name, std::move(definition.circuits), history_);
   });
@@ -94,9 +117,18 @@ void Load::RunClient(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const auto next_start = std::chrono::steady_clock::now() +
                             DrawDelay(random, kClientThreadCount / options_.jobs_per_second);
-    if (!is_traffic_suspended_) RunJob(random);
+    if (traffic_level_ == TrafficLevel::kFull) RunJob(random);
     if (DrawEvent(random, 0.03)) RetryRetainedBatch(random);
     SleepUnlessStopped(next_start - std::chrono::steady_clock::now(), stop);
+  }
+}
+
+void Load::RunLightClient(const std::stop_token& stop) {
+  Random random = MakeRandom();
+  while (
+      SleepUnlessStopped(DrawDelay(random, kLightClientThreadCount / kLightJobsPerSecond), stop)) {
+    if (traffic_level_ == TrafficLevel::kNone) continue;
+    if (light_traffic_->RunJob(random) && traffic_level_ == TrafficLevel::kLight) ++accepted_count_;
   }
 }
 
@@ -140,10 +172,11 @@ void Load::RetryRetainedBatch(Random& random) {
   if (DrawEvent(random, 0.2)) tenant.Delete(*submission.job);
 }
 
-void Load::RunRegenerations(const std::stop_token& stop) {
+void Load::RunRegenerations(const std::stop_token& stop,
+                            const std::function<RecordedTenant&(Random&)>& draw_tenant) {
   Random random = MakeRandom();
   while (SleepUnlessStopped(DrawDelay(random, 6), stop)) {
-    RecordedTenant& tenant = DrawTenant(random);
+    RecordedTenant& tenant = draw_tenant(random);
     std::jthread concurrent_regeneration;
     if (DrawEvent(random, 0.2)) {
       concurrent_regeneration = std::jthread([&] { tenant.GenerateKeys(/*immediate=*/true); });
@@ -168,6 +201,20 @@ void Load::WaitForJobs(const std::string& tenant_name) {
   VisitIndexes(jobs.size(), [&](size_t index) {
     if (!jobs[index]->is_settled) tenant.WaitForOutcome(*jobs[index]);
   });
+}
+
+void Load::DeleteJobs(const std::string& tenant_name) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  for (const auto& job : tenant.GetJobs()) tenant.Delete(*job);
+}
+
+void Load::RereadLightTraffic() {
+  light_traffic_->SubmitRetainedBatches();
+  for (size_t tenant_index = 0; tenant_index < kSubmissionWindowsSeconds.size(); ++tenant_index) {
+    RecordedTenant& tenant = GetTenant(GetMergingTenantName(tenant_index));
+    const auto jobs = tenant.GetJobs();
+    VisitIndexes(jobs.size(), [&](size_t index) { tenant.Read(*jobs[index], "read"); });
+  }
 }
 
 void Load::RegenerateKeys(const std::string& tenant_name, bool immediate) {
@@ -206,11 +253,14 @@ void Load::WaitUntilArchived() {
 void Load::AuditJobs() {
   for (std::jthread& thread : traffic_threads_) thread.request_stop();
   traffic_threads_.clear();
+  // Some are submitted for the first time, which must precede the audit's new jobs.
+  light_traffic_->SubmitRetainedBatches();
   WaitUntilArchived();
   VisitIndexes(retained_submissions_.size(), [&](size_t index) {
     const Submission& submission = retained_submissions_[index];
     GetTenant(submission.job->header.identity().tenant()).Submit(submission);
   });
+  light_traffic_->SubmitRetainedBatches();
   Random random = MakeRandom();
   for (const auto& entry : tenants_) {
     RecordedTenant& tenant = *entry.second;

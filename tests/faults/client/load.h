@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "deployment/cluster_client.h"
+#include "tests/faults/client/light_traffic.h"
 #include "tests/faults/client/recorded_tenant.h"
 
 namespace keylease::faults {
@@ -23,8 +25,10 @@ struct LoadOptions {
   double jobs_per_second = 100;
 };
 
+enum class TrafficLevel { kNone, kLight, kFull };
+
 // Thread-safe. The tenants `tenant-N` carry the background traffic. Only directed steps use the
-// tenants `draining`, `substituted` and `oversized`.
+// tenants `draining`, `substituted`, `oversized` and `limited`. LightTraffic uses `merging-N`.
 class Load {
  public:
   // Creates the tenants and starts the background traffic.
@@ -34,11 +38,15 @@ class Load {
   void SubmitJobs(const std::string& tenant_name, const std::string& circuit_name, size_t job_count,
                   BatchOptions options);
   void WaitForJobs(const std::string& tenant_name);
+  void DeleteJobs(const std::string& tenant_name);
+  // Submits the retained batches of the light traffic again, and reads all its jobs.
+  void RereadLightTraffic();
   // After the acknowledgment, reads the older jobs and submits a stale and a mixed batch.
   void RegenerateKeys(const std::string& tenant_name, bool immediate);
   RecordedTenant& GetTenant(const std::string& tenant_name) { return *tenants_.at(tenant_name); }
   // Jobs in flight continue.
-  void SetTrafficSuspended(bool is_suspended) { is_traffic_suspended_ = is_suspended; }
+  void SetTrafficLevel(TrafficLevel level) { traffic_level_ = level; }
+  // Counts the light traffic's jobs only while there is no other traffic.
   uint64_t GetAcceptedCount() const { return accepted_count_; }
 
   // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
@@ -50,9 +58,11 @@ class Load {
   Random MakeRandom() { return Random(options_.seed << 32 | ++random_count_); }
   RecordedTenant& DrawTenant(Random& random);
   void RunClient(const std::stop_token& stop);
+  void RunLightClient(const std::stop_token& stop);
   void RunJob(Random& random);
   void RetryRetainedBatch(Random& random);
-  void RunRegenerations(const std::stop_token& stop);
+  void RunRegenerations(const std::stop_token& stop,
+                        const std::function<RecordedTenant&(Random&)>& draw_tenant);
   void WaitUntilArchived();
 
   const LoadOptions options_;
@@ -61,7 +71,8 @@ class Load {
   std::map<std::string, std::unique_ptr<RecordedTenant>> tenants_;
   std::atomic<uint64_t> random_count_ = 0;
   std::atomic<uint64_t> accepted_count_ = 0;
-  std::atomic<bool> is_traffic_suspended_ = false;
+  std::atomic<TrafficLevel> traffic_level_ = TrafficLevel::kFull;
+  std::unique_ptr<LightTraffic> light_traffic_;
 
   std::mutex mutex_;
   // A sample of the batches, for later retries. Guarded by mutex_.

@@ -31,8 +31,15 @@ Json ExecuteStep(Load& load, const Json& request) {
     const v1::GetTenantResponse state = load.GetTenant(tenant).GetServiceState();
     return {{"generation", state.manifest().identity().generation()},
             {"is_acknowledged", state.generation_acknowledged()}};
-  } else if (step == "suspend_traffic") {
-    load.SetTrafficSuspended(request.at("is_suspended"));
+  } else if (step == "delete_jobs") {
+    load.DeleteJobs(tenant);
+  } else if (step == "reread_light_traffic") {
+    load.RereadLightTraffic();
+  } else if (step == "set_traffic_level") {
+    static const std::map<std::string, TrafficLevel> kLevels = {{"none", TrafficLevel::kNone},
+                                                                {"light", TrafficLevel::kLight},
+                                                                {"full", TrafficLevel::kFull}};
+    load.SetTrafficLevel(kLevels.at(request.at("level")));
   } else if (step == "get_accepted_count") {
     return load.GetAcceptedCount();
   } else {
@@ -54,11 +61,13 @@ void ServeSteps(Load& load) {
   }
 }
 
-void RunLoad(const LoadOptions& options, uint32_t duration_s) {
+void RunLoad(const LoadOptions& options, uint32_t duration_s, uint32_t light_duration_s) {
   std::filesystem::create_directories(options.output_directory / "homes");
   Load load(options);
   if (duration_s == 0) ServeSteps(load);
   std::this_thread::sleep_for(std::chrono::seconds(duration_s));
+  load.SetTrafficLevel(TrafficLevel::kLight);
+  std::this_thread::sleep_for(std::chrono::seconds(light_duration_s));
   load.AuditJobs();
 }
 
@@ -83,6 +92,7 @@ int RunProgram(int argument_count, char** arguments) {
 
   LoadOptions options;
   uint32_t duration_s = 0;
+  uint32_t light_duration_s = 0;
   CLI::App* load = app.add_subcommand("load", "Run the load and the audit, and write the history");
   load->add_option("--cluster", options.cluster_directory)->required();
   load->add_option("--output", options.output_directory)->required();
@@ -90,7 +100,8 @@ int RunProgram(int argument_count, char** arguments) {
   load->add_option("--rate", options.jobs_per_second, "Jobs per second")
       ->check(CLI::PositiveNumber);
   load->add_option("--duration", duration_s, "Seconds; by default, until standard input ends");
-  load->callback([&] { RunLoad(options, duration_s); });
+  load->add_option("--light-duration", light_duration_s, "Further seconds of light traffic only");
+  load->callback([&] { RunLoad(options, duration_s, light_duration_s); });
 
   std::vector<std::string> locations;
   std::filesystem::path homes_directory;

@@ -34,16 +34,17 @@ auto RetryUntilValue(Call call) {
 }
 
 // Returns the row-major records of each input.
-std::vector<std::vector<double>> DrawInputs(const Job& job, size_t record_count) {
-  Random random(job.input_seed);
+std::vector<std::vector<double>> DrawInputs(const Job& job, size_t payload_index,
+                                            size_t record_count) {
+  Random random(job.input_seeds[payload_index]);
   std::vector<std::vector<double>> inputs(job.circuit->input_names.size());
   for (auto& input : inputs) input = DrawValues(random, record_count * job.circuit->input_length);
   return inputs;
 }
 
-std::vector<double> ComputeExpectedValues(const Job& job) {
+std::vector<double> ComputeExpectedValues(const Job& job, size_t payload_index) {
   const size_t length = job.circuit->input_length;
-  const auto inputs = DrawInputs(job, job.header.record_count());
+  const auto inputs = DrawInputs(job, payload_index, job.header.record_count());
   std::vector<double> values;
   for (size_t index = 0; index < job.header.record_count(); ++index) {
     std::vector<double> record;
@@ -82,6 +83,9 @@ Json DescribeRecord(const v1::JobRecord& record) {
     description["failure"] = record.error().code();
     description["failure_message"] = record.error().message();
   }
+  uint64_t result_bytes = 0;
+  for (const v1::ObjectReference& result : record.results()) result_bytes += result.size();
+  if (result_bytes > 0) description["result_bytes"] = result_bytes;
   uint64_t peer_key_bytes = 0;
   for (const v1::TaskTrace& task : record.tasks()) {
     description["workers"].push_back(task.worker());
@@ -147,6 +151,18 @@ void RecordedTenant::RefreshPlans() {
 }
 
 Submission RecordedTenant::Encrypt(const Circuit& circuit, Random& random, BatchOptions options) {
+  return EncryptPayloads(circuit, random, options, 1).front();
+}
+
+std::pair<Submission, Submission> RecordedTenant::EncryptConflictingPayloads(const Circuit& circuit,
+                                                                             Random& random) {
+  const std::vector<Submission> submissions = EncryptPayloads(circuit, random, {}, 2);
+  return {submissions.front(), submissions.back()};
+}
+
+std::vector<Submission> RecordedTenant::EncryptPayloads(const Circuit& circuit, Random& random,
+                                                        BatchOptions options,
+                                                        size_t payload_count) {
   const client::BoundPlan plan = GetPlan(circuit);
   const size_t chunk_size = plan.plan->records_per_chunk();
   size_t record_count = DrawInteger(random, 1, chunk_size * DrawInteger(random, 1, 2));
@@ -154,20 +170,24 @@ Submission RecordedTenant::Encrypt(const Circuit& circuit, Random& random, Batch
 
   const auto job = std::make_shared<Job>();
   job->circuit = &circuit;
-  job->input_seed = random();
-  const auto inputs = DrawInputs(*job, record_count);
-  client::InputSources sources;
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    sources[circuit.input_names[index]] =
-        client::MakeMatrixSource(inputs[index], circuit.input_length);
+  std::vector<Submission> submissions;
+  for (size_t payload_index = 0; payload_index < payload_count; ++payload_index) {
+    job->input_seeds.push_back(random());
+    const auto inputs = DrawInputs(*job, payload_index, record_count);
+    client::InputSources sources;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      sources[circuit.input_names[index]] =
+          client::MakeMatrixSource(inputs[index], circuit.input_length);
+    }
+    const auto batch =
+        RequireValue(client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}));
+    if (payload_index == 0) job->header = batch->GetHeader();
+    const client::MemoryBatch parts = RequireValue(client::MemoryBatch::Load(*batch));
+    submissions.push_back({job, client::MemoryBatch(job->header, parts.GetParts()), payload_index});
   }
-  const auto batch =
-      RequireValue(client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}));
-  job->header = batch->GetHeader();
-  Submission submission = {job, RequireValue(client::MemoryBatch::Load(*batch))};
   const std::lock_guard lock(mutex_);
   jobs_.push_back(job);
-  return submission;
+  return submissions;
 }
 
 void RecordedTenant::MixGenerations(const Submission& old_submission, Submission& submission) {
@@ -192,13 +212,30 @@ Json RecordedTenant::BeginJobEvent(const std::string& operation, const Job& job)
   return event;
 }
 
+Json RecordedTenant::BeginSubmitEvent(const Submission& submission) const {
+  const Job& job = *submission.job;
+  Json event = BeginJobEvent("submit", job);
+  event["circuit"] = job.circuit->name;
+  event["part_count"] = submission.batch.GetPartCount();
+  event["age_s"] = GetMonotonicSeconds() - job.creation_seconds;
+  if (job.is_mixed) event["is_mixed"] = true;
+  if (job.input_seeds.size() > 1) event["payload_index"] = submission.payload_index;
+  return event;
+}
+
 Json RecordedTenant::MeasureResult(const Job& job, const v1::JobResponse& response) {
   client::ResultRows rows;
   const absl::Status status =
       client_->Decrypt({response.job(), {response.result()}}, client::MakeCollectingSink(rows));
   Json result = {{"digest", EncodeHex(ComputeDigest(response.result())).substr(0, 16)}};
   if (status.ok()) {
-    result["error"] = MeasureError(rows.values, ComputeExpectedValues(job));
+    std::vector<double> errors(job.input_seeds.size());
+    for (size_t index = 0; index < errors.size(); ++index) {
+      errors[index] = MeasureError(rows.values, ComputeExpectedValues(job, index));
+    }
+    const auto least_error = std::min_element(errors.begin(), errors.end());
+    result["error"] = *least_error;
+    if (errors.size() > 1) result["payload_index"] = least_error - errors.begin();
     result["bound"] =
         RetryUntilValue([&] { return client_->GetJobPlan(job.header); }).plan->error_bound();
   }
@@ -235,10 +272,7 @@ bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
   };
   absl::StatusOr<v1::JobResponse> response;
   RepeatUntilFinal([&] {
-    Json event = BeginJobEvent("submit", job);
-    event["circuit"] = job.circuit->name;
-    event["part_count"] = batch.GetPartCount();
-    if (job.is_mixed) event["is_mixed"] = true;
+    Json event = BeginSubmitEvent(submission);
     response = send_batch();
     return RecordAnswer(std::move(event), job, response) || response.ok();
   });
@@ -247,6 +281,31 @@ bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
     RefreshPlans();
   }
   return response.ok();
+}
+
+std::vector<v1::ObjectReference> RecordedTenant::UploadParts(const Submission& submission) {
+  std::vector<v1::ObjectReference> receipts;
+  for (const std::string& part : submission.batch.GetParts()) {
+    v1::UploadJobPartRequest request;
+    *request.mutable_header() = submission.batch.GetHeader();
+    request.set_payload(part);
+    const auto response = client_->GetGatewayPool().Call(&Calls::UploadJobPart, request);
+    if (!response.ok() || !response->has_receipt()) return {};
+    receipts.push_back(response->receipt());
+  }
+  return receipts;
+}
+
+void RecordedTenant::SubmitReceipts(const Submission& submission,
+                                    const std::vector<v1::ObjectReference>& receipts,
+                                    bool is_altered) {
+  v1::SubmitJobRequest request;
+  *request.mutable_header() = submission.batch.GetHeader();
+  request.mutable_receipts()->Add(receipts.begin(), receipts.end());
+  Json event = BeginSubmitEvent(submission);
+  event["receipts"] = is_altered ? "altered" : "issued";
+  const auto response = client_->GetGatewayPool().Call(&Calls::SubmitJob, request);
+  RecordAnswer(std::move(event), *submission.job, response);
 }
 
 bool RecordedTenant::Read(Job& job, const std::string& purpose, uint32_t wait_ms) {

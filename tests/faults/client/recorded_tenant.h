@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client/client.h"
@@ -19,7 +20,10 @@ namespace keylease::faults {
 struct Job {
   v1::JobHeader header;
   const Circuit* circuit = nullptr;
-  uint64_t input_seed = 0;
+  // Not later than the creation time in the identifier.
+  double creation_seconds = GetMonotonicSeconds();
+  // One for each payload that is submitted under the identifier.
+  std::vector<uint64_t> input_seeds;
   // Whether an input was encrypted under another generation than the header names.
   bool is_mixed = false;
   // Whether an outcome, a final refusal or the deletion has been observed.
@@ -29,6 +33,8 @@ struct Job {
 struct Submission {
   std::shared_ptr<Job> job;
   client::MemoryBatch batch;
+  // An index into `job->input_seeds`.
+  size_t payload_index = 0;
 };
 
 struct BatchOptions {
@@ -53,6 +59,9 @@ class RecordedTenant {
 
   // Uses the cached plan, which keeps its generation until a refusal or RefreshPlans.
   Submission Encrypt(const Circuit& circuit, Random& random, BatchOptions options = {});
+  // Returns two submissions of one job identifier, with different records.
+  std::pair<Submission, Submission> EncryptConflictingPayloads(const Circuit& circuit,
+                                                               Random& random);
   // Replaces the last input of `submission` by that of `old_submission`, of the same circuit.
   static void MixGenerations(const Submission& old_submission, Submission& submission);
   void RefreshPlans();
@@ -60,6 +69,11 @@ class RecordedTenant {
   // Repeats the call until it has a final answer, and returns whether the job exists. With
   // `wait_ms`, a job of one part uses the call that also returns the result.
   bool Submit(const Submission& submission, uint32_t wait_ms = 0);
+  // Returns the receipts of all parts, or nothing if an upload got none.
+  std::vector<v1::ObjectReference> UploadParts(const Submission& submission);
+  // Makes one call. `is_altered` records that a receipt differs from the one that was issued.
+  void SubmitReceipts(const Submission& submission,
+                      const std::vector<v1::ObjectReference>& receipts, bool is_altered);
   // Reads the job once. `purpose` becomes the event's operation. Returns whether that was final.
   bool Read(Job& job, const std::string& purpose, uint32_t wait_ms = 0);
   void WaitForOutcome(Job& job, const std::string& purpose = "read");
@@ -74,7 +88,10 @@ class RecordedTenant {
 
  private:
   client::BoundPlan GetPlan(const Circuit& circuit);
+  std::vector<Submission> EncryptPayloads(const Circuit& circuit, Random& random,
+                                          BatchOptions options, size_t payload_count);
   Json BeginJobEvent(const std::string& operation, const Job& job) const;
+  Json BeginSubmitEvent(const Submission& submission) const;
   // Returns whether the answer is an outcome or a final error.
   bool RecordAnswer(Json event, Job& job, const absl::StatusOr<v1::JobResponse>& response);
   Json MeasureResult(const Job& job, const v1::JobResponse& response);

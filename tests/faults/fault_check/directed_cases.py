@@ -13,6 +13,13 @@ WORKERS = list_nodes("worker")
 STORES = list_nodes("store")
 IN_FLIGHT_JOB_COUNT = 300
 MAX_ATTEMPT_COUNT = 10
+LIGHT_PROGRESS_JOB_COUNT = 20
+# Archival, the submission window of `merging-1`, and two passes of the merger.
+MERGE_DURATION_S = 8
+# Their results are several times the quota of `limited`.
+MAX_QUOTA_JOB_COUNT = 100
+# More than a change of coordinator may miscount, and less than the quota.
+FAILOVER_RESULT_BYTES = 30 << 20
 
 
 @dataclass(frozen=True)
@@ -77,8 +84,7 @@ def interrupt_regenerations(testbed: Testbed) -> None:
 def lose_store_quorum(testbed: Testbed) -> None:
     """Runs jobs while one store is up, and then empties that store."""
     cluster, load = testbed.cluster, testbed.load
-    bad_stores = [name for name in STORES if name in cluster.nodes_with_bad_disks]
-    survivor = (bad_stores or STORES)[0]
+    survivor = list_replaceable_stores(cluster)[0]
     with contextlib.ExitStack() as outage:
         with cluster.pause_nodes(WORKERS):
             begin = time.monotonic()
@@ -135,7 +141,7 @@ def substitute_stored_keys(testbed: Testbed) -> None:
                 segment_directory = cluster.disks[name].path / "segments"
                 substitute_keys(testbed, name, [str(segment_directory)])
         begin = time.monotonic()
-        testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s)
+        testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s=job_timeout_s)
         if stores != STORES:
             cluster.log.append_event("required_success", begin=begin, tenant="substituted")
     renew_substituted_keys(testbed)
@@ -174,9 +180,8 @@ def substitute_resident_keys(testbed: Testbed) -> None:
     """Suspends the background traffic, which would evict the overwritten keys before their use."""
     if not testbed.searches_memory:
         return
-    testbed.load.run_step("suspend_traffic", is_suspended=True)
-    repeat_until_effective(partial(overwrite_worker_memory, testbed))
-    testbed.load.run_step("suspend_traffic", is_suspended=False)
+    with testbed.load.reduce_traffic("none"):
+        repeat_until_effective(partial(overwrite_worker_memory, testbed))
     renew_substituted_keys(testbed)
 
 
@@ -185,6 +190,89 @@ def exceed_key_budgets(testbed: Testbed) -> None:
     begin = time.monotonic()
     testbed.load.run_jobs("oversized", "deep_network", 4)
     testbed.cluster.log.append_event("required_success", begin=begin, tenant="oversized")
+
+
+def kill_coordinator_during_prefetch(testbed: Testbed) -> bool:
+    """Returns whether the kill preceded the commit, which waits for the paused workers."""
+    cluster, load, tenant = testbed.cluster, testbed.load, "draining"
+    old_generation = load.run_step("get_generation", tenant=tenant)["generation"]
+    leader = cluster.find_leader("coordinator")
+    with cluster.pause_nodes(WORKERS):
+        regeneration = load.start_step("regenerate_keys", tenant=tenant, immediate=False)
+        load.start_submissions(tenant, "risk_score", 20).result(STEP_TIMEOUT_S)
+        time.sleep(0.7)
+        generation = load.run_step("get_generation", tenant=tenant)["generation"]
+        testbed.record_fault("kill_during_prefetch", leader)
+        cluster.restart_nodes([leader])
+    regeneration.result(STEP_TIMEOUT_S)
+    begin = time.monotonic()
+    load.run_jobs(tenant, "risk_score", 4)
+    cluster.log.append_event("required_success", begin=begin, tenant=tenant)
+    cluster.wait_until_serving()
+    return bool(generation == old_generation)
+
+
+def interrupt_prefetch(testbed: Testbed) -> None:
+    repeat_until_effective(partial(kill_coordinator_during_prefetch, testbed))
+
+
+def run_light_traffic(testbed: Testbed) -> None:
+    """Leaves cores idle, so that jobs start early, and delays their acceptance by pauses."""
+    cluster, load = testbed.cluster, testbed.load
+    with load.reduce_traffic("light"):
+        for role in ("store", "metadata"):
+            for duration_s in (0.2, 0.4, 1):
+                load.wait_for_progress(LIGHT_PROGRESS_JOB_COUNT)
+                testbed.record_fault("pause_quorum", role)
+                with cluster.pause_nodes(list_nodes(role)[1:]):
+                    time.sleep(duration_s)
+        load.wait_for_progress(LIGHT_PROGRESS_JOB_COUNT)
+
+
+def list_replaceable_stores(cluster: Cluster) -> list[str]:
+    """Returns the stores whose disk may be lost within the assumptions."""
+    return [name for name in STORES if name in cluster.nodes_with_bad_disks] or STORES
+
+
+def roll_back_merged_tombstones(testbed: Testbed) -> None:
+    """Reads through a store whose disk is older than deletions that have merged since."""
+    cluster, load = testbed.cluster, testbed.load
+    target = list_replaceable_stores(cluster)[0]
+    with cluster.pause_nodes([target]):
+        cluster.disks[target].save_snapshot()
+    load.run_step("delete_jobs", tenant="merging-1")
+    time.sleep(MERGE_DURATION_S)
+    testbed.record_fault("roll_back_merged_tombstones", target)
+    with cluster.kill_nodes([target]):
+        cluster.disks[target].restore_snapshot()
+    cluster.wait_until_serving()
+    for name in STORES:
+        if name != target:
+            with cluster.pause_nodes([name]):
+                load.run_step("reread_light_traffic")
+            cluster.wait_until_serving()
+
+
+def exhaust_result_quota(testbed: Testbed) -> None:
+    """Replaces the leader once on the way to the quota. Deleting the jobs must lift the refusal."""
+    cluster, load, tenant = testbed.cluster, testbed.load, "limited"
+    load.run_jobs(tenant, "element_product", 16)
+    result_bytes = 0
+    is_leader_replaced = False
+    for _ in range(MAX_QUOTA_JOB_COUNT):
+        if result_bytes > FAILOVER_RESULT_BYTES and not is_leader_replaced:
+            is_leader_replaced = True
+            leader = cluster.find_leader("coordinator")
+            testbed.record_fault("kill_below_quota", leader)
+            cluster.restart_nodes([leader])
+        calls = load.run_jobs(tenant, "element_product", 1, has_several_parts=True)
+        if any(call["code"] == "LIMIT_EXCEEDED" for call in calls):
+            break
+        result_bytes += max(call.get("result_bytes", 0) for call in calls)
+    load.run_step("delete_jobs", tenant=tenant)
+    begin = time.monotonic()
+    load.run_jobs(tenant, "element_product", 2)
+    cluster.log.append_event("required_success", begin=begin, tenant=tenant)
 
 
 def kill_cluster(testbed: Testbed) -> None:
@@ -222,5 +310,9 @@ CASES: dict[str, Callable[[Testbed], None]] = {
         race_collection,
         lose_store_quorum,
         kill_cluster,
+        interrupt_prefetch,
+        run_light_traffic,
+        exhaust_result_quota,
+        roll_back_merged_tombstones,
     )
 }

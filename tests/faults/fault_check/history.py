@@ -93,6 +93,11 @@ class History:
         ]
 
     @cached_property
+    def tenant_settings(self) -> dict[str, Event]:
+        """A setting of zero stands for the default, which no run reaches."""
+        return {event["tenant"]: event for event in self.list_events("create_tenant")}
+
+    @cached_property
     def acknowledged_generations(self) -> list[Event]:
         return [event for event in self.list_events("generate_keys") if event["code"] == "OK"]
 

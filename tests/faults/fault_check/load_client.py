@@ -1,9 +1,11 @@
 """Drives keylease_fault_client, which runs the load and writes the history."""
 
+import contextlib
 import itertools
 import json
 import subprocess
 import threading
+from collections.abc import Iterator
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -70,21 +72,23 @@ class LoadClient:
             job_timeout_s=job_timeout_s,
         )
 
-    def run_jobs(
-        self, tenant: str, circuit: str, job_count: int, job_timeout_s: int = 0
-    ) -> list[Event]:
-        """Returns the tenant's calls that were recorded meanwhile."""
+    def run_jobs(self, tenant: str, circuit: str, job_count: int, **options: Any) -> list[Event]:
+        """Takes the options of start_submissions. Returns the tenant's calls meanwhile."""
         offset = self._history_path.stat().st_size
-        submissions = self.start_submissions(
-            tenant, circuit, job_count, job_timeout_s=job_timeout_s
-        )
-        submissions.result(STEP_TIMEOUT_S)
+        self.start_submissions(tenant, circuit, job_count, **options).result(STEP_TIMEOUT_S)
         self.run_step("wait_for_jobs", tenant=tenant)
         with self._history_path.open("rb") as file:
-            file.seek(offset)
+            file.seek(offset - 1)
             # The first and the last line may be incomplete.
             calls = [json.loads(line) for line in file.readlines()[1:] if line.endswith(b"\n")]
         return [call for call in calls if call["tenant"] == tenant]
+
+    @contextlib.contextmanager
+    def reduce_traffic(self, level: str) -> Iterator[None]:
+        """`level` is "light" or "none"."""
+        self.run_step("set_traffic_level", level=level)
+        yield
+        self.run_step("set_traffic_level", level="full")
 
     def get_accepted_count(self) -> int:
         return int(self.run_step("get_accepted_count"))

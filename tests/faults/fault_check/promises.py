@@ -4,12 +4,18 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from fault_check.events import Event
 from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, get_first_end
 
 MAX_ERROR = 0.001
 # A worker's growth beyond its idle size that no budget covers: connections, plans, allocator slack.
 MAX_WORKER_OVERHEAD_BYTES = 64 << 20
 PUBLIC_IDENTIFIER_LABEL = "secret_key_id"
+# What one change of coordinator may do to a tenant's counted result bytes, and a job's fixed share.
+MAX_QUOTA_ERROR_BYTES = 16 << 20
+JOB_OVERHEAD_BYTES = 1000
+# Bounds how long a node runs with a skewed clock.
+MAX_SKEW_DURATION_S = 30
 
 Violations = Iterator[str]
 
@@ -19,6 +25,25 @@ def check_error_bounds(history: History) -> Violations:
         for result in job.results:
             if result["code"] == "OK" and not result["error"] <= result["bound"] <= MAX_ERROR:
                 yield f"{job} has error {result['error']} with bound {result['bound']}"
+
+
+def check_results_match_the_accepted_payload(history: History) -> Violations:
+    """Of two payloads with one identifier, one sent after the acceptance is not computed."""
+    for job in history.accepted_jobs:
+        for index in {
+            result["payload_index"] for result in job.results if "payload_index" in result
+        }:
+            if not any(
+                call["payload_index"] == index and call["begin"] < get_first_end(job.records)
+                for call in job.list_calls("submit")
+            ):
+                yield f"{job} has the result of payload {index}, which was not accepted"
+
+
+def check_altered_receipts_are_refused(history: History) -> Violations:
+    for job in history.accepted_jobs:
+        if any(call.get("receipts") == "altered" for call in job.records):
+            yield f"{job} was accepted with an altered receipt"
 
 
 def check_no_garbage_is_acknowledged(history: History) -> Violations:
@@ -57,6 +82,15 @@ def check_results_survive(history: History) -> Violations:
             result = audits[-1].get("result", {})
             if result.get("code") not in ("OK", "VERIFICATION_FAILED"):
                 yield f"{job} was acknowledged, but the audit got {audits[-1]}"
+
+
+def check_inputs_survive(history: History) -> Violations:
+    """A job may fail for lost data only if its tenant's keys were overwritten."""
+    damaged_tenants = {fault.get("tenant") for fault in history.list_events("fault")}
+    for job in history.accepted_jobs:
+        is_lost = job.outcome_name in ("failed NOT_FOUND", "failed DATA_LOSS", "failed DELETED")
+        if is_lost and job.tenant not in damaged_tenants:
+            yield f"{job} lost its data: {job.outcomes[0]['failure_message']}"
 
 
 def check_acknowledgments_need_two_stores(history: History) -> Violations:
@@ -171,6 +205,31 @@ def check_deletions_are_permanent(history: History) -> Violations:
                 yield f"{job} was deleted, but a later answer was {call}"
 
 
+def is_submission_late(history: History, call: Event) -> bool:
+    """Whether the batch may have been older than its tenant's window on a coordinator's clock."""
+    window_s: int = history.tenant_settings[call["tenant"]]["submission_window_s"]
+    if window_s == 0:
+        return False
+    return call["age_s"] + call["end"] - call["begin"] > window_s or any(
+        fault["kind"] == "skew_clock"
+        and fault["node"].startswith("coordinator")
+        and 0 < call["end"] - fault["end"] < MAX_SKEW_DURATION_S + window_s
+        for fault in history.list_events("fault")
+    )
+
+
+def check_deleted_answers_have_a_cause(history: History) -> Violations:
+    """Without a deletion, DELETED is only for a batch that missed its window and never runs."""
+    for job in history.jobs:
+        for call in job.calls:
+            if call["code"] != "DELETED" or call["end"] > job.deletion_begin:
+                continue
+            if job.records:
+                yield f"{job} was accepted and not deleted, but an answer was {call}"
+            elif call["operation"] == "submit" and not is_submission_late(history, call):
+                yield f"{job} was refused within its submission window: {call}"
+
+
 def check_job_lists(history: History) -> Violations:
     """Compares the audit's lists with its reads."""
     for listing in history.list_events("list"):
@@ -196,13 +255,42 @@ def check_records_are_archived(history: History) -> Violations:
             yield f"job records stay in etcd: {event}"
 
 
+def check_result_quotas(history: History) -> Violations:
+    """Covers the jobs up to the tenant's first deletion, which run one after another."""
+    for tenant, settings in history.tenant_settings.items():
+        if (quota_bytes := settings["result_quota_bytes"]) == 0:
+            continue
+        jobs = [job for job in history.jobs if job.tenant == tenant]
+        first_deletion = min((job.deletion_begin for job in jobs), default=math.inf)
+        stored_bytes = 0
+        for job in jobs:
+            if job.get_first_begin("submit") > first_deletion:
+                break
+            if job.records and stored_bytes > quota_bytes + MAX_QUOTA_ERROR_BYTES:
+                yield f"{job} was accepted at {stored_bytes} bytes; the quota is {quota_bytes}"
+            if not job.records and stored_bytes < quota_bytes - MAX_QUOTA_ERROR_BYTES:
+                yield f"{job} was refused at {stored_bytes} bytes; the quota is {quota_bytes}"
+            if job.outcomes:
+                stored_bytes += job.outcomes[0].get("result_bytes", 0) + JOB_OVERHEAD_BYTES
+
+
+def is_answer_permitted(history: History, submission: Event) -> bool:
+    is_caused_by_code: dict[str, bool] = {
+        "MIXED_GENERATIONS": "is_mixed" in submission,
+        "FAILED_PRECONDITION": "receipts" in submission,
+        "LIMIT_EXCEEDED": history.tenant_settings[submission["tenant"]]["result_quota_bytes"] > 0,
+    }
+    code = submission["code"]
+    return is_caused_by_code.get(
+        code, code in ("OK", "STALE_GENERATION", "DELETED", *INDEFINITE_CODES)
+    )
+
+
 def check_refusals_have_a_cause(history: History) -> Violations:
-    permitted_codes = ("OK", "STALE_GENERATION", "DELETED", *INDEFINITE_CODES)
     for job in history.jobs:
         submissions = job.list_calls("submit")
         for call in submissions:
-            is_mixed = call["code"] == "MIXED_GENERATIONS" and call.get("is_mixed")
-            if call["code"] not in permitted_codes and not is_mixed:
+            if not is_answer_permitted(history, call):
                 yield f"{job} was refused without a cause: {call}"
         if submissions and all(call["code"] in INDEFINITE_CODES for call in submissions):
             yield f"{job} was neither accepted nor refused: {submissions[-1]}"
@@ -236,18 +324,25 @@ def check_run_is_complete(history: History) -> Violations:
 Check = Callable[[History], Violations]
 
 CHECKS_BY_PROMISE: dict[str, list[Check]] = {
-    "P1": [check_error_bounds, check_no_garbage_is_acknowledged, check_every_job_ends],
-    "P2": [check_results_survive, check_acknowledgments_need_two_stores],
+    "P1": [
+        check_error_bounds,
+        check_results_match_the_accepted_payload,
+        check_altered_receipts_are_refused,
+        check_no_garbage_is_acknowledged,
+        check_every_job_ends,
+    ],
+    "P2": [check_results_survive, check_inputs_survive, check_acknowledgments_need_two_stores],
     "P3": [check_servers_hold_no_secret],
     "P4": [check_old_generations_end, check_mixed_generations_are_refused],
     "P5": [check_key_budgets, check_resident_sets],
     "G1": [check_retries_make_no_second_job],
     "G2": [check_outcomes_are_final],
-    "G3": [check_deletions_are_permanent, check_job_lists],
+    "G3": [check_deletions_are_permanent, check_deleted_answers_have_a_cause, check_job_lists],
     "G4": [check_one_secret_per_generation, check_regeneration_modes],
     "G5": [check_tenants_are_isolated],
     "G6": [check_records_are_archived],
     "G7": [check_refusals_have_a_cause, check_cluster_recovers, check_run_is_complete],
+    "G8": [check_result_quotas],
 }
 
 

@@ -35,6 +35,17 @@ def print_coverage(histories: list[History]) -> None:
         "jobs submitted again": sum(len(job.list_calls("submit")) > 1 for job in jobs),
         "deleted jobs": sum(bool(job.list_calls("delete")) for job in jobs),
         "submissions": format_counts(call["code"] for call in submissions),
+        "with conflicting payloads": format_counts(
+            call["code"] for call in submissions if "payload_index" in call
+        ),
+        "with receipts": format_counts(
+            f"{call['receipts']} {call['code']}" for call in submissions if "receipts" in call
+        ),
+        "batches that missed their window": sum(
+            not job.records and any(call["code"] == "DELETED" for call in job.list_calls("submit"))
+            for history in histories
+            for job in history.jobs
+        ),
         "decryptions": format_counts(result["code"] for result in results),
         "largest error / bound": f"{max(ratios, default=0):.3f}",
         "key generations": format_counts(collect_values("generate_keys", "code")),

@@ -12,6 +12,7 @@ PROFILES = {
         cluster_count=4,
         job_count=25_000,
         random_fault_count=50,
+        light_fault_count=15,
         jobs_per_second=160,
         progress_job_count=250,
     ),

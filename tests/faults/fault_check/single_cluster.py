@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from fault_check.cluster import Cluster
-from fault_check.directed_cases import CASES, Testbed, search_secrets
+from fault_check.directed_cases import CASES, LIGHT_PROGRESS_JOB_COUNT, Testbed, search_secrets
 from fault_check.events import INJECTOR_LOG_NAME, EventLog
 from fault_check.load_client import LoadClient
 from fault_check.network import ISOLATION_COMMAND
@@ -25,6 +25,8 @@ class Profile:
     cluster_count: int = 1
     job_count: int = 0
     random_fault_count: int = 0
+    # Further random faults, under the light traffic alone.
+    light_fault_count: int = 0
     jobs_per_second: int = 60
     # The accepted jobs between two faults.
     progress_job_count: int = 40
@@ -52,6 +54,11 @@ def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) 
     ):
         schedule.run_round()
         load.wait_for_progress(profile.progress_job_count)
+    final_fault_count = schedule.fault_count + profile.light_fault_count
+    with load.reduce_traffic("light"):
+        while schedule.fault_count < final_fault_count:
+            schedule.run_round()
+            load.wait_for_progress(LIGHT_PROGRESS_JOB_COUNT)
 
 
 def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: int) -> None:

@@ -30,9 +30,8 @@ class Step:
     # By policy: the offered rates, or the rate at which the first seed's search starts.
     rates: dict[str, list[float]] = field(default_factory=dict)
     # The name of an earlier search. Each of `policies` runs at `rate_fraction` of the rate that
-    # this search found for it, or for `rate_policy` if that is set.
+    # this search found for it.
     rate_source: str = ""
-    rate_policy: str = ""
     rate_fraction: float = 1
     policies: list[str] = field(default_factory=list)
 
@@ -96,9 +95,7 @@ class SuiteRunner:
 
     def choose_rates(self, step: Step, policy: str) -> list[float]:
         if step.rate_source:
-            report = self.search_reports.get(
-                (step.rate_source, step.program, step.rate_policy or policy)
-            )
+            report = self.search_reports.get((step.rate_source, step.program, policy))
             return [step.rate_fraction * report["offered_jobs_per_minute"]] if report else []
         report = self.search_reports.get((step.name, step.program, policy))
         # A search without a passing rate ends at its lowest, and the next would only descend.

@@ -13,7 +13,9 @@ namespace {
 
 constexpr char kCellKey[] = "cell";
 constexpr char kTenantKeyPrefix[] = "tenants/";
-constexpr uint64_t kResultBytesPerCommit = 16 << 20;
+// A change of coordinator loses the uncommitted part of `result_bytes`. These two bound that part.
+constexpr uint64_t kMaxResultBytesPerCommit = 16 << 20;
+constexpr uint64_t kMinCommitsPerResultQuota = 1000;
 constexpr double kMinWeight = 0.001;
 constexpr double kMaxWeight = 1000;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
@@ -187,9 +189,10 @@ void Registry::AddResultBytes(const std::string& tenant_name, int64_t byte_count
   v1::TenantRecord& tenant = tenants_.at(tenant_name);
   const uint64_t old_bytes = tenant.result_bytes();
   tenant.set_result_bytes(std::max<int64_t>(static_cast<int64_t>(old_bytes) + byte_count, 0));
-  if (tenant.result_bytes() / kResultBytesPerCommit != old_bytes / kResultBytesPerCommit) {
-    CommitTenant(tenant);
-  }
+  const uint64_t step_bytes =
+      std::clamp<uint64_t>(tenant.settings().result_quota_bytes() / kMinCommitsPerResultQuota, 1,
+                           kMaxResultBytesPerCommit);
+  if (tenant.result_bytes() / step_bytes != old_bytes / step_bytes) CommitTenant(tenant);
 }
 
 uint64_t Registry::GetCellTimeMs() const {

@@ -103,6 +103,19 @@ TEST_F(TenantQuotaTest, TheResultQuotaRefusesJobsUntilOneIsDeleted) {
   EXPECT_EQ(tenant_.SubmitAndVerify(second_batch), absl::OkStatus());
 }
 
+TEST_F(TenantQuotaTest, ARestartOfTheCoordinatorsKeepsTheUsageOfASmallResultQuota) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+  settings_.set_result_quota_bytes(UpdateSettings({}).result_bytes());
+  UpdateSettings(settings_);
+  ASSERT_EQ(tenant_.GetJobs().Delete({batch_.GetJobId()}), absl::OkStatus());
+  RestartCoordinators();
+  EXPECT_EQ(tenant_.SubmitAndVerify(batch_.CopyWithNewJobId()), absl::OkStatus());
+
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+  RestartCoordinators();
+  EXPECT_THAT(tenant_.SubmitAndVerify(batch_.CopyWithNewJobId()), IsLimitError("result quota"));
+}
+
 TEST_F(TenantQuotaTest, TheKeyQuotaBoundsTheKeysOfAnUpload) {
   uint64_t generation_bytes = 0;
   const v1::GetTenantResponse tenant = tenant_.GetClient().GetTenant().value();

@@ -81,6 +81,24 @@ TEST_F(FullDiskTest, FailedWriteOfAPayloadIsNotAcknowledged) {
   EXPECT_EQ(store->VerifyContent(*store->GetIndex().FindName("third")->entry), absl::OkStatus());
 }
 
+// A new limit makes RocksDB write its manifest and an options file.
+TEST_F(FullDiskTest, IndexKeepsItsCommitsIfTheLogCannotBeTrimmed) {
+  const std::filesystem::path directory = disk_.GetPath() / "index";
+  auto index = ObjectIndex::Open(directory, 1).value();
+  {
+    IndexBatch batch(*index);
+    ASSERT_EQ(batch.DeleteRange(MakeRange("name")), absl::OkStatus());
+    ASSERT_EQ(batch.Commit(), absl::OkStatus());
+  }
+  FillDisk();
+  EXPECT_THAT(GetOutcome(index->TrimLog(0)), testing::AnyOf("OK", "DISK_FULL"));
+  index = nullptr;
+
+  std::filesystem::remove(filler_path_);
+  index = ObjectIndex::Open(directory, 2).value();
+  EXPECT_TRUE(index->FindName("name")->is_deleted);
+}
+
 TEST_F(FullDiskTest, IndexFailsCleanlyAndKeepsItsCommitsWhenReopened) {
   const std::filesystem::path directory = disk_.GetPath() / "index";
   auto index = ObjectIndex::Open(directory, 1).value();

@@ -44,7 +44,8 @@ class FakeSession final : public metadata::CellSession {
       records_.erase(mutation.key);
       if (mutation.value) records_[mutation.key] = *mutation.value;
     }
-    if (!is_lost_) callback_loop_.Post([done = std::move(done)] { done(absl::OkStatus()); });
+    if (!is_lost_ && done)
+      callback_loop_.Post([done = std::move(done)] { done(absl::OkStatus()); });
   }
 
   // The first commit of a horizon and all later commits are never applied.

@@ -3,6 +3,7 @@
 import argparse
 import json
 import math
+import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
@@ -21,20 +22,24 @@ def load_reports(paths: list[Path]) -> list[Report]:
 
 
 def plot_latency(reports: list[Report]) -> Figure:
-    """Plots p99 against load for each policy, from all runs and all probes of a search."""
-    points_by_policy: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    """Plots p99 against load for each policy: each run or probe, and a line through the medians."""
+    limit_s = reports[0]["p99_limit_s"]
+    top_s = 10 * limit_s
+    latencies_by_policy: dict[str, dict[float, list[float]]] = defaultdict(dict)
     for report in reports:
         for run in report.get("probes", [report]):
             rate = run.get("offered_jobs_per_minute") or run["jobs_per_minute"]
-            points_by_policy[report["policy"]].append((rate, run["p99_s"] or math.inf))
-    limit_s = reports[0]["p99_limit_s"]
-    top_s = 10 * limit_s
+            if not run.get("is_priming"):
+                p99_s = min(top_s, run["p99_s"] or math.inf)
+                latencies_by_policy[report["policy"]].setdefault(rate, []).append(p99_s)
     figure = Figure(figsize=(8, 4.5), layout="constrained")
     axes = figure.subplots()
-    for policy, points in points_by_policy.items():
-        points.sort()
-        latencies = [min(p99_s, top_s) for _, p99_s in points]
-        axes.plot([rate for rate, _ in points], latencies, marker="o", label=policy)
+    for policy, latencies in latencies_by_policy.items():
+        rates = sorted(latencies)
+        medians = [statistics.median(latencies[rate]) for rate in rates]
+        (line,) = axes.plot(rates, medians, label=policy)
+        for rate, values in latencies.items():
+            axes.plot([rate] * len(values), values, ".", color=line.get_color())
     axes.axhline(limit_s, color="black", linestyle="--", linewidth=1, label="limit")
     axes.set(
         title=f"{reports[0]['scenario']}: latency against load",

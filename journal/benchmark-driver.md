@@ -34,11 +34,41 @@ baseline's keys would handicap `schedule`. So each kind of plan has its own tena
 circuits, and the cluster restarts between policies with its stores intact.
 
 **The search.** A full run is 75 s, so a bisection of full runs takes about ten minutes per policy. Short
-probes bracket the rate and only the answer runs at full length. A probe stops as soon as 1% of its
+probes estimate the rate, and only the last steps run at full length. A probe stops as soon as 1% of its
 planned jobs are late, because it can no longer pass and its backlog would take longer to drain than the
-probe itself. Every probe but the first inherits warm caches. A first probe that failed only because its
-caches were empty would be the search's upper end, so under every policy it is repeated once. The score is
-thus a steady-state figure, and `cold-start` measures the other case.
+probe itself. The score is a steady-state figure, and `cold-start` measures the other case. The first
+version had four faults, each of which could move a ratio:
+
+| Fault | Evidence | Now |
+|---|---|---|
+| After a failed full run it stepped down by growing steps and took the first pass | Short probes passed 40,767; full runs failed down to 36,117 and passed 32,464, 11% lower | Full runs bracket the rate again, in both directions |
+| Every probe replayed the same shifts on warm caches, so the newly hot tenant's copies were already there | By reading | Each probe has its own arrivals and shifts |
+| It descended by factors of up to 3, to rates at which first uses exceed 1% of the jobs | Simulated `bounded-hash` ended at 2,200 on one seed and above 6,300 on two | At most 1.5 a step, and a floor |
+| A run without measured jobs met the limit | A new test found a "highest rate" for a limit of 1 ms | It fails |
+
+**The driver's CPU time.** It was 1.3 core-ms per job in `scarce`, on cores that it shares with the
+servers. The profile had 29% kernel, more than half of that in switching and waking threads, 21% libc,
+19% gRPC, 10% TLS and 14% our own code with decryption. A job woke four threads. Arrivals are now
+submitted every 2 ms by one thread (the wait counts as latency), results are verified every 20 ms, and
+each tenant deletes every 2 s instead of every 0.5 s. Old and new alternately on an 8-core EPYC, in
+core-ms per job; I did not time the three changes separately:
+
+| Load | Old | New |
+|---|---|---|
+| 40 tenants, `model-512`, 30,000 a minute | 0.75, 0.72, 0.73 | 0.63, 0.62, 0.64 |
+| 10 tenants, `model-2048`, 15,000 a minute | 1.05, 0.99, 0.90 | 0.90, 0.91, 0.80 |
+
+At 40,000 a minute it is 0.54, so 150,000 would take 1.4 cores. Verifying after the clock stops was rejected
+on paper: it can save at most our own 14%, and a run's results would fill gigabytes of new pages. The
+rest is the product's client, which a real tenant also runs.
+
+**Several drivers** split the stream by job, not by tenant: the hottest of 40 tenants has 27% of the
+traffic, which nearly fills one link at `full`. They write every job's times, because percentiles of
+parts cannot be merged.
+
+**Jobs in flight at a new generation.** Over a link of 120 MB/s the pool finished deep jobs almost as fast
+as they arrived, and only 103 of 300 accumulated. The inputs are now uploaded first and the submissions
+carry only receipts. The count comes from the coordinator, since the driver's includes results on the link.
 
 **Pinning.** With fewer cores than workers, pinning several workers to one core would add imbalance that
 no policy can see. The driver then pins nothing and says so. `--no-pinning` does the same on a machine

@@ -62,7 +62,7 @@ time, which is far less sensitive.
 | `bounded-hash-slices` | `scarce` | `starved` |
 |---|---|---|
 | Load factor 1.05 | 46.6 to 49.4 | 24.7 to 25.4 |
-| 1.25 (chosen), minimum backlog 0.02 to 0.15 s | 53.1 to 55.0 | 25.1 to 26.5 |
+| 1.25 (chosen then; see [baseline-tuning.md](baseline-tuning.md)), minimum backlog 0.02 to 0.15 s | 53.1 to 55.0 | 25.1 to 26.5 |
 | 1.25, minimum backlog 0.4 s | 50.5 to 51.4 | 24.3 to 26.0 |
 | 2.5, minimum backlog 0.02 to 0.15 s | 45.5 to 46.3 | 20.6 to 22.7 |
 

@@ -1,0 +1,55 @@
+# Tuning the baselines on a cluster
+
+## Problem
+
+The baselines' constants came from the simulator, which was known to understate them: it gave `schedule`
+10 times `bounded-hash` where a cluster gave 3.4. A ratio to a badly tuned baseline is worthless.
+
+## Runs
+
+`scarce` and `starved` at their own size on 32 EPYC cores without AVX-512, one seed, 5 s of warm-up and 13 s
+measured, at three rising rates on one set-up. These are single short runs, good for ranking settings that
+differ widely and for nothing else. The first rate starts with empty caches. Cells are p99 in seconds.
+
+| `bounded-hash` in `scarce`: load factor, least bound | 16,000 | 22,000 | 30,000 | Key MB per job at 22,000 |
+|---|---|---|---|---|
+| 1.25, 0.05 s (the simulator's choice) | 1.67 | 0.82 | 8.69 | 7.7 |
+| 1.25, 0.3 s | 0.40 | 0.75 | 8.53 | 6.5 |
+| 1.6, 0.15 s | 0.42 | 0.81 | 7.60 | 6.2 |
+| 2.5, 0.05 s | 0.39 | 0.60 | 3.29 | 4.4 |
+| 2.5, 0.15 s | 0.43 | 0.61 | 9.06 | 4.4 |
+| 2.5, 0.3 s | 0.44 | 0.86 | 2.16 | 4.3 |
+| 4, 0.15 s | 0.40 | 0.90 | did not drain | 3.0 |
+| 1.25, 0.05 s, keys only from the stores | 0.40 | 0.66 | 3.86 | 7.1 |
+| **1.6, 0.15 s, keys only from the stores** | 0.39 | 0.58 | 1.02 | 6.2 |
+
+| `bounded-hash-slices` | `starved` 22,000 | 30,000 | 40,000 | `scarce` 45,000 | 65,000 |
+|---|---|---|---|---|---|
+| 1.25, 0.05 s | 0.36 | 0.70 | 5.46 | 0.71 | 1.65 |
+| **1.6, 0.15 s** | 0.40 | 0.63 | 3.41 | 0.32 | 0.44 |
+| 2.5, 0.3 s | 0.54 | 0.95 | 5.63 | | |
+
+## Choices
+
+- **1.6 and 0.15 s** are the new defaults. They lower our ratios: `bounded-hash-slices` now passes 65,000 in
+  `scarce`, where it failed 45,000.
+- **Keys only from the stores** is passed to `bounded-hash` in the full-size suite. A peer that serves a key
+  spends a worker's core, and on one machine the stores have cores to spare. It is not the default, because on
+  many machines it would put all key traffic on the stores' links. With 4 workers it made no clear difference:
+  p99 1.22 against 1.56 s at 13,000 and 2.50 against 1.90 s at 17,000, and for slices in `starved` 0.53
+  against 0.53 s at 11,000 and 1.24 against 0.84 s at 14,000. The quarter-size suite uses the default.
+- **`pinned` keeps one worker per tenant.** At 15,000 its p99 was 0.33, 0.33 and 0.35 s with one, two and three,
+  and it moved 0.4, 3.0 and 6.3 MB per job. With 4 workers, two were worse than one at 13,000 and at 17,000.
+- `least-loaded` has no constant.
+
+## Is the conventional plan the one with the least compute?
+
+With two tenants and every key resident, on an 8-core EPYC with AVX-512, alternately and twice each, a job's
+compute time in ms was:
+
+| Plan | Deep network | Matrix product | Risk score | Rolling sum |
+|---|---|---|---|---|
+| Conventional | 28.0, 26.7 | 1.19, 1.12 | 4.16, 4.11 | 0.33, 0.34 |
+| Key-aware | 32.4, 30.5 | 1.39, 1.35 | 4.95, 4.61 | 0.37, 0.38 |
+
+So the whole-key baselines compute 10 to 17% less per job than `schedule` does. This predates two-prime digits.

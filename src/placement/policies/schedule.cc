@@ -23,6 +23,10 @@ constexpr size_t kMaxNewCopiesPerTick = 8;
 constexpr double kMinSpareFraction = 0.3;
 // Such a transfer may evict keys with at most this many uses per second.
 constexpr double kMaxSpareVictimRate = 0.02;
+// Above this fraction of workers receiving keys, the replication threshold rises by this factor
+// times the excess.
+constexpr double kThrashingReceiverFraction = 0.33;
+constexpr double kThrashingThresholdFactor = 60;
 // Waste decays over many transfer times, or it could never pay for a slow transfer.
 constexpr double kMinWasteDecaySeconds = 2;
 constexpr double kWasteDecayTransferCount = 30;
@@ -74,6 +78,7 @@ class SchedulePolicy final : public Policy {
         !pool_.AreStoresBusy() && CountIdleThreads() >= kMinSpareFraction * pool_.GetThreadCount();
     if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
+    const double threshold = GetReplicationThreshold(now);
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
       const ReadyTask& first = *working_set->queue.begin();
@@ -86,7 +91,8 @@ class SchedulePolicy final : public Policy {
                    std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
       AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
-      for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
+      for (size_t count = 0;
+           count < kMaxNewCopiesPerTick && TryReplicate(*working_set, threshold, now);) {
         ++count;
       }
     }
@@ -270,16 +276,26 @@ class SchedulePolicy final : public Policy {
     }
   }
 
+  // Under overload a copy evicts keys that are needed again, and those transfers lengthen the
+  // queues that ask for copies. So a copy must save more once much of the pool receives keys.
+  double GetReplicationThreshold(TimePoint now) const {
+    const double receiving_fraction =
+        pool_.GetCosts().GetMeanReceiverCount(now) / pool_.GetWorkers().size();
+    return tuning_.replication_threshold *
+           (1 + kThrashingThresholdFactor *
+                    std::max(0.0, receiving_fraction - kThrashingReceiverFraction));
+  }
+
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
-  bool TryReplicate(WorkingSet& working_set, TimePoint now) {
-    const double budget_s = working_set.wasted_s / tuning_.replication_threshold;
+  bool TryReplicate(WorkingSet& working_set, double threshold, TimePoint now) {
+    const double budget_s = working_set.wasted_s / threshold;
     if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
         CountUnservedTasks(working_set, now) <= 0) {
       return false;
     }
     const Placement placement = placer_.ChooseLoader(working_set, now);
     if (placement.cost_s > budget_s) return false;
-    working_set.wasted_s -= placement.cost_s * tuning_.replication_threshold;
+    working_set.wasted_s -= placement.cost_s * threshold;
     AddCopy(*placement.worker, working_set, now);
     return true;
   }

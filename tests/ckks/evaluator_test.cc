@@ -282,6 +282,62 @@ TEST(EvaluatorLimitsTest, TwoPrimeDigitsAreAccurateBeforeARescale) {
   EXPECT_EQ(results.size(), 1);
 }
 
+// The error bounds allow 32 deviations, so no test of a bound would notice a wrong variance.
+TEST(EvaluatorLimitsTest, TwoPrimeNoiseHasTheVarianceOfTheCompilersModel) {
+  constexpr double kScale = 0x1p35;
+  // Of TestScheme's errors, which are uniform from -5 to 5.
+  constexpr double kErrorVariance = 10;
+  const auto context = Context::FromName("model-8192").value();
+  const Parameters& parameters = context->GetParameters();
+  const Evaluator evaluator(context);
+  TestScheme scheme(context);
+  const BoundKey key =
+      scheme.BindKey(scheme.GenerateKey(MakeSlice(v1::KEY_ROLE_RELINEARIZATION, 16)));
+  for (const size_t limb_count : {2, 3, 7, 16}) {
+    const Ciphertext factor = scheme.Encrypt(scheme.SampleSlots(), kScale, limb_count);
+    const Ciphertext square = evaluator.Multiply(factor, factor).value();
+    const Ciphertext result = evaluator.Relinearize(square, key, DigitWidth::kTwoPrimes).value();
+    double variance = 0;
+    for (const auto noise :
+         CombineSlots(scheme.Decrypt(result), scheme.Decrypt(square), std::minus())) {
+      variance += std::norm(noise * square.scale) / parameters.GetSlotCount();
+    }
+    double expected_variance = 0;
+    for (const auto [begin, end] : ListDigits(limb_count, DigitWidth::kTwoPrimes)) {
+      double deviation = 1.0 * parameters.GetRingDegree() / parameters.GetSpecialPrime();
+      for (size_t index = begin; index < end; ++index)
+        deviation *= parameters.GetDataPrimes()[index];
+      expected_variance += (end - begin) * kErrorVariance * deviation * deviation / 12;
+    }
+    EXPECT_NEAR(variance / expected_variance, 1, 0.1) << limb_count;
+  }
+}
+
+// Released plans state their workspace, so no later evaluator may need more.
+TEST(EvaluatorLimitsTest, TwoPrimeDigitsAndRescalesFitTheWorkspace) {
+  const auto context = Context::FromName("model-4096").value();
+  const Evaluator evaluator(context);
+  TestScheme scheme(context);
+  const BoundKey key =
+      scheme.BindKey(scheme.GenerateKey(scheme.MakeRotationSlice(1, 16)), KeyStorage::kSeeded);
+  for (const size_t limb_count : {2, 3, 16}) {
+    const auto expect_within_workspace = [&] {
+      const MemoryPoolUsage usage = GetMemoryPoolUsage();
+      EXPECT_LE(usage.peak_allocated_bytes - usage.allocated_bytes,
+                GetWorkspaceBytes(context->GetParameters(), limb_count))
+          << limb_count;
+    };
+    const Ciphertext input =
+        evaluator.Rotate(scheme.Encrypt(scheme.SampleSlots(), 0x1p45, limb_count), key).value();
+    ResetPeakMemoryUsage();
+    Ciphertext result = evaluator.Rotate(input, key, DigitWidth::kTwoPrimes).value();
+    expect_within_workspace();
+    ResetPeakMemoryUsage();
+    ASSERT_OK(evaluator.RescaleInPlace(result));
+    expect_within_workspace();
+  }
+}
+
 TEST(EvaluatorLimitsTest, SwitchesKeysAtTheLargestDegreeAndLimbCount) {
   for (const auto& [degree, limb_count] :
        {std::pair{kMaxRingDegree, size_t{3}}, {kMinRingDegree, kMaxLimbCount}}) {

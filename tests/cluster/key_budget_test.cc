@@ -84,10 +84,13 @@ class KeyBudgetTest : public testing::Test {
   std::map<uint32_t, uint64_t> idle_bytes_by_pid_;
 };
 
-TEST_F(KeyBudgetTest, FortyTenantsDemandWholeKeysetsAtOnce) {
+class KeyStorageTest : public KeyBudgetTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(KeyStorageTest, FortyTenantsDemandWholeKeysetsAtOnce) {
   deployment::LocalClusterOptions options{.key_budget_bytes = 24 * kMebibyte,
                                           .workspace_budget_bytes = 8 * kMebibyte};
   options.settings.set_policy("least-loaded");
+  (*options.settings.mutable_tuning())["worker.key_storage"] = GetParam();
   StartCluster(options);
   const ckks::Parameters parameters = ckks::Parameters::FromName("model-256").value();
   std::vector<int64_t> steps(10);
@@ -106,10 +109,12 @@ TEST_F(KeyBudgetTest, FortyTenantsDemandWholeKeysetsAtOnce) {
     jobs.emplace_back(&tenant, tenant.EncryptRecords(10));
   }
   RunAtOnce(jobs);
-  // Every keyset passed through a worker: seven times what the two budgets hold.
+  // Every keyset passed through a worker: seven times what the two budgets hold when packed.
   EXPECT_GE(ExpectWithinBudgets(),
             tenants.size() * whole_keys.size() * ckks::GetWireKeyBytes(parameters, 16));
 }
+
+INSTANTIATE_TEST_SUITE_P(Storages, KeyStorageTest, testing::Values("packed", "seeded"));
 
 class OversizedJobTest : public KeyBudgetTest, public testing::WithParamInterface<const char*> {};
 

@@ -39,6 +39,22 @@ TEST(Scheduling, OnlyKeySwitchesBeforeARescaleAllowTwoPrimeDigits) {
   }
 }
 
+// As on a worker of release 0.1.0.
+TEST(Scheduling, BoundsHoldIfTwoPrimeDigitsAreIgnored) {
+  const ckks::Parameters parameters = GetParameters();
+  std::mt19937_64 random(1);
+  for (const Circuit& circuit : GenerateBenchmarkCircuits(1)) {
+    v1::Plan plan = Compile(circuit, parameters).value();
+    for (v1::Stage& stage : *plan.mutable_stages()) {
+      for (v1::Instruction& instruction : *stage.mutable_instructions()) {
+        instruction.clear_allows_two_prime_digits();
+      }
+    }
+    const std::vector<Records> inputs = DrawInputs(circuit, plan.records_per_chunk(), random);
+    EXPECT_LE(LocalRunner(parameters).Run(circuit, plan, inputs).value().bound_fraction, 1);
+  }
+}
+
 // A digit of 100 bits exceeds the special prime and the rescale by 15 bits.
 TEST(Scheduling, DigitsHaveOnePrimeIfTwoWouldDominateTheNoise) {
   const ckks::Parameters parameters = ckks::Parameters::FromBitSizes(512, {60, 40, 45}).value();

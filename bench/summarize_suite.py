@@ -11,10 +11,9 @@ from pathlib import Path
 from run_suite import CURRENT_PROGRAM
 
 Row = dict[str, str]
-# The runs of one step, by policy or by the name of an older program.
+# The runs of one step, by policy or by the name of an older program. The first is `schedule`.
 Variants = dict[str, list[Row]]
 
-REFERENCE_POLICY = "schedule"
 HEADER = (
     "Scenario",
     "Policy",
@@ -34,8 +33,7 @@ def load_results(paths: list[Path], step_names: list[str]) -> dict[str, Variants
         for row in csv.DictReader(path.read_text().splitlines()):
             if row["wrong"] != "0":
                 raise SystemExit(f"{path} has a run with wrong results: {row}")
-            policy = row["policy"].partition(":")[0]
-            variant = policy if row["program"] == CURRENT_PROGRAM else row["program"]
+            variant = row["policy"] if row["program"] == CURRENT_PROGRAM else row["program"]
             steps[row["step"]][variant].append(row)
     if unknown_names := set(step_names) - steps.keys():
         raise SystemExit(f"no run is of step {min(unknown_names)}; there are {', '.join(steps)}")
@@ -81,8 +79,9 @@ def compute_ratios(reference_rows: list[Row], rows: list[Row]) -> list[float]:
 def format_cells(variant: str, variants: Variants) -> list[str]:
     rows = variants[variant]
     ratios = []
-    if is_search(rows) and variant != REFERENCE_POLICY:
-        ratios = compute_ratios(variants.get(REFERENCE_POLICY, []), rows)
+    reference_rows = next(iter(variants.values()))
+    if is_search(rows) and rows is not reference_rows:
+        ratios = compute_ratios(reference_rows, rows)
     return [
         f"`{variant}`",
         str(len(rows)),
@@ -115,7 +114,7 @@ def plot_steps(steps: dict[str, Variants], path: Path) -> None:
         for index, (variant, rows) in enumerate(variants.items()):
             values = get_values(rows, "max_rate" if has_rates else "p99_s")
             median = statistics.median(values)
-            color = "tab:blue" if variant == REFERENCE_POLICY else "lightgray"
+            color = "tab:blue" if index == 0 else "lightgray"
             axes.barh(index, median if math.isfinite(median) else 0, color=color)
             axes.plot(values, [index] * len(values), "k.")
             label = format_rate(median) if has_rates else format_number(median)

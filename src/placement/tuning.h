@@ -71,7 +71,7 @@ struct Tuning {
   double lookahead_s = 0.015;
   // With stage splitting, the fewest key bytes that end a stage group, as a fraction of the key
   // budget.
-  double group_budget_fraction = 0.06;
+  double group_budget_fraction = 0.15;
   // The period over which the misses that an eviction causes are counted.
   double eviction_horizon_s = 3;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.

@@ -20,7 +20,7 @@ constexpr double kHandoverFraction = 0.25;
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
 // The fraction of the pool that must be idle for transfers that only shorten latency.
-constexpr double kMinSpareFraction = 0.3;
+constexpr double kMinSpareFraction = 0.6;
 // Such a transfer may evict keys with at most this many uses per second.
 constexpr double kMaxSpareVictimRate = 0.02;
 // Above this fraction of workers receiving keys, the replication threshold rises by this factor

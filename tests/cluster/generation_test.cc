@@ -1,6 +1,7 @@
 // P4: after a generation is acknowledged, no job uses an older one.
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <future>
 
 #include "tests/cluster/test_tenant.h"
@@ -43,6 +44,19 @@ TEST_F(GenerationTest, AnOldInputUnderANewHeaderIsRefused) {
                                         old_batch.ciphertexts.GetParts());
   EXPECT_THAT(tenant_.GetJobs().Submit(mixed_batch).status(),
               HasCode(ErrorCode::kMixedGenerations));
+}
+
+TEST_F(GenerationTest, ACommitDoesNotDependOnAPausedWorkersPrefetch) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(3)), absl::OkStatus());
+  const auto signal_workers = [&](int signal_number) {
+    for (const std::string& name : ListNodeNames(cluster_, Role::kWorker)) {
+      EXPECT_EQ(cluster_.GetProcesses().SignalNode(name, signal_number), absl::OkStatus());
+    }
+  };
+  signal_workers(SIGSTOP);
+  EXPECT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+  signal_workers(SIGCONT);
+  EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(3)), absl::OkStatus());
 }
 
 TEST_F(GenerationTest, ImmediateFailsTheOpenJobsBeforeItReturns) {

@@ -109,6 +109,13 @@ TEST(SimulationTest, AnIdlePoolGetsCopiesForBursts) {
   EXPECT_GT(get_last_latency(WithTuning("spare_copy_threshold", "1000")), 0.2);
 }
 
+TEST(SimulationTest, CopiesDoNotEvictEachOtherUnderOverload) {
+  const auto tenants = MakeTenants(30, {{.key_count = 8, .cost_s = 0.04}});
+  const SimulationResult result =
+      Simulate(tenants, MakeZipfJobs(30, 200, 30), MakeOptions(10, 17)).value();
+  EXPECT_LT(result.transfer_core_s / result.compute_core_s, 0.4);
+}
+
 TEST(SimulationTest, SplittingAnOversizedJobKeepsItsKeysResidentAndStreamingDoesNot) {
   const auto tenants = MakeTenants(1, std::vector<TestStage>(12));
   const auto simulate = [&](const std::string& mode) {

@@ -34,6 +34,11 @@ TEST(StageGroupsTest, CutsAPlanOfEqualStagesOnce) {
   EXPECT_EQ(ListGroupStages(*plan, 60), (StageLists{{0, 1}, {2, 3}}));
 }
 
+TEST(StageGroupsTest, KeepsAPlanOfASeventhOfTheBudgetWhole) {
+  const auto plan = MakeTestPlan(std::vector<TestStage>(4, {.key_count = 10}));
+  EXPECT_EQ(ListGroupStages(*plan, 280), (StageLists{{0, 1, 2, 3}}));
+}
+
 TEST(StageGroupsTest, CutsAHoistedOperationOnlyToFitTheBudget) {
   v1::Plan plan = *MakeTestPlan({{.key_count = 20}, {.key_count = 20}});
   plan.mutable_stages(1)->set_split_cost_us(100);

@@ -75,8 +75,8 @@ std::string GeneratePartName(const Admission& admission, uint32_t part_index) {
   return fmt::format("{}{:x}", GetPartPrefix(admission, part_index), GenerateNonzeroNumber());
 }
 
-// gRPC passes its own mutable message as const and does not read it again. Moving the payload saves
-// a copy, and frees it once it is stored instead of when the job has ended.
+// CallReactor passes its own mutable message as const and does not read it again. Moving the
+// payload saves a copy, and frees it once it is stored instead of when the job has ended.
 template <typename Request>
 std::string TakePayload(const Request& request) {
   return std::move(*const_cast<Request&>(request).mutable_payload());

@@ -96,6 +96,16 @@ def test_job_runs_without_a_secret_outside_seal(client, tmp_path, parameters, is
     assert not (client.home / "secrets").exists()
 
 
+def test_seal_keys_serve_several_digits_of_two_primes(client, tmp_path):
+    parameters = Parameters.from_name("medium")
+    power = SPECTRUM * SPECTRUM.conjugate()
+    square = power * power
+    circuit = Circuit.from_outputs("deep", MATRIX @ (square * square))
+    client.register_circuit(circuit)
+    client.import_seal_keys(parameters, set_up_secret(client, parameters, tmp_path))
+    assert_runs_within_bound(client, circuit)
+
+
 def test_seeds_of_shake256_expand(client, tmp_path):
     factory = seal.Shake256PRNGFactory()
     client.import_seal_keys(

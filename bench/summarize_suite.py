@@ -111,7 +111,7 @@ def plot_steps(steps: dict[str, Variants], path: Path) -> None:
     for step_index, (name, variants) in enumerate(steps.items()):
         axes = figure.add_subplot(math.ceil(len(steps) / 2), 2, step_index + 1)
         has_rates = is_search(next(iter(variants.values())))
-        for index, (variant, rows) in enumerate(variants.items()):
+        for index, rows in enumerate(variants.values()):
             values = get_values(rows, "max_rate" if has_rates else "p99_s")
             median = statistics.median(values)
             color = "tab:blue" if index == 0 else "lightgray"

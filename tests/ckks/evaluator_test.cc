@@ -282,7 +282,7 @@ TEST(EvaluatorLimitsTest, TwoPrimeDigitsAreAccurateBeforeARescale) {
   EXPECT_EQ(results.size(), 1);
 }
 
-// The error bounds allow 32 deviations, so no test of a bound would notice a wrong variance.
+// The error bounds allow 32 deviations, so a test of a bound rarely notices a wrong variance.
 TEST(EvaluatorLimitsTest, TwoPrimeNoiseHasTheVarianceOfTheCompilersModel) {
   constexpr double kScale = 0x1p35;
   // Of TestScheme's errors, which are uniform from -5 to 5.

@@ -170,6 +170,27 @@ TEST(Soundness, HighPrecisionCostsFewLimbs) {
                 GetParameters("model-8192"));
 }
 
+// Only about one random circuit in a thousand exceeds a bound that omits this term.
+TEST(Soundness, BoundIncludesTheNoiseOfATwoPrimeDigit) {
+  const ckks::Parameters parameters = GetParameters();
+  const v1::Plan plan =
+      Compile(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters).value();
+  ASSERT_EQ(plan.inputs(0).limb_count(), 2);
+  const auto& instructions = plan.stages(0).instructions();
+  const auto relinearization = std::find_if(instructions.begin(), instructions.end(),
+                                            std::mem_fn(&v1::Instruction::allows_two_prime_digits));
+  ASSERT_NE(relinearization, instructions.end());
+  const double digit_modulus = 1.0 * parameters.GetDataPrimes()[0] * parameters.GetDataPrimes()[1];
+  const double deviation = 3.3 * parameters.GetRingDegree() * digit_modulus /
+                           parameters.GetSpecialPrime() * std::sqrt(2.0 / 12);
+  const double expected_bound = 32 * deviation / plan.values(relinearization->results(0)).scale();
+  double bound = 0;
+  for (const v1::ErrorContribution& contribution : plan.outputs(0).error_contributions()) {
+    if (contribution.source() == "key switching") bound += contribution.bound();
+  }
+  EXPECT_NEAR(bound / expected_bound, 1, 0.01);
+}
+
 class RandomCircuits : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomCircuits, StayWithinTheirBoundsAndRequirements) {

@@ -18,7 +18,6 @@ constexpr milliseconds kAdvanceInterval{20};
 // The wait for workers that do not confirm. They can commit nothing, whatever they still hold.
 constexpr milliseconds kWorkerTimeout{1000};
 constexpr milliseconds kReplyTimeout{3000};
-static_assert(placement::kGenerationPrefetchTimeout < kReplyTimeout);
 constexpr milliseconds kUploadLifetime = std::chrono::days(7);
 constexpr int kMaxUploadCount = 8;
 // Bounds the tenant's record while uploads are abandoned faster than their keys are deleted.
@@ -96,22 +95,21 @@ absl::Status GenerationManager::BeginKeyUpload(v1::TenantRecord& tenant,
 void GenerationManager::CommitManifest(v1::TenantRecord& tenant,
                                        const v1::TenantRequest::CommitManifest& request,
                                        Reply reply) {
-  const Clock::time_point now = Clock::now();
-  const auto commit = [this, &tenant, request,
-                       waiter = Waiter{now + kReplyTimeout, std::move(reply)}] {
-    if (const absl::Status status = ApplyManifest(tenant, request); !status.ok()) {
-      return context_.FailWhenDurable(waiter.reply, status);
-    }
+  const Waiter waiter{Clock::now() + kReplyTimeout, std::move(reply)};
+  const auto commit = [this, &tenant, request, waiter](absl::Status status) {
+    if (status.ok()) status = ApplyManifest(tenant, request);
+    if (!status.ok()) return context_.FailWhenDurable(waiter.reply, status);
     ReplyWhenAcknowledged(tenant, waiter);
   };
   const bool replaces_keys = tenant.has_current() && !tenant.has_retiring() &&
                              FindUpload(tenant, request.generation().identity()) != nullptr;
   if (replaces_keys && !request.immediate()) {
-    return prefetcher_.PrefetchKeys(request.generation(),
-                                    now + placement::kGenerationPrefetchTimeout, commit);
+    return prefetcher_.PrefetchKeys(request.generation(), waiter.deadline, commit);
   }
-  commit();
-  if (replaces_keys) prefetcher_.PrefetchKeys(request.generation(), now, [] {});
+  commit(absl::OkStatus());
+  if (replaces_keys) {
+    prefetcher_.PrefetchKeys(request.generation(), waiter.deadline, [](const absl::Status&) {});
+  }
 }
 
 absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,

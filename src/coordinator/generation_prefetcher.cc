@@ -1,5 +1,9 @@
 #include "coordinator/generation_prefetcher.h"
 
+#include <fmt/format.h>
+
+#include "common/status.h"
+
 namespace keylease::coordinator {
 namespace {
 
@@ -15,10 +19,14 @@ GenerationPrefetcher::GenerationPrefetcher(const JobManager::Dependencies& depen
 }
 
 void GenerationPrefetcher::PrefetchKeys(const v1::GenerationRecord& generation,
-                                        EventLoop::Clock::time_point deadline,
-                                        EventLoop::Task done) {
-  const auto prefetch = prefetches_.emplace_back(
-      std::make_shared<Prefetch>(Prefetch{generation.identity(), deadline, std::move(done)}));
+                                        Clock::time_point reply_deadline, Callback done) {
+  const v1::GenerationIdentity& identity = generation.identity();
+  Timeout& timeout = timeouts_[identity.tenant()];
+  if (timeout.secret_key_id != identity.secret_key_id()) {
+    timeout = {identity.secret_key_id(), Clock::now() + placement::kGenerationPrefetchTimeout};
+  }
+  const auto prefetch = prefetches_.emplace_back(std::make_shared<Prefetch>(
+      Prefetch{identity, timeout.deadline, reply_deadline, std::move(done)}));
   caches_.manifests.Get(
       context_.GetStores(), generation.manifest(),
       context_.BindToLoop(
@@ -30,13 +38,19 @@ void GenerationPrefetcher::PrefetchKeys(const v1::GenerationRecord& generation,
 }
 
 void GenerationPrefetcher::FinishPrefetches() {
-  const EventLoop::Clock::time_point now = EventLoop::Clock::now();
+  const Clock::time_point now = Clock::now();
   for (const auto& prefetch : std::exchange(prefetches_, {})) {
-    if (now < prefetch->deadline &&
-        (prefetch->is_reading_manifest || scheduler_.IsLoadingKeys(prefetch->identity))) {
-      prefetches_.push_back(prefetch);
+    const bool is_loading =
+        prefetch->is_reading_manifest || scheduler_.IsLoadingKeys(prefetch->identity);
+    if (!is_loading || prefetch->deadline <= now) {
+      prefetch->done(absl::OkStatus());
+    } else if (prefetch->reply_deadline <= now) {
+      prefetch->done(MakeError(ErrorCode::kUnavailable,
+                               fmt::format("workers are still loading the keys of generation {}",
+                                           prefetch->identity.generation()),
+                               kPollInterval));
     } else {
-      prefetch->done();
+      prefetches_.push_back(prefetch);
     }
   }
 }

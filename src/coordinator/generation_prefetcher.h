@@ -2,8 +2,11 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <list>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "coordinator/job_manager.h"
 
@@ -12,18 +15,27 @@ namespace keylease::coordinator {
 // Its state is soft: a commit that a lost term was delaying is repeated by the client.
 class GenerationPrefetcher {
  public:
+  using Clock = EventLoop::Clock;
+  using Callback = std::function<void(const absl::Status&)>;
+
   explicit GenerationPrefetcher(const JobManager::Dependencies& dependencies);
 
-  // Runs `done` on the loop once the keys that replace those in use are resident, or at `deadline`.
-  // The transfers continue after the deadline.
-  void PrefetchKeys(const v1::GenerationRecord& generation, EventLoop::Clock::time_point deadline,
-                    EventLoop::Task done);
+  // Runs `done` on the loop, with OK once the keys that replace those in use are resident, or
+  // placement::kGenerationPrefetchTimeout after the first call for this generation. If
+  // `reply_deadline` comes first, it gets UNAVAILABLE. The transfers continue in every case.
+  void PrefetchKeys(const v1::GenerationRecord& generation, Clock::time_point reply_deadline,
+                    Callback done);
 
  private:
+  struct Timeout {
+    std::string secret_key_id;
+    Clock::time_point deadline;
+  };
   struct Prefetch {
     v1::GenerationIdentity identity;
-    EventLoop::Clock::time_point deadline;
-    EventLoop::Task done;
+    Clock::time_point deadline;
+    Clock::time_point reply_deadline;
+    Callback done;
     bool is_reading_manifest = true;
   };
 
@@ -33,6 +45,8 @@ class GenerationPrefetcher {
   ObjectCaches& caches_;
   placement::Scheduler& scheduler_;
   std::list<std::shared_ptr<Prefetch>> prefetches_;
+  // Of each tenant's latest upload.
+  std::map<std::string, Timeout> timeouts_;
 };
 
 }  // namespace keylease::coordinator

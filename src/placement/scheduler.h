@@ -20,7 +20,7 @@
 namespace keylease::placement {
 
 // The longest that a new generation's admission waits for workers to load its keys.
-inline constexpr std::chrono::milliseconds kGenerationPrefetchTimeout{2500};
+inline constexpr std::chrono::seconds kGenerationPrefetchTimeout{15};
 
 struct SchedulerOptions {
   // One of ListPolicyNames().

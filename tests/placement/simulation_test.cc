@@ -49,7 +49,10 @@ SimulationOptions MakeOptions(uint32_t worker_count, double budget_key_count,
                               SchedulerOptions scheduler = {}) {
   return {.scheduler = std::move(scheduler),
           .worker_count = worker_count,
-          .key_budget_bytes = GetWholeKeyBytes(budget_key_count)};
+          .key_budget_bytes = GetWholeKeyBytes(budget_key_count),
+          .costs = {.compute_factor = 1,
+                    .key_receive_s_per_resident_byte = 2e-9,
+                    .key_send_s_per_resident_byte = 1e-9}};
 }
 
 SchedulerOptions WithTuning(const std::string& name, const std::string& value) {

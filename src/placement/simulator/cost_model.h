@@ -13,13 +13,13 @@ struct CostModel {
     job_delay_s += 12 * round_trip_s;
   }
   // Measured compute time over the plans' estimate.
-  double compute_factor = 1;
+  double compute_factor = 1.5;
   // Core time on a worker.
   double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;
   double encode_s_per_byte = 4e-9;
-  double key_receive_s_per_resident_byte = 2e-9;
-  double key_send_s_per_resident_byte = 1e-9;
+  double key_receive_s_per_resident_byte = 0.8e-9;
+  double key_send_s_per_resident_byte = 0.4e-9;
   // Resident key bytes that all stores together deliver per second.
   double store_key_bytes_per_s = 8e9;
   // Delays that use no worker core.

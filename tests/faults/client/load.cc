@@ -203,6 +203,13 @@ void Load::WaitForJobs(const std::string& tenant_name) {
   });
 }
 
+void Load::ReadOpenJobs(const std::string& tenant_name) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  for (const auto& job : tenant.GetJobs()) {
+    if (!job->is_settled) tenant.Read(*job, "read");
+  }
+}
+
 void Load::DeleteJobs(const std::string& tenant_name) {
   RecordedTenant& tenant = GetTenant(tenant_name);
   for (const auto& job : tenant.GetJobs()) tenant.Delete(*job);

@@ -38,6 +38,8 @@ class Load {
   void SubmitJobs(const std::string& tenant_name, const std::string& circuit_name, size_t job_count,
                   BatchOptions options);
   void WaitForJobs(const std::string& tenant_name);
+  // Reads each job that has no known outcome once, without waiting for one.
+  void ReadOpenJobs(const std::string& tenant_name);
   void DeleteJobs(const std::string& tenant_name);
   // Submits the retained batches of the light traffic again, and reads all its jobs.
   void RereadLightTraffic();

@@ -31,6 +31,8 @@ Json ExecuteStep(Load& load, const Json& request) {
     const v1::GetTenantResponse state = load.GetTenant(tenant).GetServiceState();
     return {{"generation", state.manifest().identity().generation()},
             {"is_acknowledged", state.generation_acknowledged()}};
+  } else if (step == "read_open_jobs") {
+    load.ReadOpenJobs(tenant);
   } else if (step == "delete_jobs") {
     load.DeleteJobs(tenant);
   } else if (step == "reread_light_traffic") {

@@ -13,7 +13,7 @@ PATCH_DIRECTORY = Path(__file__).parents[1] / "patches"
 # The directed cases that run against each broken build, by the promise in the patch's name.
 CASES_BY_PROMISE = {
     "P1": ["substitute_resident_keys", "substitute_stored_keys"],
-    "P2": ["lose_store_quorum", "run_light_traffic", "roll_back_merged_tombstones"],
+    "P2": ["lose_store_quorum", "start_early_without_store_quorum", "roll_back_merged_tombstones"],
     "P3": ["regenerate_and_search"],
     "P4": ["interrupt_regenerations"],
     "P5": ["exceed_key_budgets"],

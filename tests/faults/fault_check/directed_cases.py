@@ -234,6 +234,33 @@ def list_replaceable_stores(cluster: Cluster) -> list[str]:
     return [name for name in STORES if name in cluster.nodes_with_bad_disks] or STORES
 
 
+def start_early_without_store_quorum(testbed: Testbed) -> None:
+    """Submits to an idle cluster whose one running store offers the inputs, and then empties it."""
+    cluster, load, tenant = testbed.cluster, testbed.load, "draining"
+    survivor = list_replaceable_stores(cluster)[0]
+    with load.reduce_traffic("none"):
+        # A gateway needs two stores to load the plan, and each retry selects another gateway.
+        for _ in range(4):
+            load.run_jobs(tenant, "risk_score", 1)
+        time.sleep(1)  # The background jobs in flight end.
+        testbed.record_fault("start_early_without_store_quorum", survivor)
+        with cluster.kill_nodes([name for name in STORES if name != survivor]):
+            begin = time.monotonic()
+            submissions = []
+            for _ in range(4):
+                submissions.append(load.start_submissions(tenant, "risk_score", 1))
+                time.sleep(0.3)
+            reads = load.start_step("read_open_jobs", tenant=tenant)
+            time.sleep(1)
+            with cluster.kill_nodes([survivor]):
+                cluster.log.append_event("no_input_quorum", begin=begin, tenant=tenant)
+                cluster.disks[survivor].delete_files()
+        for step in [*submissions, reads]:
+            step.result(STEP_TIMEOUT_S)
+    load.run_step("wait_for_jobs", tenant=tenant)
+    cluster.log.append_event("required_success", begin=begin, tenant=tenant)
+
+
 def roll_back_merged_tombstones(testbed: Testbed) -> None:
     """Reads through a store whose disk is older than deletions that have merged since."""
     cluster, load = testbed.cluster, testbed.load
@@ -312,6 +339,7 @@ CASES: dict[str, Callable[[Testbed], None]] = {
         kill_cluster,
         interrupt_prefetch,
         run_light_traffic,
+        start_early_without_store_quorum,
         exhaust_result_quota,
         roll_back_merged_tombstones,
     )

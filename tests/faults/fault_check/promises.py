@@ -101,6 +101,14 @@ def check_acknowledgments_need_two_stores(history: History) -> Violations:
                 yield f"{job} was acknowledged while only one store was up"
 
 
+def check_acceptances_need_two_stores(history: History) -> Violations:
+    """The jobs of such a window were first submitted while one store was up."""
+    for window in history.list_events("no_input_quorum"):
+        for job in history.list_jobs_submitted_during(window):
+            if get_first_end(job.records) < window["end"]:
+                yield f"{job} was accepted while only one store was up"
+
+
 def check_servers_hold_no_secret(history: History) -> Violations:
     searches = history.list_events("secret_search")
     for search in searches:
@@ -331,7 +339,12 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
         check_no_garbage_is_acknowledged,
         check_every_job_ends,
     ],
-    "P2": [check_results_survive, check_inputs_survive, check_acknowledgments_need_two_stores],
+    "P2": [
+        check_results_survive,
+        check_inputs_survive,
+        check_acknowledgments_need_two_stores,
+        check_acceptances_need_two_stores,
+    ],
     "P3": [check_servers_hold_no_secret],
     "P4": [check_old_generations_end, check_mixed_generations_are_refused],
     "P5": [check_key_budgets, check_resident_sets],

@@ -59,6 +59,9 @@ class LoadRun {
   absl::Status StartClock() {
     const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
     if (options_.start_unix_s > 0) clock_ = RunClock(options_.start_unix_s - now.count());
+    // Connecting to 1,000 nodes takes longer than the first sample's lead.
+    if (options_.start_unix_s > 0 && options_.shard.index == 0)
+      cluster_.GetClient().GetNodeReports();
     while (clock_.GetSeconds() < -kFirstSampleLeadSeconds) {
       KL_RETURN_IF_ERROR(options_.progress("Waiting for the start time", 0, 0));
       RunClock().SleepUntil(kSupervisionIntervalSeconds);

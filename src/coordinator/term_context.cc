@@ -1,5 +1,8 @@
 #include "coordinator/term_context.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include "common/status.h"
 
 namespace keylease::coordinator {
@@ -8,6 +11,12 @@ namespace {
 // Each batch wakes other threads and writes to streams, whatever its size.
 constexpr std::chrono::milliseconds kLoadedBatchInterval{1};
 
+// Otherwise the threads that the loop wakes preempt it. Without the privilege, only speed differs.
+void RaiseThreadPriority() {
+  constexpr int kNiceValue = -10;
+  setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+}
+
 }  // namespace
 
 TermContext::TermContext(std::string cell_name, metadata::CellSession& session,
@@ -15,7 +24,9 @@ TermContext::TermContext(std::string cell_name, metadata::CellSession& session,
     : cell_name_(std::move(cell_name)),
       session_(session),
       stores_(stores),
-      loop_(std::make_shared<EventLoop>(std::move(after_batch), kLoadedBatchInterval)) {}
+      loop_(std::make_shared<EventLoop>(std::move(after_batch), kLoadedBatchInterval)) {
+  loop_->Post(RaiseThreadPriority);
+}
 
 void TermContext::Commit(std::vector<metadata::Mutation> mutations, EventLoop::Task on_durable) {
   if (!on_durable) return session_.Commit(std::move(mutations), nullptr);

@@ -25,6 +25,7 @@ Restart=always
 RestartSec=1
 KillMode=mixed
 LimitNOFILE=524288
+LimitNICE=-10
 NoNewPrivileges=yes
 PrivateDevices=yes
 PrivateTmp=yes

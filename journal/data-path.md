@@ -1,5 +1,7 @@
 # The cost of moving bytes
 
+The sections up to "After 0.1.0" describe the first release.
+
 ## Problem
 
 Outside arithmetic, a job at `full` should cost the servers 15 core-ms, and about 6 MB cross links
@@ -84,3 +86,95 @@ per job at `full`: stores 29 to 36, gateways 12 to 13, coordinators 11 to 13, me
 that was idle cost. In `full-size` on separate machines the sum was 72 at 2,000 jobs a minute, 47 at about
 7,000, and 35 to 37 at 20,000. Stores and gateways, whose cost follows the bytes, are 31 of those, so the
 goal of 15 needs cheaper bytes or fewer links, not a higher rate.
+
+## After 0.1.0
+
+The figures from here on are from an otherwise idle 8-vCPU AMD EPYC virtual machine with AVX-512 and
+ext4 without a journal, unless they say otherwise. A whole cluster ran on it at `full` with resident
+keys, at about 2,000 jobs a minute, which is 40% of what one store group and one gateway get
+in `full-size` at 20,000. The driver was built so that no tenant uploads a whole keyset.
+
+The first profile, in core-ms per second, set the order of work. Of the stores' 1,021, `pwrite` was 359,
+nearly all of it the kernel zeroing fresh pages for the page cache, and OpenSSL was 194. That run cost
+the stores 28 ms per job. Later runs of the same build cost 15 to 16.5, presumably because a virtual
+machine pays far more for memory that it touches for the first time. Only alternating runs compare.
+
+### Each change alone
+
+One build with a temporary switch per change. Each row turns one off, in three alternating rounds of
+14 s. Core-ms per job; the worker's share was not separated in these runs.
+
+| Turned off | Stores | Gateway | Gain |
+|---|---|---|---|
+| Nothing | 9.6, 10.6, 10.0 | 6.7, 7.0, 6.9 | |
+| AES-GCM on VAES | 11.3, 11.2, 11.5 | 7.8, 8.1, 8.0 | 2.4 |
+| Direct writes of payloads | 12.5, 12.6, 12.8 | 7.0, 7.0, 7.1 | 2.6 |
+| Deferred commits | 11.6, 11.1, 11.5 | 7.1, 7.0, 7.0 | 1.3 |
+| No digest of a writer's copy | 10.0, 10.3, 10.4 | 7.3, 7.2, 7.5 | 0.5, and about 0.8 in the worker by its profile |
+| `SO_RCVLOWAT` | 10.4, 10.9, 9.9 | 6.9, 7.2, 6.7 | Within the noise |
+
+**AES-GCM.** OpenSSL 3.0 has no VAES code, and Debian's ipsec-mb has. A provider keeps OpenSSL's
+handshake and record layer and reaches gRPC too. In core-s per GB, with and without it: frames 0.89,
+0.94, 0.97 against 1.58, 1.50, 1.70; gRPC 1.95, 1.94, 1.99 against 2.63, 2.72, 2.79. A tenant's own
+client may speak TLS 1.2, whose records the cipher must frame itself, so the provider hands those to
+OpenSSL's implementation instead of repeating it. ipsec-mb 1.3 has no VAES code for AVX2, so such
+processors gain nothing.
+
+**Direct writes.** The commit thread copies its payloads into one huge page and writes adjacent
+extents with one call. The format on disk is unchanged. Keys stay buffered, because many workers read
+them. Without the page cache a payload needs a cache of its own, and only the replica that readers ask
+first keeps one, until its one read. A wrong guess: `store_benchmark jobs` showed almost no gain, with
+22.7, 21.5, 20.1 core-ms before and 20.8, 20.4, 20.5 after at 1.2 MB, and 2.01, 1.98, 1.99 against 1.86,
+1.86, 1.87 at 70 KB. Its runs last 3 s and include the client, and we did not find out why it differs.
+The scrubber also reads directly now, which was not timed alone. It used to evict every key that it
+checked from the page cache.
+
+**Deferred commits.** A commit cost about 0.8 core-ms, and a job caused 6.2.
+It now causes 4.2. The first version, with a limit of 20 ms, gained nothing visible. We then noticed
+that a client ranks a replica last when its oldest call is 20 ms old, so a deferred write could send the
+next read to another replica's disk. The deferral no longer counts toward that age, and it grew to
+50 ms in the same step. The third copy of a small result is not deferred, because the two fastest of
+three replicas decide a small job's latency.
+
+**No digest of a writer's copy.** The digest exists to detect a corrupt disk. A payload that is still in
+the buffer that received it has been on none, and TLS authenticates both links. What is given up is the
+detection of a bit flip in the store's memory during those moments. Flips in the gateway's or the
+worker's memory were never covered, and the client's checks at decryption remain. This departs from
+"every read verifies its digest".
+
+**`SO_RCVLOWAT`.** It stays for bulk transfers, where it is measurable. Core-s per GB before and after:
+8 MiB key ranges 1.12, 1.12, 1.05 against 0.96, 0.93, 0.97; 2 MiB frames 1.09, 0.99, 1.10 against 0.98,
+0.85, 1.04. Decryption no longer overlaps the transfer, so an isolated 1.2 MB frame takes 1.60, 1.41,
+1.56 ms instead of 1.32, 1.13, 1.28. Its p99 in those runs of 300 frames was also worse, 15 to 18 ms
+against 4 to 12, which we did not explain.
+
+**Reading an input whose write is in progress.** At first the client retried `NOT_FOUND`. By reading the code, a read
+that overtook the write cost three requests and a tick of 25 ms or more, and could transfer the input
+twice. The replica now holds the read until the write arrives. Not timed alone.
+
+### Tried without a gain
+
+| Attempt | Result |
+|---|---|
+| jemalloc for every role, two alternating rounds | Stores 10.7, 11.1 against 11.3, 11.0; gateway 7.5, 7.8 against 7.2, 7.1 |
+| gRPC's experiments `tcp_frame_size_tuning`, `tcp_rcv_lowat` and `tcp_read_chunks`, on the shared machine | 4.0 to 5.6 core-s per GB against 4.6 to 4.8, in no consistent order |
+| Suspecting the receive buffers of the workers' page faults under key churn | The faults, 460 of 3,070 core-ms per second in `starved`, were in copies and seed expansion into the limb pool, which had just returned pages to the kernel |
+
+### Where that leaves the goal
+
+The roles that move payloads fell from 30 to 21 or 22 core-ms per job on one machine, against a floor
+of 6.3 (docs/data-path.md). On separate machines the servers other than workers fell from 35 to 37 to
+23.9 at 20,000 jobs a minute, and to 19.2 at 30,000. The goal of 15 is missed. The profile is now flat,
+and each remaining idea is small. The gains below are estimates from the profile; none was built.
+
+| Idea | Estimated core-ms | Why not |
+|---|---|---|
+| Frames instead of gRPC between hospital and gateway | 1.5 | A second tenant protocol, with its own quotas |
+| One `fdatasync` per commit, with the segment as the log | 1 | Recovery would rebuild index entries from segments. Recycled RocksDB logs, the cheaper route, need a weaker recovery mode |
+| Deferring the commits of large inputs | 0.8 | It delays acceptance, and short jobs with it |
+| No third copy of a result until anti-entropy | 0.9 | It gains only if results are deleted within 5 s, as in the benchmark |
+| A faster digest for payloads | 0.7 | Stores and readers of 0.1.0 could not verify it during a rolling upgrade |
+| A TLS record layer of our own, without OpenSSL's two copies | 0.6 | The code would be security-critical |
+| Validating a part without parsing its ciphertexts into strings | 0.4 | A second parser of job parts |
+
+All of them together would leave 21 or 22 at 20,000 jobs a minute, with the workers' share.

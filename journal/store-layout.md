@@ -32,7 +32,8 @@ most of those files are simply removed.
 ## No checksum at rest
 
 We planned a cheap checksum on write and read. It turned out to have no job: every reader verifies
-SHA-256 anyway and reports a bad copy, and the scrubber can afford SHA-256 at its rate.
+SHA-256 anyway and reports a bad copy, and the scrubber can afford SHA-256 at its rate. Since 0.2.0
+that holds for every read from a disk; see "After 0.1.0" in data-path.md, also for direct I/O.
 
 ## The index's CPU time
 

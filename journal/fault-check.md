@@ -82,8 +82,74 @@ reference itself. The test is as strict as before: its five assertions, its time
 check are unchanged, and the state that it names is now reached every time. The constructed reference
 has the name, size, digest and group 0 that `Stat` returned.
 
-## After the last fixes
+## After the last fixes of 0.1.0
 
 The full check ran again at commit 048ea5b, after both reviews and the fix of the regeneration race:
 120,138 accepted jobs, 245 faults, 226,141 decryptions, and every promise kept. The run before the
 reviews had 103,220 jobs and 257 faults. The seven-host run and the broken builds were not repeated.
+
+## Release 0.2.0
+
+The new promises came from the changelog and the manuals. The traffic, limits and seeds of 0.1.0 are
+unchanged. The new tenants, cases and faults come on top, and their jobs do not count towards the
+25,000 of a cluster.
+
+| Feature | What exercises it |
+|---|---|
+| A job computes before its acceptance | The light load, alone for 15 random faults per cluster; two payloads under one identifier; regenerations of the same tenants; paused quorums; submissions with one store left |
+| Stores answer from unsynchronized writes, use direct I/O and defer commits | The same, and power losses on separate machines |
+| Tombstones merge, and the change log is trimmed | Windows of 20 s and 3 s, late batches, and a store rolled back across a merge. `DELETED` now needs a cause: a deletion, or a batch older than its window that never runs |
+| Signed receipts | Receipts are held for 0.5 s on average while faults run, and submitted once altered and once as issued |
+| Quotas | The result quota across a failover. The call rate and the job quota are exceeded, but the client retries, so only the jobs' promises are checked. The key and circuit quotas are left to `tests/cluster` |
+| Prefetch before a generation's commit | Every draining regeneration, and a leader killed during the wait |
+| Paced etcd transactions, version 2 keys, two-prime plans | Every job |
+
+### A refused payload replaced the accepted one
+
+The first short run with conflicting payloads had one job that failed with `NOT_FOUND`. No rule
+objected, since P1 allows a job to fail; it showed only in the report's list of outcomes.
+
+Both payloads were written under one name. Two stores took the first, which was accepted. The second
+was refused with `ALREADY_EXISTS`, but the third store kept it. 60 ms later the case that empties one
+disk began. Afterwards a store logged a repair of that name, and every read of the accepted digest
+failed. That fits the known gap in [store-catch-up.md](store-catch-up.md): the rebuilt store copies the
+refused payload, and the two outvote the last good copy. 0.1.0 names inputs in the same way.
+
+| Fix | Cost |
+|---|---|
+| The digest in the name | The store client computes it after the name is chosen, so a second pass or a new interface |
+| **A random suffix per upload** | A repeated upload is stored twice until the admission's range is collected |
+
+Both submissions now return the one job. A new rule forbids a failure for lost data unless the
+tenant's keys were overwritten.
+
+### What was wrong with the new parts
+
+| Mistake | How it showed | Change |
+|---|---|---|
+| The audit submitted withheld batches for the first time, in the period in which every new job must succeed | G7 violations for the two new tenants: 4 in a short run, 54 on separate machines | They are submitted before that period too. The rule is unchanged |
+| Pauses under light load did not catch a build that accepts a job at its early start | The input always arrived in the end | The case with one store left |
+| That case then missed the build, and after one change still in 2 of 5 runs | Its reads waited for an outcome. After that, presumably, a retry had moved the client to a gateway that lacked the plan and could not load it | Reads that do not wait, and four jobs in sequence beforehand. It caught 5 of 5 |
+
+One safeguard has no broken build: discarding an early job when another payload is accepted. Both
+submissions overlap and succeed, so either result is a right answer to a client. `tests/placement`
+covers it.
+
+### Power losses do detect a missing fsync
+
+As a control, stores that never synchronize their index ran on the separate machines, with power
+losses of all three servers. The check reported P1, P2, G1, G4 and G7, and the load could not continue.
+
+### Upgrade from 0.1.0
+
+By hand, at commit 214fc69. The released programs made a cluster of two store groups with two tenants,
+at `full` and `medium`. Each had two generations, finished and deleted jobs, unsubmitted batches of
+both generations, and an accepted job that no worker had run. The new programs then opened it.
+
+| Checked | Result |
+|---|---|
+| Job lists, key status, results of both generations | Identical |
+| The accepted job and the unsubmitted batches | Ran; the older generation's batch got `STALE_GENERATION` |
+| Deleted jobs | `DELETED`, also after merging and another restart |
+| `keys extend`, which mixes version 1 and 2 keys, and circuits registered again | Within their bounds |
+| The released client's `run` and `keys generate` against the new servers | Worked |

@@ -11,8 +11,8 @@ MAX_ERROR = 0.001
 # A worker's growth beyond its idle size that no budget covers: connections, plans, allocator slack.
 MAX_WORKER_OVERHEAD_BYTES = 64 << 20
 PUBLIC_IDENTIFIER_LABEL = "secret_key_id"
-# What one change of coordinator may do to a tenant's counted result bytes, and a job's fixed share.
-MAX_QUOTA_ERROR_BYTES = 16 << 20
+# What one change of coordinator may do to the counted result bytes, as a fraction of the quota.
+MAX_QUOTA_ERROR = 0.001
 JOB_OVERHEAD_BYTES = 1000
 # Bounds how long a node runs with a skewed clock.
 MAX_SKEW_DURATION_S = 30
@@ -274,9 +274,9 @@ def check_result_quotas(history: History) -> Violations:
         for job in jobs:
             if job.get_first_begin("submit") > first_deletion:
                 break
-            if job.records and stored_bytes > quota_bytes + MAX_QUOTA_ERROR_BYTES:
+            if job.records and stored_bytes > quota_bytes * (1 + MAX_QUOTA_ERROR):
                 yield f"{job} was accepted at {stored_bytes} bytes; the quota is {quota_bytes}"
-            if not job.records and stored_bytes < quota_bytes - MAX_QUOTA_ERROR_BYTES:
+            if not job.records and stored_bytes < quota_bytes * (1 - MAX_QUOTA_ERROR):
                 yield f"{job} was refused at {stored_bytes} bytes; the quota is {quota_bytes}"
             if job.outcomes:
                 stored_bytes += job.outcomes[0].get("result_bytes", 0) + JOB_OVERHEAD_BYTES

@@ -1,5 +1,8 @@
 # The placement policy
 
+This is the first version. [scarce-keys.md](scarce-keys.md) and
+[tail-latency.md](tail-latency.md) continue it.
+
 ## Problem
 
 A deep job reads about 100 MB of key slices. Fetching them takes 0.2 s of a core, several times the

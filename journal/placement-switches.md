@@ -1,8 +1,71 @@
 # What each placement switch gains
 
+## On a live cluster
+
+One virtual machine with 8 AMD EPYC cores and AVX-512 per group of rows: 5 pinned workers, 13 tenants,
+`model-4096`, 6 s of warm-up and 42 s with two shifts, seeds 21 to 23, interleaved. The rate is 90% of
+what a short search on that machine found. A first series at about half of that rate separated nothing
+but key bytes. The policy was that of "Prefetch later stages only into spare memory": before the limit
+on copies under overload, and still cutting deep plans in `scarce`.
+
+| `starved` | Rate | p99, s | Key MB per job |
+|---|---|---|---|
+| Default | 13,068 | 0.84, 1.82, 2.53 | 1.84, 1.84, 2.50 |
+| `stage_splitting=off` | | 0.67, 4.55, 2.39 | 2.51, 3.16, 3.25 |
+| `eviction_cost=off` | | 0.72, 2.02, 3.93 | 2.13, 2.27, 2.62 |
+| `worker.key_storage=seeded` | | 0.39, 0.36, 0.44 | 0.09, 0.10, 0.08 |
+| Default | 11,880 | 1.02, 1.00, 3.11 | 1.93, 1.87, 2.23 |
+| `eviction=lru` | | 0.95, 0.81, 1.96 | 1.81, 1.67, 1.98 |
+| `eviction=reuse` | | 1.11, 0.88, 2.89 | 1.91, 1.79, 2.30 |
+| `constant_cost=off` | | 1.17, 0.81, 2.62 | 1.90, 1.48, 2.20 |
+| Default | 13,068 | 0.55, 0.58, 1.54 | 1.65, 1.69, 2.12 |
+| `prefetch=off` | | 0.57, 0.53, 0.65 | 1.68, 1.60, 2.00 |
+| `fetch_overlap=off` | | 0.63, 0.59, 1.06 | 1.78, 1.69, 1.84 |
+| `key_source=store` | | 0.59, 0.60, 3.87 | 1.74, 1.68, 2.18 |
+| Default | 10,890 | 0.57, 0.65, 0.66 | 1.78, 1.76, 1.91 |
+| `batching=off` | | 0.52, 0.63, 0.49 | 1.85, 1.76, 1.97 |
+| `short_tasks_first=off` | | 0.50, 0.58, 1.28 | 1.77, 1.89, 1.88 |
+| `key_source=peer` | | 0.56, 0.57, 1.45 | 1.82, 1.62, 2.12 |
+
+The same default gave 0.58 and 1.82 s on one seed on two machines, so differences below a factor of
+two in p99 mean little. LRU and no batching were slightly better in all three runs. The scheduler names
+the victims anyway, so the worker's own order rarely decides; I left both defaults, because the
+simulator shows no difference at 16 workers.
+
+| Other scenarios, seeds 1 to 3 unless stated | Default | Changed |
+|---|---|---|
+| `scarce` at 19,800, seeds 21 to 23, p99: `replication=off` | 1.37, 0.75, 0.75 s | 3.52, 2.60, 9.38 s |
+| The same: `late_binding=off` | | 0.63, 1.15, 2.32 s |
+| `cold-start` at 5,000, p99 over 15 s: `prefetch=off` | 4.56, 2.02, 3.18 s | 3.20, 3.83, 2.12 s |
+| The same: `key_source=store` | | 3.08, 3.98, 3.67 s |
+| The same: `bounded-hash-slices` | | 5.77, 5.02, 3.87 s |
+| A paused worker at 6,000, p99 of the next 10 s: `hedging=off` (an earlier commit) | 0.69, 0.94, 0.61 s | 1.02, 0.79, 1.27 s |
+| Two sigmoid branches at `full` on an idle pool, median: `parallel_stages=off` (the same) | 127, 118, 107 ms | 118, 125, 123 ms |
+| 2 tenants with room for all keys, `model-2048`, two runs, p99: `spare_copy_threshold=1000` (final policy) | 93, 74 ms | 88, 84 ms |
+
+Parallel branches save about 50 ms of compute and spend it on moving ciphertexts.
+
+## Simulated, final policy
+
+16 workers, `--compute-factor 3 --key-cost 2`, seeds 51 to 53, highest rate in thousands.
+
+| `starved` | Rate | Key kB per job |
+|---|---|---|
+| Default | 57.7, 54.4, 57.7 | 833 |
+| `replication=off` | 36.3, 22.0, 24.0 | 687 |
+| `stage_splitting=off` | 49.8, 49.8, 51.2 | 1,117 |
+| `eviction_cost=off` | 52.8, 54.4, 54.4 | 1,091 |
+| `eviction=lru` | 57.7, 56.0, 59.4 | 835 |
+| `worker.key_storage=seeded` | 73.1, 75.3, 75.3 | 83 |
+| `bounded-hash-slices` | 25.5, 26.2, 26.2 | 2,675 |
+| `bounded-hash-slices`, seeded | 33.2, 35.2, 35.2 | 1,293 |
+
+In `scarce`, `schedule` and the ceiling both gave 78.0, 80.3 and 78.0.
+
+## Simulated, version 0.1.0
+
 Each row turns one switch off. Simulated highest rate in thousands of jobs a minute, three seeds,
-compute factor 3, resolution 3%; median key bytes per job at that rate. None was measured alone on a
-live cluster.
+compute factor 3, resolution 3%; median key bytes per job at that rate.
 
 | Variant | `scarce` | `starved` | `starved`, kB per job |
 |---|---|---|---|

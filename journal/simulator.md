@@ -4,12 +4,12 @@ Live searches take minutes per policy and the development machine was shared, so
 in a discrete-event simulator. It runs the real scheduler and lease cache on the compiler's plans.
 Workers are cores that alternate between stages and transfers; everything else is a fixed delay.
 
-Compute times are the plans' estimates times a factor. The cost of receiving keys, 2 ns per resident
-byte, comes from worker CPU time per job on a quiet 32-core machine: 19.1 ms in `starved` with 1.1 MB
+Compute times are the plans' estimates times a factor. The first cost of receiving keys, 2 ns per resident
+byte, came from worker CPU time per job on a quiet 32-core machine: 19.1 ms in `starved` with 1.1 MB
 on the wire per job, against 14.0 ms in `scarce`. The other constants in `cost_model.h` are rounded
 from task traces or are estimates.
 
-## Against the cluster
+## Version 0.1.0 against the cluster
 
 The factor was 3 and was not fitted. The machine had no AVX-512.
 
@@ -29,3 +29,25 @@ compute, and pessimistic for `bounded-hash`, which had p99 0.31 to 0.37 s live a
 simulator is near its limit. It misses the first use of memory: a cold cluster loaded keys about six
 times more slowly than a warm one. After a regeneration, p99 was 3.4 s live and 0.27 s over the
 whole simulated run.
+
+## The second fit
+
+Three faults of the model turned up:
+
+- A worker receives keys on several threads, so transfers get more than half of a contended core.
+  They now get three quarters.
+- The jobs in flight at a regeneration ran the first circuit, where the driver runs the deep one, and
+  a generation went live without waiting for its prefetch. That explains part of 0.27 against 3.4 s;
+  the rest is that one figure covered the whole run and the other 10 s.
+- A transfer from a crashed peer never ended, which the property test hit about once in 1,000 cases with
+  hedging off.
+
+Costs were fitted on 8-core AMD EPYC machines with AVX-512, at `model-4096`, seeds 21 to 23. With seeded
+keys and almost no transfers a job took 12.1 to 13.3 ms of worker time, which a compute factor of 1.5
+reproduces. Pairs of runs that differed in key traffic gave 1.2 to 2 ns per wire byte, after key receipt
+had become cheaper; the default is 0.8 ns per resident byte, or 1.6 per wire byte. The cost of sending
+was scaled with it and not measured.
+
+[docs/placement.md](../docs/placement.md#accuracy-of-the-simulator) has the predictions for other seeds
+and another ring degree. `scarce` was underestimated by 18 and 30%: those two machines took 22.7 and
+18.3 ms per job where the model charges 27.

@@ -57,9 +57,8 @@ Worker CPU time per job on reduced `scarce` runs, in ms, every result verified:
 `seeded` ties where memory is contended and costs 7–15% where arithmetic is the limit. Its half size
 bought nothing in these runs, because the slices already fit: key traffic was under 0.25 MB a job.
 
-It was not measured where the slices do not fit, which is where it should win. Using it fully there
-also needs a scheduler that knows each key's size: the scheduler counts `packed` bytes, and a key
-imported from SEAL has no seed and cannot shrink.
+Where the slices do not fit it wins by 1.4 to 1.5 times, now that the scheduler counts its size; see
+[scarce-keys.md](scarce-keys.md). A key imported from SEAL has no seed and cannot shrink.
 
 ## A faster cipher did not change the default
 

@@ -1,5 +1,8 @@
 # The comparison with SEAL and OpenFHE, repeated on idle guests
 
+[The last section](#after-two-prime-digits-and-the-new-key-digest) has the current comparison. The others
+describe release 0.1.0.
+
 The first comparison, whose tables are at the end, ran on a 32-vCPU guest at a load of over 100. It
 missed two targets, and the guess was that contention for memory bandwidth explained the misses. It
 explained only part of them, and it concealed a third.
@@ -171,3 +174,51 @@ scalar bit-packing.
 | Risk score | 0.807 (0.709–1.92) | 3.02 | 3.53 | 3.7 | 3.7 | | |
 | Encryption, top level | 0.155 (0.116–0.219) | 2.83 | 3.36 | 18.2 | 18.2 | | |
 | Rotation key | 6.90 (6.12–7.36) | 39.3 | 13.1 | 5.7 | 1.9 | | |
+
+## After two-prime digits and the new key digest
+
+The changes are in [two-prime-digits.md](two-prime-digits.md),
+[software-prefetching.md](software-prefetching.md) and [key-generation.md](key-generation.md). All runs
+were on one otherwise idle 8-vCPU guest on a shared host.
+
+| Ratio to SEAL with HEXL at `full` | Rotation | 64 × 64 matrix | Rotation key | Encryption |
+|---|---|---|---|---|
+| Release 0.1.0, from above | 1.8 | 3.3 | 4.0 | 7.1 |
+| Before the new digest and the shorter prefetch distances, 5 rounds | 2.10 | 3.49 | 4.57 | 12.7 |
+| Final, first run | 2.52 | 4.72 | 8.93 | 12.6 |
+| Final, second run | 2.51 | 4.83 | 4.71 | 12.0 |
+| Final, third run | 2.58 | 4.51 | 8.63 | 9.7 |
+
+Some of that rise is the host's. SEAL's matrix product took 763 ms in the intermediate run and 949 to
+1,140 ms in the final ones. The direct comparison with the release, below, would turn 3.3 into 4.0 and
+1.8 into 2.2, so the matrix has little margin on a quieter host. In the second final run, a key took 44
+to 75 ms instead of 33 to 43; the cause was not found.
+
+Time over that of release 0.1.0, as the median paired ratio in each of three runs of 9 to 21 rounds, with
+the order rotating. The circuits cycle through up to 16 tenants, so their keys are not cached.
+
+| | `full` | `model-2048` | `model-2048`, AVX2 |
+|---|---|---|---|
+| Deep network | 0.73, 0.74, 0.76 | 0.86, 0.87, 0.87 | 0.83, 0.82, 0.81 |
+| Risk score | 0.87, 0.87, 0.83 | 0.97, 0.99, 0.95 | 0.91, 0.91, 0.91 |
+| Matrix product | 0.91, 0.91, 0.82 | 1.03, 1.03, 1.01 | 0.97, 0.96, 0.95 |
+| Rolling sum | 0.98, 1.06, 1.06 | 1.08, 1.09, 1.06 | 1.01, 1.02, 1.02 |
+| Rotation, 16 limbs | 0.84, 0.82, 0.79 | | |
+| Product, 16 limbs | 0.68, 0.68, 0.72 | | |
+| 64 × 64 matrix, 16 limbs | 0.84, 0.82, 0.82 | | |
+
+The two smallest circuits became slower at `model-2048`, by 10 to 20 µs a job, probably through the
+prefetches and their lists. Weighted by the benchmark's mix, the arithmetic of a job takes about 0.8 of the
+release's time at `full` and 0.92 at `model-2048`.
+
+### Why a rotation stays at 1.6 times OpenFHE
+
+Twice OpenFHE's 37.5 ms would be 18.8 ms, against our 24.5. In the same rounds, the 306 transforms alone
+took 13.4 ms and reading the key 3.4 ms, which leaves 2 ms for 4.5 million vector multiplications with the
+key and every other pass. Fewer transforms need wider digits, and a rotation at the top level has neither a
+squared scale nor a spare prime to absorb their noise. Keys with several special primes would do it, but
+SEAL could not produce them, and a slice would no longer be as small.
+
+Nothing was done for AVX2 specifically. It gains more from two-prime digits than AVX-512 does, because its
+transforms cost more. Its key generation, at 3.8 times SEAL, has neither vector bit-packing nor the
+16-lane digest.

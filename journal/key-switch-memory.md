@@ -95,4 +95,5 @@ about 0.9 MB if 640 KB of L2 were reliably ours; with a busy sibling thread it i
 built. Fewer, larger digits would gain more, but SEAL could not produce such keys.
 
 [engine-comparison.md](engine-comparison.md) supersedes these ratios. It has the comparison on idle
-guests, where key generation also misses its target, the choice of baby steps, and half limbs.
+guests, the choice of baby steps, and half limbs. [software-prefetching.md](software-prefetching.md)
+corrects the diagnosis: without any of this traffic, a rotation is only 30% faster.

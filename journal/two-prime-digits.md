@@ -47,6 +47,14 @@ ratios. The one-prime build also had a few experimental branches in its loops.
 
 Half of the transforms are far from half of the time, because the key is read in full either way.
 
+## Cost
+
+The deep network's bound at `full` rises from 6.0e-6 to 5.3e-5, against a `max_error` of 1e-3, because
+the noise moves its results to the next rounding grid. Keeping the 50-bit prime single on even limb counts
+would avoid most of that for one more digit, and was not built.
+
+Of 8,000 random circuits, 6,539 compile, as many as before, and all stay within their bounds.
+
 ## Not adopted
 
 - **Cheaper giant steps in the schedule search.** Over 16 deep networks it saved 1.2% of the key bytes

@@ -11,12 +11,19 @@ keylease_set_target_options(keylease_clock_skew)
 add_custom_target(fault_check_programs)
 add_dependencies(fault_check_programs keylease keyleased keylease_fault_client keylease_clock_skew)
 
-# A sanitizer's shadow memory is part of the resident set, and too large to search.
+function(keylease_add_fault_test name)
+  add_test(NAME ${name}
+    COMMAND Python3::Interpreter -m fault_check run --profile short
+            --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800)
+endfunction()
+
 if(KEYLEASE_SANITIZER)
-  set(sanitizer_option --sanitized)
+  # A sanitizer's shadow memory is part of the resident set, and too large to search. One run of all
+  # cases would exceed the timeout.
+  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise/0 --sanitized --half 0)
+  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise/1 --sanitized --half 1)
+else()
+  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise)
 endif()
-add_test(NAME faults.ShortRunKeepsEveryPromise
-  COMMAND Python3::Interpreter -m fault_check run --profile short
-          --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${sanitizer_option}
-  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(faults.ShortRunKeepsEveryPromise PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800)

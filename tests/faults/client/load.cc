@@ -212,7 +212,8 @@ void Load::ReadOpenJobs(const std::string& tenant_name) {
 
 void Load::DeleteJobs(const std::string& tenant_name) {
   RecordedTenant& tenant = GetTenant(tenant_name);
-  for (const auto& job : tenant.GetJobs()) tenant.Delete(*job);
+  const auto jobs = tenant.GetJobs();
+  VisitIndexes(jobs.size(), [&](size_t index) { tenant.Delete(*jobs[index]); });
 }
 
 void Load::RereadLightTraffic() {

@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--profile", choices=PROFILES, default="full")
     run.add_argument("--programs", type=Path, required=True, help="the build's bin directory")
     run.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES))
+    run.add_argument("--half", type=int, choices=(0, 1), help="run only every second case")
     run.add_argument("--sanitized", action="store_true", help="skip the checks of process memory")
     broken = commands.add_parser("break", help="require a violation from each broken build")
     for command in (run, broken):
@@ -39,8 +40,9 @@ def run_clusters(arguments: argparse.Namespace, output_directory: Path) -> bool:
         undetected_names = find_undetected_patches(output_directory, arguments.seed)
         print(f"undetected patches: {', '.join(undetected_names) or 'none'}")
         return not undetected_names
+    case_names = arguments.cases if arguments.half is None else arguments.cases[arguments.half :: 2]
     profile = dataclasses.replace(
-        PROFILES[arguments.profile], case_names=arguments.cases, is_sanitized=arguments.sanitized
+        PROFILES[arguments.profile], case_names=case_names, is_sanitized=arguments.sanitized
     )
     return not run_profile(profile, arguments.programs.resolve(), output_directory, arguments.seed)
 

@@ -142,7 +142,7 @@ losses of all three servers. The check reported P1, P2, G1, G4 and G7, and the l
 
 ### Upgrade from 0.1.0
 
-By hand, at commit 214fc69. The released programs made a cluster of two store groups with two tenants,
+A one-off run, at commit 214fc69. The released programs made a cluster of two store groups with two tenants,
 at `full` and `medium`. Each had two generations, finished and deleted jobs, unsubmitted batches of
 both generations, and an accepted job that no worker had run. The new programs then opened it.
 

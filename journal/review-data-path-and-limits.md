@@ -14,7 +14,7 @@ breaks P1 to P5.
 | A tenant's result bytes were committed only when they crossed a multiple of 16 MiB | With a smaller quota, a tenant that deleted everything was refused for ever after a change of coordinator, with nothing left to delete. The step is now at most 0.1% of the quota | `ARestartOfTheCoordinatorsKeepsTheUsageOfASmallResultQuota`; it failed before the fix |
 | `TermContext::Commit` always passed a callback to the session | The rule that an unawaited commit starts no etcd transaction never applied | None |
 | After that fix, the merger tests' fake session called the null callback | `coordinator_test` aborted | Those tests |
-| The manual allowed a gateway to be upgraded before the workers | A 0.1.0 worker ignores `awaits_acceptance`. In that order 8 tasks failed during 25 jobs; the jobs still succeeded. By reading, such a worker can also store a result that no record names. `docs/operations.md` now gives the order | By hand |
+| The manual allowed a gateway to be upgraded before the workers | A 0.1.0 worker ignores `awaits_acceptance`. In that order 8 tasks failed during 25 jobs; the jobs still succeeded. By reading, such a worker can also store a result that no record names. `docs/operations.md` now gives the order | One run, not a test |
 
 ## Checked by running
 
@@ -45,5 +45,5 @@ A wrong guess: the full-disk test first aborted inside RocksDB. The test itself 
 | 256 connections that send nothing hold all of a store's handshake slots | New connections wait for the handshake timeout; open ones are unaffected | Without the limit they would take threads instead |
 | The gateway uses `transport::ThreadSet`, and the GCM provider serves gRPC too | Both belong in `src/common` | Only a move |
 
-`duplicates --most 40` shows no repeated logic in these directories: its pairs are declarations and
+A search for similar code shows no repeated logic in these directories: its pairs are declarations and
 lists of constants.

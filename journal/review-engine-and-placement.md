@@ -70,7 +70,7 @@ began to use it, and broke the build until the next commit restored it.
 | 25 random circuits and the seed and digest tests under QEMU's `qemu64`, `Westmere` and `Haswell`; `bench engine` under `qemu64` | All pass, so these paths need no AVX-512, AVX2 or AES instruction |
 | The symbols of the two objects that are compiled with vector flags | Neither emits an inline function that baseline code could link to |
 | The 106 Python tests, which include real SEAL | All pass |
-| `duplicates --most 40` | No duplicated logic in these directories; the pairs are lists of fields and constants, and the kernels' parallel definitions |
+| A search for similar code | No duplicated logic in these directories; the pairs are lists of fields and constants, and the kernels' parallel definitions |
 
 By reading, digests bind every byte of a key. The manifest's digest covers the header with its version, and
 the header fixes each segment's length and so its pieces. The segment digest covers every piece in order,
@@ -79,7 +79,7 @@ and counts every other job as infinitely late.
 
 ## Not fixed
 
-- Keys of version 1 are tested by rewriting a new key's header. Only the upgrade above, by hand, used keys,
+- Keys of version 1 are tested by rewriting a new key's header. Only the one-off upgrade above used keys,
   plans and batches that 0.1.0 wrote.
 - The probes of a search draw their arrivals from the probe's number, so two policies' final runs have
   different arrivals. That adds variance to a ratio and no bias.

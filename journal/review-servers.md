@@ -28,7 +28,7 @@ run inline. Its CPU cost was not measured.
 Duplicates that became one: five CPU counters, three computations of a prefix's end, two cache
 loaders, two random incarnations, two periodic threads, the list-limit check, the missing-keys error
 and three hand-written descriptor closers. The accessors of the cluster and session classes now have
-a verb. `duplicates --most 40` reported only similar declarations in these directories; all of the
+a verb. A search for similar code reported only similar declarations in these directories; all of the
 above were found by reading.
 
 ## Fixed after the first release

@@ -16,7 +16,7 @@ tenants, and the hottest need about three more copies. Under Zipf 1.1 the other 
 the jobs. A tenth of those are deep, a miss moves 55 MB on the wire, and bursts share 23% of the misses.
 So on paper no placement moves less than 0.47 MB per job. The simulator moved 1.02 MB.
 
-I assumed that deep plans were cut at every layer, as the design says. A trace showed that most were not
+I assumed that deep plans were cut at every layer, as first designed. A trace showed that most were not
 cut at all: the compiler makes later layers reuse the keys of earlier ones, so a cut duplicates 12 to 25%
 of the bytes, and the limit was 10%. A worker then held one plan and a fragment of a second.
 

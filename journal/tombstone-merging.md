@@ -76,7 +76,7 @@ failed at first with "FIFO compaction only supported with max_open_files = -1": 
 
 ## Released data
 
-`tests/store/released_layout_test.cc` writes the released layout without the product's classes. By hand,
+`tests/store/released_layout_test.cc` writes the released layout without the product's classes. In a one-off run,
 a cluster of the released programs ran six jobs and deleted three. Under the new programs the kept results
 were identical, the deleted jobs stayed deleted, and a batch that was never submitted ran. After a merge,
 one store got its disk from before the deletions and another was stopped, and nothing returned.

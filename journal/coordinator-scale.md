@@ -105,3 +105,4 @@ the index was 0.8 GB of it. We had expected about 100 bytes per job for its two 
 600, presumably with the change log and uncompacted levels. Reclaiming them needs a horizon below which
 job identifiers are refused, so that whole ranges can merge, and that is not built. The rising descriptor
 counts may only be connection lanes, which open on demand and are bounded, but we did not confirm it.
+[tombstone-merging.md](tombstone-merging.md) has the causes, the fixes and the repeated run.

@@ -80,3 +80,30 @@ failed at first with "FIFO compaction only supported with max_open_files = -1": 
 a cluster of the released programs ran six jobs and deleted three. Under the new programs the kept results
 were identical, the deleted jobs stayed deleted, and a batch that was never submitted ran. After a merge,
 one store got its disk from before the deletions and another was stopped, and nothing returned.
+
+## Descriptors and memory
+
+The sampler counts descriptors by kind, which the first soak had not done.
+
+| What rose | Cause | Change |
+|---|---|---|
+| A store's sockets and event descriptors | Connection lanes open at a burst or a key transfer, and never closed | They close after 30 s. In the 10-minute runs a store went from a constant 38 sockets to 14 between regenerations |
+| A store's files | One per table file, and the log added one per flush until 512 MiB | The trimmed log: about 30 files throughout the soak |
+| A gateway's sockets | With idle lanes closing, it still gained one per regeneration. We had suspected only the lanes, but a client also opens more gRPC connections when it has bytes outstanding, and keeps them | The gateway closes idle ones |
+| A store's memory | By reading the options, not by a heap profile: write buffers, and a block cache that the scrubber slowly fills | The cache went from 64 to 32 MiB. Not measured by itself |
+| A worker's memory | Its key cache. Over the soak the mean resident set rose by 215 MB, and the resident keys by about 170 MB | None: the budgets bound it |
+
+## The soak, repeated
+
+docs/scale.md has the table. A store's directory averaged 2.93 GB in the first five minutes and in the last
+five, over 1.8 million deleted jobs; the first soak had added 0.67 GB over 1.1 million. Its table files
+stayed between 54 and 75 MB.
+
+The first search on that cluster found only 33,400 jobs a minute, and we suspected a regression. The
+standby's one-core machine had won the election, and was 94% busy. With the other coordinator leading the
+search found 85,700. The soak then ran on the same processes, so their memory includes the peaks of the
+search's overloaded probes, and a slow rise below those peaks would not show.
+
+One store's resident set stepped from 282 to 459 MB within six minutes and then stayed. Our guess is the
+cache of unread payloads, which fills while readers prefer another replica, together with an allocator that
+keeps freed memory. We took no heap profile.

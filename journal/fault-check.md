@@ -139,6 +139,7 @@ covers it.
 
 As a control, stores that never synchronize their index ran on the separate machines, with power
 losses of all three servers. The check reported P1, P2, G1, G4 and G7, and the load could not continue.
+The simulated power loss keeps direct writes, so no run would detect a missing `fdatasync` after them.
 
 ### Upgrade from 0.1.0
 
@@ -153,3 +154,20 @@ both generations, and an accepted job that no worker had run. The new programs t
 | Deleted jobs | `DELETED`, also after merging and another restart |
 | `keys extend`, which mixes version 1 and 2 keys, and circuits registered again | Within their bounds |
 | The released client's `run` and `keys generate` against the new servers | Worked |
+
+### Runs
+
+| Code | Run | Accepted jobs | Faults | Result |
+|---|---|---|---|---|
+| 214fc69, before the fix of input names | Four hosts | 38,442 | 23 | Only the audit's own mistake above |
+| With that fix | Full, on 32 loaded cores | 156,794 | 342 | Every promise kept |
+| 05bb740 | Short, confined to 2 loaded cores: 9.7 minutes | 18,464 | 30 | Every promise kept |
+| 05bb740 | The 12 broken builds, built by hand and run in parallel | | | All caught |
+| c481b0b, after the last fixes | Full, on 8 cores | 180,460 | 346 | Every promise kept |
+| c481b0b | Four hosts | 36,299 | 23 | Every promise that it measures kept |
+
+`make broken-builds` itself last ran before the case with one store left existed, and caught the other
+11. Between 05bb740 and c481b0b the servers changed only in the priority of the coordinator's event
+loop. Unlike the seven-host run of 0.1.0, the runs on four hosts had no partitions or clock steps.
+Sanitizer builds now run the short check as two tests, each with half of the cases; that split has
+not been run under a sanitizer.

@@ -106,3 +106,82 @@ the index was 0.8 GB of it. We had expected about 100 bytes per job for its two 
 job identifiers are refused, so that whole ranges can merge, and that is not built. The rising descriptor
 counts may only be connection lanes, which open on demand and are bounded, but we did not confirm it.
 [tombstone-merging.md](tombstone-merging.md) has the causes, the fixes and the repeated run.
+
+The growth was fixed later: see [tombstone-merging.md](tombstone-merging.md).
+
+## Attempt 4: a cheaper loop
+
+A profile showed 11% of the loop in `memcmp` for ordered maps of (tenant, job) pairs, and 13% in loading each
+admission's plan and manifest through two locked caches. On one saturated 8-vCPU machine at 41,000 jobs a minute,
+in three alternating rounds, each row adding to the last:
+
+| Change | Loop busy | Metadata core-ms per job |
+|---|---|---|
+| Release 0.1.0 | 0.30, 0.28, 0.42 | 1.25, 1.21, 1.18 |
+| Hash maps, a cache of definitions on the loop, moves instead of copies | 0.21, 0.26, 0.31 | 1.29, 1.31, 1.17 |
+| etcd transactions up to 20 ms apart under load | 0.28, 0.29, 0.25 | 1.06, 1.06, 0.99 |
+| etcd on two threads | 0.23, 0.24, 0.33 | 0.94, 1.02, 1.08 |
+| Loop batches at least 1 ms apart under load | 0.21, 0.23, 0.28 | 0.92, 0.96, 1.02 |
+
+The spacing costs latency: the median was 67 to 107 ms before it and 100 to 129 ms with it. A change that nobody
+waits for was meant to start no transaction from then on, but the coordinator always passed a callback, as a review
+found, so these rows lack that.
+
+On separate machines we changed the batch interval every 3 s within one run, which was overloaded. The mean busy
+share was 0.38, 0.37, 0.35 and 0.33 for 0, 0.5, 1 and 2 ms. We took 1 ms, because a job passes the loop five times.
+
+That run's profile had 28% of the loop in reading archived records: once clients lag by more than the archival
+delay, each deletion and admission goes to a store, which adds to the lag. Those calls and their parsing now run on
+another thread, and the delay is 4 s instead of 2. jemalloc also uses huge pages. We did not measure these alone.
+
+Despite all that, the loop was still 49 to 53% busy at 200,000. Its `schedstat` showed why: it ran for 38% of the
+time and waited for a core for another 13%, on a machine with a third of its CPU time idle. With a nice value of
+-10 it was 49% and 45% busy. By CPU time the loop costs about 115 microseconds per job.
+
+## The driver collapsed again
+
+With one driver for 400 tenants, several runs at 100,000 and 200,000 had medians of 2 to 22 s, and thousands of
+failed jobs, while every server was mostly idle. We first suspected the servers. There were four causes:
+
+- OpenSSL 3.0 spends about 8 ms per new gRPC channel on decoding keys, under global locks. A new provider had loaded
+  the default one twice, which made that 14 ms. `cluster status` on 70 nodes: 0.59 to 0.66 core-s before, 0.93 to
+  1.06 with the mistake, 0.68 to 0.74 after the fix.
+- A client that waited 0.4 s opened a connection to probe its gateway. The handshakes delayed the other 399 clients
+  of the process, which then did the same. A client now probes on the open connection first.
+- The driver now opens its connections before the clock starts.
+- The driver's machine lost 20 to 30% of its CPU time to its host. The first three changes did not end the
+  collapses, and three drivers did.
+
+Two sharded runs then lost their first shard, whose first status sample of 1,015 nodes overran the start time. The
+other two shards, 133,000 jobs a minute together, had p99 0.22 to 0.25 s over 65 s both times.
+
+## The metadata path
+
+The two complete runs at 200,000 had p99 1.9 and 1.8 s. Tasks took about 0.06 s, of which 0.05 s was storing the
+result, and acceptance to outcome took 0.56 and 0.37 s: the rest is the wait for a commit. Of the coordinator's
+transactions, 890 took 64 to 128 ms and 386 took 128 to 256 ms, which together is about the length of the runs.
+
+A job is three puts and a delete, so this rate needs 13,300 mutations a second. A transaction holds at most 2,048
+or 1 MiB and one is in flight, so it must average under about 150 ms. The members' disks synchronized 1 MB in 1 to
+2 ms, and the members used 0.4 cores each, so neither is the limit.
+
+We did not find the cause. What we know:
+
+- The same metadata machines carried 200,000 for 65 s with p99 0.53 s (`long-tail`), and 300,000 for 20 s, with the
+  spacing and two threads but before the loop's priority and the unawaited commits. Those etcd processes had already
+  run under load; the slow ones were new.
+- Their resident memory was 1.8 to 2.0 GB after the second run. etcd keeps 5,000 to 10,000 log entries in memory, so
+  slower transactions are larger and grow the heap more. Our best guess is page faults on that growth.
+- In the first run, three idle clusters shared the machines. In the second they were stopped.
+- Release 0.1.0 never ran at this rate for more than 40 s, so it may have the same limit. A regression is not excluded.
+
+Next to try: the metadata path alone under this load; a second transaction in flight; smaller records, since the
+plan and manifest references repeat in each; no put for a deletion that archival follows. Cells would give one
+transaction in flight per cell. They are still not built.
+
+## `severn`
+
+`bounded-hash` again passed a higher rate than `schedule`, 165,000 against 135,000, with the workers under 10% busy. A
+repeat of `schedule` at 165,000 had p99 0.66 s, while another benchmark's set-up used the same machines. One driver
+carried the load, and we did not find which resource sets the tail. Both rates are about half of those of release
+0.1.0, which were 20 s runs on other machines.

@@ -134,7 +134,7 @@ That run's profile had 28% of the loop in reading archived records: once clients
 delay, each deletion and admission goes to a store, which adds to the lag. Those calls and their parsing now run on
 another thread, and the delay is 4 s instead of 2. jemalloc also uses huge pages. We did not measure these alone.
 
-Despite all that, the loop was still 49 to 53% busy at 200,000. Its `schedstat` showed why: it ran for 38% of the
+Despite all that, the loop was still 49 to 53% busy at 200,000. Its `schedstat` in `severn` showed why: it ran for 38% of the
 time and waited for a core for another 13%, on a machine with a third of its CPU time idle. With a nice value of
 -10 it was 49% and 45% busy. By CPU time the loop costs about 115 microseconds per job.
 

@@ -121,8 +121,8 @@ def plot_steps(steps: dict[str, Variants], path: Path) -> None:
             axes.text(1.01, index, label, transform=axes.get_yaxis_transform(), va="center")
         axes.set_yticks(range(len(variants)), variants)
         axes.invert_yaxis()
-        unit = "highest rate, jobs a minute" if has_rates else "p99 in seconds (lower is better)"
-        axes.set(title=f"{name}: {unit}", xscale="linear" if has_rates else "log")
+        unit = "highest rate, jobs a minute" if has_rates else "p99 in seconds at the table's rates"
+        axes.set_title(f"{name}: {unit}")
     figure.savefig(path)
 
 

@@ -87,3 +87,10 @@ test what a cut-off leader does meanwhile.
 - At low load a job took about 80 ms although its tasks took 15. I suspected the driver. The coordinator's
   metrics showed 15 ms per etcd transaction and 16 ms per store commit on this disk, and a job waits for
   several in series. The report now has `service_s`, from acceptance to outcome, to separate the two.
+- In `noisy-tenant` the noisy client retried every refused job, and with 2 GiB of them open it offered far more
+  than ten times its share: the others' p99 was 5.1 s, of which 2.1 s was the driver's own lag. I expected one
+  attempt per job to bring it within the limit. It gave 3.3 s at the same rate (a later build, a shorter run),
+  and 0.68 s at 70% of that rate. The cores outside the workers saturate either way, and nothing there is
+  scheduled by tenant. The simulator, which models only workers, gave 0.23 s.
+- The suite's searches took about 4.5 minutes each where I had planned 4, and the machines' time ended before
+  five runs of `least-loaded` and the noisy tenant at a lighter load.

@@ -107,8 +107,6 @@ job identifiers are refused, so that whole ranges can merge, and that is not bui
 counts may only be connection lanes, which open on demand and are bounded, but we did not confirm it.
 [tombstone-merging.md](tombstone-merging.md) has the causes, the fixes and the repeated run.
 
-The growth was fixed later: see [tombstone-merging.md](tombstone-merging.md).
-
 ## Attempt 4: a cheaper loop
 
 A profile showed 11% of the loop in `memcmp` for ordered maps of (tenant, job) pairs, and 13% in loading each

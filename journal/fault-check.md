@@ -162,7 +162,7 @@ both generations, and an accepted job that no worker had run. The new programs t
 | 214fc69, before the fix of input names | Four hosts | 38,442 | 23 | Only the audit's own mistake above |
 | With that fix | Full, on 32 loaded cores | 156,794 | 342 | Every promise kept |
 | 05bb740 | Short, confined to 2 loaded cores: 9.7 minutes | 18,464 | 30 | Every promise kept |
-| 05bb740 | The 12 broken builds, built by hand and run in parallel | | | All caught |
+| 05bb740 | The 12 broken builds, built without `make broken-builds` and run in parallel | | | All caught |
 | c481b0b, after the last fixes | Full, on 8 cores | 180,460 | 346 | Every promise kept |
 | c481b0b | Four hosts | 36,299 | 23 | Every promise that it measures kept |
 

@@ -53,3 +53,10 @@ compute time in ms was:
 | Key-aware | 32.4, 30.5 | 1.39, 1.35 | 4.95, 4.61 | 0.37, 0.38 |
 
 So the whole-key baselines compute 10 to 17% less per job than `schedule` does. This predates two-prime digits.
+
+## Afterwards
+
+In full-length searches of `starved` at its own size, keys only from the stores also helped
+`bounded-hash-slices`: 35,250 against 30,450, and 31,972 against 27,619. The ratio of `schedule` to it is
+therefore 1.5 to 1.6, not 1.7 to 1.8. The quarter-size figures, taken without that switch, may flatter
+`schedule` by a similar amount.

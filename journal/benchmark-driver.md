@@ -94,3 +94,7 @@ test what a cut-off leader does meanwhile.
   scheduled by tenant. The simulator, which models only workers, gave 0.23 s.
 - The suite's searches took about 4.5 minutes each where I had planned 4, and the machines' time ended before
   five runs of `least-loaded` and the noisy tenant at a lighter load.
+- Interleaving by seed was too coarse for a shared host. One seed of `scarce` takes 17 minutes for four
+  variants, and in the middle of the second the machine became almost twice as fast, which spoiled that
+  seed's comparison with the release. Only the workers' core time per job revealed it. Alternating single
+  full-length runs of two versions would bound such a change to 75 s; the suite does not do that.

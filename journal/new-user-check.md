@@ -42,3 +42,13 @@ operations.md had the operator enable a unit file that the user `keylease` owned
 lines runs as root. It now installs a copy that root owns.
 
 The units have still not run under systemd itself, which this machine does not boot.
+
+## Release 0.2.0
+
+Model-checked: a model that wrote none of the code read the README, the changelog and `docs/`. A script
+checked their links, anchors, file names and option names against the tree. `make` passed in a fresh clone.
+
+- The programs still reported version 0.1.0.
+- The changelog misdescribed the submission window, and promised more isolation than was measured.
+- seal.md said that error bounds assume symmetric encryption; the compiler's also cover public keys.
+- The policy table stood twice. Four error codes and three cluster settings had no explanation.

@@ -52,3 +52,15 @@ checked their links, anchors, file names and option names against the tree. `mak
 - The changelog misdescribed the submission window, and promised more isolation than was measured.
 - seal.md said that error bounds assume symmetric encryption; the compiler's also cover public keys.
 - The policy table stood twice. Four error codes and three cluster settings had no explanation.
+
+| Run | Result |
+|---|---|
+| `scripts/demo.sh`, the README's example, the tutorial | Passed |
+| Circuit, key and result quotas; a submission window of 3 s with a late, a kept and a deleted batch | As documented |
+| `cluster top`, `drain`, `undrain`, `up` with more nodes, `replace-store`, `renew-certificates`, `configure`, the `tenant` commands | Passed. `recover-metadata` was refused under a quorum |
+| `bench run` with three policies, and two shards with `bench merge`, at `model-512`; `bench replay`, `simulate`, `engine`; `capacity` | Passed |
+| `pip install ".[sklearn]"`, the code of python.md, the three programs in `examples/python` | Passed |
+| `cpack`, and `cmake --install` with a prefix | Passed |
+
+Not run: the upgrade steps, for lack of the 0.1.0 programs; the code in client.md; the plots;
+`run_suite.py`; a live `--find-max-rate`; installing the package.

@@ -1,1 +1,2 @@
-keylease_add_library(metadata keylease_common)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+keylease_add_library(metadata keylease_common PkgConfig::ZSTD)

@@ -17,6 +17,8 @@ namespace {
 using Clock = CellStorage::Clock;
 
 constexpr std::chrono::milliseconds kPollInterval{100};
+// A release that would ignore the log segments refuses this version, so it never takes over.
+constexpr uint32_t kLeaderRecordVersion = 2;
 constexpr size_t kSessionIdBytes = 16;
 // Exceeds the number of elections that a recovered log can have lost. The stores keep tombstones
 // and results of those epochs, so an epoch must never be used twice.
@@ -48,7 +50,7 @@ absl::StatusOr<std::unique_ptr<CellSession>> TakeOver(
     const CampaignConfig& config, CellStorage& storage, const std::string& stored_record,
     const v1::LeaderRecord& leader, StatusCallback on_lost, const std::stop_token& stop_token) {
   v1::LeaderRecord record;
-  record.set_format_version(kFormatVersion);
+  record.set_format_version(kLeaderRecordVersion);
   KL_ASSIGN_OR_RETURN(*record.mutable_recovery_marker(), storage.ReadRecoveryMarker());
   const bool was_recovered = record.recovery_marker() != leader.recovery_marker();
   record.set_epoch(leader.epoch() + (was_recovered ? kRecoveryEpochIncrement : 1));
@@ -78,8 +80,8 @@ absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& conf
     if (!stored_record.ok()) continue;
     v1::LeaderRecord leader;
     if (!stored_record->empty()) {
-      KL_ASSIGN_OR_RETURN(leader,
-                          ParseVersioned<v1::LeaderRecord>("leader record", *stored_record));
+      KL_ASSIGN_OR_RETURN(leader, (ParseVersioned<v1::LeaderRecord, kLeaderRecordVersion>(
+                                      "leader record", *stored_record)));
       if (!is_stalled && !leader.resigned() && leader.node_name() != config.node_name) continue;
     }
     auto session = TakeOver(config, storage, *stored_record, leader, on_lost, stop_token);

@@ -84,6 +84,9 @@ struct CampaignConfig {
   std::chrono::milliseconds takeover_timeout{1500};
   // A leader gives up when one transaction stays unconfirmed for this long.
   std::chrono::milliseconds commit_timeout{8000};
+  // A mutation becomes an etcd key of its own unless it is superseded within this time, which
+  // exceeds the time that most job records exist.
+  std::chrono::milliseconds log_retention{6000};
 };
 
 // Blocks until this node is the leader of the cell, retrying while etcd is unavailable. Returns

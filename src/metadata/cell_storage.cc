@@ -54,8 +54,8 @@ std::string GetFirstValue(const etcd::RangeResponse& response) {
 }  // namespace
 
 CellStorage::CellStorage(const CampaignConfig& config)
-    : leader_key_(fmt::format("/keylease/cells/{}/leader", config.cell_name)),
-      record_prefix_(fmt::format("/keylease/cells/{}/records/", config.cell_name)),
+    : cell_prefix_(fmt::format("/keylease/cells/{}/", config.cell_name)),
+      leader_key_(cell_prefix_ + "leader"),
       members_(config.member_channels.begin(), config.member_channels.end()) {}
 
 template <typename Attempt>
@@ -97,10 +97,10 @@ absl::Status CellStorage::Advance(const std::string& expected, const std::string
   for (auto& [key, value] : writes) {
     etcd::RequestOp& operation = *request.add_success();
     if (value) {
-      operation.mutable_request_put()->set_key(record_prefix_ + key);
+      operation.mutable_request_put()->set_key(cell_prefix_ + key);
       operation.mutable_request_put()->set_value(*std::move(value));
     } else {
-      operation.mutable_request_delete_range()->set_key(record_prefix_ + key);
+      operation.mutable_request_delete_range()->set_key(cell_prefix_ + key);
     }
   }
   const auto response =
@@ -118,10 +118,12 @@ absl::Status CellStorage::Advance(const std::string& expected, const std::string
   return absl::OkStatus();
 }
 
-absl::StatusOr<Snapshot> CellStorage::ReadRecords(const RetryLimit& limit) {
+absl::StatusOr<Snapshot> CellStorage::ReadPrefix(const std::string& prefix,
+                                                 const RetryLimit& limit) {
+  const std::string full_prefix = cell_prefix_ + prefix;
   etcd::RangeRequest request;
-  request.set_key(record_prefix_);
-  request.set_range_end(GetPrefixEnd(record_prefix_));
+  request.set_key(full_prefix);
+  request.set_range_end(GetPrefixEnd(full_prefix));
   request.set_limit(kMaxPageRecordCount);
   const auto read_page = [&](const EtcdClient& member,
                              milliseconds timeout) -> absl::StatusOr<etcd::RangeResponse> {
@@ -143,7 +145,7 @@ absl::StatusOr<Snapshot> CellStorage::ReadRecords(const RetryLimit& limit) {
   for (bool has_more = true; has_more;) {
     KL_ASSIGN_OR_RETURN(etcd::RangeResponse page, Retry(limit, kTypicalPageBytes, read_page));
     for (etcd::KeyValue& record : *page.mutable_kvs()) {
-      snapshot.emplace_hint(snapshot.end(), record.key().substr(record_prefix_.size()),
+      snapshot.emplace_hint(snapshot.end(), record.key().substr(full_prefix.size()),
                             std::move(*record.mutable_value()));
     }
     has_more = page.more();

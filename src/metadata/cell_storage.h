@@ -17,7 +17,8 @@ namespace keylease::metadata {
 // alone. That log may lack the latest leader records.
 inline constexpr char kRecoveryMarkerKey[] = "/keylease/recovery";
 
-// The final value of each written key. No value means a delete.
+// The final value of each written key, which is relative to the cell's prefix.
+// No value means a delete.
 using WriteSet = std::map<std::string, std::optional<std::string>>;
 
 // The leader record is passed as its stored bytes, which are empty while it is absent.
@@ -45,9 +46,9 @@ class CellStorage {
   absl::Status Advance(const std::string& expected, const std::string& next, WriteSet&& writes,
                        const RetryLimit& limit);
 
-  // Reads all records, no older than the last Advance. The pages are consistent with each other
-  // only if a later Advance succeeds.
-  absl::StatusOr<Snapshot> ReadRecords(const RetryLimit& limit);
+  // Reads the keys that start with `prefix`, and removes it. No page is older than the last
+  // Advance. The pages are consistent with each other only if a later Advance succeeds.
+  absl::StatusOr<Snapshot> ReadPrefix(const std::string& prefix, const RetryLimit& limit);
 
  private:
   absl::StatusOr<std::string> ReadValue(const std::string& key);
@@ -56,8 +57,8 @@ class CellStorage {
   template <typename Attempt>
   auto Retry(const RetryLimit& limit, size_t request_bytes, Attempt attempt);
 
+  std::string cell_prefix_;
   std::string leader_key_;
-  std::string record_prefix_;
   std::vector<EtcdClient> members_;
   size_t member_index_ = 0;
   int64_t written_revision_ = 0;

@@ -27,6 +27,7 @@ EtcdSession::EtcdSession(const CampaignConfig& config, CellStorage storage, v1::
       epoch_(record.epoch()),
       storage_(std::move(storage)),
       record_(std::move(record)),
+      log_(epoch_, config.log_retention),
       callback_thread_([this](const std::stop_token& stop) { RunCallbacks(stop); }),
       writer_thread_([this](const std::stop_token& stop) { RunWriter(stop); }) {}
 
@@ -38,7 +39,17 @@ EtcdSession::~EtcdSession() {
 
 absl::Status EtcdSession::LoadSnapshot(CellStorage reader, StatusCallback on_lost,
                                        const std::stop_token& stop_token) {
-  KL_ASSIGN_OR_RETURN(Snapshot snapshot, reader.ReadRecords({config_.commit_timeout, stop_token}));
+  const CellStorage::RetryLimit limit{config_.commit_timeout, stop_token};
+  KL_ASSIGN_OR_RETURN(Snapshot records, reader.ReadPrefix(CommitLog::kRecordPrefix, limit));
+  KL_ASSIGN_OR_RETURN(const Snapshot segments, reader.ReadPrefix(CommitLog::kSegmentPrefix, limit));
+  // The recovery of a long log must not delay the heartbeat.
+  CommitLog log(epoch_, config_.log_retention);
+  KL_ASSIGN_OR_RETURN(Snapshot snapshot,
+                      log.Recover(std::move(records), segments, CommitLog::Clock::now()));
+  {
+    const std::lock_guard lock(log_mutex_);
+    log_ = std::move(log);
+  }
   const auto confirmation = std::make_shared<std::promise<void>>();
   Commit({}, [confirmation](const absl::Status& /*status*/) { confirmation->set_value(); });
   confirmation->get_future().wait();
@@ -146,8 +157,7 @@ absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,
       GetCounter("metadata_written_records_total", "Records put into or deleted from etcd.");
   static prometheus::Histogram& duration_histogram = GetDurationHistogram(
       "metadata_transaction_seconds", "Duration of etcd transactions, retries included.");
-  // etcd refuses a transaction that writes a key twice.
-  WriteSet writes;
+  std::vector<Mutation> mutations;
   for (PendingCommit& commit : batch) {
     if (commit.mutations.size() > kMaxCommitMutationCount || commit.byte_count > kMaxCommitBytes) {
       return MakeError(
@@ -156,12 +166,13 @@ absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,
                       commit.mutations.size(), commit.byte_count, kMaxCommitMutationCount,
                       kMaxCommitBytes));
     }
-    for (Mutation& mutation : commit.mutations) {
-      writes.insert_or_assign(std::move(mutation.key), std::move(mutation.value));
-    }
+    std::move(commit.mutations.begin(), commit.mutations.end(), std::back_inserter(mutations));
   }
-  const size_t record_count = writes.size();
+  const size_t record_count = mutations.size();
   const CellStorage::Clock::time_point start_time = CellStorage::Clock::now();
+  std::unique_lock lock(log_mutex_);
+  KL_ASSIGN_OR_RETURN(WriteSet writes, log_.Append(std::move(mutations), start_time));
+  lock.unlock();
   const std::string expected = record_.SerializeAsString();
   record_.set_sequence(record_.sequence() + 1);
   KL_RETURN_IF_ERROR(storage_.Advance(expected, record_.SerializeAsString(), std::move(writes),

@@ -10,6 +10,7 @@
 #include "keylease/v1/metadata.pb.h"
 #include "metadata/cell_session.h"
 #include "metadata/cell_storage.h"
+#include "metadata/commit_log.h"
 
 namespace keylease::metadata {
 
@@ -55,6 +56,10 @@ class EtcdSession final : public CellSession {
   CellStorage storage_;
   v1::LeaderRecord record_;
   size_t last_awaited_count_ = 0;
+
+  // Guards `log_`, which LoadSnapshot fills while the writer thread sends heartbeats.
+  std::mutex log_mutex_;
+  CommitLog log_;
 
   // Guards the members below.
   std::mutex mutex_;

@@ -8,6 +8,7 @@
 #include <future>
 #include <numeric>
 
+#include "common/identifiers.h"
 #include "common/rpc.h"
 #include "common/status.h"
 #include "keylease/v1/metadata.pb.h"
@@ -57,7 +58,7 @@ TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
   for (size_t index = 0; index < kMaxCommitMutationCount; ++index) {
     mutations.push_back(
         Mutation::Put(fmt::format("{:08}", index),
-                      std::string(kMaxCommitBytes / kMaxCommitMutationCount - 8, 'x')));
+                      GenerateRandomBytes(kMaxCommitBytes / kMaxCommitMutationCount - 8)));
   }
   const auto session = BecomeLeader("coordinator-0");
   EXPECT_EQ(CommitAndWait(*session, mutations), absl::OkStatus());
@@ -66,7 +67,7 @@ TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
 }
 
 TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
-  const std::string value(size_t{1} << 20, 'x');
+  const std::string value = GenerateRandomBytes(size_t{1} << 20);
   const size_t record_count = kMaxMessageBytes / value.size() + 1;
   {
     const auto session = BecomeLeader("coordinator-0");
@@ -113,13 +114,32 @@ TEST_F(CellSessionTest, StandbyTakesOverOnlyFromASilentLeader) {
 TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
   CellStorage storage(MakeConfig("coordinator-0"));
   const CellStorage::RetryLimit limit{std::chrono::seconds(60)};
-  ASSERT_EQ(storage.Advance("", "1", {{"key", "old"}}, limit), absl::OkStatus());
-  EXPECT_EQ(storage.Advance("", "1", {{"key", "retry"}}, limit), absl::OkStatus());
-  EXPECT_THAT(storage.ReadRecords(limit).value(), ElementsAre(Pair("key", "old")));
-  ASSERT_EQ(storage.Advance("1", "2", {{"key", "new"}}, limit), absl::OkStatus());
-  EXPECT_TRUE(HasErrorCode(storage.Advance("", "1", {{"key", "old"}}, limit),
+  ASSERT_EQ(storage.Advance("", "1", {{"records/key", "old"}}, limit), absl::OkStatus());
+  EXPECT_EQ(storage.Advance("", "1", {{"records/key", "retry"}}, limit), absl::OkStatus());
+  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("key", "old")));
+  ASSERT_EQ(storage.Advance("1", "2", {{"records/key", "new"}}, limit), absl::OkStatus());
+  EXPECT_TRUE(HasErrorCode(storage.Advance("", "1", {{"records/key", "old"}}, limit),
                            ErrorCode::kFailedPrecondition));
-  EXPECT_THAT(storage.ReadRecords(limit).value(), ElementsAre(Pair("key", "new")));
+  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("key", "new")));
+}
+
+TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
+  v1::LeaderRecord record;
+  record.set_format_version(1);
+  record.set_epoch(7);
+  CampaignConfig config = MakeConfig("coordinator-0");
+  config.log_retention = {};
+  CellStorage storage(config);
+  const CellStorage::RetryLimit limit{config.commit_timeout};
+  ASSERT_EQ(storage.Advance("", record.SerializeAsString(),
+                            {{"records/kept", "1"}, {"records/removed", "2"}}, limit),
+            absl::OkStatus());
+  const auto session = Campaign(config, {}, {}).value();
+  EXPECT_THAT(session->TakeSnapshot(), ElementsAre(Pair("kept", "1"), Pair("removed", "2")));
+  ASSERT_TRUE(record.ParseFromString(storage.ReadLeaderRecord().value()));
+  EXPECT_EQ(record.format_version(), 2);
+  ASSERT_EQ(CommitAndWait(*session, {Mutation::Delete("removed")}), absl::OkStatus());
+  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("kept", "1")));
 }
 
 TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {

@@ -7,6 +7,7 @@
 
 #include "common/status.h"
 #include "metadata/cell_storage.h"
+#include "metadata/commit_log.h"
 #include "tests/metadata/metadata_fixture.h"
 #include "tests/support/wait_until.h"
 
@@ -52,7 +53,10 @@ class SupervisorTest : public MetadataFixture {
     const CampaignConfig config = MakeConfig("reader");
     for (const auto& channel : config.member_channels) {
       CellStorage storage({.member_channels = {channel}, .cell_name = config.cell_name});
-      EXPECT_THAT(storage.ReadRecords({config.commit_timeout}).value(),
+      const CellStorage::RetryLimit limit{config.commit_timeout};
+      const Snapshot records = storage.ReadPrefix(CommitLog::kRecordPrefix, limit).value();
+      const Snapshot segments = storage.ReadPrefix(CommitLog::kSegmentPrefix, limit).value();
+      EXPECT_THAT(CommitLog(0, {}).Recover(records, segments, {}).value(),
                   ElementsAre(Key("base"), Key("confirmed")));
     }
   }

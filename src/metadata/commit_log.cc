@@ -1,0 +1,134 @@
+#include "metadata/commit_log.h"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include "common/format_version.h"
+#include "common/status.h"
+#include "keylease/v1/metadata.pb.h"
+
+namespace keylease::metadata {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+// One commit of the largest size, with its field tags and lengths.
+constexpr size_t kMaxSegmentBytes = kMaxCommitBytes + 32 * kMaxCommitMutationCount;
+// A checkpoint can write more than a batch holds, so it catches up. Both are within etcd's limits.
+constexpr size_t kMaxWriteCount = kMaxCommitMutationCount / 2;
+constexpr size_t kMaxWriteBytes = kMaxCommitBytes + (size_t{1} << 20);
+
+absl::StatusOr<std::string> EncodeSegment(const std::vector<Mutation>& mutations) {
+  v1::LogSegment segment;
+  segment.set_format_version(kFormatVersion);
+  for (const Mutation& mutation : mutations) {
+    v1::LogSegment::Mutation& entry = *segment.add_mutations();
+    entry.set_key(mutation.key);
+    if (mutation.value) entry.set_value(*mutation.value);
+  }
+  const std::string bytes = segment.SerializeAsString();
+  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
+  const size_t size =
+      ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), kCompressionLevel);
+  if (ZSTD_isError(size) != 0) {
+    return MakeError(ErrorCode::kInternal,
+                     fmt::format("cannot compress a log segment of {} bytes: {}", bytes.size(),
+                                 ZSTD_getErrorName(size)));
+  }
+  frame.resize(size);
+  return frame;
+}
+
+absl::StatusOr<std::vector<Mutation>> DecodeSegment(const std::string& frame) {
+  // The codes for an invalid header and an unknown size exceed the limit.
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  std::string bytes(size <= kMaxSegmentBytes ? size : 0, '\0');
+  if (size > kMaxSegmentBytes ||
+      ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("log segment of {} bytes is malformed", frame.size()));
+  }
+  KL_ASSIGN_OR_RETURN(auto segment, ParseVersioned<v1::LogSegment>("log segment", bytes));
+  std::vector<Mutation> mutations;
+  for (v1::LogSegment::Mutation& entry : *segment.mutable_mutations()) {
+    Mutation& mutation = mutations.emplace_back(Mutation::Delete(std::move(*entry.mutable_key())));
+    if (entry.has_value()) mutation.value = std::move(*entry.mutable_value());
+  }
+  return mutations;
+}
+
+}  // namespace
+
+absl::StatusOr<Snapshot> CommitLog::Recover(Snapshot records, const Snapshot& segments,
+                                            Clock::time_point now) {
+  for (const auto& [key, value] : records) record_keys_.insert(key);
+  for (const auto& [name, frame] : segments) {
+    absl::StatusOr<std::vector<Mutation>> mutations = DecodeSegment(frame);
+    if (!mutations.ok()) return AddContext(mutations.status(), kSegmentPrefix + name);
+    AddSegment(name, *std::move(mutations), now);
+  }
+  for (const auto& [key, write] : latest_writes_) {
+    if (write.value) {
+      records.insert_or_assign(key, *write.value);
+    } else {
+      records.erase(key);
+    }
+  }
+  return records;
+}
+
+absl::StatusOr<WriteSet> CommitLog::Append(std::vector<Mutation> mutations, Clock::time_point now) {
+  WriteSet writes;
+  size_t byte_count = 0;
+  if (!mutations.empty()) {
+    KL_ASSIGN_OR_RETURN(std::string frame, EncodeSegment(mutations));
+    byte_count = frame.size();
+    std::string name = fmt::format("{:016x}-{:016x}", epoch_, next_segment_index_);
+    writes[kSegmentPrefix + name] = std::move(frame);
+    AddSegment(std::move(name), std::move(mutations), now);
+  }
+  AddCheckpoint(writes, byte_count, now);
+  return writes;
+}
+
+void CommitLog::AddSegment(std::string name, std::vector<Mutation> mutations,
+                           Clock::time_point now) {
+  Segment& segment =
+      segments_.emplace_back(Segment{std::move(name), next_segment_index_++, now + retention_, {}});
+  segment.keys.reserve(mutations.size());
+  for (Mutation& mutation : mutations) {
+    latest_writes_.insert_or_assign(mutation.key,
+                                    LatestWrite{segment.index, std::move(mutation.value)});
+    segment.keys.push_back(std::move(mutation.key));
+  }
+}
+
+void CommitLog::AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_point now) {
+  while (!segments_.empty() && segments_.front().checkpoint_time <= now &&
+         writes.size() < kMaxWriteCount) {
+    Segment& segment = segments_.front();
+    if (segment.keys.empty()) {
+      writes[kSegmentPrefix + segment.name] = std::nullopt;
+      segments_.pop_front();
+      continue;
+    }
+    const std::string& key = segment.keys.back();
+    const auto latest = latest_writes_.find(key);
+    if (latest != latest_writes_.end() && latest->second.segment_index == segment.index) {
+      std::optional<std::string>& value = latest->second.value;
+      if (value || record_keys_.contains(key)) {
+        byte_count += key.size() + (value ? value->size() : 0);
+        if (byte_count > kMaxWriteBytes) return;
+        if (value) {
+          record_keys_.insert(key);
+        } else {
+          record_keys_.erase(key);
+        }
+        writes[kRecordPrefix + key] = std::move(value);
+      }
+      latest_writes_.erase(latest);
+    }
+    segment.keys.pop_back();
+  }
+}
+
+}  // namespace keylease::metadata

@@ -1,0 +1,67 @@
+// Maps a cell's mutations to etcd keys, so that a short-lived record costs etcd no operation.
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "metadata/cell_session.h"
+#include "metadata/cell_storage.h"
+
+namespace keylease::metadata {
+
+// A batch of mutations is stored as one compressed segment under kSegmentPrefix. After `retention`,
+// a checkpoint writes the mutations that no later segment supersedes under kRecordPrefix and
+// deletes the segment. The cell's state is its records with its segments applied in key order.
+//
+// It does no I/O, and assumes that every returned WriteSet is applied atomically and in order.
+class CommitLog {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  static constexpr char kRecordPrefix[] = "records/";
+  static constexpr char kSegmentPrefix[] = "log/";
+
+  // `epoch` must exceed that of every stored segment.
+  CommitLog(uint64_t epoch, Clock::duration retention) : epoch_(epoch), retention_(retention) {}
+
+  // Adopts what is stored under the two prefixes and returns the cell's state.
+  absl::StatusOr<Snapshot> Recover(Snapshot records, const Snapshot& segments,
+                                   Clock::time_point now);
+
+  // Returns the writes that store `mutations`, which may be empty, and any checkpoint that is due.
+  absl::StatusOr<WriteSet> Append(std::vector<Mutation> mutations, Clock::time_point now);
+
+ private:
+  struct Segment {
+    std::string name;
+    uint64_t index;
+    Clock::time_point checkpoint_time;
+    // The keys that the checkpoint has yet to visit.
+    std::vector<std::string> keys;
+  };
+
+  struct LatestWrite {
+    uint64_t segment_index;
+    std::optional<std::string> value;
+  };
+
+  void AddSegment(std::string name, std::vector<Mutation> mutations, Clock::time_point now);
+  // `byte_count` is the size of `writes`.
+  void AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_point now);
+
+  uint64_t epoch_;
+  Clock::duration retention_;
+  uint64_t next_segment_index_ = 0;
+  std::deque<Segment> segments_;
+  // The keys whose last mutation no checkpoint has visited.
+  absl::flat_hash_map<std::string, LatestWrite> latest_writes_;
+  // The keys that exist under kRecordPrefix.
+  absl::flat_hash_set<std::string> record_keys_;
+};
+
+}  // namespace keylease::metadata

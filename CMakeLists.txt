@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(keylease VERSION 0.2.0 LANGUAGES C CXX)
+project(keylease VERSION 0.3.0 LANGUAGES C CXX)
 
 option(KEYLEASE_BUILD_TESTS "Build the tests" OFF)
 set(KEYLEASE_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")

@@ -1,7 +1,5 @@
 #include "ckks/resident_key.h"
 
-#include <optional>
-
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/key_layout.h"
@@ -13,17 +11,16 @@
 namespace keylease::ckks {
 
 struct KeySegment {
-  // Two per entry. Under KeyStorage::kSeeded the second is empty.
+  // Two per entry. A seeded segment omits the second, and an expansion omits the first.
   std::vector<Block> halves;
 };
 
 namespace {
 
-constexpr std::string_view kStorageNames[] = {"words", "packed", "seeded"};
+constexpr std::string_view kStorageNames[] = {"words", "packed", "seeded", "auto"};
 
-KeyStorage GetEffectiveStorage(KeyStorage storage, KeyEncoding encoding) {
-  return storage == KeyStorage::kSeeded && encoding != KeyEncoding::kSeeded ? KeyStorage::kPacked
-                                                                            : storage;
+bool OmitsUniformHalf(KeyStorage storage) {
+  return storage == KeyStorage::kSeeded || storage == KeyStorage::kAuto;
 }
 
 Block UnpackLimb(const LimbKernels& kernels, const uint8_t* packed, size_t degree) {
@@ -32,36 +29,45 @@ Block UnpackLimb(const LimbKernels& kernels, const uint8_t* packed, size_t degre
   return words;
 }
 
+// Returns the uniform halves of a segment, bit-packed.
+KeySegment ExpandSegment(const Context& context, std::string_view seed, size_t segment_number) {
+  SeedExpander expander(context, seed);
+  KeySegment segment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
+  for (size_t index = 0; index < CountKeyEntries(segment_number); ++index) {
+    const KeyEntry entry = GetKeyEntry(segment_number, index);
+    const LimbKernels& kernels = context.GetKernels(entry.limb_index, segment_number);
+    Block& half = segment.halves[2 * index + 1];
+    half = Block(kernels.GetPackedBytes(context.GetRingDegree()), BlockUse::kKey);
+    expander.ExpandLimb(entry.digit_index, entry.limb_index, segment_number,
+                        half.GetData<uint8_t>());
+  }
+  return segment;
+}
+
 // Requires `bytes` to have the segment's size.
 absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHeader& header,
                                          size_t segment_number, std::string_view bytes,
                                          KeyStorage storage) {
   const size_t degree = context.GetRingDegree();
   const size_t stored_half_count = CountStoredHalves(GetKeyEncoding(header));
-  std::optional<SeedExpander> expander;
-  if (!header.seed().empty() && storage != KeyStorage::kSeeded) {
-    expander.emplace(context, header.seed());
-  }
+  const bool is_expanded = !header.seed().empty() && !OmitsUniformHalf(storage);
   const std::string_view all_bytes = bytes;
   bool is_canonical = true;
-  KeySegment segment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
+  KeySegment segment = is_expanded
+                           ? ExpandSegment(context, header.seed(), segment_number)
+                           : KeySegment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
   for (size_t index = 0; index < segment.halves.size(); ++index) {
     const KeyEntry entry = GetKeyEntry(segment_number, index / 2);
     const LimbKernels& kernels = context.GetKernels(entry.limb_index, segment_number);
     const bool is_stored = index % 2 < stored_half_count;
-    if (!is_stored && !expander) continue;
-    const size_t size = kernels.GetPackedBytes(degree);
-    Block packed(size, BlockUse::kKey);
+    Block& half = segment.halves[index];
     if (is_stored) {
-      bytes.remove_prefix(bytes.copy(packed.GetData<char>(), size));
-      is_canonical &= kernels.Unpack(packed.GetData<uint8_t>(), degree, nullptr);
-    } else {
-      expander->ExpandLimb(entry.digit_index, entry.limb_index, segment_number,
-                           packed.GetData<uint8_t>());
+      const size_t size = kernels.GetPackedBytes(degree);
+      half = Block(size, BlockUse::kKey);
+      bytes.remove_prefix(bytes.copy(half.GetData<char>(), size));
+      is_canonical &= kernels.Unpack(half.GetData<uint8_t>(), degree, nullptr);
     }
-    segment.halves[index] = storage == KeyStorage::kWords
-                                ? UnpackLimb(kernels, packed.GetData<uint8_t>(), degree)
-                                : std::move(packed);
+    if (storage == KeyStorage::kWords) half = UnpackLimb(kernels, half.GetData<uint8_t>(), degree);
   }
   KL_RETURN_IF_ERROR(CheckSegmentDigest(
       header, segment_number,
@@ -76,11 +82,17 @@ absl::StatusOr<KeyStorage> ParseKeyStorage(std::string_view name) {
   for (size_t index = 0; index < std::size(kStorageNames); ++index) {
     if (kStorageNames[index] == name) return static_cast<KeyStorage>(index);
   }
-  return MakeArgumentError("unknown key storage {}; use words, packed or seeded", QuoteText(name));
+  return MakeArgumentError("unknown key storage {}; use auto, words, packed or seeded",
+                           QuoteText(name));
 }
 
 std::string_view GetKeyStorageName(KeyStorage storage) {
   return kStorageNames[static_cast<size_t>(storage)];
+}
+
+KeyStorage GetEffectiveKeyStorage(KeyStorage storage, KeyEncoding encoding) {
+  return OmitsUniformHalf(storage) && encoding != KeyEncoding::kSeeded ? KeyStorage::kPacked
+                                                                       : storage;
 }
 
 size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count, KeyStorage storage,
@@ -89,15 +101,16 @@ size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count, KeyS
     return 2 * limb_count * (limb_count + 1) * parameters.GetRingDegree() * sizeof(uint64_t);
   }
   return GetWireKeyBytes(parameters, limb_count,
-                         storage == KeyStorage::kSeeded ? encoding : KeyEncoding::kBothHalves);
+                         OmitsUniformHalf(storage) ? encoding : KeyEncoding::kBothHalves);
 }
 
 std::array<const uint8_t*, 2> BoundKey::GetLimbs(size_t digit_index, size_t limb_index,
                                                  size_t limb_count) const {
   const auto [segment_number, entry_index] = LocateKeyEntry(digit_index, limb_index, limb_count);
   CheckPrecondition(segment_number <= segments_.size(), "a key is read within its bound slice");
-  const Block* halves = &segments_[segment_number - 1]->halves[2 * entry_index];
-  return {halves[0].GetData<uint8_t>(), halves[1].GetData<uint8_t>()};
+  const auto& uniform_segments = expansions_.empty() ? segments_ : expansions_;
+  return {segments_[segment_number - 1]->halves[2 * entry_index].GetData<uint8_t>(),
+          uniform_segments[segment_number - 1]->halves[2 * entry_index + 1].GetData<uint8_t>()};
 }
 
 ResidentKey::ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader header,
@@ -106,7 +119,7 @@ ResidentKey::ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader h
       header_(std::make_shared<v1::KeyHeader>(std::move(header))),
       header_bytes_(header_bytes),
       key_digest_(ComputeDigest(header_bytes)),
-      storage_(GetEffectiveStorage(storage, GetKeyEncoding(*header_))) {}
+      storage_(GetEffectiveKeyStorage(storage, GetKeyEncoding(*header_))) {}
 
 absl::StatusOr<std::shared_ptr<ResidentKey>> ResidentKey::Create(
     std::shared_ptr<const Context> context, const v1::GenerationIdentity& identity,
@@ -141,7 +154,9 @@ size_t ResidentKey::GetLimbCount() const {
 }
 
 size_t ResidentKey::GetResidentBytes() const {
-  return GetResidentKeyBytes(context_->GetParameters(), GetLimbCount(), storage_);
+  const std::lock_guard lock(mutex_);
+  return GetResidentKeyBytes(context_->GetParameters(), segments_.size(), storage_) +
+         GetResidentKeyBytes(context_->GetParameters(), expansions_.size(), KeyStorage::kSeeded);
 }
 
 size_t ResidentKey::GetSegmentBytes(size_t limb_count) const {
@@ -175,6 +190,12 @@ absl::Status ResidentKey::AppendSegment(size_t limb_count, std::string_view byte
 void ResidentKey::Trim(size_t limb_count) {
   const std::lock_guard lock(mutex_);
   if (limb_count < segments_.size()) segments_.resize(limb_count);
+  if (limb_count < expansions_.size()) expansions_.resize(limb_count);
+}
+
+void ResidentKey::TrimExpansion(size_t limb_count) {
+  const std::lock_guard lock(mutex_);
+  if (limb_count < expansions_.size()) expansions_.resize(limb_count);
 }
 
 absl::StatusOr<std::string> ResidentKey::SerializeSegment(size_t limb_count) const {
@@ -221,8 +242,32 @@ absl::StatusOr<BoundKey> ResidentKey::Bind(const v1::GenerationIdentity& identit
   BoundKey key;
   key.slice_ = slice;
   key.header_ = header_;
-  key.storage_ = storage_;
+  key.storage_ = OmitsUniformHalf(storage_) ? KeyStorage::kSeeded : storage_;
   key.segments_.assign(segments_.begin(), segments_.begin() + slice.limb_count());
+  return key;
+}
+
+absl::StatusOr<BoundKey> ResidentKey::BindExpanded(const v1::GenerationIdentity& identity,
+                                                   std::string_view key_digest,
+                                                   const v1::KeySlice& slice) const {
+  KL_ASSIGN_OR_RETURN(BoundKey key, Bind(identity, key_digest, slice));
+  if (storage_ != KeyStorage::kAuto) return key;
+  std::unique_lock lock(mutex_);
+  while (expansions_.size() < slice.limb_count()) {
+    // Two threads must not allocate one segment's expansion, because it is charged once.
+    if (std::exchange(is_expanding_, true)) return key;
+    const size_t segment_number = expansions_.size() + 1;
+    lock.unlock();
+    auto expansion =
+        std::make_shared<KeySegment>(ExpandSegment(*context_, header_->seed(), segment_number));
+    lock.lock();
+    is_expanding_ = false;
+    // The key may have been trimmed meanwhile.
+    if (segment_number != expansions_.size() + 1 || segment_number > segments_.size()) return key;
+    expansions_.push_back(std::move(expansion));
+  }
+  key.storage_ = KeyStorage::kPacked;
+  key.expansions_.assign(expansions_.begin(), expansions_.begin() + slice.limb_count());
   return key;
 }
 

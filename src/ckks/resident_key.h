@@ -22,17 +22,23 @@ enum class KeyStorage {
   kPacked,
   // As kPacked, but the uniform half is expanded from its seed at each use. Gains: half the
   // memory, at equal speed with AVX-512 and contended memory. Off because it costs 10% more worker
-  // time with AVX2. Use it when the working set exceeds the budgets.
+  // time with AVX2. Use it with a baseline policy when the working set exceeds the budgets.
   kSeeded,
+  // As kSeeded, and a prefix of the uniform half can be cached: see ResidentKey::BindExpanded.
+  kAuto,
 };
 inline constexpr KeyStorage kDefaultKeyStorage = KeyStorage::kPacked;
 
-// The names are "words", "packed" and "seeded".
+// The names are "words", "packed", "seeded" and "auto".
 absl::StatusOr<KeyStorage> ParseKeyStorage(std::string_view name);
 std::string_view GetKeyStorageName(KeyStorage storage);
 
-// The memory of segments 1 to `limb_count`; zero for zero limbs. A key that has no seed takes
-// under kSeeded what it takes under kPacked. kWords gives the conventional size of a key.
+// Returns the form of a key with `encoding`. A key that has no seed is kPacked instead of kSeeded
+// or kAuto.
+KeyStorage GetEffectiveKeyStorage(KeyStorage storage, KeyEncoding encoding);
+
+// The memory of segments 1 to `limb_count`; zero for zero limbs. kWords gives the conventional size
+// of a key. Under kAuto, the expansion of those segments takes as much again and is not included.
 size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count,
                            KeyStorage storage = kDefaultKeyStorage,
                            KeyEncoding encoding = KeyEncoding::kSeeded);
@@ -48,6 +54,7 @@ class BoundKey {
 
   // The rest is for src/ckks.
   const v1::KeyHeader& GetHeader() const { return *header_; }
+  // Never kAuto.
   KeyStorage GetStorage() const { return storage_; }
   // The halves b and a, of which a is null under kSeeded. `limb_index` == `limb_count` selects the
   // special prime.
@@ -62,6 +69,8 @@ class BoundKey {
   std::shared_ptr<const v1::KeyHeader> header_;
   KeyStorage storage_ = kDefaultKeyStorage;
   std::vector<std::shared_ptr<const KeySegment>> segments_;
+  // Empty, or the uniform halves that `segments_` omit.
+  std::vector<std::shared_ptr<const KeySegment>> expansions_;
 };
 
 // A verified header and a prefix of the key's segments, each allocated separately. Thread-safe:
@@ -94,6 +103,8 @@ class ResidentKey {
 
   // Keeps at most `limb_count` segments. The others are freed once no BoundKey holds them.
   void Trim(size_t limb_count);
+  // The same for the cached uniform halves alone.
+  void TrimExpansion(size_t limb_count);
 
   // The wire bytes of the segment for `limb_count` limbs, or NOT_FOUND if it is not resident.
   absl::StatusOr<std::string> SerializeSegment(size_t limb_count) const;
@@ -102,6 +113,12 @@ class ResidentKey {
   // element and target of `slice`. Returns MISSING_KEY if too few segments are resident.
   absl::StatusOr<BoundKey> Bind(const v1::GenerationIdentity& identity, std::string_view key_digest,
                                 const v1::KeySlice& slice) const;
+  // As Bind, and under kAuto it caches the slice's uniform halves and returns a kPacked key. The
+  // caller must have reserved their memory. While another thread expands this key, the result may
+  // be kSeeded.
+  absl::StatusOr<BoundKey> BindExpanded(const v1::GenerationIdentity& identity,
+                                        std::string_view key_digest,
+                                        const v1::KeySlice& slice) const;
 
  private:
   ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader header,
@@ -115,6 +132,10 @@ class ResidentKey {
 
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<const KeySegment>> segments_;  // Guarded by mutex_.
+  // The uniform halves of a prefix of `segments_`. Guarded by mutex_.
+  mutable std::vector<std::shared_ptr<const KeySegment>> expansions_;
+  // Whether a thread is computing the next element of `expansions_`. Guarded by mutex_.
+  mutable bool is_expanding_ = false;
 };
 
 }  // namespace keylease::ckks

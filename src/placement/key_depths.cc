@@ -42,12 +42,9 @@ KeyDepths GetLeasedKeys(const KeyDepths& keys, const ManifestIndex& manifest, v1
 
 absl::StatusOr<ckks::KeyStorage> GetManifestStorage(const v1::Manifest& manifest,
                                                     ckks::KeyStorage storage) {
-  if (storage != ckks::KeyStorage::kSeeded) return storage;
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   for (const v1::ManifestEntry& entry : manifest.keys()) {
-    if (ckks::GetKeyEncoding(parameters, entry) != ckks::KeyEncoding::kSeeded) {
-      return ckks::KeyStorage::kPacked;
-    }
+    storage = ckks::GetEffectiveKeyStorage(storage, ckks::GetKeyEncoding(parameters, entry));
   }
   return storage;
 }

@@ -34,7 +34,7 @@ ManifestIndex IndexManifest(const v1::Manifest& manifest);
 KeyDepths GetLeasedKeys(const KeyDepths& keys, const ManifestIndex& manifest, v1::LeaseMode mode);
 
 // Returns the form in which workers with the setting `storage` hold the keys of `manifest`. A key
-// without a seed cannot be kSeeded, and if there is one, all are counted as kPacked.
+// without a seed cannot be kSeeded or kAuto, and if there is one, all are counted as kPacked.
 absl::StatusOr<ckks::KeyStorage> GetManifestStorage(const v1::Manifest& manifest,
                                                     ckks::KeyStorage storage);
 

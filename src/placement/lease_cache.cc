@@ -14,6 +14,8 @@ constexpr double kReuseDecaySeconds = 10;
 // Uses come in bursts, and a prefetch precedes one, so the last use briefly counts as many.
 constexpr double kBurstDecaySeconds = 0.5;
 constexpr double kBurstUseCount = 100;
+// A search for idle segments visits every entry, so one that fails is not repeated at once.
+constexpr std::chrono::seconds kIdleScanInterval{1};
 constexpr double kNoReuse = std::numeric_limits<double>::lowest();
 
 // Returns log(exp(left) + exp(right)).
@@ -49,7 +51,10 @@ bool LeaseCache::CanReserve(std::span<const Request> requests, uint64_t scratch_
 std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Request> requests,
                                                            uint64_t scratch_bytes, Purpose purpose,
                                                            TimePoint now) {
-  if (!CanReserve(requests, scratch_bytes)) return std::nullopt;
+  if (!CanReserve(requests, scratch_bytes)) {
+    pressure_end_time_ = now + kPressureDuration;
+    return std::nullopt;
+  }
   Lease lease{.scratch_bytes = scratch_bytes};
   lease.entry_depths.reserve(requests.size());
   charged_bytes_ += scratch_bytes;
@@ -60,16 +65,41 @@ std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Reque
     if (purpose == Purpose::kUse) RecordUse(entry, request.prefix_bytes.size(), now);
     lease.entry_depths.emplace_back(&entry, request.prefix_bytes.size());
   }
-  Reservation reservation{.lease_id = next_lease_id_++, .evictions = EvictToBudget(now)};
+  Reservation reservation{.lease_id = next_lease_id_++};
+  EvictExpansions(reservation.evictions);
+  EvictSegments(now, reservation.evictions);
   leases_.emplace(reservation.lease_id, std::move(lease));
   peak_bytes_ = std::max(peak_bytes_, charged_bytes_);
   return reservation;
+}
+
+std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::ExpandLease(LeaseId lease_id,
+                                                                         TimePoint now) {
+  if (now < pressure_end_time_) return std::nullopt;
+  Lease& lease = leases_.at(lease_id);
+  uint64_t needed_bytes = charged_bytes_;
+  for (const auto& [entry, depth] : lease.entry_depths) {
+    if (!entry->is_expandable || depth <= entry->expansion_depth) continue;
+    if (entry->use_count < kMinExpansionUseCount) return std::nullopt;
+    needed_bytes += GetPrefixBytes(*entry, depth) - GetPrefixBytes(*entry, entry->expansion_depth);
+  }
+  std::optional<std::vector<Eviction>> evictions =
+      needed_bytes <= budget_bytes_ ? std::vector<Eviction>()
+                                    : EvictIdleSegments(needed_bytes - budget_bytes_, now);
+  if (!evictions) return std::nullopt;
+  for (const auto& [entry, depth] : lease.entry_depths) {
+    if (entry->is_expandable) PinExpansion(*entry, depth);
+  }
+  lease.is_expanded = true;
+  peak_bytes_ = std::max(peak_bytes_, charged_bytes_);
+  return evictions;
 }
 
 void LeaseCache::Release(LeaseId lease_id) {
   const auto found = leases_.find(lease_id);
   if (found == leases_.end()) return;
   for (const auto& [entry, depth] : found->second.entry_depths) {
+    if (found->second.is_expanded && entry->is_expandable) UnpinExpansion(*entry, depth);
     for (uint32_t index = 0; index < depth; ++index) --entry->segments[index].lease_count;
     leased_bytes_ -= GetPrefixBytes(*entry, entry->leased_depth);
     while (entry->leased_depth > 0 && entry->segments[entry->leased_depth - 1].lease_count == 0) {
@@ -88,6 +118,7 @@ uint32_t LeaseCache::Trim(const std::string& id, uint32_t depth) {
   Entry& entry = found->second;
   const auto remaining_depth =
       std::clamp<uint32_t>(depth, entry.leased_depth, entry.segments.size());
+  TrimExpansion(entry, remaining_depth);
   charged_bytes_ -=
       GetPrefixBytes(entry, entry.segments.size()) - GetPrefixBytes(entry, remaining_depth);
   entry.segments.resize(remaining_depth);
@@ -111,8 +142,13 @@ uint64_t LeaseCache::GetPrefixBytes(const Entry& entry, size_t depth) {
   return depth == 0 ? 0 : entry.segments[depth - 1].prefix_bytes;
 }
 
+bool LeaseCache::IsIdle(const Segment& segment, TimePoint now) {
+  return segment.last_use_s <= ToSeconds(now.time_since_epoch() - kIdleTimeout);
+}
+
 LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
   Entry& entry = entries_[request.id];
+  if (entry.segments.empty()) entry.is_expandable = request.is_expandable;
   const size_t depth = request.prefix_bytes.size();
   charged_bytes_ -= GetPrefixBytes(entry, entry.segments.size());
   leased_bytes_ -= GetPrefixBytes(entry, entry.leased_depth);
@@ -127,7 +163,35 @@ LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
   return entry;
 }
 
+void LeaseCache::PinExpansion(Entry& entry, uint32_t depth) {
+  charged_bytes_ -= GetPrefixBytes(entry, entry.expansion_depth);
+  leased_bytes_ -= GetPrefixBytes(entry, entry.leased_expansion_depth);
+  for (Segment& segment : std::span(entry.segments).first(depth)) ++segment.expansion_lease_count;
+  entry.expansion_depth = std::max(entry.expansion_depth, depth);
+  entry.leased_expansion_depth = std::max(entry.leased_expansion_depth, depth);
+  charged_bytes_ += GetPrefixBytes(entry, entry.expansion_depth);
+  leased_bytes_ += GetPrefixBytes(entry, entry.leased_expansion_depth);
+}
+
+void LeaseCache::UnpinExpansion(Entry& entry, uint32_t depth) {
+  for (Segment& segment : std::span(entry.segments).first(depth)) --segment.expansion_lease_count;
+  uint32_t& leased_depth = entry.leased_expansion_depth;
+  leased_bytes_ -= GetPrefixBytes(entry, leased_depth);
+  while (leased_depth > 0 && entry.segments[leased_depth - 1].expansion_lease_count == 0) {
+    --leased_depth;
+  }
+  leased_bytes_ += GetPrefixBytes(entry, leased_depth);
+}
+
+void LeaseCache::TrimExpansion(Entry& entry, uint32_t depth) {
+  if (depth >= entry.expansion_depth) return;
+  charged_bytes_ -= GetPrefixBytes(entry, entry.expansion_depth) - GetPrefixBytes(entry, depth);
+  entry.expansion_depth = depth;
+  entry.use_count = 0;
+}
+
 void LeaseCache::RecordUse(Entry& entry, size_t depth, TimePoint now) {
+  ++entry.use_count;
   entry.last_use = ++use_count_;
   entry.is_demoted = false;
   const double now_s = ToSeconds(now.time_since_epoch());
@@ -157,9 +221,60 @@ double LeaseCache::GetRetentionScore(const Entry& entry, double now_s) const {
       std::log(kBurstUseCount) - (now_s - segment.last_use_s) / kBurstDecaySeconds);
 }
 
-std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget(TimePoint now) {
+LeaseCache::Eviction LeaseCache::Evict(std::string id, uint32_t depth) {
+  const uint32_t expansion_depth = entries_.at(id).expansion_depth;
+  const uint32_t remaining_depth = Trim(id, depth);
+  return {std::move(id), remaining_depth, std::min(expansion_depth, remaining_depth)};
+}
+
+// Least recently used first.
+void LeaseCache::EvictExpansions(std::vector<Eviction>& evictions) {
+  if (charged_bytes_ <= budget_bytes_) return;
+  std::vector<std::pair<uint64_t, const std::string*>> candidates;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.expansion_depth > entry.leased_expansion_depth) {
+      candidates.emplace_back(entry.last_use, &id);
+    }
+  }
+  std::sort(candidates.begin(), candidates.end());
+  for (const auto& [last_use, id] : candidates) {
+    if (charged_bytes_ <= budget_bytes_) return;
+    Entry& entry = entries_.at(*id);
+    TrimExpansion(entry, entry.leased_expansion_depth);
+    evictions.push_back(Evict(*id, entry.segments.size()));
+  }
+}
+
+// Frees at least `byte_count`, least recently used first, or evicts nothing and returns nullopt.
+std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::EvictIdleSegments(uint64_t byte_count,
+                                                                               TimePoint now) {
+  if (now < next_idle_scan_time_) return std::nullopt;
+  std::vector<std::tuple<uint64_t, const std::string*, uint32_t>> candidates;
+  uint64_t idle_bytes = 0;
+  for (const auto& [id, entry] : entries_) {
+    uint32_t depth = entry.segments.size();
+    while (depth > entry.leased_depth && IsIdle(entry.segments[depth - 1], now)) --depth;
+    if (depth == entry.segments.size()) continue;
+    candidates.emplace_back(entry.last_use, &id, depth);
+    for (const size_t end : {entry.segments.size(), size_t{entry.expansion_depth}}) {
+      if (end > depth) idle_bytes += GetPrefixBytes(entry, end) - GetPrefixBytes(entry, depth);
+    }
+  }
+  if (idle_bytes < byte_count) {
+    next_idle_scan_time_ = now + kIdleScanInterval;
+    return std::nullopt;
+  }
+  std::sort(candidates.begin(), candidates.end());
   std::vector<Eviction> evictions;
-  if (charged_bytes_ <= budget_bytes_) return evictions;
+  const uint64_t target_bytes = charged_bytes_ - byte_count;
+  for (const auto& [last_use, id, depth] : candidates) {
+    if (charged_bytes_ > target_bytes) evictions.push_back(Evict(*id, depth));
+  }
+  return evictions;
+}
+
+void LeaseCache::EvictSegments(TimePoint now, std::vector<Eviction>& evictions) {
+  if (charged_bytes_ <= budget_bytes_) return;
   const double now_s = ToSeconds(now.time_since_epoch());
   // `last_use` makes the order independent of the hash table's.
   using Candidate = std::tuple<double, uint64_t, const std::string*>;
@@ -176,12 +291,12 @@ std::vector<LeaseCache::Eviction> LeaseCache::EvictToBudget(TimePoint now) {
     const Entry& entry = entries_.at(*stored_id);
     const uint32_t depth = trims_segments ? entry.segments.size() - 1 : entry.leased_depth;
     const bool remains_evictable = depth > entry.leased_depth;
-    if (evictions.empty() || evictions.back().id != *stored_id) evictions.push_back({*stored_id});
-    evictions.back().depth = Trim(evictions.back().id, depth);
+    if (!IsIdle(entry.segments[depth], now)) pressure_end_time_ = now + kPressureDuration;
+    if (evictions.empty() || evictions.back().id != *stored_id) evictions.emplace_back();
+    evictions.back() = Evict(*stored_id, depth);
     if (remains_evictable)
       candidates.emplace(GetRetentionScore(entry, now_s), entry.last_use, stored_id);
   }
-  return evictions;
 }
 
 }  // namespace keylease::placement

@@ -421,7 +421,7 @@ absl::StatusOr<std::unique_ptr<Scheduler>> Scheduler::Create(const SchedulerOpti
                      fmt::format("policy {} is not one of {}", QuoteText(options.policy),
                                  fmt::join(ListPolicyNames(), ", ")));
   }
-  Tuning tuning = description->create == CreateSchedulePolicy ? Tuning() : GetBaselineTuning();
+  Tuning tuning = GetDefaultTuning(description->name);
   KL_RETURN_IF_ERROR(ApplyTuningOverrides(options.tuning, tuning));
   return std::make_unique<CellScheduler>(*description, tuning, options.epoch);
 }

@@ -90,13 +90,15 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
 
 }  // namespace
 
-Tuning GetBaselineTuning() {
+Tuning GetDefaultTuning(std::string_view policy) {
+  if (policy.empty() || policy == "schedule") return {};
   return {.late_binding = false,
           .prefetch = false,
           .stage_splitting = false,
           .parallel_stages = false,
           .eviction = v1::EVICTION_POLICY_LRU,
-          .oversized = OversizedJobMode::kStream};
+          .oversized = OversizedJobMode::kStream,
+          .key_storage = ckks::KeyStorage::kPacked};
 }
 
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "absl/status/status.h"
 #include "ckks/resident_key.h"
@@ -61,8 +62,9 @@ struct Tuning {
   // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
   OversizedJobMode oversized = OversizedJobMode::kSplit;
 
-  // "worker.key_storage", which decides how many keys fit a budget.
-  ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
+  // "worker.key_storage", which decides how many keys fit a budget. Under kAuto the scheduler
+  // counts seeded keys, because a worker evicts their expansions first.
+  ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
 
   // The first estimate of the time to receive, verify and expand 10^9 resident key bytes.
   double fetch_s_per_gb = 2;
@@ -93,9 +95,9 @@ struct Tuning {
   double pinned_worker_factor = 1;
 };
 
-// Returns the defaults of the baseline policies, which know nothing of schedules but share fair
-// queueing, hedging and peer transfers.
-Tuning GetBaselineTuning();
+// An empty `policy` means "schedule". The other policies are baselines, which know nothing of
+// schedules and hold keys in a fixed form, but share fair queueing, hedging and peer transfers.
+Tuning GetDefaultTuning(std::string_view policy);
 
 // Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with
 // "worker." belong to the workers, and all but "worker.key_storage" are skipped.

@@ -16,7 +16,8 @@ std::vector<LeaseCache::Request> MakeRequests(const std::vector<KeyRequirement>&
   requests.reserve(keys.size());
   for (const KeyRequirement& requirement : keys) {
     requests.push_back({requirement.GetDigest(),
-                        std::span(requirement.key->prefix_bytes).first(requirement.limb_count)});
+                        std::span(requirement.key->prefix_bytes).first(requirement.limb_count),
+                        requirement.key->storage == ckks::KeyStorage::kAuto});
   }
   return requests;
 }
@@ -48,8 +49,10 @@ std::optional<LeaseId> KeyCache::Reserve(const std::vector<KeyRequirement>& keys
   return ReserveFor(keys, LeaseCache::Purpose::kUse);
 }
 
-bool KeyCache::CanReserve(const std::vector<KeyRequirement>& keys) const {
-  return accounts_.CanReserve(MakeRequests(keys), 0);
+bool KeyCache::TryExpandLease(LeaseId lease_id) {
+  const auto evictions = accounts_.ExpandLease(lease_id, std::chrono::steady_clock::now());
+  if (evictions) ApplyEvictions(*evictions);
+  return evictions.has_value();
 }
 
 std::optional<LeaseId> KeyCache::ReserveFor(const std::vector<KeyRequirement>& keys,
@@ -57,9 +60,7 @@ std::optional<LeaseId> KeyCache::ReserveFor(const std::vector<KeyRequirement>& k
   const auto reservation =
       accounts_.Reserve(MakeRequests(keys), 0, purpose, std::chrono::steady_clock::now());
   if (!reservation) return std::nullopt;
-  for (const LeaseCache::Eviction& eviction : reservation->evictions) {
-    ApplyEviction(eviction.id, eviction.depth);
-  }
+  ApplyEvictions(reservation->evictions);
   for (const KeyRequirement& requirement : keys) {
     Entry& entry = entries_[requirement.GetDigest()];
     if (!entry.key) entry.key = requirement.key;
@@ -82,6 +83,14 @@ void KeyCache::Release(LeaseId lease_id) {
     if (useful_limb_count < requirement.limb_count) {
       ApplyEviction(digest, accounts_.Trim(digest, useful_limb_count));
     }
+  }
+}
+
+void KeyCache::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions) {
+  for (const LeaseCache::Eviction& eviction : evictions) {
+    const Entry& entry = entries_.at(eviction.id);
+    if (entry.resident) entry.resident->TrimExpansion(eviction.expansion_depth);
+    ApplyEviction(eviction.id, eviction.depth);
   }
 }
 

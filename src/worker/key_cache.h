@@ -38,7 +38,9 @@ class KeyCache {
 
   // Leases all of `keys`, which must be distinct, or nothing.
   std::optional<LeaseId> Reserve(const std::vector<KeyRequirement>& keys);
-  bool CanReserve(const std::vector<KeyRequirement>& keys) const;
+  // Adds the memory of the keys' uniform halves to the lease if the budget has room for them. Only
+  // then may the lease's holder call ResidentKey::BindExpanded.
+  bool TryExpandLease(LeaseId lease_id);
   // No BoundKey of the lease may be left.
   void Release(LeaseId lease_id);
 
@@ -88,6 +90,7 @@ class KeyCache {
 
   std::optional<LeaseId> ReserveFor(const std::vector<KeyRequirement>& keys,
                                     placement::LeaseCache::Purpose purpose);
+  void ApplyEvictions(const std::vector<placement::LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
   void StartTransfers();
   Entry* FindNextTransfer();

@@ -14,7 +14,7 @@ KeyDescriptor DescribeKey(const std::shared_ptr<const ckks::Context>& context,
                           ckks::KeyStorage storage) {
   const ckks::Parameters& parameters = context->GetParameters();
   const ckks::KeyEncoding encoding = ckks::GetKeyEncoding(parameters, entry);
-  KeyDescriptor key{context, identity, entry, storage};
+  KeyDescriptor key{context, identity, entry, ckks::GetEffectiveKeyStorage(storage, encoding)};
   key.piece_offsets = {0, entry.header_size()};
   for (size_t limb_count = 1; limb_count <= entry.slice().limb_count(); ++limb_count) {
     key.prefix_bytes.push_back(

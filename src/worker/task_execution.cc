@@ -189,8 +189,11 @@ absl::StatusOr<ckks::BoundKey> TaskExecution::GetKey(const v1::KeySlice& slice) 
   for (size_t index = 0; index < leased.size(); ++index) {
     if (ckks::IsSameKey(leased[index].key->entry.slice(), slice) &&
         slice.limb_count() <= leased[index].limb_count) {
-      return (*step_keys_)[index]->Bind(task_.header().identity(), leased[index].GetDigest(),
-                                        slice);
+      const ckks::ResidentKey& key = *(*step_keys_)[index];
+      const v1::GenerationIdentity& identity = task_.header().identity();
+      const std::string& digest = leased[index].GetDigest();
+      return schedule_.is_lease_expanded ? key.BindExpanded(identity, digest, slice)
+                                         : key.Bind(identity, digest, slice);
     }
   }
   return MakeError(ErrorCode::kMissingKey,

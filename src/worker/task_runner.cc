@@ -117,6 +117,9 @@ bool TaskRunner::TryLeaseNextKeys(const TaskPointer& task) {
   if (!lease) return false;
   const size_t step_count = task->schedule.steps.size();
   task->key_leases.push_back(*lease);
+  if (!task->schedule.is_streamed) {
+    task->schedule.is_lease_expanded = caches_.keys.TryExpandLease(*lease);
+  }
   task->leased_step_count = task->schedule.is_streamed ? task->leased_step_count + 1 : step_count;
   if (task->leased_step_count < step_count) {
     streaming_.emplace(task->GetQueueKey(), task);

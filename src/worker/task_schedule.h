@@ -37,6 +37,8 @@ struct TaskSchedule {
   uint32_t shared_chunk_count = 1;
   // In order of first use.
   std::vector<KeyRequirement> keys;
+  // Whether the lease of `keys` includes their uniform halves. Set when the lease is granted.
+  bool is_lease_expanded = false;
 
   // The stages whose constants the task leases from the cache. Other constants are encoded for each
   // operation, and `scratch_bytes` includes them.

@@ -181,7 +181,7 @@ TEST_P(EvaluatorTest, EveryConfigurationGivesIdenticalBytes) {
   std::string expected;
   for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
     for (const KeyStorage storage :
-         {KeyStorage::kWords, KeyStorage::kPacked, KeyStorage::kSeeded}) {
+         {KeyStorage::kWords, KeyStorage::kPacked, KeyStorage::kSeeded, KeyStorage::kAuto}) {
       for (const KeyEncoding encoding : {KeyEncoding::kSeeded, KeyEncoding::kBothHalves}) {
         const auto context = std::make_shared<Context>(parameters_, instruction_set);
         const Evaluator evaluator(context,

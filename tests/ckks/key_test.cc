@@ -146,7 +146,8 @@ TEST_P(KeyTest, DigitsReadBackAsWritten) {
 }
 
 TEST_P(KeyTest, SegmentsTakeTheStatedMemoryAndServeTheWireBytes) {
-  for (const KeyStorage storage : {KeyStorage::kWords, KeyStorage::kPacked, KeyStorage::kSeeded}) {
+  for (const KeyStorage storage :
+       {KeyStorage::kWords, KeyStorage::kPacked, KeyStorage::kSeeded, KeyStorage::kAuto}) {
     const size_t bytes_before = GetMemoryPoolUsage().allocated_bytes;
     const std::shared_ptr<ResidentKey> key = Load(key_, storage).value();
     for (size_t limb_count = kLimbCount; limb_count > 0; --limb_count) {
@@ -158,6 +159,32 @@ TEST_P(KeyTest, SegmentsTakeTheStatedMemoryAndServeTheWireBytes) {
       EXPECT_TRUE(FailsWith(key->SerializeSegment(limb_count).status(), ErrorCode::kNotFound));
     }
   }
+}
+
+TEST_P(KeyTest, ConcurrentExpansionsAllocateOnceAndTrimmingFreesThem) {
+  const size_t bytes_before = GetMemoryPoolUsage().allocated_bytes;
+  const std::shared_ptr<ResidentKey> key = Load(key_, KeyStorage::kAuto).value();
+  const size_t unexpanded_bytes = key->GetResidentBytes();
+  const auto bind_expanded = [&] {
+    return key->BindExpanded(identity_, key_.entry.key_digest(), slice_).value().GetStorage();
+  };
+  ResetPeakMemoryUsage();
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) thread = std::jthread(bind_expanded);
+  threads.clear();
+  EXPECT_EQ(bind_expanded(), KeyStorage::kPacked);
+  EXPECT_EQ(key->GetResidentBytes(), GetResidentKeyBytes(parameters_, kLimbCount));
+  EXPECT_EQ(GetMemoryPoolUsage().peak_allocated_bytes - bytes_before, key->GetResidentBytes());
+  EXPECT_EQ(key->SerializeSegment(kLimbCount).value(), GetSegment(key_, kLimbCount));
+  EXPECT_TRUE(FailsWith(key->BindExpanded(identity_, ComputeDigest("other"), slice_).status(),
+                        ErrorCode::kKeyMismatch));
+
+  key->TrimExpansion(0);
+  EXPECT_EQ(GetMemoryPoolUsage().allocated_bytes - bytes_before, unexpanded_bytes);
+  bind_expanded();
+  key->Trim(1);
+  EXPECT_EQ(GetMemoryPoolUsage().allocated_bytes - bytes_before,
+            GetResidentKeyBytes(parameters_, 1));
 }
 
 TEST_P(KeyTest, SegmentsOfAnotherKeyOrOutOfOrderAreRefused) {

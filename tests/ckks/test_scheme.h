@@ -135,7 +135,7 @@ class TestScheme {
   BoundKey BindKey(const SerializedKey& key, KeyStorage storage = kDefaultKeyStorage) const {
     return ResidentKey::Load(context_, identity_, key.entry, key.bytes, storage)
         .value()
-        ->Bind(identity_, key.entry.key_digest(), key.entry.slice())
+        ->BindExpanded(identity_, key.entry.key_digest(), key.entry.slice())
         .value();
   }
 

@@ -114,7 +114,7 @@ TEST_P(KeyStorageTest, FortyTenantsDemandWholeKeysetsAtOnce) {
             tenants.size() * whole_keys.size() * ckks::GetWireKeyBytes(parameters, 16));
 }
 
-INSTANTIATE_TEST_SUITE_P(Storages, KeyStorageTest, testing::Values("packed", "seeded"));
+INSTANTIATE_TEST_SUITE_P(Storages, KeyStorageTest, testing::Values("packed", "seeded", "auto"));
 
 class OversizedJobTest : public KeyBudgetTest, public testing::WithParamInterface<const char*> {};
 

@@ -2,7 +2,8 @@
 
 namespace keylease::placement {
 
-void SchedulerFixture::CreateScheduler(const SchedulerOptions& options) {
+void SchedulerFixture::CreateScheduler(SchedulerOptions options) {
+  options.tuning.try_emplace("worker.key_storage", "packed");
   scheduler_ = Scheduler::Create(options).value();
 }
 

@@ -22,7 +22,8 @@ class SchedulerFixture : public ::testing::Test {
  protected:
   SchedulerFixture() { CreateScheduler({}); }
 
-  void CreateScheduler(const SchedulerOptions& options);
+  // Keys are packed, as GetWholeKeyBytes counts them, unless `options` selects a storage.
+  void CreateScheduler(SchedulerOptions options);
 
   // The worker holds the keys of `tenant` with indexes in [first_key, end_key).
   void AttachWorker(const std::string& name, double budget_key_count = 100,

@@ -208,6 +208,14 @@ TEST_F(SchedulerTest, RefusesOnlyASliceThatFitsNoWorker) {
   EXPECT_TRUE(CheckAdmission(deep_).ok());
 }
 
+TEST_F(SchedulerTest, CountsSeededSizesUnderAutomaticStorage) {
+  CreateScheduler({.tuning = {{"worker.key_storage", "auto"}}});
+  AttachWorker("tiny", 0.49);
+  EXPECT_TRUE(HasErrorCode(CheckAdmission(deep_), ErrorCode::kExceedsBudget));
+  AttachWorker("one-seeded-key", 0.5);
+  EXPECT_TRUE(CheckAdmission(deep_).ok());
+}
+
 TEST_F(SchedulerTest, EnforcesTheOpenJobQuota) {
   scheduler_->SetTenant("small", {.max_open_job_count = 1});
   AddJob(small_, "job");

@@ -45,8 +45,10 @@ void InsertEvent(const SimulatedEvent& event, Events& events) {
                 event);
 }
 
+// Keys are packed, as `budget_key_count` counts them, unless `scheduler` selects a storage.
 SimulationOptions MakeOptions(uint32_t worker_count, double budget_key_count,
                               SchedulerOptions scheduler = {}) {
+  scheduler.tuning.try_emplace("worker.key_storage", "packed");
   return {.scheduler = std::move(scheduler),
           .worker_count = worker_count,
           .key_budget_bytes = GetWholeKeyBytes(budget_key_count),
@@ -195,7 +197,21 @@ TEST(SimulationTest, SeededStorageKeepsTwiceTheKeysResident) {
     return GetKeyBytes(Simulate(tenants, MakeZipfJobs(8, 10, 20), options).value());
   };
   EXPECT_LE(count_key_bytes("seeded"), GetWholeKeyBytes(36));
+  EXPECT_LE(count_key_bytes("auto"), GetWholeKeyBytes(36));
   EXPECT_GT(count_key_bytes("packed"), GetWholeKeyBytes(100));
+}
+
+TEST(SimulationTest, ByDefaultOnlyScheduleAdaptsItsStorageToTheBudget) {
+  const auto tenants = MakeTenants(1, std::vector<TestStage>(4));
+  const auto simulate = [&](const std::string& policy, double budget_key_count) {
+    SimulationOptions options = MakeOptions(1, budget_key_count);
+    options.scheduler = {.policy = policy};
+    return Simulate(tenants, MakeZipfJobs(1, 10, 2), options).value();
+  };
+  EXPECT_EQ(simulate("schedule", 4).peak_key_bytes, GetWholeKeyBytes(4));
+  EXPECT_EQ(simulate("schedule", 3).peak_key_bytes, GetWholeKeyBytes(2));
+  EXPECT_EQ(GetKeyBytes(simulate("schedule", 2)), GetWholeKeyBytes(4));
+  EXPECT_GT(GetKeyBytes(simulate("bounded-hash-slices", 2)), GetWholeKeyBytes(20));
 }
 
 TEST(SimulationTest, AShortJobOvertakesALongOne) {
@@ -249,6 +265,10 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
                                           {.policy = ListPolicyNames()[GenerateBelow(8) % 5]});
   options.thread_count = GenerateBelow(2) + 1;
   options.drain_s = 600;
+  if (GenerateBelow(2) == 0) {
+    options.scheduler.tuning["worker.key_storage"] = "auto";
+    options.key_budget_bytes /= 2;
+  }
   for (const std::string name : {"eviction_cost", "replication", "prefetch", "stage_splitting",
                                  "fetch_overlap", "late_binding", "hedging"}) {
     if (GenerateBelow(4) == 0) options.scheduler.tuning[name] = "off";

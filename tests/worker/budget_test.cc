@@ -5,6 +5,7 @@
 #include <random>
 
 #include "ckks/memory_pool.h"
+#include "placement/lease_cache.h"
 #include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 #include "worker/worker_options.h"
@@ -17,7 +18,7 @@ using BudgetTest = WorkerTest;
 class WorkspaceTest : public WorkerTest, public testing::WithParamInterface<v1::LeaseMode> {};
 
 TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
-  TestWorker& worker = StartWorker();
+  TestWorker& worker = StartWorker({.key_storage = "seeded"});
   const uint64_t whole_key_bytes = tenant_.GetWholeKeyBytes();
   uint64_t object_bytes = 0;
   for (const v1::ManifestEntry& entry : tenant_.GetManifest().keys()) {
@@ -35,6 +36,45 @@ TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
 
   EXPECT_EQ(RunJob(worker, tenant_, v1::LEASE_MODE_WHOLE_KEYSET).fetched_keys_size(), 1);
   EXPECT_EQ(worker.GetStatus().resident_key_bytes(), tenant_.GetWholeKeyBytes());
+}
+
+TEST_F(BudgetTest, AFixedStorageKeepsItsSize) {
+  for (const auto& [storage, factor] : {std::pair("seeded", 1), {"packed", 2}}) {
+    TestWorker& worker = StartWorker({.key_storage = storage});
+    for (uint32_t count = 0; count <= placement::LeaseCache::kMinExpansionUseCount; ++count) {
+      RunJob(worker, tenant_);
+      EXPECT_EQ(worker.GetStatus().resident_key_bytes(), factor * tenant_.GetSliceBytes());
+    }
+  }
+}
+
+TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
+  const uint64_t budget = 2 * tenant_.GetSliceBytes();
+  const TestTenant other_tenant(*stores_, "south", MakeNetworkCircuit());
+  TestWorker& worker = StartWorker({.key_bytes = budget});
+  const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
+  const auto expect_key_bytes = [&](uint64_t expected_bytes) {
+    const v1::WorkerUsage usage = worker.GetUsage();
+    EXPECT_EQ(usage.resident_key_bytes(), expected_bytes);
+    // The workspace that remains charged is that of the cached constants.
+    EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes,
+              expected_bytes + usage.workspace_bytes());
+  };
+  for (uint32_t count = 1; count < placement::LeaseCache::kMinExpansionUseCount; ++count) {
+    RunJob(worker, tenant_);
+  }
+  expect_key_bytes(budget / 2);
+  RunJob(worker, tenant_);
+  expect_key_bytes(budget);
+
+  RunJob(worker, other_tenant);
+  expect_key_bytes(budget);
+  for (uint32_t count = 0; count <= placement::LeaseCache::kMinExpansionUseCount; ++count) {
+    EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
+    EXPECT_EQ(RunJob(worker, other_tenant).store_key_bytes(), 0);
+  }
+  expect_key_bytes(budget);
+  EXPECT_EQ(worker.GetStatus().peak_key_bytes(), budget);
 }
 
 TEST_F(BudgetTest, TrimsTailsBeforeSlicesThatAreInUse) {
@@ -172,6 +212,10 @@ TEST(WorkerOptionsTest, AppliesDefaultsAndRefusesUnknownTuning) {
   config.mutable_node()->set_key_budget_bytes(12'000'000'000);
   EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().workspace_budget_bytes,
             4'000'000'000);
+  EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().key_storage, ckks::KeyStorage::kAuto);
+  config.mutable_settings()->set_policy("bounded-hash");
+  EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().key_storage,
+            ckks::KeyStorage::kPacked);
   (*config.mutable_settings()->mutable_tuning())["worker.unknown"] = "on";
   EXPECT_FALSE(worker::WorkerOptions::FromConfig(config).ok());
 }

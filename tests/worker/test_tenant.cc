@@ -61,6 +61,14 @@ v1::ObjectReference PutContent(store::StoreClient& stores, const std::string& co
   return stores.Put(0, EncodeHex(ComputeDigest(content)), content).value();
 }
 
+uint64_t GetSeededBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> slices) {
+  uint64_t byte_count = 0;
+  for (const v1::KeySlice& slice : slices) {
+    byte_count += ckks::GetWireKeyBytes(parameters, slice.limb_count());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 std::string MakeNetworkCircuit() {
@@ -126,19 +134,19 @@ void TestTenant::SetManifest(const v1::Manifest& manifest) {
 }
 
 uint64_t TestTenant::GetSliceBytes() const {
-  return compiler::GetKeyBytes(GetParameters(), compiler::GetRequiredKeys(GetPlan()));
+  return GetSeededBytes(GetParameters(), compiler::GetRequiredKeys(GetPlan()));
 }
 
 uint64_t TestTenant::GetLargestSliceBytes() const {
   uint64_t largest_bytes = 0;
   for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
-    largest_bytes = std::max(largest_bytes, compiler::GetKeyBytes(GetParameters(), {&slice, 1}));
+    largest_bytes = std::max(largest_bytes, GetSeededBytes(GetParameters(), {&slice, 1}));
   }
   return largest_bytes;
 }
 
 uint64_t TestTenant::GetWholeKeyBytes() const {
-  return compiler::GetKeyBytes(GetParameters(), compiler::GetManifestKeys(manifest_));
+  return GetSeededBytes(GetParameters(), compiler::GetManifestKeys(manifest_));
 }
 
 uint64_t TestTenant::GetWireSliceBytes() const {

@@ -36,7 +36,8 @@ class TestTenant {
 
   const v1::Plan& GetPlan() const { return *plan_.plan; }
   const v1::Manifest& GetManifest() const { return manifest_; }
-  // The resident size of the plan's slices, of the largest of them, and of the whole keys.
+  // The resident size of the plan's slices, of the largest of them, and of the whole keys, all
+  // without their uniform halves.
   uint64_t GetSliceBytes() const;
   uint64_t GetLargestSliceBytes() const;
   uint64_t GetWholeKeyBytes() const;

@@ -55,6 +55,7 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
   node.set_thread_count(budgets.thread_count);
   auto& tuning = *config.mutable_settings()->mutable_tuning();
   tuning["worker.min_parallel_ring_degree"] = "256";
+  tuning["worker.key_storage"] = budgets.key_storage;
   tuning["worker.max_shared_chunks"] = "4";
   config.set_data_directory(directory_.GetPath());
   *config.mutable_tls() = authority.IssueFiles(Role::kWorker, "worker");

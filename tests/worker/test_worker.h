@@ -37,6 +37,7 @@ struct Budgets {
   // Zero selects the default.
   uint64_t workspace_bytes = 0;
   uint32_t thread_count = 1;
+  std::string key_storage = "auto";
 };
 
 // Waits throw std::runtime_error on timeout.

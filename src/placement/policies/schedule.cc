@@ -87,7 +87,7 @@ class SchedulePolicy final : public Policy {
           thread_ranks.end() - std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
                                                 first.rank + kMinPreemptedRankGap);
       const double wasted_thread_count =
-          std::min(CountUnservedTasks(*working_set, now),
+          std::min(CountUnservedTasks(*working_set),
                    std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
       AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
@@ -230,7 +230,7 @@ class SchedulePolicy final : public Policy {
 
   // Returns the queued tasks that the copies, including those in transfer, would not have served by
   // the time a further copy was half loaded. Without a copy in transfer, all count.
-  double CountUnservedTasks(const WorkingSet& working_set, TimePoint now) const {
+  double CountUnservedTasks(const WorkingSet& working_set) const {
     double task_count = working_set.queue.size();
     if (working_set.loaders.empty()) return task_count;
     const double task_s = working_set.demand.GetMeanTaskSeconds();
@@ -290,7 +290,7 @@ class SchedulePolicy final : public Policy {
   bool TryReplicate(WorkingSet& working_set, double threshold, TimePoint now) {
     const double budget_s = working_set.wasted_s / threshold;
     if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
-        CountUnservedTasks(working_set, now) <= 0) {
+        CountUnservedTasks(working_set) <= 0) {
       return false;
     }
     const Placement placement = placer_.ChooseLoader(working_set, now);

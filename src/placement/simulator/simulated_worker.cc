@@ -135,19 +135,30 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
   std::vector<LeaseCache::Request> requests;
   requests.reserve(operation->keys.size());
   for (const auto& [digest, limb_count] : operation->keys) {
-    requests.push_back({digest, operation->program->sizes.GetPrefixBytes(limb_count)});
+    requests.push_back({digest, operation->program->sizes.GetPrefixBytes(limb_count),
+                        operation->program->are_keys_expandable});
   }
+  const TimePoint now = environment_.events.GetTime();
   const std::optional<LeaseCache::Reservation> reservation =
-      key_cache_.Reserve(requests, 0, LeaseCache::Purpose::kUse, environment_.events.GetTime());
+      key_cache_.Reserve(requests, 0, LeaseCache::Purpose::kUse, now);
   if (!reservation) return false;
   operation->lease = reservation->lease_id;
-  for (const LeaseCache::Eviction& eviction : reservation->evictions) {
-    SetLimbCount(eviction.id, std::min(keys_[eviction.id].limb_count, eviction.depth));
+  ApplyEvictions(reservation->evictions);
+  if (!operation->is_prefetch && operation->task.lease_mode() != v1::LEASE_MODE_STREAMED) {
+    if (const auto evictions = key_cache_.ExpandLease(reservation->lease_id, now)) {
+      ApplyEvictions(*evictions);
+    }
   }
   operation->has_all_keys = HasAllKeys(*operation);
   if (!operation->has_all_keys) StartTransfers(*operation);
   operation->has_inputs ? Continue(operation) : ReadInputs(operation);
   return true;
+}
+
+void SimulatedWorker::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions) {
+  for (const LeaseCache::Eviction& eviction : evictions) {
+    if (eviction.depth < keys_[eviction.id].limb_count) SetLimbCount(eviction.id, eviction.depth);
+  }
 }
 
 void SimulatedWorker::StartTransfers(const Operation& operation) {

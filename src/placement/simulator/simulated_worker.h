@@ -29,6 +29,7 @@ struct SimulatedProgram {
   };
 
   std::shared_ptr<const v1::Plan> plan;
+  bool are_keys_expandable = false;
   KeySizes sizes;
   // Transfers are counted in these, whatever the workers' storage.
   KeySizes packed_sizes;
@@ -103,6 +104,7 @@ class SimulatedWorker {
   void ChooseKeys(Operation& operation) const;
   void AdmitOperations();
   bool TryLease(const OperationPointer& operation);
+  void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void StartTransfers(const Operation& operation);
   void StartTransfer(const Operation& operation, const std::string& digest, uint32_t limb_count);
   SimulatedWorker* FindPeer(const v1::Task& task, const std::string& digest, uint32_t limb_count);

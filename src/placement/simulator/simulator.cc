@@ -28,7 +28,8 @@ absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> pla
                                              const v1::Manifest& manifest,
                                              ckks::KeyStorage storage) {
   KL_RETURN_IF_ERROR(compiler::CheckKeysCoverPlan(*plan, manifest));
-  SimulatedProgram program{.plan = std::move(plan)};
+  SimulatedProgram program{.plan = std::move(plan),
+                           .are_keys_expandable = storage == ckks::KeyStorage::kAuto};
   KL_ASSIGN_OR_RETURN(program.sizes, KeySizes::FromParameters(manifest.parameters(), storage));
   KL_ASSIGN_OR_RETURN(program.packed_sizes,
                       KeySizes::FromParameters(manifest.parameters(), ckks::KeyStorage::kPacked));
@@ -59,6 +60,7 @@ class Simulation {
         job_generations_(events.size()) {}
 
   absl::StatusOr<SimulationResult> Run() {
+    tuning_ = GetDefaultTuning(options_.scheduler.policy);
     KL_RETURN_IF_ERROR(ApplyTuningOverrides(options_.scheduler.tuning, tuning_));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
       StartWorker(fmt::format("worker-{}", index));

@@ -21,12 +21,9 @@ GenerationPrefetcher::GenerationPrefetcher(const JobManager::Dependencies& depen
 void GenerationPrefetcher::PrefetchKeys(const v1::GenerationRecord& generation,
                                         Clock::time_point reply_deadline, Callback done) {
   const v1::GenerationIdentity& identity = generation.identity();
-  Timeout& timeout = timeouts_[identity.tenant()];
-  if (timeout.secret_key_id != identity.secret_key_id()) {
-    timeout = {identity.secret_key_id(), Clock::now() + placement::kGenerationPrefetchTimeout};
-  }
-  const auto prefetch = prefetches_.emplace_back(std::make_shared<Prefetch>(
-      Prefetch{identity, timeout.deadline, reply_deadline, std::move(done)}));
+  const Clock::time_point deadline = deadlines_.GetOrCreateDeadline(identity, Clock::now());
+  const auto prefetch = prefetches_.emplace_back(
+      std::make_shared<Prefetch>(Prefetch{identity, deadline, reply_deadline, std::move(done)}));
   caches_.manifests.Get(
       context_.GetStores(), generation.manifest(),
       context_.BindToLoop(

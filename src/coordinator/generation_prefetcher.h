@@ -4,11 +4,10 @@
 #include <chrono>
 #include <functional>
 #include <list>
-#include <map>
 #include <memory>
-#include <string>
 
 #include "coordinator/job_manager.h"
+#include "coordinator/prefetch_deadlines.h"
 
 namespace keylease::coordinator {
 
@@ -27,10 +26,6 @@ class GenerationPrefetcher {
                     Callback done);
 
  private:
-  struct Timeout {
-    std::string secret_key_id;
-    Clock::time_point deadline;
-  };
   struct Prefetch {
     v1::GenerationIdentity identity;
     Clock::time_point deadline;
@@ -45,8 +40,7 @@ class GenerationPrefetcher {
   ObjectCaches& caches_;
   placement::Scheduler& scheduler_;
   std::list<std::shared_ptr<Prefetch>> prefetches_;
-  // Of each tenant's latest upload.
-  std::map<std::string, Timeout> timeouts_;
+  PrefetchDeadlines deadlines_;
 };
 
 }  // namespace keylease::coordinator

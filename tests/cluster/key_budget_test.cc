@@ -141,7 +141,7 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
 INSTANTIATE_TEST_SUITE_P(Modes, OversizedJobTest, testing::Values("split", "stream"));
 
 TEST_F(KeyBudgetTest, AnOperationThatCannotFitIsRefused) {
-  StartCluster({.key_budget_bytes = kMebibyte, .workspace_budget_bytes = 32 * kMebibyte});
+  StartCluster({.key_budget_bytes = kMebibyte / 2, .workspace_budget_bytes = 32 * kMebibyte});
   TestTenant large_tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");
   EXPECT_THAT(large_tenant.SubmitAndVerify(large_tenant.EncryptRecords(1)),
               HasCode(ErrorCode::kExceedsBudget));

@@ -26,6 +26,7 @@ RestartSec=1
 KillMode=mixed
 LimitNOFILE=524288
 LimitNICE=-10
+TasksMax=infinity
 NoNewPrivileges=yes
 PrivateDevices=yes
 PrivateTmp=yes

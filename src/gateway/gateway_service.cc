@@ -5,7 +5,7 @@
 #include <list>
 
 #include "common/await.h"
-#include "common/transport/thread_set.h"
+#include "common/thread_set.h"
 #include "gateway/call_reactor.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/job_handlers.h"
@@ -71,8 +71,8 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod<Request, Response>(
         name, kBlockingCallBytes,
         [this, handle](CallReactor& reactor, auto& request, auto& response) {
-          threads_.Start([handle, &reactor, &request, &response] {
-            reactor.FinishCall(handle(reactor.GetCall(), request, response));
+          RunOnThread(reactor, [handle, &reactor, &request, &response] {
+            return handle(reactor.GetCall(), request, response);
           });
         });
   }
@@ -81,14 +81,21 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod<v1::UploadKeyRequest, v1::ManifestEntry>(
         "UploadKey", kBlockingCallBytes,
         [this](CallReactor& reactor, auto& request, auto& response) {
-          threads_.Start([&reactor, &request, &response] {
+          RunOnThread(reactor, [&reactor, &request, &response] {
             const auto read_next = [&reactor] {
               return AwaitResult<absl::StatusOr<bool>>(
                   [&](auto done) { reactor.ReadRequest(std::move(done)); });
             };
-            reactor.FinishCall(UploadKey(reactor.GetCall(), request, read_next, response));
+            return UploadKey(reactor.GetCall(), request, read_next, response);
           });
         });
+  }
+
+  // Finishes the call with the status of `handle`.
+  void RunOnThread(CallReactor& reactor, std::function<absl::Status()> handle) {
+    const absl::Status status =
+        threads_.Start([&reactor, handle = std::move(handle)] { reactor.FinishCall(handle()); });
+    if (!status.ok()) reactor.FinishCall(status);
   }
 
   // `start(reactor, request, response)` runs once the first message is parsed, and must not block.
@@ -131,7 +138,7 @@ class GatewayService final : public grpc::Service {
   // gRPC keeps pointers to these.
   std::list<std::string> paths_;
   TransferWatchdog watchdog_;
-  transport::ThreadSet threads_;
+  ThreadSet threads_;
 };
 
 }  // namespace

@@ -4,10 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <memory>
+#include <utility>
 
 namespace keylease::worker {
 namespace {
+
+constexpr std::chrono::seconds kIdleTimeout{2};
 
 // A helper that starts after the last index was claimed touches only this, never `body`.
 struct ParallelLoop {
@@ -28,12 +32,13 @@ struct ParallelLoop {
 
 }  // namespace
 
-ThreadPool::ThreadPool(const std::string& name, size_t thread_count) {
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, name] {
-      pthread_setname_np(pthread_self(), name.c_str());
-      Run();
-    });
+ThreadPool::ThreadPool(std::string name, size_t min_thread_count, size_t max_thread_count)
+    : name_(std::move(name)),
+      max_thread_count_(max_thread_count),
+      thread_count_(min_thread_count),
+      idle_count_(min_thread_count) {
+  for (size_t index = 0; index < min_thread_count; ++index) {
+    permanent_threads_.emplace_back([this] { Run(/*ends_when_idle=*/false); });
   }
 }
 
@@ -41,6 +46,13 @@ void ThreadPool::Post(uint64_t rank, std::function<void()> function) {
   {
     const std::lock_guard lock(mutex_);
     queue_.emplace(rank, std::move(function));
+    // If no thread can start, an existing one runs the function later.
+    if (queue_.size() > idle_count_ && thread_count_ < max_thread_count_ &&
+        !stop_source_.stop_requested() &&
+        temporary_threads_.Start([this] { Run(/*ends_when_idle=*/true); }).ok()) {
+      ++thread_count_;
+      ++idle_count_;
+    }
   }
   changed_.notify_one();
 }
@@ -68,20 +80,29 @@ void ThreadPool::Stop() {
     const std::lock_guard lock(mutex_);
     changed_.notify_all();
   }
-  threads_.clear();
+  permanent_threads_.clear();
+  temporary_threads_.Join();
 }
 
-void ThreadPool::Run() {
+void ThreadPool::Run(bool ends_when_idle) {
+  pthread_setname_np(pthread_self(), name_.c_str());
+  const auto is_woken = [this] { return stop_source_.stop_requested() || !queue_.empty(); };
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
-    ++idle_count_;
-    changed_.wait(lock, [this] { return stop_source_.stop_requested() || !queue_.empty(); });
+    if (ends_when_idle) {
+      changed_.wait_for(lock, kIdleTimeout, is_woken);
+    } else {
+      changed_.wait(lock, is_woken);
+    }
     --idle_count_;
-    if (stop_source_.stop_requested()) return;
-    const auto next = queue_.extract(queue_.begin());
+    if (stop_source_.stop_requested() || queue_.empty()) break;
+    std::function<void()> function = std::move(queue_.extract(queue_.begin()).mapped());
     lock.unlock();
-    next.mapped()();
+    std::exchange(function, nullptr)();
+    lock.lock();
+    ++idle_count_;
   }
+  --thread_count_;
 }
 
 }  // namespace keylease::worker

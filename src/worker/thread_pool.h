@@ -1,4 +1,4 @@
-// A fixed number of threads that run functions in order of rank.
+// A bounded number of threads that run functions in order of rank.
 #pragma once
 
 #include <condition_variable>
@@ -11,13 +11,16 @@
 #include <thread>
 #include <vector>
 
+#include "common/thread_set.h"
+
 namespace keylease::worker {
 
 // Thread-safe.
 class ThreadPool {
  public:
   // `name` appears in profiles and has at most 15 characters.
-  ThreadPool(const std::string& name, size_t thread_count);
+  // Threads beyond `min_thread_count`, which is at least 1, start on demand and end when idle.
+  ThreadPool(std::string name, size_t min_thread_count, size_t max_thread_count);
   ~ThreadPool() { Stop(); }
 
   // The lowest rank runs first, and equal ranks run in the order of posting.
@@ -34,17 +37,21 @@ class ThreadPool {
   void Stop();
 
  private:
-  void Run();
+  void Run(bool ends_when_idle);
 
+  const std::string name_;
+  const size_t max_thread_count_;
   std::stop_source stop_source_;
 
-  // Guards the next two members.
+  // Guards the next three members.
   std::mutex mutex_;
   std::multimap<uint64_t, std::function<void()>> queue_;
-  size_t idle_count_ = 0;
+  size_t thread_count_;
+  size_t idle_count_;
 
   std::condition_variable changed_;
-  std::vector<std::jthread> threads_;
+  std::vector<std::jthread> permanent_threads_;
+  ThreadSet temporary_threads_;
 };
 
 }  // namespace keylease::worker

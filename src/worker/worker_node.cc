@@ -51,7 +51,7 @@ class WorkerNode final : public Node {
         options_(options),
         stores_(std::move(stores)),
         peers_(credentials),
-        compute_threads_("compute", options.thread_count),
+        compute_threads_("compute", options.thread_count, options.thread_count),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         link_(tls, GetCoordinatorAddresses(config, config.node().cell()),
               &v1::Coordinator::StubInterface::async_interface::AttachWorker, MakeLinkHandlers()) {}
@@ -230,8 +230,8 @@ class WorkerNode final : public Node {
   std::shared_ptr<store::StoreClient> stores_;
   PeerClient peers_;
   ThreadPool compute_threads_;
-  ThreadPool key_threads_{"key-transfer", kKeyThreadCount};
-  ThreadPool value_threads_{"value-transfer", kValueThreadCount};
+  ThreadPool key_threads_{"key-transfer", 1, kKeyThreadCount};
+  ThreadPool value_threads_{"value-transfer", 1, kValueThreadCount};
   v1::WorkerReport report_;
   Strand strand_{[this] { FinishBatch(); }};
   const Environment environment_{options_,         strand_,      *stores_,       peers_,

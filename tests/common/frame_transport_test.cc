@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
+#include <sys/socket.h>
 
 #include <filesystem>
 #include <latch>
@@ -75,6 +77,29 @@ TEST_F(FrameTransportTest, SilentConnectionsOccupyALimitedNumberOfThreads) {
       test::WaitUntil([&] { return CountThreads() > initial_count + 2 * kMaxHandshakeCount; },
                       std::chrono::seconds(1)));
   sockets.clear();
+  EXPECT_EQ(Call(channel_, "header").status(), absl::OkStatus());
+}
+
+// Returns the previous size.
+size_t SetDefaultStackSize(size_t byte_count) {
+  pthread_attr_t attributes;
+  pthread_getattr_default_np(&attributes);
+  size_t previous_count = 0;
+  pthread_attr_getstacksize(&attributes, &previous_count);
+  pthread_attr_setstacksize(&attributes, byte_count);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+  return previous_count;
+}
+
+TEST_F(FrameTransportTest, RefusesConnectionsWhileNoThreadCanStart) {
+  // No address space holds such a stack.
+  const size_t stack_size = SetDefaultStackSize(size_t{1} << 60);
+  EXPECT_THAT(Call(channel_, "header").status().ToString(), HasSubstr("cannot start a thread"));
+  const FileDescriptor socket = StartConnecting(address_).value();
+  char byte = 0;
+  EXPECT_TRUE(test::WaitUntil([&] { return recv(socket.Get(), &byte, 1, MSG_DONTWAIT) == 0; }));
+  SetDefaultStackSize(stack_size);
   EXPECT_EQ(Call(channel_, "header").status(), absl::OkStatus());
 }
 

@@ -1,9 +1,13 @@
 // The strand and the thread pool.
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <filesystem>
 #include <latch>
 #include <thread>
 
+#include "common/file_io.h"
+#include "tests/support/wait_until.h"
 #include "worker/strand.h"
 #include "worker/thread_pool.h"
 
@@ -47,7 +51,7 @@ TEST(ThreadPoolTest, RunsTheLowestRankFirst) {
   std::latch queued(1);
   std::latch finished(3);
   std::vector<uint64_t> ranks;
-  ThreadPool pool("test", 1);
+  ThreadPool pool("test", 1, 1);
   pool.Post(0, [&] { queued.wait(); });
   for (const uint64_t rank : {30, 10, 20}) {
     pool.Post(rank, [&, rank] {
@@ -60,11 +64,36 @@ TEST(ThreadPoolTest, RunsTheLowestRankFirst) {
   EXPECT_THAT(ranks, ElementsAre(10, 20, 30));
 }
 
+TEST(ThreadPoolTest, StartsThreadsOnDemandAndEndsThemWhenIdle) {
+  constexpr size_t kMaxThreadCount = 3;
+  const auto count_threads = [] {
+    size_t thread_count = 0;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      if (ReadFile(task.path() / "comm").value_or("") == "on-demand\n") ++thread_count;
+    }
+    return thread_count;
+  };
+  std::atomic<size_t> started_count = 0;
+  std::latch release(1);
+  ThreadPool pool("on-demand", 1, kMaxThreadCount);
+  for (size_t index = 0; index <= kMaxThreadCount; ++index) {
+    pool.Post(0, [&] {
+      ++started_count;
+      release.wait();
+    });
+  }
+  EXPECT_TRUE(test::WaitUntil([&] { return started_count == kMaxThreadCount; }));
+  EXPECT_EQ(count_threads(), kMaxThreadCount);
+  release.count_down();
+  EXPECT_TRUE(test::WaitUntil([&] { return count_threads() == 1; }));
+  EXPECT_EQ(started_count, kMaxThreadCount + 1);
+}
+
 TEST(ThreadPoolTest, ParallelLoopsOfSeveralThreadsRunEachIndexOnce) {
   constexpr int kRoundCount = 500;
   std::vector<std::vector<int>> call_counts(3, std::vector<int>(17));
   std::latch finished(3);
-  ThreadPool pool("test", 4);
+  ThreadPool pool("test", 4, 4);
   for (std::vector<int>& counts : call_counts) {
     pool.Post(0, [&] {
       for (int round = 0; round < kRoundCount; ++round) {

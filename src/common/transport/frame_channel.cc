@@ -51,15 +51,20 @@ absl::Status FrameChannel::Call(std::string_view header, SharedBytes payload, si
   const Clock::time_point deadline =
       now + kCallTimeout + std::chrono::milliseconds(lane.byte_count / kMinBytesPerMillisecond);
   if (lane.calls.empty()) connection->SetDeadline(deadline);
+  if (is_new) {
+    absl::Status status = threads_.Start(
+        [this, &lane, connection] { FailLane(lane, RunConnection(lane, *connection)); });
+    if (!status.ok()) {
+      lane = {};
+      return status;
+    }
+  }
   const uint64_t call_id = next_call_id_++;
   lane.calls.emplace_hint(
       lane.calls.end(), call_id,
       PendingCall{std::move(handler), byte_count, now + allowed_delay, deadline});
   lock.unlock();
   connection->Send(call_id, header, std::move(payload));
-  if (is_new) {
-    threads_.Start([this, &lane, connection] { FailLane(lane, RunConnection(lane, *connection)); });
-  }
   return absl::OkStatus();
 }
 

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <string>
 
+#include "common/thread_set.h"
 #include "common/transport/frame_connection.h"
-#include "common/transport/thread_set.h"
 
 namespace keylease::transport {
 

@@ -43,13 +43,18 @@ void FrameServer::AcceptConnections() {
       std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
     }
-    connection_threads_.Start([this, socket, slot = std::move(slot)]() mutable {
-      const absl::Status status = ServeConnection(FileDescriptor(socket), std::move(slot));
-      if (status.ok()) return;
-      LogEvent(HasErrorCode(status, ErrorCode::kPermissionDenied) ? LogLevel::kWarning
-                                                                  : LogLevel::kDebug,
-               "connection_closed", {{"error", status}});
-    });
+    const absl::Status start_status =
+        connection_threads_.Start([this, socket, slot = std::move(slot)]() mutable {
+          const absl::Status status = ServeConnection(FileDescriptor(socket), std::move(slot));
+          if (status.ok()) return;
+          LogEvent(HasErrorCode(status, ErrorCode::kPermissionDenied) ? LogLevel::kWarning
+                                                                      : LogLevel::kDebug,
+                   "connection_closed", {{"error", status}});
+        });
+    if (start_status.ok()) continue;
+    const FileDescriptor refused_socket(socket);
+    LogEvent(LogLevel::kWarning, "connection_refused", {{"error", start_status}});
+    std::this_thread::sleep_for(kAcceptRetryDelay);
   }
 }
 

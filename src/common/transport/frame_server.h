@@ -10,8 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "common/thread_set.h"
 #include "common/transport/frame_connection.h"
-#include "common/transport/thread_set.h"
 
 namespace keylease::transport {
 

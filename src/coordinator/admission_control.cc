@@ -151,7 +151,7 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
                                  tenant.name(), FormatByteSize(tenant.result_bytes()),
                                  FormatByteSize(tenant.settings().result_quota_bytes())));
   }
-  if (table_.GetRecentJobs().size() >= kMaxRecentJobCount) {
+  if (table_.CountRecentJobs() >= kMaxRecentJobCount) {
     return MakeError(
         ErrorCode::kOverloaded,
         fmt::format("the cell has reached its limit of {} unarchived jobs", kMaxRecentJobCount),

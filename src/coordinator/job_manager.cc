@@ -57,7 +57,10 @@ JobManager::JobManager(const Dependencies& dependencies)
 void JobManager::Recover() {
   // Identifiers start with the creation time, so the oldest job resumes first.
   std::multimap<std::string_view, JobPointer> jobs;
-  for (const auto& [key, job] : table_.GetRecentJobs()) jobs.emplace(job->header().job_id(), job);
+  for (const auto& entry : registry_.GetTenants()) {
+    for (const auto& [job_id, job] : table_.GetRecentJobs(entry.first))
+      jobs.emplace(job->header().job_id(), job);
+  }
   for (const auto& [job_id, job] : jobs) {
     if (HasOutcome(*job)) {
       collector_.ScheduleArchival(job);
@@ -156,7 +159,7 @@ void JobManager::CancelJob(const JobPointer& job) {
 
 void JobManager::DeleteJob(const JobPointer& job) {
   if (!HasOutcome(*job)) CancelJob(job);
-  const bool was_archived = !table_.GetRecentJobs().contains(GetJobKey(*job));
+  const bool was_archived = !table_.IsRecent(GetJobKey(*job));
   registry_.AddResultBytes(job->header().identity().tenant(), -GetStoredBytes(*job));
   job->set_deleted(true);
   job->clear_tasks();

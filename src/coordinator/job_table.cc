@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "absl/strings/str_cat.h"
 #include "common/format_version.h"
 #include "common/object_names.h"
@@ -101,15 +99,22 @@ absl::Status JobTable::Recover(const metadata::Snapshot& snapshot) {
       }));
   return VisitRecords(snapshot, kJobKeyPrefix, [this](const auto& /*key*/, const auto& value) {
     KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", value));
-    const JobKey key = GetJobKey(job);
-    recent_jobs_[key] = std::make_shared<v1::JobRecord>(std::move(job));
+    JobKey key = GetJobKey(job);
+    AddRecentJob(std::move(key), std::make_shared<v1::JobRecord>(std::move(job)));
     return absl::OkStatus();
   });
 }
 
+void JobTable::AddRecentJob(JobKey key, JobPointer job) {
+  if (recent_jobs_[key.first].insert_or_assign(std::move(key.second), std::move(job)).second) {
+    ++recent_job_count_;
+  }
+}
+
 void JobTable::Find(const v1::TenantRecord& tenant, const std::string& job_id, FindCallback done) {
   const JobKey key(tenant.name(), job_id);
-  if (const auto recent = recent_jobs_.find(key); recent != recent_jobs_.end()) {
+  const TenantJobs& recent_jobs = GetRecentJobs(key.first);
+  if (const auto recent = recent_jobs.find(job_id); recent != recent_jobs.end()) {
     if (recent->second->deleted()) return done(MakeDeletedError(key));
     return done(recent->second);
   }
@@ -139,7 +144,7 @@ void JobTable::FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
     if (absl::Status status = CheckHorizon(key); !status.ok()) archived = std::move(status);
   }
   for (const FindCallback& done : lookup.callbacks) {
-    if (lookup.is_stale || recent_jobs_.contains(key)) {
+    if (lookup.is_stale || IsRecent(key)) {
       Find(tenant, key.second, done);
     } else {
       done(archived);
@@ -151,7 +156,7 @@ void JobTable::Save(const JobPointer& job, EventLoop::Task on_durable) {
   JobKey key = GetJobKey(*job);
   std::vector<metadata::Mutation> mutations;
   mutations.push_back(metadata::Mutation::Put(FormatRecordKey(key), job->SerializeAsString()));
-  recent_jobs_.insert_or_assign(std::move(key), job);
+  AddRecentJob(std::move(key), job);
   context_.Commit(std::move(mutations), std::move(on_durable));
 }
 
@@ -165,7 +170,8 @@ void JobTable::RemoveArchived(const JobKey& key) {
   if (const auto lookup = lookups_.find(key); lookup != lookups_.end()) {
     lookup->second.is_stale = true;
   }
-  if (recent_jobs_.extract(key).mapped()->deleted()) {
+  --recent_job_count_;
+  if (recent_jobs_[key.first].extract(key.second).mapped()->deleted()) {
     std::string& greatest_id = *horizons_[key.first].mutable_greatest_deleted_id();
     if (key.second > greatest_id) greatest_id = key.second;
   }
@@ -190,18 +196,12 @@ absl::Status JobTable::CheckHorizon(const JobKey& key) const {
 void JobTable::List(const v1::TenantRecord& tenant, const std::string& start_after_job_id,
                     Reply reply) {
   // Memory is read first: a job that leaves it afterwards is already in the archive.
-  std::vector<std::pair<std::string_view, const v1::JobRecord*>> jobs;
-  for (const auto& [key, job] : recent_jobs_) {
-    if (key.first == tenant.name() && key.second > start_after_job_id) {
-      jobs.emplace_back(key.second, job.get());
-    }
-  }
-  if (jobs.size() > kListPageSize) {
-    std::nth_element(jobs.begin(), jobs.begin() + kListPageSize, jobs.end());
-    jobs.resize(kListPageSize);
-  }
+  const TenantJobs& jobs = GetRecentJobs(tenant.name());
   JobPage page;
-  for (const auto& [job_id, job] : jobs) page.emplace(job_id, SummarizeJob(*job));
+  for (auto job = jobs.upper_bound(start_after_job_id);
+       job != jobs.end() && page.size() < kListPageSize; ++job) {
+    page.emplace(job->first, SummarizeJob(*job->second));
+  }
   ListArchived(
       tenant, start_after_job_id,
       [this, page = std::move(page),

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "coordinator/term_context.h"
 #include "keylease/v1/job.pb.h"
@@ -28,6 +29,8 @@ inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB
 
 class JobTable {
  public:
+  // By job identifier.
+  using TenantJobs = absl::btree_map<std::string, JobPointer>;
   using FindCallback = std::function<void(absl::StatusOr<JobPointer>)>;
   using ListCallback = std::function<void(absl::StatusOr<std::vector<v1::JobRecord>>)>;
 
@@ -35,7 +38,9 @@ class JobTable {
 
   absl::Status Recover(const metadata::Snapshot& snapshot);
 
-  const JobMap<JobPointer>& GetRecentJobs() const { return recent_jobs_; }
+  const TenantJobs& GetRecentJobs(const std::string& tenant) { return recent_jobs_[tenant]; }
+  bool IsRecent(const JobKey& key) { return GetRecentJobs(key.first).contains(key.second); }
+  size_t CountRecentJobs() const { return recent_job_count_; }
 
   // Calls `done` on the loop with the job, DELETED, NOT_FOUND or a store's error. The answer is
   // exact at the time of that call, so `done` may accept a job that was not found.
@@ -68,12 +73,15 @@ class JobTable {
     bool is_stale = false;
   };
 
+  void AddRecentJob(JobKey key, JobPointer job);
   void ReadArchive(const v1::TenantRecord& tenant, const JobKey& key);
   void FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
                     absl::StatusOr<JobPointer> archived);
 
   TermContext& context_;
-  JobMap<JobPointer> recent_jobs_;
+  // By tenant, so that a listing's cost is independent of other tenants' jobs.
+  std::unordered_map<std::string, TenantJobs> recent_jobs_;
+  size_t recent_job_count_ = 0;
   // By tenant. A greater identifier is not archived, so a new job needs no store read.
   std::unordered_map<std::string, std::string> greatest_archived_ids_;
   // By tenant.

@@ -45,8 +45,7 @@ bool RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
     // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
     // protects a record that has no cell time.
     if (job.finished_cell_time_ms() + retention_ms <= cell_time_ms &&
-        job.finished_unix_ms() + retention_ms <= now_ms &&
-        !table_.GetRecentJobs().contains(GetJobKey(job))) {
+        job.finished_unix_ms() + retention_ms <= now_ms && !table_.IsRecent(GetJobKey(job))) {
       jobs_.DeleteJob(std::make_shared<v1::JobRecord>(job));
     }
   }

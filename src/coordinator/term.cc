@@ -110,7 +110,7 @@ absl::StatusOr<v1::GetCellResponse> Term::GetCell(const v1::GetCellRequest& /*re
   *response.mutable_pool() = scheduler_->GetSnapshot();
   response.set_gateway_count(gateways_.GetPeers().size());
   response.set_open_job_count(jobs_.CountOpenJobs());
-  response.set_recent_job_count(table_.GetRecentJobs().size());
+  response.set_recent_job_count(table_.CountRecentJobs());
   response.set_busy_seconds(
       std::chrono::duration<double>(context_.GetLoop().GetBusyTime()).count());
   return response;

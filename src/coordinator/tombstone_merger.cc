@@ -69,11 +69,10 @@ bool TombstoneMerger::RaiseHorizon(const v1::TenantRecord& tenant) {
 void TombstoneMerger::StartMerge(const v1::TenantRecord& tenant) {
   const v1::HorizonRecord& record = table_.GetHorizon(tenant.name());
   merge_limit_ = record.horizon();
-  for (const auto& entry : table_.GetRecentJobs()) {
-    const JobKey& key = entry.first;
-    if (key.first == tenant.name() && key.second >= record.merged_end()) {
-      merge_limit_ = std::min(merge_limit_, key.second);
-    }
+  const JobTable::TenantJobs& recent_jobs = table_.GetRecentJobs(tenant.name());
+  const auto first_unmerged = recent_jobs.lower_bound(record.merged_end());
+  if (first_unmerged != recent_jobs.end()) {
+    merge_limit_ = std::min(merge_limit_, first_unmerged->first);
   }
   MergeNextPage(tenant);
 }

@@ -207,7 +207,7 @@ TEST_F(TombstoneMergerTest, TombstonesFollowTheKeptJobsAndNotTheDeletedOnes) {
   // What remains is a barrier and one range per prefix and group, and the last job's result.
   for (const auto& entry : kept_jobs) Archive(entry.second, /*is_deleted=*/true);
   ASSERT_TRUE(
-      WaitUntil([&] { return Evaluate([&] { return term_->table.GetRecentJobs().empty(); }); }));
+      WaitUntil([&] { return Evaluate([&] { return term_->table.CountRecentJobs() == 0; }); }));
   EXPECT_EQ(stores_.CountTombstones(), 2 * (1 + kGroupCount) + 1);
 }
 

@@ -184,8 +184,8 @@ void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_
 
 bool Pool::AreStoresBusy() const { return store_load_count_ >= kBusyStoreLoadCount; }
 
-bool Pool::HasLoads(const v1::GenerationIdentity& identity) const {
-  return std::any_of(loads_.begin(), loads_.end(), [&](const auto& entry) {
+size_t Pool::CountLoads(const v1::GenerationIdentity& identity) const {
+  return std::count_if(loads_.begin(), loads_.end(), [&](const auto& entry) {
     return IsSameGeneration(entry.second.working_set->plan->identity, identity);
   });
 }

@@ -84,7 +84,7 @@ class Pool {
                  KeySources& sources);
   bool AreStoresBusy() const;
   bool HasLoads() const { return !loads_.empty(); }
-  bool HasLoads(const v1::GenerationIdentity& identity) const;
+  size_t CountLoads(const v1::GenerationIdentity& identity) const;
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
   void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);

@@ -4,16 +4,15 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <queue>
 
 #include "absl/strings/str_split.h"
 #include "common/byte_size.h"
-#include "common/generation_identity.h"
 #include "common/identifiers.h"
 #include "common/status.h"
 #include "compiler/plan.h"
 #include "placement/early_jobs.h"
+#include "placement/generation_prefetch_queue.h"
 #include "placement/job_runner.h"
 #include "placement/plan_registry.h"
 #include "placement/policies/policy.h"
@@ -30,10 +29,6 @@ constexpr milliseconds kStallCheckInterval(50);
 constexpr std::chrono::minutes kPlanLifetime(10);
 constexpr milliseconds kAttachPause(100);
 constexpr milliseconds kMaxAttachPeriod(1000);
-// A next generation is prefetched for the working sets with at least this many tasks per second.
-constexpr double kMinPrefetchTaskRate = 0.05;
-// It gets enough copies to serve the present demand at this utilization.
-constexpr double kPrefetchUtilization = 0.5;
 
 struct PolicyDescription {
   std::string_view name;
@@ -160,18 +155,17 @@ class CellScheduler final : public Scheduler {
 
   void PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
                           const v1::ObjectReference& reference) override {
-    if (tuning_.prefetch) new_manifests_.emplace_back(std::move(manifest), reference);
+    if (tuning_.prefetch) prefetch_queue_.AddGeneration(std::move(manifest), reference);
   }
 
   bool IsLoadingKeys(const v1::GenerationIdentity& identity) const override {
-    const bool is_pending = std::any_of(
-        new_manifests_.begin(), new_manifests_.end(),
-        [&](const auto& entry) { return IsSameGeneration(entry.first->identity(), identity); });
-    return (is_pending && !pool_.GetWorkers().empty()) || pool_.HasLoads(identity);
+    return (prefetch_queue_.Contains(identity) && !pool_.GetWorkers().empty()) ||
+           pool_.CountLoads(identity) > 0;
   }
 
   void DropGeneration(const std::string& tenant, uint64_t generation) override {
     early_jobs_.DropTenantJobs(tenant);
+    prefetch_queue_.RemoveGenerations(tenant, generation);
     plans_.RemoveGenerations(tenant, generation);
   }
 
@@ -247,7 +241,7 @@ class CellScheduler final : public Scheduler {
 
   bool HasPendingWork() const {
     return !pool_.GetBacklog().empty() || pool_.HasLoads() || !runner_.GetAttempts().empty() ||
-           !runner_.GetIsolatedTasks().empty() || !new_jobs_.empty() || !new_manifests_.empty();
+           !runner_.GetIsolatedTasks().empty() || !new_jobs_.empty() || !prefetch_queue_.IsEmpty();
   }
 
   void RunPeriodicChecks(TimePoint now) {
@@ -265,9 +259,7 @@ class CellScheduler final : public Scheduler {
   }
 
   void StartNewWork(TimePoint now) {
-    for (const auto& [manifest, reference] : std::exchange(new_manifests_, {})) {
-      StartGenerationPrefetch(*manifest, reference, now);
-    }
+    prefetch_queue_.StartPrefetches(now);
     for (const auto& [job_number, submission] : std::exchange(new_jobs_, {})) {
       if (runner_.FindJob(job_number) == nullptr) continue;
       Job& job = *runner_.FindJob(job_number);
@@ -279,32 +271,6 @@ class CellScheduler final : public Scheduler {
       }
       runner_.StartJob(job, **plan, now);
       if (tuning_.prefetch && (*plan)->groups.size() > 1) started_plans_.push_back(*plan);
-    }
-  }
-
-  void StartGenerationPrefetch(const v1::Manifest& manifest, const v1::ObjectReference& reference,
-                               TimePoint now) {
-    const double threads_per_worker = 1.0 * pool_.GetThreadCount() / pool_.GetWorkers().size();
-    for (const BoundPlan* current : plans_.ListTenantPlans(manifest.identity().tenant())) {
-      if (current->identity.generation() >= manifest.identity().generation() ||
-          current->working_sets.front()->demand.GetTaskRate(now) < kMinPrefetchTaskRate) {
-        continue;
-      }
-      // A plan that the new keys do not cover will be compiled again, so there is nothing to load.
-      const absl::StatusOr<BoundPlan*> next =
-          plans_.BindPlan({current->source, current->plan_reference, manifest, reference}, now);
-      if (!next.ok() || (*next)->groups.size() != current->groups.size()) continue;
-      for (size_t index = 0; index < current->groups.size(); ++index) {
-        const WorkingSet& current_set = *current->working_sets[index];
-        WorkingSet& next_set = *(*next)->working_sets[index];
-        next_set.chunk_s = current_set.chunk_s;
-        next_set.sample_count = current_set.sample_count;
-        next_set.demand = current_set.demand;
-        const double demand = next_set.demand.GetWorkRate(now) / threads_per_worker;
-        const size_t copy_count =
-            std::min<size_t>(std::ceil(demand / kPrefetchUtilization), current_set.holders.size());
-        policy_->PrefetchCopies(next_set, copy_count, now);
-      }
     }
   }
 
@@ -376,10 +342,10 @@ class CellScheduler final : public Scheduler {
   EarlyJobs early_jobs_{runner_};
   StallDetector stall_detector_;
   const std::unique_ptr<Policy> policy_;
+  GenerationPrefetchQueue prefetch_queue_{pool_, plans_, *policy_};
 
-  // Events that wait for the next Advance. The jobs are by number, and may have been closed.
+  // Jobs that wait for the next Advance, by number. They may have been closed.
   std::map<uint64_t, JobSubmission> new_jobs_;
-  std::vector<std::pair<std::shared_ptr<const v1::Manifest>, v1::ObjectReference>> new_manifests_;
   // The plans of the jobs that this Advance started, whose later groups are to be prefetched.
   std::vector<BoundPlan*> started_plans_;
 

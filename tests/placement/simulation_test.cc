@@ -189,6 +189,15 @@ TEST(SimulationTest, APrefetchedGenerationDelaysNoJob) {
   EXPECT_LT(5 * get_max_latency("on"), get_max_latency("off"));
 }
 
+TEST(SimulationTest, PrefetchingAGenerationLeavesWorkersToTheCurrentOne) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40, .cost_s = 0.1}});
+  Events events = MakeZipfJobs(1, 22, 90);
+  InsertEvent({.time_s = 70, .kind = Kind::kNewGeneration}, events);
+  SimulationOptions options = MakeOptions(4, 100);
+  options.costs.key_receive_s_per_resident_byte = 2.0 / GetWholeKeyBytes(40);
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value(), events.size() * 3 / 4), 0.5);
+}
+
 TEST(SimulationTest, SeededStorageKeepsTwiceTheKeysResident) {
   const auto tenants = MakeTenants(8, {{.key_count = 4}});
   const auto count_key_bytes = [&](const std::string& storage) {

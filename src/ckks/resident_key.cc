@@ -253,19 +253,20 @@ absl::StatusOr<BoundKey> ResidentKey::BindExpanded(const v1::GenerationIdentity&
   KL_ASSIGN_OR_RETURN(BoundKey key, Bind(identity, key_digest, slice));
   if (storage_ != KeyStorage::kAuto) return key;
   std::unique_lock lock(mutex_);
-  while (expansions_.size() < slice.limb_count()) {
-    // Two threads must not allocate one segment's expansion, because it is charged once.
-    if (std::exchange(is_expanding_, true)) return key;
-    const size_t segment_number = expansions_.size() + 1;
+  const size_t segment_number = expansions_.size() + 1;
+  // Two threads must not allocate one segment's expansion, because it is charged once.
+  if (segment_number <= slice.limb_count() && !std::exchange(is_expanding_, true)) {
     lock.unlock();
     auto expansion =
         std::make_shared<KeySegment>(ExpandSegment(*context_, header_->seed(), segment_number));
     lock.lock();
     is_expanding_ = false;
     // The key may have been trimmed meanwhile.
-    if (segment_number != expansions_.size() + 1 || segment_number > segments_.size()) return key;
-    expansions_.push_back(std::move(expansion));
+    if (segment_number == expansions_.size() + 1 && segment_number <= segments_.size()) {
+      expansions_.push_back(std::move(expansion));
+    }
   }
+  if (expansions_.size() < slice.limb_count()) return key;
   key.storage_ = KeyStorage::kPacked;
   key.expansions_.assign(expansions_.begin(), expansions_.begin() + slice.limb_count());
   return key;

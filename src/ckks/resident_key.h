@@ -113,9 +113,9 @@ class ResidentKey {
   // element and target of `slice`. Returns MISSING_KEY if too few segments are resident.
   absl::StatusOr<BoundKey> Bind(const v1::GenerationIdentity& identity, std::string_view key_digest,
                                 const v1::KeySlice& slice) const;
-  // As Bind, and under kAuto it caches the slice's uniform halves and returns a kPacked key. The
-  // caller must have reserved their memory. While another thread expands this key, the result may
-  // be kSeeded.
+  // As Bind, but under kAuto the result is kPacked once the slice's uniform halves are cached. The
+  // caller must have reserved their memory. Each call caches at most one segment's, so that no
+  // single task pays for all of the page faults.
   absl::StatusOr<BoundKey> BindExpanded(const v1::GenerationIdentity& identity,
                                         std::string_view key_digest,
                                         const v1::KeySlice& slice) const;

@@ -172,6 +172,7 @@ TEST_P(KeyTest, ConcurrentExpansionsAllocateOnceAndTrimmingFreesThem) {
   std::vector<std::jthread> threads(4);
   for (std::jthread& thread : threads) thread = std::jthread(bind_expanded);
   threads.clear();
+  for (size_t count = 1; count < kLimbCount; ++count) bind_expanded();
   EXPECT_EQ(bind_expanded(), KeyStorage::kPacked);
   EXPECT_EQ(key->GetResidentBytes(), GetResidentKeyBytes(parameters_, kLimbCount));
   EXPECT_EQ(GetMemoryPoolUsage().peak_allocated_bytes - bytes_before, key->GetResidentBytes());
@@ -182,6 +183,8 @@ TEST_P(KeyTest, ConcurrentExpansionsAllocateOnceAndTrimmingFreesThem) {
   key->TrimExpansion(0);
   EXPECT_EQ(GetMemoryPoolUsage().allocated_bytes - bytes_before, unexpanded_bytes);
   bind_expanded();
+  EXPECT_EQ(bind_expanded(),
+            GetParam() == KeyEncoding::kSeeded ? KeyStorage::kSeeded : KeyStorage::kPacked);
   key->Trim(1);
   EXPECT_EQ(GetMemoryPoolUsage().allocated_bytes - bytes_before,
             GetResidentKeyBytes(parameters_, 1));

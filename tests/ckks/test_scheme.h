@@ -133,10 +133,14 @@ class TestScheme {
   }
 
   BoundKey BindKey(const SerializedKey& key, KeyStorage storage = kDefaultKeyStorage) const {
-    return ResidentKey::Load(context_, identity_, key.entry, key.bytes, storage)
-        .value()
-        ->BindExpanded(identity_, key.entry.key_digest(), key.entry.slice())
-        .value();
+    const std::shared_ptr<ResidentKey> resident =
+        ResidentKey::Load(context_, identity_, key.entry, key.bytes, storage).value();
+    const auto bind = [&] {
+      return resident->BindExpanded(identity_, key.entry.key_digest(), key.entry.slice()).value();
+    };
+    // Under kAuto, each call expands one segment.
+    for (size_t count = 1; count < key.entry.slice().limb_count(); ++count) bind();
+    return bind();
   }
 
   v1::KeySlice MakeRotationSlice(int64_t steps, size_t limb_count) const {

@@ -64,7 +64,9 @@ TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
     RunJob(worker, tenant_);
   }
   expect_key_bytes(budget / 2);
-  RunJob(worker, tenant_);
+  // Each use of a key expands one more segment.
+  constexpr size_t kMaxSegmentCount = 16;
+  for (size_t count = 0; count < kMaxSegmentCount; ++count) RunJob(worker, tenant_);
   expect_key_bytes(budget);
 
   RunJob(worker, other_tenant);

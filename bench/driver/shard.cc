@@ -87,6 +87,29 @@ bool IsConsistent(const RunRecord& record) {
          std::all_of(record.jobs.begin(), record.jobs.end(), has_known_circuit);
 }
 
+// `shards` is sorted by index, and not empty.
+absl::Status CheckEachShardOccursOnce(const std::vector<ShardRecord>& shards) {
+  const Shard& first = shards[0].shard;
+  const auto make_error = [&](size_t index, const std::string& problem) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("shard {}/{} {}", index, first.count, problem));
+  };
+  size_t expected_index = 0;
+  for (const ShardRecord& record : shards) {
+    const Shard& shard = record.shard;
+    if (shard.count != first.count) {
+      return make_error(
+          first.index, fmt::format("is of another run than shard {}/{}", shard.index, shard.count));
+    }
+    if (shard.index < expected_index) return make_error(shard.index, "is given more than once");
+    if (shard.index > expected_index) break;
+    ++expected_index;
+  }
+  if (expected_index == first.count && expected_index == shards.size()) return absl::OkStatus();
+  return make_error(expected_index,
+                    fmt::format("is missing; give the records of all {} drivers", first.count));
+}
+
 // Only shard 0 samples the cluster. The samples of the others have their driver's CPU time.
 void AddShard(const RunRecord& shard, RunRecord& merged) {
   merged.jobs.insert(merged.jobs.end(), shard.jobs.begin(), shard.jobs.end());
@@ -152,13 +175,9 @@ absl::StatusOr<ShardRecord> MergeShardRecords(std::vector<ShardRecord> shards) {
   std::sort(shards.begin(), shards.end(), [](const ShardRecord& left, const ShardRecord& right) {
     return left.shard.index < right.shard.index;
   });
+  KL_RETURN_IF_ERROR(CheckEachShardOccursOnce(shards));
   for (size_t index = 0; index < shards.size(); ++index) {
     const ShardRecord& shard = shards[index];
-    if (shard.shard.index != index || shard.shard.count != shards.size()) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       fmt::format("expected shard {}/{}, but got {}/{}; give each shard once",
-                                   index, shards.size(), shard.shard.index, shard.shard.count));
-    }
     if (shard.setup != shards[0].setup ||
         shard.record.circuit_names != shards[0].record.circuit_names) {
       return MakeError(ErrorCode::kInvalidArgument,

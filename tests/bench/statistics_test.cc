@@ -155,8 +155,14 @@ TEST(ShardTest, MergedFilesGiveTheReportOfTheWholeRun) {
 
 TEST(ShardTest, RefusesMissingRepeatedAndForeignShards) {
   std::vector<ShardRecord> shards = SplitRecord(MakeSteadyRecord(), 2);
-  EXPECT_FALSE(MergeShardRecords({shards[0]}).ok());
-  EXPECT_FALSE(MergeShardRecords({shards[0], shards[0]}).ok());
+  const auto get_error = [](const std::vector<ShardRecord>& records) {
+    return std::string(MergeShardRecords(records).status().message());
+  };
+  EXPECT_EQ(get_error({shards[0]}), "shard 1/2 is missing; give the records of all 2 drivers");
+  EXPECT_EQ(get_error({shards[1]}), "shard 0/2 is missing; give the records of all 2 drivers");
+  EXPECT_EQ(get_error({shards[0], shards[0]}), "shard 0/2 is given more than once");
+  EXPECT_EQ(get_error({shards[0], SplitRecord(MakeSteadyRecord(), 3)[1]}),
+            "shard 0/2 is of another run than shard 1/3");
   shards[1].setup["seed"] = 2;
   EXPECT_FALSE(MergeShardRecords(shards).ok());
 }

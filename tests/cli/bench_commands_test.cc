@@ -52,7 +52,7 @@ TEST_F(CommandTest, BenchMergesTheShardsOfOneArrivalStream) {
   const nlohmann::json merged = RunJson("bench merge second first --event-at 1");
   EXPECT_EQ(merged["verified_count"], whole["submitted_count"]);
   EXPECT_EQ(merged["events"].size(), 1);
-  ExpectFailure("bench merge first", "INVALID_ARGUMENT", "expected shard 0/1, but got 0/2");
+  ExpectFailure("bench merge first", "INVALID_ARGUMENT", "shard 1/2 is missing");
   ExpectFailure(command + " --start-at 1", "DEADLINE_EXCEEDED", "later --start-at");
 }
 

@@ -47,6 +47,7 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"open_job_quota", settings.has_open_job_quota() ? Json(settings.open_job_quota()) : Json()},
       {"retention_s", settings.has_retention_s() ? Json(settings.retention_s()) : Json()},
       {"call_rate_quota", settings.call_rate_quota()},
+      {"input_quota_bytes", settings.input_quota_bytes()},
       {"result_bytes", tenant.result_bytes()},
       {"result_quota_bytes", settings.result_quota_bytes()},
       {"key_quota_bytes", settings.key_quota_bytes()},
@@ -151,6 +152,10 @@ void AddSettingsOptions(const Command<TenantOptions>& command) {
   command.app.add_option_function<uint32_t>(
       "--call-rate", [settings](uint32_t rate) { settings->set_call_rate_quota(rate); },
       "Most calls per second on each gateway (default 20000)");
+  AddByteSizeOption(
+      command.app, "--input-quota",
+      [settings](uint64_t size) { settings->set_input_quota_bytes(size); },
+      "Most stored bytes of unfinished jobs' inputs (default 1TB)");
   AddByteSizeOption(
       command.app, "--result-quota",
       [settings](uint64_t size) { settings->set_result_quota_bytes(size); },

@@ -39,6 +39,16 @@ bool SendProbe(GatewayPool::Stub& stub, std::chrono::milliseconds timeout) {
   return status.ok() || !status.error_details().empty();
 }
 
+void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
+                          const v1::JobHeader& header, std::function<void(grpc::Status)> done) {
+  auto messages =
+      std::make_shared<std::pair<v1::UploadJobPartRequest, v1::UploadJobPartResponse>>();
+  *messages->first.mutable_header() = header;
+  stub.async()->UploadJobPart(
+      &context, &messages->first, &messages->second,
+      [messages, done = std::move(done)](const grpc::Status& status) { done(status); });
+}
+
 absl::Status MakeShutdownError() {
   return MakeError(ErrorCode::kCancelled, "the client is closed");
 }
@@ -100,18 +110,43 @@ uint64_t GatewayPool::GetOverloadedCount() const {
 }
 
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
-  const absl::StatusOr<Attempt> attempt = BeginAttempt(request->request_bytes);
+  if (request->job_header == nullptr || request->is_admitted) {
+    return SendAttempt(request, /*asks_for_admission=*/false);
+  }
+  const absl::StatusOr<bool> needs_admission = backoff_.CheckSubmission();
+  if (needs_admission.ok()) return SendAttempt(request, *needs_admission);
+  ApplyVerdict(request, DecideRetry(needs_admission.status(), request->retry));
+}
+
+void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
+                              bool asks_for_admission) {
+  const absl::StatusOr<Attempt> attempt =
+      BeginAttempt(asks_for_admission ? 0 : request->request_bytes);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
-  auto finish_attempt =
-      [this, request, running = std::make_shared<Attempt>(*attempt)](const grpc::Status& status) {
-        const Verdict verdict = EndAttempt(*running, status, request->retry);
-        // The context refers to its channel. Released before the pool can end, it is never the last
-        // reference, so gRPC's own thread never destroys the channel.
-        running->context.reset();
-        verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
-                            : FinishRequest(*request, verdict.status);
-      };
-  request->start_attempt(*attempt->connection->stub, *attempt->context, std::move(finish_attempt));
+  auto finish_attempt = [this, request, asks_for_admission,
+                         running =
+                             std::make_shared<Attempt>(*attempt)](const grpc::Status& status) {
+    if (request->job_header != nullptr) backoff_.RecordAnswer(FromGrpcStatus(status));
+    const Verdict verdict = EndAttempt(*running, status, request->retry);
+    // The context refers to its channel. Released before the pool can end, it is never the last
+    // reference, so gRPC's own thread never destroys the channel.
+    running->context.reset();
+    if (!asks_for_admission || !status.ok()) return ApplyVerdict(request, verdict);
+    request->is_admitted = true;
+    ScheduleAttempt(request, {});
+  };
+  Stub& stub = *attempt->connection->stub;
+  if (asks_for_admission) {
+    return SendAdmissionRequest(stub, *attempt->context, *request->job_header,
+                                std::move(finish_attempt));
+  }
+  request->start_attempt(stub, *attempt->context, std::move(finish_attempt));
+}
+
+void GatewayPool::ApplyVerdict(const std::shared_ptr<AsyncRequest>& request,
+                               const Verdict& verdict) {
+  verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
+                      : FinishRequest(*request, verdict.status);
 }
 
 void GatewayPool::ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request,

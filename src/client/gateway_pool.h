@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "client/submission_backoff.h"
 #include "common/event_loop.h"
 #include "common/rpc.h"
 #include "common/status.h"
@@ -31,7 +32,10 @@ struct RetryOptions {
 // All calls go to one gateway until it fails, then to the next. A gateway that has been silent
 // with calls outstanding is probed, and then again on a separate connection; if it does not answer
 // and another does, its calls move there. So a paused gateway costs under 2 s, while a slow
-// transfer or a long poll is left alone. Thread-safe.
+// transfer or a long poll is left alone.
+//
+// SubmitJob normally sends its payload with the header, and backs off after a refusal as
+// SubmissionBackoff says. Thread-safe.
 class GatewayPool {
  public:
   using Stub = v1::Gateway::Stub;
@@ -131,8 +135,19 @@ class GatewayPool {
     AttemptStarter start_attempt;
     std::function<void(const absl::Status&)> finish;
     size_t request_bytes;
+    // Set if the request has a job's payload. `start_attempt` owns it.
+    const v1::JobHeader* job_header;
+    // Stays set: under a low call rate quota, asking again would use every permitted call.
+    bool is_admitted = false;
     RetryState retry;
   };
+
+  static const v1::JobHeader* FindPayloadHeader(const google::protobuf::Message& /*request*/) {
+    return nullptr;
+  }
+  static const v1::JobHeader* FindPayloadHeader(const v1::SubmitJobRequest& request) {
+    return request.payload().empty() ? nullptr : &request.header();
+  }
 
   template <typename Request, typename Response>
   std::shared_ptr<AsyncRequest> OpenRequest(Method<Request, Response> method, Request request,
@@ -146,10 +161,12 @@ class GatewayPool {
         [messages, callback = std::move(callback)](const absl::Status& status) {
           status.ok() ? callback(std::move(messages->second)) : callback(status);
         },
-        messages->first.ByteSizeLong()});
+        messages->first.ByteSizeLong(), FindPayloadHeader(messages->first)});
   }
 
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
+  void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool asks_for_admission);
+  void ApplyVerdict(const std::shared_ptr<AsyncRequest>& request, const Verdict& verdict);
   void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
   absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);
@@ -162,6 +179,7 @@ class GatewayPool {
   void CancelAttempts(size_t gateway_index);
 
   const RetryOptions retry_options_;
+  SubmissionBackoff backoff_;
 
   // Guards the members below, apart from the addresses and stubs.
   mutable std::mutex mutex_;

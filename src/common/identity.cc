@@ -6,7 +6,9 @@
 #include <array>
 #include <vector>
 
+#include "absl/algorithm/container.h"
 #include "absl/strings/str_split.h"
+#include "common/status.h"
 
 namespace keylease {
 namespace {
@@ -44,6 +46,16 @@ std::optional<Identity> ParseIdentityUri(std::string_view uri) {
   const std::optional<Role> role = ParseRole(fields[0]);
   if (!role) return std::nullopt;
   return Identity{*role, fields[1], fields[2]};
+}
+
+absl::Status CheckNotRevoked(
+    std::string_view tenant, std::string_view serial,
+    const google::protobuf::RepeatedPtrField<std::string>& revoked_serials) {
+  if (!absl::c_linear_search(revoked_serials, serial)) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      fmt::format("certificate {} of tenant {} is revoked; ask an operator for a new one", serial,
+                  tenant));
 }
 
 }  // namespace keylease

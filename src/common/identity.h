@@ -1,9 +1,13 @@
 // What a certificate says about its holder.
 #pragma once
 
+#include <google/protobuf/repeated_ptr_field.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "absl/status/status.h"
 
 namespace keylease {
 
@@ -29,5 +33,10 @@ struct Identity {
 // A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL".
 std::string FormatIdentityUri(const Identity& identity);
 std::optional<Identity> ParseIdentityUri(std::string_view uri);
+
+// Fails with PERMISSION_DENIED if `serial` is one of the tenant's `revoked_serials`.
+absl::Status CheckNotRevoked(
+    std::string_view tenant, std::string_view serial,
+    const google::protobuf::RepeatedPtrField<std::string>& revoked_serials);
 
 }  // namespace keylease

@@ -71,14 +71,17 @@ AdmissionControl::AdmissionControl(const JobManager::Dependencies& dependencies,
       jobs_(jobs),
       definitions_(dependencies.context, dependencies.caches) {
   context_.GetLoop().PostPeriodically(kExpiryCheckInterval, [this] { ExpireAdmissions(); });
+  context_.GetLoop().PostPeriodically(TrafficShares::kUpdateInterval,
+                                      [this] { shares_.UpdateShares(); });
 }
 
-void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, Reply reply) {
+void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header,
+                                uint64_t payload_bytes, Reply reply) {
   if (!tenant.has_current()) {
     return context_.FailWhenDurable(std::move(reply), CheckGeneration(tenant, header));
   }
-  const auto request =
-      std::make_shared<Request>(Request{tenant, std::move(header), std::move(reply)});
+  const auto request = std::make_shared<Request>(
+      Request{tenant, std::move(header), payload_bytes, std::move(reply)});
   // The lookup comes last, because its answer is exact only while its callback runs.
   definitions_.Get(tenant, request->header.plan_digest(),
                    [this, request](absl::StatusOr<JobDefinitionPointer> definition) {
@@ -96,10 +99,16 @@ void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobP
       HasErrorCode(job.status(), ErrorCode::kNotFound) ? GrantAdmission(request) : job.status();
   if (!admission.ok())
     return context_.FailWhenDurable(std::move(request.reply), admission.status());
+  const v1::TenantRecord& tenant = request.tenant;
+  if (request.payload_bytes > 0) {
+    tickets_.ChargeUpload(tenant.name(), (*admission)->ticket, request.payload_bytes);
+    shares_.CountInput(tenant.name(), tenant.settings().weight());
+  }
   v1::TenantResponse response;
   response.mutable_admission()->set_input_prefix((*admission)->input_prefix);
   *response.mutable_admission()->mutable_plan() = (*admission)->definition->plan.reference;
   response.mutable_admission()->set_invites_early_start(InviteEarlyStart());
+  response.mutable_admission()->set_is_tenant_dominant(shares_.IsDominant(tenant.name()));
   request.reply(std::move(response));
 }
 
@@ -112,6 +121,7 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   const auto now = EventLoop::Clock::now();
   if (const auto known = admissions_.find(key); known != admissions_.end()) {
     KL_RETURN_IF_ERROR(CheckSameJob(known->second.header, header));
+    KL_RETURN_IF_ERROR(CheckInputQuota(request, tickets_.GetTicketBytes(known->second.ticket)));
     known->second.expiry = std::min(now + kAdmissionLifetime, known->second.last_expiry);
     return &known->second;
   }
@@ -121,6 +131,7 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   }
   const v1::Plan& plan = *definition->plan.message;
   KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, header.record_count()));
+  KL_RETURN_IF_ERROR(CheckInputQuota(request, 0));
   if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
     static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
     refused_count.Increment();
@@ -158,6 +169,26 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
         kRetryHint);
   }
   return scheduler_.CheckAdmission(tenant.name(), plan, header.record_count());
+}
+
+absl::Status AdmissionControl::CheckInputQuota(const Request& request, uint64_t job_bytes) const {
+  const v1::TenantRecord& tenant = request.tenant;
+  const uint64_t quota_bytes = tenant.settings().input_quota_bytes();
+  const uint64_t tenant_bytes = tickets_.GetTenantBytes(tenant.name()) + request.payload_bytes;
+  if (request.payload_bytes == 0 || tenant_bytes <= quota_bytes) return absl::OkStatus();
+  if (job_bytes + request.payload_bytes > quota_bytes) {
+    return MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("the uploads of job {} would hold {}, above the tenant's input quota of {}; "
+                    "split the batch, or ask an operator to raise the quota",
+                    request.header.job_id(), FormatByteSize(job_bytes + request.payload_bytes),
+                    FormatByteSize(quota_bytes)));
+  }
+  return MakeError(
+      ErrorCode::kOverloaded,
+      fmt::format("the inputs of tenant {} would hold {}, above its input quota of {}",
+                  tenant.name(), FormatByteSize(tenant_bytes), FormatByteSize(quota_bytes)),
+      kRetryHint);
 }
 
 bool AdmissionControl::InviteEarlyStart() {

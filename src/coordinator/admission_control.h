@@ -7,6 +7,7 @@
 #include "absl/container/node_hash_map.h"
 #include "coordinator/definition_cache.h"
 #include "coordinator/job_manager.h"
+#include "coordinator/traffic_shares.h"
 
 namespace keylease::coordinator {
 
@@ -14,8 +15,10 @@ class AdmissionControl {
  public:
   AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs);
 
-  // Replies with an admission, or with the job if its identifier is known.
-  void AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, Reply reply);
+  // Replies with an admission, or with the job if its identifier is known. An admission charges
+  // `payload_bytes` to the tenant's input quota.
+  void AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, uint64_t payload_bytes,
+                Reply reply);
 
   // Lets an admitted job compute while its inputs are being stored. Moves them out of `request`.
   void StartJobEarly(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request);
@@ -28,6 +31,7 @@ class AdmissionControl {
   struct Request {
     const v1::TenantRecord& tenant;
     v1::JobHeader header;
+    uint64_t payload_bytes;
     Reply reply;
     absl::StatusOr<JobDefinitionPointer> definition = nullptr;
   };
@@ -47,6 +51,8 @@ class AdmissionControl {
   absl::StatusOr<const Admission*> GrantAdmission(Request& request);
   absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header,
                              const v1::Plan& plan);
+  // `job_bytes` are those of the job's earlier uploads.
+  absl::Status CheckInputQuota(const Request& request, uint64_t job_bytes) const;
   bool InviteEarlyStart();
   // Returns the admission under which the inputs were stored, or the end.
   Admissions::iterator FindAdmission(const v1::TenantRecord& tenant,
@@ -64,6 +70,7 @@ class AdmissionControl {
   JobManager& jobs_;
   DefinitionCache definitions_;
   Admissions admissions_;
+  TrafficShares shares_;
   // By tenant.
   absl::flat_hash_map<std::string, size_t> admission_counts_;
   EventLoop::Clock::time_point next_early_start_time_;

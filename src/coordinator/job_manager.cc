@@ -67,7 +67,7 @@ void JobManager::Recover() {
       continue;
     }
     job->set_has_losing_attempts(true);
-    tickets_.HoldTicket(job->ticket());
+    tickets_.HoldJobTicket(*job);
     OpenRecord(job);
     ResumeJob(job);
   }
@@ -117,7 +117,7 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
   const JobPointer job = entry.mapped().record;
   const auto count = open_job_counts_.find(GetGenerationKey(*job));
   if (--count->second == 0) open_job_counts_.erase(count);
-  tickets_.ReleaseTicket(job->ticket());
+  tickets_.ReleaseJobTicket(*job);
 
   // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
   job->clear_plan();

@@ -6,6 +6,7 @@
 
 #include "common/format_version.h"
 #include "common/identifiers.h"
+#include "common/identity.h"
 #include "common/logging.h"
 
 namespace keylease::coordinator {
@@ -32,6 +33,7 @@ v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
   complete.set_open_job_quota(10'000);
   complete.set_submission_window_s(uint64_t{7} * 24 * 3600);
   complete.set_call_rate_quota(20'000);
+  complete.set_input_quota_bytes(1'000 * kGigabyte);
   complete.set_result_quota_bytes(10'000 * kGigabyte);
   complete.set_key_quota_bytes(64 * kGigabyte);
   complete.set_circuit_quota_bytes(16 * kGigabyte);
@@ -127,12 +129,8 @@ absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) 
 
 absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequest& request) {
   KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.tenant()));
-  if (Contains(tenant->revoked_serials(), request.certificate_serial())) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     fmt::format("certificate {} of tenant {} is revoked; ask an operator for a "
-                                 "new one",
-                                 request.certificate_serial(), request.tenant()));
-  }
+  KL_RETURN_IF_ERROR(
+      CheckNotRevoked(request.tenant(), request.certificate_serial(), tenant->revoked_serials()));
   return tenant;
 }
 

@@ -13,8 +13,11 @@ std::chrono::seconds GetDrainTimeout(const v1::ClusterSettings& settings) {
                                          : kDefaultDrainTimeout;
 }
 
-void AddCallRateQuota(const v1::TenantRecord& tenant, v1::CoordinatorToGateway& message) {
+void AddTenantSettings(const v1::TenantRecord& tenant, v1::CoordinatorToGateway& message) {
   (*message.mutable_call_rate_quotas())[tenant.name()] = tenant.settings().call_rate_quota();
+  v1::CoordinatorToGateway::Tenant& entry = (*message.mutable_tenants())[tenant.name()];
+  entry.set_weight(tenant.settings().weight());
+  *entry.mutable_revoked_serials() = tenant.revoked_serials();
 }
 
 }  // namespace
@@ -72,7 +75,7 @@ absl::StatusOr<v1::TenantRecord> Term::PublishTenant(
   KL_RETURN_IF_ERROR(tenant.status());
   scheduler_->SetTenant((*tenant)->name(), {.weight = (*tenant)->settings().weight()});
   for (const GatewayStreams::PeerPointer& peer : gateways_.GetPeers()) {
-    AddCallRateQuota(**tenant, gateways_.GetOutbox(peer));
+    AddTenantSettings(**tenant, gateways_.GetOutbox(peer));
   }
   return **tenant;
 }
@@ -121,7 +124,7 @@ void Term::GreetGateway(const GatewayStreams::PeerPointer& peer) {
   message.set_epoch(context_.GetEpoch());
   *message.mutable_store_groups() = registry_.GetCell().store_groups();
   message.set_receipt_key(receipt_key_);
-  for (const auto& entry : registry_.GetTenants()) AddCallRateQuota(entry.second, message);
+  for (const auto& entry : registry_.GetTenants()) AddTenantSettings(entry.second, message);
 }
 
 void Term::HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
@@ -151,7 +154,7 @@ void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
       return generations_.CommitManifest(tenant, request.commit_manifest(), std::move(reply));
     case v1::TenantRequest::kAdmitJob:
       return admissions_.AdmitJob(tenant, std::move(*request.mutable_admit_job()),
-                                  std::move(reply));
+                                  request.payload_bytes(), std::move(reply));
     case v1::TenantRequest::kStartJobEarly:
       admissions_.StartJobEarly(tenant, *request.mutable_start_job_early());
       return reply({});

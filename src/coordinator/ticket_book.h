@@ -1,38 +1,59 @@
-// Admission tickets, which decide when input objects may be deleted.
+// Admission tickets, which decide when input objects may be deleted, and the bytes under them.
 #pragma once
 
-#include <fmt/format.h>
-
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "keylease/v1/job.pb.h"
 
 namespace keylease::coordinator {
 
 // A ticket is held from a job's admission until its outcome, or until the admission expires. A job
 // is accepted only with a held ticket, and tickets increase, also from one epoch to the next. So
 // once the present state is durable, no input below GetFloor() can ever be referenced again.
+//
+// An upload counts for its tenant until it can be deleted: a job's own input until the outcome, and
+// a repeated or abandoned upload until the floor has passed its ticket.
 class TicketBook {
  public:
   explicit TicketBook(uint64_t epoch) : epoch_(epoch) {}
 
   std::string IssueTicket() { return *held_tickets_.insert(FormatTicket(next_number_++)).first; }
   // For an open job of an earlier epoch.
-  void HoldTicket(const std::string& ticket) { held_tickets_.insert(ticket); }
-  void ReleaseTicket(const std::string& ticket) { held_tickets_.erase(ticket); }
+  void HoldJobTicket(const v1::JobRecord& job);
+  // At the job's outcome.
+  void ReleaseJobTicket(const v1::JobRecord& job);
+  // For an admission that ends without a job.
+  void ReleaseTicket(const std::string& ticket);
 
   std::string GetFloor() const {
     return held_tickets_.empty() ? FormatTicket(next_number_) : *held_tickets_.begin();
   }
 
+  // `ticket` must be held.
+  void ChargeUpload(const std::string& tenant, const std::string& ticket, uint64_t byte_count);
+  uint64_t GetTenantBytes(const std::string& tenant) const;
+  uint64_t GetTicketBytes(const std::string& ticket) const;
+
  private:
-  std::string FormatTicket(uint64_t number) const {
-    return fmt::format("{:08x}{:012x}", epoch_, number);
-  }
+  struct Charge {
+    std::string tenant;
+    uint64_t byte_count = 0;
+  };
+  using Charges = std::map<std::string, Charge>;
+
+  std::string FormatTicket(uint64_t number) const;
+  // Removes at most the charge's bytes, and the charge once it has none.
+  void ReduceCharge(Charges::iterator charge, uint64_t byte_count);
 
   const uint64_t epoch_;
   uint64_t next_number_ = 0;
   std::set<std::string> held_tickets_;
+  Charges charges_by_ticket_;
+  absl::flat_hash_map<std::string, uint64_t> bytes_by_tenant_;
 };
 
 }  // namespace keylease::coordinator

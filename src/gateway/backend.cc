@@ -34,7 +34,7 @@ Backend::Backend(const v1::NodeConfig& config, const TlsContext& tls,
                  std::bind_front(ParseVersioned<v1::Manifest>, std::string_view("manifest"))),
       loops_(std::min(GetAllowedCpus().size(), kMaxComputeThreadCount)),
       stores_(std::move(stores)),
-      cells_(config, tls, *stores_, rate_limiter_) {}
+      cells_(config, tls, *stores_, tenants_) {}
 
 absl::StatusOr<std::shared_ptr<const v1::Manifest>> Backend::LoadManifest(
     const v1::ObjectReference& reference) {

@@ -8,9 +8,11 @@
 #include "ckks/parameters.h"
 #include "common/event_loop.h"
 #include "gateway/cell_router.h"
+#include "gateway/concurrency_limiter.h"
 #include "gateway/memory_quota.h"
 #include "gateway/plan_index.h"
 #include "gateway/rate_limiter.h"
+#include "gateway/tenant_directory.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/plan.pb.h"
@@ -35,6 +37,10 @@ class Backend {
   CellRouter& GetCells() { return cells_; }
   MemoryQuota& GetQuota() { return quota_; }
   RateLimiter& GetRateLimiter() { return rate_limiter_; }
+  TenantDirectory& GetTenants() { return tenants_; }
+  // For admitting and storing jobs' inputs, and for reading their results.
+  ConcurrencyLimiter& GetInputLimiter() { return input_limiter_; }
+  ConcurrencyLimiter& GetResultLimiter() { return result_limiter_; }
   PlanIndex& GetPlanIndex() { return plan_index_; }
 
   void LoadPlan(const v1::ObjectReference& reference,
@@ -50,15 +56,21 @@ class Backend {
   template <typename Function>
   auto BindToPool(Function function) {
     return [this, function = std::move(function)](auto result) {
-      loops_[next_loop_index_++ % loops_.size()].Post(
-          [function, result = std::move(result)]() mutable { function(std::move(result)); });
+      PostToPool([function, result = std::move(result)]() mutable { function(std::move(result)); });
     };
   }
 
  private:
+  void PostToPool(EventLoop::Task task) {
+    loops_[next_loop_index_++ % loops_.size()].Post(std::move(task));
+  }
+
   const v1::ClusterSettings settings_;
   MemoryQuota quota_;
   RateLimiter rate_limiter_;
+  TenantDirectory tenants_{rate_limiter_};
+  ConcurrencyLimiter input_limiter_{std::bind_front(&Backend::PostToPool, this)};
+  ConcurrencyLimiter result_limiter_{std::bind_front(&Backend::PostToPool, this)};
   PlanIndex plan_index_;
   store::MessageCache<LoadedPlan> plans_;
   store::MessageCache<v1::Manifest> manifests_;

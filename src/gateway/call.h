@@ -23,4 +23,11 @@ struct Call : CallContext {
   std::function<void(const absl::Status&)> finish;
 };
 
+// Runs `operation` within the caller's weighted share of `limiter`.
+inline void RunLimited(const CallContext& call, ConcurrencyLimiter& limiter,
+                       ConcurrencyLimiter::Operation operation) {
+  const std::string& tenant = call.caller.name;
+  limiter.Run(tenant, call.backend.GetTenants().GetShare(tenant), std::move(operation));
+}
+
 }  // namespace keylease::gateway

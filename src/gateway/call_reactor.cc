@@ -48,6 +48,7 @@ CallReactor::CallReactor(Backend& backend, TransferWatchdog& watchdog,
 
 absl::Status CallReactor::AdmitCall(uint64_t byte_count) {
   KL_ASSIGN_OR_RETURN(call_.caller, Authorize(context_, {Role::kTenant}));
+  KL_RETURN_IF_ERROR(call_.backend.GetTenants().CheckCertificate(call_.caller));
   KL_RETURN_IF_ERROR(call_.backend.GetRateLimiter().AdmitCall(call_.caller.name));
   return ChargeBytes(byte_count);
 }

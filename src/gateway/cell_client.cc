@@ -17,9 +17,9 @@ absl::Status MakeDetachedError() {
 }  // namespace
 
 CellClient::CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
-                       store::StoreClient& stores, RateLimiter& rate_limiter)
+                       store::StoreClient& stores, TenantDirectory& tenants)
     : stores_(stores),
-      rate_limiter_(rate_limiter),
+      tenants_(tenants),
       link_(tls, coordinator_addresses,
             &v1::Coordinator::StubInterface::async_interface::AttachGateway,
             {[this] { timer_.Post([this] { FlushQueue(); }); },
@@ -86,9 +86,7 @@ void CellClient::HandleMessage(v1::CoordinatorToGateway& message) {
   if (!message.store_groups().empty()) {
     stores_.SetGroups({message.store_groups().begin(), message.store_groups().end()});
   }
-  for (const auto& quota : message.call_rate_quotas()) {
-    rate_limiter_.SetQuota(quota.first, quota.second);
-  }
+  tenants_.Update(message);
   if (!message.receipt_key().empty()) {
     const std::lock_guard lock(mutex_);
     receipt_key_ = message.receipt_key();

@@ -10,7 +10,7 @@
 
 #include "common/coordinator_link.h"
 #include "common/event_loop.h"
-#include "gateway/rate_limiter.h"
+#include "gateway/tenant_directory.h"
 #include "store/store_client.h"
 
 namespace keylease::gateway {
@@ -20,9 +20,9 @@ using ResponseCallback = std::function<void(absl::StatusOr<v1::TenantResponse>)>
 // Thread-safe.
 class CellClient {
  public:
-  // Passes the cell's store groups on to `stores`, and its tenants' quotas to `rate_limiter`.
+  // Passes the cell's store groups on to `stores`, and its tenants' settings to `tenants`.
   CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
-             store::StoreClient& stores, RateLimiter& rate_limiter);
+             store::StoreClient& stores, TenantDirectory& tenants);
 
   bool IsAttached() const { return link_.IsAttached(); }
 
@@ -48,7 +48,7 @@ class CellClient {
   void FlushQueue();
 
   store::StoreClient& stores_;
-  RateLimiter& rate_limiter_;
+  TenantDirectory& tenants_;
 
   // Guards the members below.
   std::mutex mutex_;

@@ -10,12 +10,12 @@
 namespace keylease::gateway {
 
 CellRouter::CellRouter(const v1::NodeConfig& config, const TlsContext& tls,
-                       store::StoreClient& stores, RateLimiter& rate_limiter) {
+                       store::StoreClient& stores, TenantDirectory& tenants) {
   std::set<std::string> cell_names;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
     if (cell_names.insert(peer.cell()).second) {
       cells_.push_back(std::make_unique<CellClient>(
-          tls, GetCoordinatorAddresses(config, peer.cell()), stores, rate_limiter));
+          tls, GetCoordinatorAddresses(config, peer.cell()), stores, tenants));
     }
   }
 }

@@ -17,7 +17,7 @@ namespace keylease::gateway {
 class CellRouter {
  public:
   CellRouter(const v1::NodeConfig& config, const TlsContext& tls, store::StoreClient& stores,
-             RateLimiter& rate_limiter);
+             TenantDirectory& tenants);
 
   bool IsAttached() const;
   void Stop();

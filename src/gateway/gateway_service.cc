@@ -44,8 +44,8 @@ class GatewayService final : public grpc::Service {
     AddBlockingMethod("CommitKeys", CommitKeys);
     AddUploadKeyMethod();
     // Job calls are many and wait long, so they hold no thread.
-    AddAsyncMethod("UploadJobPart", UploadJobPart);
-    AddAsyncMethod("SubmitJob", SubmitJob);
+    AddAsyncMethod("UploadJobPart", UploadJobPart, CheckInputQueue);
+    AddAsyncMethod("SubmitJob", SubmitJob, CheckInputQueue);
     AddAsyncMethod("GetJob", GetJob);
     AddAsyncMethod("GetResultPart", GetResultPart);
     AddAsyncMethod("CancelJob", CancelJob);
@@ -56,14 +56,19 @@ class GatewayService final : public grpc::Service {
  private:
   template <typename Context, typename Request, typename Response>
   using Handler = absl::Status (*)(const Context&, const Request&, Response&);
+  // Runs before the request is read. An error ends the call.
+  using HeaderCheck = absl::Status (*)(const CallContext&);
 
   template <typename Request, typename Response>
-  void AddAsyncMethod(const char* name, Handler<Call, Request, Response> handle) {
+  void AddAsyncMethod(const char* name, Handler<Call, Request, Response> handle,
+                      HeaderCheck check = nullptr) {
     AddTenantMethod<Request, Response>(
-        name, kAsyncCallBytes, [handle](CallReactor& reactor, auto& request, auto& response) {
+        name, kAsyncCallBytes,
+        [handle](CallReactor& reactor, auto& request, auto& response) {
           const absl::Status status = handle(Call(reactor.GetCall()), request, response);
           if (!status.ok()) reactor.FinishCall(status);
-        });
+        },
+        check);
   }
 
   template <typename Request, typename Response>
@@ -100,8 +105,9 @@ class GatewayService final : public grpc::Service {
 
   // `start(reactor, request, response)` runs once the first message is parsed, and must not block.
   template <typename Request, typename Response, typename Start>
-  void AddTenantMethod(const char* name, uint64_t call_bytes, Start start) {
-    AddRawMethod(name, [this, call_bytes, start](grpc::CallbackServerContext* context) {
+  void AddTenantMethod(const char* name, uint64_t call_bytes, Start start,
+                       HeaderCheck check = nullptr) {
+    AddRawMethod(name, [this, call_bytes, start, check](grpc::CallbackServerContext* context) {
       auto request = std::make_unique<Request>();
       auto response = std::make_unique<Response>();
       const auto start_call = [start, &typed_request = *request,
@@ -110,8 +116,10 @@ class GatewayService final : public grpc::Service {
       };
       auto* const reactor =
           new CallReactor(backend_, watchdog_, *context, std::move(request), std::move(response));
-      if (const absl::Status status = reactor->AdmitCall(call_bytes); !status.ok()) {
-        reactor->FinishCall(status);
+      absl::Status admission = reactor->AdmitCall(call_bytes);
+      if (admission.ok() && check != nullptr) admission = check(reactor->GetCall());
+      if (!admission.ok()) {
+        reactor->FinishCall(admission);
         return reactor;
       }
       reactor->ReadRequest([reactor, start_call](const absl::StatusOr<bool>& has_message) {

@@ -29,11 +29,15 @@ void FinishWithResultPart(const Call& call, const v1::JobRecord& job, uint32_t p
     return call.finish(
         MakeError(ErrorCode::kUnavailable, std::string(status.message()), GetRetryAfter(status)));
   }
-  call.backend.GetStores().GetAsync(
-      result, call.backend.BindToPool([call, &payload](absl::StatusOr<std::string> content) {
-        if (content.ok()) payload = std::move(*content);
-        call.finish(content.status());
-      }));
+  RunLimited(call, call.backend.GetResultLimiter(), [call, result, &payload](PermitPointer permit) {
+    call.backend.GetStores().GetAsync(
+        result, call.backend.BindToPool([call, permit = std::move(permit),
+                                         &payload](absl::StatusOr<std::string> content) {
+          permit->Complete();
+          if (content.ok()) payload = std::move(*content);
+          call.finish(content.status());
+        }));
+  });
 }
 
 }  // namespace

@@ -14,16 +14,27 @@ namespace keylease::gateway {
 namespace {
 
 constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
+// The most inputs of one tenant that wait to be stored.
+constexpr size_t kMaxWaitingInputCount = 4096;
+constexpr size_t kMaxDominantWaitingInputCount = 1024;
 
 struct Admission {
   std::string input_prefix;
   std::shared_ptr<const LoadedPlan> loaded;
   bool invites_early_start;
+  // Null for a request without a payload.
+  PermitPointer permit;
 };
 
 // Each finishes the call itself, unless it returns an error.
 using AdmissionHandler = std::function<absl::Status(const Admission&)>;
 using KnownJobHandler = std::function<void(const v1::JobRecord&)>;
+
+size_t GetMaxWaitingInputCount(const CallContext& call) {
+  return call.backend.GetTenants().GetShare(call.caller.name).is_dominant
+             ? kMaxDominantWaitingInputCount
+             : kMaxWaitingInputCount;
+}
 
 absl::Status ValidateHeader(const Identity& caller, const v1::JobHeader& header) {
   KL_RETURN_IF_ERROR(ValidateJobId(header.job_id()));
@@ -41,28 +52,47 @@ absl::Status ValidateHeader(const Identity& caller, const v1::JobHeader& header)
   return absl::OkStatus();
 }
 
-void RequestAdmission(const Call& call, const v1::JobHeader& header, AdmissionHandler on_admitted,
-                      KnownJobHandler on_known) {
+void SendAdmissionRequest(const Call& call, const v1::JobHeader& header, size_t payload_bytes,
+                          PermitPointer permit, AdmissionHandler on_admitted,
+                          KnownJobHandler on_known) {
   v1::TenantRequest request;
   *request.mutable_admit_job() = header;
+  request.set_payload_bytes(payload_bytes);
   // The header is stored in etcd, so its size must not be the tenant's choice.
   request.DiscardUnknownFields();
   call.backend.GetCells().CallAsync(
       call.caller, std::move(request),
-      [call, on_admitted = std::move(on_admitted),
+      [call, permit = std::move(permit), on_admitted = std::move(on_admitted),
        on_known = std::move(on_known)](const absl::StatusOr<v1::TenantResponse>& reply) {
         if (!reply.ok()) return call.finish(reply.status());
         if (reply->has_job()) return on_known(reply->job());
+        call.backend.GetTenants().SetDominant(call.caller.name,
+                                              reply->admission().is_tenant_dominant());
         call.backend.LoadPlan(
             reply->admission().plan(),
-            call.backend.BindToPool([call, on_admitted, prefix = reply->admission().input_prefix(),
+            call.backend.BindToPool([call, permit, on_admitted,
+                                     prefix = reply->admission().input_prefix(),
                                      is_invited = reply->admission().invites_early_start()](
                                         const store::MessageCache<LoadedPlan>::Result& plan) {
               const absl::Status status =
-                  plan.ok() ? on_admitted({prefix, plan->message, is_invited}) : plan.status();
+                  plan.ok() ? on_admitted({prefix, plan->message, is_invited, permit})
+                            : plan.status();
               if (!status.ok()) call.finish(status);
             }));
       });
+}
+
+// A request with a payload first waits for its tenant's turn.
+template <typename Request>
+void RequestAdmission(const Call& call, const Request& request, AdmissionHandler on_admitted,
+                      KnownJobHandler on_known) {
+  auto send = [call, &request, on_admitted = std::move(on_admitted),
+               on_known = std::move(on_known)](PermitPointer permit) mutable {
+    SendAdmissionRequest(call, request.header(), request.payload().size(), std::move(permit),
+                         std::move(on_admitted), std::move(on_known));
+  };
+  if (request.payload().empty()) return send(nullptr);
+  RunLimited(call, call.backend.GetInputLimiter(), std::move(send));
 }
 
 std::string GetPartPrefix(const Admission& admission, uint32_t part_index) {
@@ -93,7 +123,9 @@ absl::StatusOr<v1::ObjectReference> StorePart(
   store::StoreClient& stores = call.backend.GetStores();
   return stores.PutAsync(
       stores.ChooseGroup(name), name, std::move(payload),
-      [call, on_stored = std::move(on_stored)](const absl::StatusOr<v1::ObjectReference>& object) {
+      [call, permit = admission.permit,
+       on_stored = std::move(on_stored)](const absl::StatusOr<v1::ObjectReference>& object) {
+        permit->Complete();
         if (object.ok()) return on_stored(*object);
         // The admission was collected meanwhile. A retry gets a new one, or the finished job.
         const bool has_ended = HasErrorCode(object.status(), ErrorCode::kDeleted);
@@ -169,11 +201,20 @@ absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& req
 
 }  // namespace
 
+absl::Status CheckInputQueue(const CallContext& call) {
+  return call.backend.GetInputLimiter().CheckQueue(call.caller.name, GetMaxWaitingInputCount(call));
+}
+
 absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& request,
                            v1::UploadJobPartResponse& response) {
   KL_RETURN_IF_ERROR(ValidateHeader(call.caller, request.header()));
+  if (request.payload().empty()) {
+    // The lower limit leaves room for the payloads that follow the granted requests.
+    KL_RETURN_IF_ERROR(call.backend.GetInputLimiter().CheckQueue(
+        call.caller.name, GetMaxWaitingInputCount(call) / 2));
+  }
   RequestAdmission(
-      call, request.header(),
+      call, request,
       [call, &request, &response](const Admission& admission) {
         if (request.payload().empty()) {
           call.finish(absl::OkStatus());
@@ -197,7 +238,7 @@ absl::Status SubmitJob(const Call& call, const v1::SubmitJobRequest& request,
                        v1::JobResponse& response) {
   KL_RETURN_IF_ERROR(ValidateHeader(call.caller, request.header()));
   RequestAdmission(
-      call, request.header(),
+      call, request,
       [call, &request, &response](const Admission& admission) {
         return SubmitAdmittedJob(call, request, response, admission);
       },

@@ -5,6 +5,10 @@
 
 namespace keylease::gateway {
 
+// Refuses either call below at its headers, before its payload is read, if too many of the tenant's
+// inputs are waiting to be stored.
+absl::Status CheckInputQueue(const CallContext& call);
+
 // Each returns an error instead of finishing the call if the request is invalid.
 absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& request,
                            v1::UploadJobPartResponse& response);

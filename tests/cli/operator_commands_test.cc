@@ -165,11 +165,13 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   RunJson("tenant update hospital --cluster c --weight 2.5 --quota 7");
   ExpectFailure("tenant update hospital --cluster c --call-rate 0", "INVALID_ARGUMENT", "rate");
   RunJson("tenant update hospital --cluster c --call-rate 50 --result-quota 2GB --key-quota 1MiB");
+  RunJson("tenant update hospital --cluster c --input-quota 3MB");
   RunJson("tenant update hospital --cluster c --submission-window 90");
   const json tenant = RunJson("tenant update hospital --cluster c --retention 60");
   EXPECT_EQ(tenant["call_rate_quota"], 50);
   EXPECT_EQ(tenant["result_quota_bytes"], 2e9);
   EXPECT_EQ(tenant["key_quota_bytes"], 1 << 20);
+  EXPECT_EQ(tenant["input_quota_bytes"], 3'000'000);
   EXPECT_EQ(tenant["circuit_quota_bytes"], 16e9);
   EXPECT_EQ(tenant["weight"], 2.5);
   EXPECT_EQ(tenant["open_job_quota"], 7);

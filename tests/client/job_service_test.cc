@@ -23,12 +23,22 @@ struct Backend {
   std::condition_variable submitted;
   // Each submission takes the next status, if there is one.
   std::deque<absl::Status> submission_errors;
+  // The same for each request for admission alone.
+  std::deque<absl::Status> admission_errors;
+  size_t admission_request_count = 0;
   std::vector<std::string> submitted_job_ids;
   std::vector<std::string> uploaded_payloads;
   // The gateway that gets the next submission stops answering.
   bool pause_on_submission = false;
   v1::JobState final_state = v1::JOB_STATE_SUCCEEDED;
 };
+
+absl::Status TakeNextStatus(std::deque<absl::Status>& errors) {
+  if (errors.empty()) return absl::OkStatus();
+  absl::Status error = errors.front();
+  errors.pop_front();
+  return error;
+}
 
 class ScriptedGateway final : public v1::Gateway::Service {
  public:
@@ -47,7 +57,11 @@ class ScriptedGateway final : public v1::Gateway::Service {
   grpc::Status UploadJobPart(grpc::ServerContext* context, const v1::UploadJobPartRequest* request,
                              v1::UploadJobPartResponse* response) override {
     const auto lock = Enter(*context);
-    if (!request->payload().empty()) backend_.uploaded_payloads.push_back(request->payload());
+    if (request->payload().empty()) {
+      ++backend_.admission_request_count;
+      return ToGrpcStatus(TakeNextStatus(backend_.admission_errors));
+    }
+    backend_.uploaded_payloads.push_back(request->payload());
     response->mutable_receipt()->set_name(request->payload());
     return grpc::Status::OK;
   }
@@ -61,10 +75,8 @@ class ScriptedGateway final : public v1::Gateway::Service {
       is_paused_ |= std::exchange(backend_.pause_on_submission, false);
     }
     const auto lock = Enter(*context);
-    if (!backend_.submission_errors.empty()) {
-      const absl::Status error = backend_.submission_errors.front();
-      backend_.submission_errors.pop_front();
-      return ToGrpcStatus(error);
+    if (const absl::Status status = TakeNextStatus(backend_.submission_errors); !status.ok()) {
+      return ToGrpcStatus(status);
     }
     *response->mutable_job()->mutable_header() = request->header();
     *response->mutable_job()->mutable_inputs() = request->receipts();
@@ -142,6 +154,28 @@ TEST_F(JobServiceTest, RetriesKeepTheJobIdentifierAndHonourTheHint) {
   EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
   EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_, job_id_));
   EXPECT_EQ(pool_->GetOverloadedCount(), 1);
+}
+
+TEST_F(JobServiceTest, AsksForAdmissionBeforeThePayloadOnlyAfterARefusal) {
+  JobService& jobs = Connect({.overloaded_timeout = 0ms});
+  EXPECT_THAT(jobs.Submit(batch_), IsOk());
+  const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 10min);
+  backend_.submission_errors = {refusal};
+  EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kOverloaded, "full"));
+  EXPECT_EQ(backend_.admission_request_count, 0);
+
+  backend_.admission_errors = {refusal, refusal};
+  EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kOverloaded, "full"));
+  EXPECT_THAT(RunAsync(jobs, batch_), FailsWith(ErrorCode::kOverloaded, "full"));
+  EXPECT_THAT(RunAsync(jobs, batch_), IsOk());
+  EXPECT_EQ(backend_.admission_request_count, 3);
+  EXPECT_EQ(backend_.submitted_job_ids.size(), 3);
+}
+
+TEST_F(JobServiceTest, AnAdmittedJobDoesNotAskForAdmissionAgain) {
+  backend_.submission_errors.assign(3, MakeError(ErrorCode::kOverloaded, "call rate", 5ms));
+  EXPECT_THAT(Connect().Submit(batch_), IsOk());
+  EXPECT_LE(backend_.admission_request_count, 1);
 }
 
 TEST_F(JobServiceTest, DoesNotRepeatAFinalRefusal) {

@@ -1,9 +1,12 @@
 // Requests that the client library never sends must not exhaust a gateway or a coordinator.
 #include <gtest/gtest.h>
 
+#include <atomic>
+#include <csignal>
 #include <future>
 #include <list>
 
+#include "absl/strings/match.h"
 #include "common/identifiers.h"
 #include "common/unary_call.h"
 #include "keylease/v1/gateway.grpc.pb.h"
@@ -91,6 +94,33 @@ TEST_F(RequestLimitsTest, PendingListingsAreChargedToTheTenant) {
   int refusal_count = 0;
   for (auto& call : calls) refusal_count += HasErrorCode(call.get(), ErrorCode::kOverloaded);
   EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(RequestLimitsTest, AGatewayRefusesOnlyTheTenantWhoseInputQueueIsFull) {
+  TestTenant other_tenant(cluster_, "south");
+  const auto signal_stores = [this](int signal_number) {
+    for (const std::string& name : ListNodeNames(cluster_, Role::kStore)) {
+      ThrowIfError(cluster_.GetProcesses().SignalNode(name, signal_number));
+    }
+  };
+  std::atomic<bool> is_refused = false;
+  const auto client = client::Client::Open(tenant_.GetClient().GetHomeDirectory(),
+                                           {.retry = {.overloaded_timeout = {}}})
+                          .value();
+  signal_stores(SIGSTOP);
+  EXPECT_TRUE(WaitUntil([&] {
+    for (int job_index = 0; job_index < 50; ++job_index) {
+      client->GetJobService().SubmitAndWaitAsync(
+          batch_.ciphertexts.CopyWithNewJobId(), [&](const auto& result) {
+            if (absl::StrContains(result.status().message(), "requests waiting")) is_refused = true;
+          });
+    }
+    return is_refused.load();
+  }));
+  client->GetGatewayPool().Shutdown();
+  signal_stores(SIGCONT);
+  EXPECT_EQ(other_tenant.SubmitAndVerify(other_tenant.EncryptRecords(2)), absl::OkStatus());
+  EXPECT_EQ(other_tenant.GetClient().GetGatewayPool().GetOverloadedCount(), 0);
 }
 
 TEST_F(RequestLimitsTest, ARequestWithExcessFieldsIsRefusedBeforeItIsParsed) {

@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "deployment/tenants.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -84,6 +85,45 @@ TEST_F(TenantQuotaTest, TheCallRateQuotaRefusesOnlyItsTenantAndOutlastsAGatewayR
   EXPECT_TRUE(WaitUntil(is_refused));
   // A client that follows the hints only slows down.
   EXPECT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+}
+
+TEST_F(TenantQuotaTest, ARevokedCertificateDoesNotUseTheCallRateQuota) {
+  ThrowIfError(deployment::RevokeTenantCertificates(cluster_.GetClient(), "north", {}).status());
+  settings_.set_call_rate_quota(1);
+  UpdateSettings(settings_);
+  // Restarted gateways have both changes before they serve.
+  ThrowIfError(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kGateway)));
+  ThrowIfError(cluster_.GetProcesses().StartAllNodes());
+  for (int call_index = 0; call_index < 5; ++call_index) {
+    EXPECT_THAT(tenant_.GetClient().GetTenant().status(), HasCode(ErrorCode::kPermissionDenied));
+  }
+  EXPECT_EQ(tenant_.GetClient().GetGatewayPool().GetOverloadedCount(), 0);
+}
+
+TEST_F(TenantQuotaTest, TheInputQuotaCountsEveryUploadUntilItsJobEnds) {
+  v1::UploadJobPartRequest upload;
+  *upload.mutable_header() = batch_.ciphertexts.GetHeader();
+  upload.set_payload(batch_.ciphertexts.GetParts().front());
+  settings_.set_input_quota_bytes(2 * upload.payload().size());
+  UpdateSettings(settings_);
+  const auto client = client::Client::Open(tenant_.GetClient().GetHomeDirectory(),
+                                           {.retry = {.overloaded_timeout = {}}})
+                          .value();
+  client::GatewayPool& gateways = client->GetGatewayPool();
+  using Calls = client::GatewayPool::Calls;
+  v1::SubmitJobRequest submission;
+  *submission.mutable_header() = upload.header();
+  *submission.add_receipts() = gateways.Call(&Calls::UploadJobPart, upload).value().receipt();
+  EXPECT_EQ(gateways.Call(&Calls::UploadJobPart, upload).status(), absl::OkStatus());
+  EXPECT_THAT(gateways.Call(&Calls::UploadJobPart, upload).status(), IsLimitError("input quota"));
+  const TestBatch second_batch = batch_.CopyWithNewJobId();
+  EXPECT_THAT(client->GetJobService().Submit(second_batch.ciphertexts).status(),
+              HasCode(ErrorCode::kOverloaded));
+
+  ASSERT_EQ(gateways.Call(&Calls::SubmitJob, submission).status(), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+  EXPECT_EQ(tenant_.SubmitAndVerify(second_batch), absl::OkStatus());
+  EXPECT_EQ(tenant_.SubmitAndVerify(batch_.CopyWithNewJobId()), absl::OkStatus());
 }
 
 TEST_F(TenantQuotaTest, TheResultQuotaRefusesJobsUntilOneIsDeleted) {

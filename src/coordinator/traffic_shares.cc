@@ -1,0 +1,30 @@
+#include "coordinator/traffic_shares.h"
+
+#include <utility>
+
+namespace keylease::coordinator {
+namespace {
+
+// Counts halve in about half a second, and one input keeps a tenant of weight 1 active for 10 s.
+constexpr double kDecayFactor = 0.7;
+constexpr double kMinActiveCount = 1e-6;
+// The gap between these keeps a throttled tenant from changing its state with every update.
+constexpr double kEntryShare = 0.5;
+constexpr double kExitShare = 0.4;
+
+}  // namespace
+
+void TrafficShares::UpdateShares() {
+  double total_count = 0;
+  for (const auto& entry : counts_) total_count += entry.second;
+  const std::optional<std::string> previous_tenant = std::exchange(dominant_tenant_, std::nullopt);
+  for (auto& [tenant, count] : counts_) {
+    const double share = counts_.size() > 1 ? count / total_count : 0;
+    const bool remains_dominant = tenant == previous_tenant && share > kExitShare;
+    if (share > kEntryShare || (remains_dominant && !dominant_tenant_)) dominant_tenant_ = tenant;
+    count *= kDecayFactor;
+  }
+  absl::erase_if(counts_, [](const auto& entry) { return entry.second < kMinActiveCount; });
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,55 @@
+#include "coordinator/traffic_shares.h"
+
+#include <gtest/gtest.h>
+
+namespace keylease::coordinator {
+namespace {
+
+class TrafficSharesTest : public testing::Test {
+ protected:
+  void CountInputs(const std::string& tenant, int input_count, double weight = 1) {
+    for (int index = 0; index < input_count; ++index) shares_.CountInput(tenant, weight);
+  }
+
+  TrafficShares shares_;
+};
+
+TEST_F(TrafficSharesTest, ATenantIsDominantOnlyAboveTheOthersTogether) {
+  CountInputs("north", 100);
+  CountInputs("south", 60);
+  CountInputs("east", 60);
+  shares_.UpdateShares();
+  EXPECT_FALSE(shares_.IsDominant("north"));
+  CountInputs("north", 100);
+  shares_.UpdateShares();
+  EXPECT_TRUE(shares_.IsDominant("north"));
+  EXPECT_FALSE(shares_.IsDominant("south"));
+  CountInputs("south", 60);
+  shares_.UpdateShares();
+  EXPECT_TRUE(shares_.IsDominant("north"));
+  CountInputs("east", 50);
+  shares_.UpdateShares();
+  EXPECT_FALSE(shares_.IsDominant("north"));
+}
+
+TEST_F(TrafficSharesTest, AWeightEntitlesATenantToMoreInputs) {
+  CountInputs("north", 100, 10);
+  CountInputs("south", 20);
+  shares_.UpdateShares();
+  EXPECT_FALSE(shares_.IsDominant("north"));
+}
+
+TEST_F(TrafficSharesTest, ATenantIsNotDominantOnceTheOthersAreIdle) {
+  CountInputs("south", 1);
+  for (int update_index = 0; update_index < 60; ++update_index) {
+    CountInputs("north", 100);
+    shares_.UpdateShares();
+    if (update_index < 20) {
+      EXPECT_TRUE(shares_.IsDominant("north"));
+    }
+  }
+  EXPECT_FALSE(shares_.IsDominant("north"));
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

@@ -5,9 +5,9 @@
 namespace keylease::coordinator {
 namespace {
 
-// Counts halve in about half a second, and one input keeps a tenant of weight 1 active for 10 s.
-constexpr double kDecayFactor = 0.7;
-constexpr double kMinActiveCount = 1e-6;
+// Counts halve in 1.6 s, and one input keeps a tenant of weight 1 active for 22 s.
+constexpr double kDecayFactor = 0.9;
+constexpr double kMinActiveCount = 1e-4;
 // The gap between these keeps a throttled tenant from changing its state with every update.
 constexpr double kEntryShare = 0.5;
 constexpr double kExitShare = 0.4;

@@ -15,9 +15,6 @@ using namespace std::chrono_literals;
 using Duration = ConcurrencyLimiter::Clock::duration;
 
 constexpr Duration kMinInterval = 100ms;
-// Servers batch more under a longer queue, so the short delay costs throughput.
-constexpr Duration kMaxQueueingDelay = 150ms;
-constexpr Duration kMaxDominantQueueingDelay = 20ms;
 constexpr double kDecreaseFactor = 0.7;
 constexpr double kIncreaseFactor = 1.25;
 // Refused calls are told to return one after the other, so that many of them do not poll.
@@ -66,12 +63,12 @@ absl::Status ConcurrencyLimiter::CheckQueue(const std::string& tenant_name,
 PermitPointer ConcurrencyLimiter::IssuePermit(Tenant& tenant) {
   if (tenant.running_count >= kMinLimit) {
     const double usage = (tenant.running_count + 1) / tenant.share.weight;
-    if (usage > window_) {
-      interval_.has_waiting_operation = true;
+    Window& window = tenant.share.is_dominant ? dominant_window_ : window_;
+    if (usage > window.size) {
+      window.has_waiting_operation = true;
       return nullptr;
     }
-    interval_.peak_usage = std::max(interval_.peak_usage, usage);
-    interval_.has_dominant_tenant |= tenant.share.is_dominant;
+    window.peak_usage = std::max(window.peak_usage, usage);
   }
   ++tenant.running_count;
   return std::make_shared<Permit>(*this, tenant, get_time_());
@@ -95,27 +92,32 @@ void ConcurrencyLimiter::ReleasePermit(Tenant& tenant) {
 void ConcurrencyLimiter::RecordLatency(Clock::time_point start_time) {
   const std::lock_guard lock(mutex_);
   // An earlier operation says nothing about the present window.
-  if (start_time < interval_.start_time) return;
+  if (start_time < interval_start_time_) return;
   const Clock::time_point now = get_time_();
-  interval_.min_latency = std::min(interval_.min_latency, now - start_time);
-  if (now - interval_.start_time < kMinInterval) return;
-  AdjustWindow();
-  interval_ = {.start_time = now};
+  min_latency_ = std::min(min_latency_, now - start_time);
+  if (now - interval_start_time_ < kMinInterval) return;
+  AdjustWindows();
+  interval_start_time_ = now;
+  min_latency_ = Duration::max();
 }
 
-void ConcurrencyLimiter::AdjustWindow() {
-  // With every tenant at the minimum, the latency is not that of a queue which the window can
-  // drain.
-  const bool is_at_minimum = interval_.peak_usage == 0;
-  if (is_at_minimum || interval_.min_latency < base_latency_) base_latency_ = interval_.min_latency;
-  const Duration max_delay =
-      interval_.has_dominant_tenant ? kMaxDominantQueueingDelay : kMaxQueueingDelay;
-  if (interval_.min_latency - base_latency_ > max_delay) {
+void ConcurrencyLimiter::AdjustWindows() {
+  // With every tenant at the minimum, the latency is not that of a queue which a window can drain.
+  const bool is_at_minimum = window_.peak_usage == 0 && dominant_window_.peak_usage == 0;
+  if (is_at_minimum || min_latency_ < base_latency_) base_latency_ = min_latency_;
+  window_.AdjustSize(min_latency_ - base_latency_);
+  dominant_window_.AdjustSize(min_latency_ - base_latency_);
+}
+
+void ConcurrencyLimiter::Window::AdjustSize(Duration queueing_delay) {
+  if (queueing_delay <= max_queueing_delay) {
+    if (has_waiting_operation || size < kInitialWindow) size *= kIncreaseFactor;
+  } else if (peak_usage > 0) {
     // At most halved, so that one slow interval does not throttle ordinary bursts.
-    window_ = std::max(kDecreaseFactor * interval_.peak_usage, window_ / 2);
-  } else if (interval_.has_waiting_operation || window_ < kInitialWindow) {
-    window_ *= kIncreaseFactor;
+    size = std::max(kDecreaseFactor * peak_usage, size / 2);
   }
+  peak_usage = 0;
+  has_waiting_operation = false;
 }
 
 }  // namespace keylease::gateway

@@ -23,8 +23,9 @@ struct TenantShare {
 // Stores and the coordinator serve in order of arrival, so a backlog there delays every tenant. The
 // limiter moves it into one queue per tenant. A tenant may run its weight times the *window* of
 // operations at once. The window shrinks while even the fastest operations show a queueing delay,
-// and grows otherwise. The permitted delay is long enough for the servers' highest throughput,
-// unless a dominant tenant causes it. See journal/noisy-tenant.md. Thread-safe.
+// and grows otherwise. The permitted delay is long enough for the servers' highest throughput.
+// A dominant tenant has its own window, with a short delay. See journal/noisy-tenant.md.
+// Thread-safe.
 class ConcurrencyLimiter {
   struct Tenant;
 
@@ -77,16 +78,16 @@ class ConcurrencyLimiter {
     Clock::time_point last_retry_time;
   };
 
-  // What was observed since the last change of the window.
-  struct Interval {
-    Clock::time_point start_time;
-    // Of the operations that started in the interval.
-    Clock::duration min_latency = Clock::duration::max();
-    // The most running operations per unit of weight, of the tenants above kMinLimit.
+  struct Window {
+    Clock::duration max_queueing_delay;
+    double size = kInitialWindow;
+    // These two are of the current interval. The usage is in running operations per unit of weight,
+    // of the tenants above kMinLimit.
     double peak_usage = 0;
-    // Whether one of those tenants is dominant.
-    bool has_dominant_tenant = false;
     bool has_waiting_operation = false;
+
+    // Ends the interval.
+    void AdjustSize(Clock::duration queueing_delay);
   };
 
   void ReleasePermit(Tenant& tenant);
@@ -94,7 +95,7 @@ class ConcurrencyLimiter {
 
   // These require mutex_. IssuePermit returns null if the tenant is at its limit.
   std::shared_ptr<Permit> IssuePermit(Tenant& tenant);
-  void AdjustWindow();
+  void AdjustWindows();
 
   const Executor executor_;
   const std::function<Clock::time_point()> get_time_;
@@ -102,10 +103,14 @@ class ConcurrencyLimiter {
   // Guards the members below.
   std::mutex mutex_;
   std::unordered_map<std::string, Tenant> tenants_;
-  double window_ = kInitialWindow;
+  // Servers batch more under a longer queue, so the short delay costs throughput.
+  Window window_{std::chrono::milliseconds(150)};
+  Window dominant_window_{std::chrono::milliseconds(20)};
   // The latency without a queue.
   Clock::duration base_latency_ = Clock::duration::max();
-  Interval interval_;
+  Clock::time_point interval_start_time_;
+  // Of the operations that started in the current interval.
+  Clock::duration min_latency_ = Clock::duration::max();
 };
 
 using PermitPointer = std::shared_ptr<ConcurrencyLimiter::Permit>;

@@ -24,10 +24,10 @@ TEST_F(TrafficSharesTest, ATenantIsDominantOnlyAboveTheOthersTogether) {
   shares_.UpdateShares();
   EXPECT_TRUE(shares_.IsDominant("north"));
   EXPECT_FALSE(shares_.IsDominant("south"));
-  CountInputs("south", 60);
+  CountInputs("south", 100);
   shares_.UpdateShares();
   EXPECT_TRUE(shares_.IsDominant("north"));
-  CountInputs("east", 50);
+  CountInputs("east", 80);
   shares_.UpdateShares();
   EXPECT_FALSE(shares_.IsDominant("north"));
 }
@@ -41,7 +41,7 @@ TEST_F(TrafficSharesTest, AWeightEntitlesATenantToMoreInputs) {
 
 TEST_F(TrafficSharesTest, ATenantIsNotDominantOnceTheOthersAreIdle) {
   CountInputs("south", 1);
-  for (int update_index = 0; update_index < 60; ++update_index) {
+  for (int update_index = 0; update_index < 100; ++update_index) {
     CountInputs("north", 100);
     shares_.UpdateShares();
     if (update_index < 20) {

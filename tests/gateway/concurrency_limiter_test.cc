@@ -77,6 +77,13 @@ TEST_F(ConcurrencyLimiterTest, TheBacklogOfADominantTenantDelaysOnlyItself) {
   EXPECT_GT(latencies_["noisy"].size(), 850);
 }
 
+TEST_F(ConcurrencyLimiterTest, ADominantTenantDoesNotShrinkTheWindowOfTheOthers) {
+  AddLoad("noisy", 5000, {.is_dominant = true});
+  MeasureLatencies();
+  AddLoad("bursty", ConcurrencyLimiter::kInitialWindow);
+  EXPECT_EQ(limiter_.CheckQueue("bursty", 1), absl::OkStatus());
+}
+
 TEST_F(ConcurrencyLimiterTest, BackloggedTenantsShareByWeight) {
   AddLoad("single", 1000, {.weight = 1});
   AddLoad("triple", 1000, {.weight = 3});

@@ -1,0 +1,51 @@
+# One log segment per etcd transaction
+
+## Problem
+
+On separate machines, 200,000 jobs a minute had p99 1.8 to 1.9 s, and the time was spent waiting for etcd
+([coordinator-scale.md](coordinator-scale.md#the-metadata-path)). A job was three puts and a delete of a
+record that exists for about 5 s.
+
+We drove one session alone with that pattern: 400 tenants, values of 800, 650 and 450 bytes, and three members
+confined to two cores each, on one 32-core AMD EPYC virtual machine. That did not reproduce the latency, but it
+showed what the members spend. Each took 0.47 to 0.60 cores, touched 240,000 new pages and grew to 1.15 GB within
+a minute. On a virtual machine whose host backs memory on first use, those page faults are slow. That fits the
+observation that new etcd processes were slow and used ones were not. It remains a guess: we did not measure the
+faults on those machines.
+
+## Floor
+
+The coordinator is the only writer, and nothing reads a record until a failover. So etcd need only replicate
+bytes: 6.3 MB/s at this rate, in 50 transactions a second. Indexing 13,300 keys a second, writing them to its
+B-tree and compacting them 10 s later is all waste.
+
+## Options
+
+| Option | Gain | Decision |
+|---|---|---|
+| A second transaction in flight | Hides latency, but the members' work stays. The sequence comparison would need pipelining | Not built |
+| No put for a deletion; plan and manifest by index | A quarter of the operations, and perhaps a third of the bytes | Not built |
+| Several cells | Cells share etcd, so its work stays | Not built |
+| One compressed segment per transaction, and checkpoints of what outlives 6 s | Below | **Chosen** |
+
+A session keeps the last value of each logged key. When a segment is 6 s old, the keys that no later segment
+mentions are written as ordinary records, and the segment is deleted in the same transaction or a later one. At
+every transaction boundary the records with the segments applied give the cell's state, which a seeded test
+checks. The coordinator did not change. With a retention of zero, a transaction writes its records directly, as before.
+
+The costs: a record that lives longer than 6 s is written twice, and a new leader decompresses 6 s of segments.
+An older coordinator would miss the segments, so the leader record has version 2, which it refuses.
+
+## Measurements
+
+The same driver, one run each. A quarter of each value is random in the runs with segments. Commit latency is the
+range over periods of 10 s, and the other columns are ranges over the members.
+
+| Jobs a minute | Storage | p50, ms | p99, ms | Cores | Page faults | Memory, MB |
+|---|---|---|---|---|---|---|
+| 200,000 for 60 s | Keys | 22 to 24 | 47 to 67 | 0.47 to 0.60 | 235,000 to 246,000 | 1,140 to 1,180 |
+| | Segments | 16 to 17 | 27 to 36 | 0.18 to 0.28 | 70,000 to 74,000 | 340 to 350 |
+| 480,000 for 30 s | Keys | 27 to 38 | 64, 159, 329 | 0.73 to 0.95 | 315,000 to 348,000 | 1,390 to 1,520 |
+| | Segments | 20 to 22 | 34, 59, 36 | 0.23 to 0.31 | 71,000 to 77,000 | 390 to 420 |
+
+Compression and the segments were not measured separately.

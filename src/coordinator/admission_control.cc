@@ -75,13 +75,15 @@ AdmissionControl::AdmissionControl(const JobManager::Dependencies& dependencies,
                                       [this] { shares_.UpdateShares(); });
 }
 
-void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header,
-                                uint64_t payload_bytes, Reply reply) {
+void AdmissionControl::AdmitJob(const v1::TenantRecord& tenant, v1::TenantRequest& message,
+                                Reply reply) {
+  v1::JobHeader& header = *message.mutable_admit_job();
   if (!tenant.has_current()) {
     return context_.FailWhenDurable(std::move(reply), CheckGeneration(tenant, header));
   }
-  const auto request = std::make_shared<Request>(
-      Request{tenant, std::move(header), payload_bytes, std::move(reply)});
+  const auto request =
+      std::make_shared<Request>(Request{tenant, std::move(header), message.payload_bytes(),
+                                        message.is_backlogged(), std::move(reply)});
   // The lookup comes last, because its answer is exact only while its callback runs.
   definitions_.Get(tenant, request->header.plan_digest(),
                    [this, request](absl::StatusOr<JobDefinitionPointer> definition) {
@@ -102,7 +104,7 @@ void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobP
   const v1::TenantRecord& tenant = request.tenant;
   if (request.payload_bytes > 0) {
     tickets_.ChargeUpload(tenant.name(), (*admission)->ticket, request.payload_bytes);
-    shares_.CountInput(tenant.name(), tenant.settings().weight());
+    shares_.CountInput(tenant.name(), tenant.settings().weight(), request.is_backlogged);
   }
   v1::TenantResponse response;
   response.mutable_admission()->set_input_prefix((*admission)->input_prefix);

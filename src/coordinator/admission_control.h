@@ -16,9 +16,8 @@ class AdmissionControl {
   AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs);
 
   // Replies with an admission, or with the job if its identifier is known. An admission charges
-  // `payload_bytes` to the tenant's input quota.
-  void AdmitJob(const v1::TenantRecord& tenant, v1::JobHeader header, uint64_t payload_bytes,
-                Reply reply);
+  // `payload_bytes` to the tenant's input quota. Moves the header out of `message`.
+  void AdmitJob(const v1::TenantRecord& tenant, v1::TenantRequest& message, Reply reply);
 
   // Lets an admitted job compute while its inputs are being stored. Moves them out of `request`.
   void StartJobEarly(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request);
@@ -32,6 +31,7 @@ class AdmissionControl {
     const v1::TenantRecord& tenant;
     v1::JobHeader header;
     uint64_t payload_bytes;
+    bool is_backlogged;
     Reply reply;
     absl::StatusOr<JobDefinitionPointer> definition = nullptr;
   };

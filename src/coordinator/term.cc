@@ -153,8 +153,7 @@ void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
     case v1::TenantRequest::kCommitManifest:
       return generations_.CommitManifest(tenant, request.commit_manifest(), std::move(reply));
     case v1::TenantRequest::kAdmitJob:
-      return admissions_.AdmitJob(tenant, std::move(*request.mutable_admit_job()),
-                                  request.payload_bytes(), std::move(reply));
+      return admissions_.AdmitJob(tenant, request, std::move(reply));
     case v1::TenantRequest::kStartJobEarly:
       admissions_.StartJobEarly(tenant, *request.mutable_start_job_early());
       return reply({});

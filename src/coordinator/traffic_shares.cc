@@ -14,13 +14,19 @@ constexpr double kExitShare = 0.4;
 
 }  // namespace
 
+void TrafficShares::CountInput(const std::string& tenant, double weight, bool is_backlogged) {
+  counts_[tenant] += 1 / weight;
+  if (IsDominant(tenant)) is_dominant_tenant_backlogged_ = is_backlogged;
+}
+
 void TrafficShares::UpdateShares() {
   double total_count = 0;
   for (const auto& entry : counts_) total_count += entry.second;
   const std::optional<std::string> previous_tenant = std::exchange(dominant_tenant_, std::nullopt);
   for (auto& [tenant, count] : counts_) {
     const double share = counts_.size() > 1 ? count / total_count : 0;
-    const bool remains_dominant = tenant == previous_tenant && share > kExitShare;
+    const double exit_share = is_dominant_tenant_backlogged_ ? 0 : kExitShare;
+    const bool remains_dominant = tenant == previous_tenant && share > exit_share;
     if (share > kEntryShare || (remains_dominant && !dominant_tenant_)) dominant_tenant_ = tenant;
     count *= kDecayFactor;
   }

@@ -9,15 +9,15 @@
 
 namespace keylease::coordinator {
 
-// A tenant is *dominant* while other tenants are active and its recent inputs, divided by its
+// A tenant becomes *dominant* when other tenants are active and its recent inputs, divided by its
 // weight, outnumber the sum of theirs. Gateways throttle it at a much lower queueing delay than any
-// other. That cannot starve it, because below 40% of the traffic it is no longer dominant. See
-// journal/noisy-tenant.md.
+// other. That lowers its share, so it stays dominant for as long as it has a backlog on a gateway
+// and another tenant is active. See journal/noisy-tenant.md.
 class TrafficShares {
  public:
   static constexpr std::chrono::milliseconds kUpdateInterval{250};
 
-  void CountInput(const std::string& tenant, double weight) { counts_[tenant] += 1 / weight; }
+  void CountInput(const std::string& tenant, double weight, bool is_backlogged);
 
   // Call it every kUpdateInterval.
   void UpdateShares();
@@ -28,6 +28,8 @@ class TrafficShares {
   // Decaying, per unit of weight, and only of the active tenants.
   absl::flat_hash_map<std::string, double> counts_;
   std::optional<std::string> dominant_tenant_;
+  // As of its last input.
+  bool is_dominant_tenant_backlogged_ = false;
 };
 
 }  // namespace keylease::coordinator

@@ -44,6 +44,11 @@ void ConcurrencyLimiter::Run(const std::string& tenant_name, TenantShare share,
   operation(std::move(permit));
 }
 
+size_t ConcurrencyLimiter::CountWaitingOperations(const std::string& tenant_name) {
+  const std::lock_guard lock(mutex_);
+  return tenants_[tenant_name].waiting_operations.size();
+}
+
 absl::Status ConcurrencyLimiter::CheckQueue(const std::string& tenant_name,
                                             size_t max_waiting_count) {
   const std::lock_guard lock(mutex_);

@@ -66,6 +66,8 @@ class ConcurrencyLimiter {
   // Starts `operation` at once, or after the tenant's earlier ones. It must not block.
   void Run(const std::string& tenant_name, TenantShare share, Operation operation);
 
+  size_t CountWaitingOperations(const std::string& tenant_name);
+
   // Fails with OVERLOADED if `max_waiting_count` operations of the tenant are waiting.
   absl::Status CheckQueue(const std::string& tenant_name, size_t max_waiting_count);
 

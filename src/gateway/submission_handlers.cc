@@ -17,6 +17,7 @@ constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
 // The most inputs of one tenant that wait to be stored.
 constexpr size_t kMaxWaitingInputCount = 4096;
 constexpr size_t kMaxDominantWaitingInputCount = 1024;
+constexpr size_t kMinBacklogInputCount = 256;
 
 struct Admission {
   std::string input_prefix;
@@ -58,6 +59,8 @@ void SendAdmissionRequest(const Call& call, const v1::JobHeader& header, size_t 
   v1::TenantRequest request;
   *request.mutable_admit_job() = header;
   request.set_payload_bytes(payload_bytes);
+  request.set_is_backlogged(call.backend.GetInputLimiter().CountWaitingOperations(
+                                call.caller.name) >= kMinBacklogInputCount);
   // The header is stored in etcd, so its size must not be the tenant's choice.
   request.DiscardUnknownFields();
   call.backend.GetCells().CallAsync(

@@ -8,7 +8,7 @@ namespace {
 class TrafficSharesTest : public testing::Test {
  protected:
   void CountInputs(const std::string& tenant, int input_count, double weight = 1) {
-    for (int index = 0; index < input_count; ++index) shares_.CountInput(tenant, weight);
+    for (int index = 0; index < input_count; ++index) shares_.CountInput(tenant, weight, false);
   }
 
   TrafficShares shares_;
@@ -30,6 +30,19 @@ TEST_F(TrafficSharesTest, ATenantIsDominantOnlyAboveTheOthersTogether) {
   CountInputs("east", 80);
   shares_.UpdateShares();
   EXPECT_FALSE(shares_.IsDominant("north"));
+}
+
+TEST_F(TrafficSharesTest, AThrottledTenantStaysDominantUntilItsBacklogEnds) {
+  CountInputs("north", 100);
+  CountInputs("south", 1);
+  shares_.UpdateShares();
+  for (const bool is_backlogged : {true, false}) {
+    shares_.CountInput("north", 1, is_backlogged);
+    CountInputs("south", 90);
+    CountInputs("east", 90);
+    shares_.UpdateShares();
+    EXPECT_EQ(shares_.IsDominant("north"), is_backlogged);
+  }
 }
 
 TEST_F(TrafficSharesTest, AWeightEntitlesATenantToMoreInputs) {

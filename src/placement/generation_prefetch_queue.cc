@@ -45,8 +45,8 @@ void GenerationPrefetchQueue::StartPrefetches(TimePoint now) {
     while (!generation.copies.empty() &&
            pool_.CountLoads(generation.manifest->identity()) < max_load_count) {
       const PendingCopy copy = generation.copies.front();
+      if (!policy_.PrefetchCopies(*copy.working_set, copy.copy_count, now)) break;
       generation.copies.pop_front();
-      policy_.PrefetchCopies(*copy.working_set, copy.copy_count, now);
     }
   }
   std::erase_if(generations_,

@@ -135,6 +135,20 @@ TEST_F(SchedulerTest, PrefetchesTheNextGeneration) {
   EXPECT_FALSE(scheduler_->IsLoadingKeys(identity));
 }
 
+TEST_F(SchedulerTest, PrefetchesAGenerationOnlyOnceAWorkerIsIdle) {
+  AttachWorker("a", 100, small_, 0, 1);
+  AddJob(small_, "job");
+  const SentTask running = TakeOnlyTask();
+  const auto manifest = std::make_shared<v1::Manifest>(MakeSimulatedManifest(small_, 2));
+  scheduler_->PrefetchGeneration(manifest, {});
+  AdvanceBy(0.05);
+  EXPECT_THAT(commands_["a"].prefetches(), SizeIs(0));
+  EXPECT_TRUE(scheduler_->IsLoadingKeys(manifest->identity()));
+  ReportSuccess(running);
+  AdvanceBy(0);
+  EXPECT_THAT(commands_["a"].prefetches(), SizeIs(1));
+}
+
 TEST_F(SchedulerTest, DelaysALoadThatWouldEvictTheKeysOfAnEarlierTask) {
   const auto plan = MakeTestPlan({{.key_count = 6}});
   const SimulatedTenant resident = MakeTestTenant("resident", {plan});

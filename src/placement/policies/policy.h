@@ -21,9 +21,11 @@ class Policy {
   virtual void PrefetchStages(WorkingSet& /*working_set*/, TimePoint /*now*/) {}
 
   // Announces that `working_set` is about to have the demand that it states, which needs
-  // `copy_count` workers.
-  virtual void PrefetchCopies(WorkingSet& /*working_set*/, size_t /*copy_count*/,
-                              TimePoint /*now*/) {}
+  // `copy_count` workers. Returns false to be asked again later.
+  virtual bool PrefetchCopies(WorkingSet& /*working_set*/, size_t /*copy_count*/,
+                              TimePoint /*now*/) {
+    return true;
+  }
 
   // Called at every tick while tasks wait, `elapsed_s` after the previous tick.
   virtual void Rebalance(double /*elapsed_s*/, TimePoint /*now*/) {}

@@ -62,15 +62,18 @@ class SchedulePolicy final : public Policy {
     AddCopyOnSpareWorker(working_set, now);
   }
 
-  void PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
-    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED) return;
+  bool PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
+    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED) return true;
     const double miss_rate =
         working_set.demand.GetTaskRate(now) * pool_.GetFetchSeconds(working_set.key_bytes);
     while (CountCopies(working_set) < copy_count) {
       Worker* worker = placer_.ChooseLoader(working_set, now).worker;
-      if (worker == nullptr || placer_.GetLossRate(*worker, working_set, now) > miss_rate) return;
+      if (worker == nullptr || placer_.GetLossRate(*worker, working_set, now) > miss_rate) break;
+      // The tasks on a busy worker would hardly advance until the transfer ended.
+      if (!worker->IsIdle()) return false;
       AddCopy(*worker, working_set, now);
     }
+    return true;
   }
 
   void Rebalance(double elapsed_s, TimePoint now) override {

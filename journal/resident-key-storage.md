@@ -53,7 +53,7 @@ Worker CPU time per job on reduced `scarce` runs, in ms, every result verified:
 
 ## Decision
 
-`packed` is the default. It is never far from the fastest and takes 0.71 of the conventional memory.
+`packed` was the default until [automatic storage](automatic-key-storage.md). It is never far from the fastest and takes 0.71 of the conventional memory.
 `seeded` ties where memory is contended and costs 7–15% where arithmetic is the limit. Its half size
 bought nothing in these runs, because the slices already fit: key traffic was under 0.25 MB a job.
 

@@ -100,4 +100,5 @@ It also keeps 91% of the pool busy against 75%, which gives the simulated 1.56 t
 The largest gain for a user is to halve the keys, and the scheduler now counts that size. It is not the
 default, because it costs 10% without AVX-512 wherever keys fit. The ratios above do not mix storages:
 the baseline can use it too, and with it the pool holds four thirds of the slices and is no longer
-starved. Switching a worker's storage automatically under pressure was not built.
+starved. Switching a worker's storage automatically under pressure came later: see
+[automatic-key-storage.md](automatic-key-storage.md).

@@ -85,7 +85,8 @@ absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& conf
       if (!is_stalled && !leader.resigned() && leader.node_name() != config.node_name) continue;
     }
     auto session = TakeOver(config, storage, *stored_record, leader, on_lost, stop_token);
-    if (session.ok()) return session;
+    // Another takeover would read the same damaged data, so the caller must report it.
+    if (session.ok() || HasErrorCode(session.status(), ErrorCode::kDataLoss)) return session;
     LogEvent(LogLevel::kInfo, "takeover_failed", {{"error", session.status()}});
   }
   return MakeError(ErrorCode::kCancelled, "the campaign was stopped");

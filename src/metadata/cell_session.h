@@ -90,7 +90,8 @@ struct CampaignConfig {
 };
 
 // Blocks until this node is the leader of the cell, retrying while etcd is unavailable. Returns
-// CANCELLED once `stop_token` is stopped, and FAILED_PRECONDITION for an unknown stored format.
+// CANCELLED once `stop_token` is stopped, FAILED_PRECONDITION for an unknown stored format, and
+// DATA_LOSS for a log segment that cannot be decoded.
 //
 // `on_lost` runs at most once, on the callback thread, when the session is superseded or cannot
 // commit: after the last successful callback and before the first failed one. It may run before

@@ -63,7 +63,11 @@ absl::StatusOr<Snapshot> CommitLog::Recover(Snapshot records, const Snapshot& se
   for (const auto& [key, value] : records) record_keys_.insert(key);
   for (const auto& [name, frame] : segments) {
     absl::StatusOr<std::vector<Mutation>> mutations = DecodeSegment(frame);
-    if (!mutations.ok()) return AddContext(mutations.status(), kSegmentPrefix + name);
+    if (!mutations.ok()) {
+      return MakeError(
+          ErrorCode::kDataLoss,
+          fmt::format("{}{}: {}", kSegmentPrefix, name, std::string(mutations.status().message())));
+    }
     AddSegment(name, *std::move(mutations), now);
   }
   for (const auto& [key, write] : latest_writes_) {

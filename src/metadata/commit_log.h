@@ -29,7 +29,8 @@ class CommitLog {
   // `epoch` must exceed that of every stored segment.
   CommitLog(uint64_t epoch, Clock::duration retention) : epoch_(epoch), retention_(retention) {}
 
-  // Adopts what is stored under the two prefixes and returns the cell's state.
+  // Adopts what is stored under the two prefixes and returns the cell's state. Returns DATA_LOSS
+  // if a segment cannot be decoded.
   absl::StatusOr<Snapshot> Recover(Snapshot records, const Snapshot& segments,
                                    Clock::time_point now);
 

@@ -152,6 +152,19 @@ TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
   EXPECT_TRUE(HasErrorCode(Campaign(config, {}, {}).status(), ErrorCode::kFailedPrecondition));
 }
 
+TEST_F(CellSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover) {
+  v1::LeaderRecord record;
+  record.set_format_version(2);
+  record.set_resigned(true);
+  const CampaignConfig config = MakeConfig("coordinator-0");
+  ASSERT_EQ(CellStorage(config).Advance("", record.SerializeAsString(), {{"log/0-0", "damaged"}},
+                                        {config.commit_timeout}),
+            absl::OkStatus());
+  const absl::Status status = Campaign(config, {}, {}).status();
+  EXPECT_TRUE(HasErrorCode(status, ErrorCode::kDataLoss)) << status;
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("log/0-0"));
+}
+
 TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
   const auto session = BecomeLeader("coordinator-0");
   for (const std::string& name : members_) {

@@ -119,7 +119,7 @@ INSTANTIATE_TEST_SUITE_P(Storages, KeyStorageTest, testing::Values("packed", "se
 class OversizedJobTest : public KeyBudgetTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
-  constexpr uint64_t kKeyBudgetBytes = 4 * kMebibyte;
+  constexpr uint64_t kKeyBudgetBytes = 2 * kMebibyte;
   deployment::LocalClusterOptions options{.worker_count = 3,
                                           .key_budget_bytes = kKeyBudgetBytes,
                                           .workspace_budget_bytes = 32 * kMebibyte};
@@ -127,9 +127,11 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
   StartCluster(options);
   TestTenant tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");
   const v1::Manifest manifest = tenant.GetClient().GetKeyService().GetManifest().value();
-  ASSERT_GT(compiler::GetKeyBytes(ckks::Parameters::FromProto(manifest.parameters()).value(),
-                                  compiler::GetManifestKeys(manifest)),
-            2 * kKeyBudgetBytes);
+  const uint64_t packed_bytes =
+      compiler::GetKeyBytes(ckks::Parameters::FromProto(manifest.parameters()).value(),
+                            compiler::GetManifestKeys(manifest));
+  // Workers need only the seeded form, which is half as large.
+  ASSERT_GT(packed_bytes / 2, 2 * kKeyBudgetBytes);
   std::vector<std::pair<TestTenant*, TestBatch>> jobs;
   for (const size_t record_count : {1, 32, 100, 1, 32, 100}) {
     jobs.emplace_back(&tenant, tenant.EncryptRecords(record_count));

@@ -17,7 +17,7 @@ from fault_check.events import EventLog, wait_until
 from fault_check.network import Network, run_command
 
 NODE_COUNTS = {"metadata": 3, "store": 3, "coordinator": 2, "gateway": 2, "worker": 3}
-KEY_BUDGET_BYTES = 48 << 20
+KEY_BUDGET_BYTES = 24 << 20
 WORKSPACE_BUDGET_BYTES = 64 << 20
 
 

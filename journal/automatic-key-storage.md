@@ -62,10 +62,12 @@ tasks instead of in its load. With 2 tenants and only deep jobs, which reach a s
 |---|---|---|---|
 | 5 s of warm-up, two seeds | 25.0, 23.3 | 26.1, 29.3 | 28.1, 30.4 |
 | 8 s of warm-up, one seed | 28.6 | 27.1 | |
+| AVX2 kernels, 9 s of warm-up, three seeds, load up to 110 | 46.5, 54.8, 46.8 | 54.3, 52.0, 52.8 | 60.0, 57.6, 59.6 |
 
-In the last row, the profiles of `packed` and `auto` had the same leading functions and no seed expansion
-among them. A series with AVX2 kernels was stopped after one round of 6 s + 8 s, in which `auto` lost to both:
-12.1, 14.8 and 13.4 worker ms per job in the order of the table. Its steady state there is unmeasured.
+In the second row, the profiles of `packed` and `auto` had the same leading functions and no seed expansion
+among them. With AVX2, `auto` beat `seeded` by 10 to 11% in every run, and lost to `packed` in two of three.
+A series of the whole mix with AVX2 was stopped after one round of 6 s + 8 s, in which `auto` lost to both:
+12.1, 14.8 and 13.4 worker ms per job in the order of the table.
 
 Loading a key already expanded while half of the budget is free would remove the transient, and give up the
 cheaper cold start. It was not built.

@@ -99,3 +99,17 @@ compute factor 3, resolution 3%; median key bytes per job at that rate.
 - Hedging does not change p99 over all of `failure` (0.23 s). In its test it cuts the worst latency
   after a pause from over 2 s to under 0.6 s.
 - The simulator does not model the shared key pass that batching enables.
+
+## The tail in `severn`
+
+On separate machines at 165,000 jobs a minute, `schedule` had p99 0.66 s and `bounded-hash` 0.54 s. I suspected
+that copies come too late after a shift or in a burst. The simulator does not support that. Its p99 in ms, for
+seeds 1 to 3 with automatic key storage:
+
+| `bench simulate --scenario severn --rate 165000` | `schedule` | `bounded-hash:key_source=store` |
+|---|---|---|
+| `--round-trip 0.001` | 66, 67, 65 | 342, 326, 347 |
+| `--round-trip 0.004 --compute-factor 4 --key-cost 5` | 138, 138, 138 | 379, 379, 375 |
+
+The policy was not changed. The simulator omits the load on the driver, the gateways, the stores and etcd, and
+the first use of memory, so the live tail's cause remains unknown.

@@ -1,0 +1,43 @@
+# Why prefetching a generation lost at `full`
+
+## Problem
+
+With one tenant's deep jobs at `full` on four one-core workers, p99 over the 10 s after a regeneration was
+6.3 to 9.4 s with the prefetch and 3.1 to 4.1 s without. With three tenants at `model-8192` the prefetch won,
+0.65, 0.48 and 0.42 s against 0.78, 0.54 and 0.49; that case was not measured again.
+
+## Cause
+
+The benchmark's time series of fetched bytes showed two things.
+
+- **A prefetch loads into memory that the worker has never used**, because the old keys are still resident.
+  This virtual machine provided such memory at 0.15 to 0.25 GB/s per worker. Without a prefetch, the new keys
+  take the pages of the retired ones, and one worker loaded about 0.8 GB/s.
+- **Every copy loaded at once.** Four transfer threads leave the compute thread a small part of the core, so
+  the whole pool nearly stopped for 5 s while the old generation's jobs kept arriving.
+
+## Attempts
+
+One tenant, deep jobs only, 260 a minute without bursts, 14 s of warm-up, 36 s measured, and `rotate_keys` at
+time 0. 8 vCPUs of a shared AMD EPYC guest with AVX-512, at a load of 20 to 80 on its 32 vCPUs.
+
+| p99 over the 10 s after the upload, s | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Every copy at once | 7.1 | 6.7* | 5.7 |
+| `prefetch=off` | 4.8 | 4.5 | 3.6 |
+| One load per four workers | 3.2 | 10.6* | 8.2 |
+| The same, and only while some worker is idle | 7.9 | 5.4* | 7.1 |
+| **The same, and only if the chosen worker is idle** | 2.1 | 2.8 | 1.6 |
+
+\* The pool still had a backlog from its cold start, with 16 to 42 jobs open.
+
+The first three rows were interleaved, and the last two were run afterwards. The final design's prefetch lasts
+longer than the 10 s window. Until the end of its runs, the slowest second had a p99 of 2.3, 3.0 and 2.3 s, and
+seed 1 ended before its generation went live.
+
+Limiting the loads helped most jobs, but the few that were already queued on the loading worker waited for the
+whole transfer. Waiting for any idle worker was a wrong guess: the likely idle one is the worker that has just
+finished its own load, and it cannot take another copy.
+
+The prefetch stays on. Its price is that a regeneration on such a pool uses all of the 15 s. A pool with no idle
+worker prefetches nothing, and its commit waits for those 15 s too.

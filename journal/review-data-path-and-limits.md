@@ -35,8 +35,8 @@ A wrong guess: the full-disk test first aborted inside RocksDB. The test itself 
 
 | Finding | Consequence | Why it stays |
 |---|---|---|
-| A gateway charges a call before the coordinator checks for revocation | A revoked certificate can use up its own tenant's call rate and memory share until it expires | Gateways would need the revocation lists |
-| Inputs have no byte quota, and each repeated upload of a part is a new object | A tenant can fill the stores. Unused uploads stay until every older admission and job has ended | Needs a count per admission in the coordinator |
+| A gateway charges a call before the coordinator checks for revocation | A revoked certificate can use up its own tenant's call rate and memory share until it expires | Gateways would need the revocation lists. Fixed in 0.3.0, where they have them |
+| Inputs have no byte quota, and each repeated upload of a part is a new object | A tenant can fill the stores. Unused uploads stay until every older admission and job has ended | Needs a count per admission in the coordinator. Fixed in 0.3.0 (noisy-tenant.md) |
 | The error in a tenant's result bytes adds up over changes of coordinator | Up to one step each time. An operator can only raise the quota | A recount would list every job |
 | `ListJobs`, and the merger once per tenant that it merges, scan all unarchived jobs of the cell on the event loop | Up to 250,000 entries per call while archival lags. Not measured | The hash map is faster for every job |
 | Each metadata recovery adds 100,000 to the epoch, and a ticket has 32 bits for it | After about 43,000 recoveries new inputs would sort below the collected range and be refused. Ordinary restarts do not count | The ticket's format is stored |

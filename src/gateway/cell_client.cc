@@ -7,14 +7,13 @@
 namespace keylease::gateway {
 namespace {
 
-constexpr std::chrono::seconds kAttachTimeout{3};
 constexpr std::chrono::milliseconds kFlushInterval{50};
+
+}  // namespace
 
 absl::Status MakeDetachedError() {
   return MakeError(ErrorCode::kUnavailable, "the gateway has no active coordinator");
 }
-
-}  // namespace
 
 CellClient::CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
                        store::StoreClient& stores, TenantDirectory& tenants)

@@ -17,6 +17,11 @@ namespace keylease::gateway {
 
 using ResponseCallback = std::function<void(absl::StatusOr<v1::TenantResponse>)>;
 
+// How long a request waits for a coordinator before it fails with MakeDetachedError.
+inline constexpr std::chrono::seconds kAttachTimeout{3};
+
+absl::Status MakeDetachedError();
+
 // Thread-safe.
 class CellClient {
  public:

@@ -89,8 +89,12 @@ void SendAdmissionRequest(const Call& call, const v1::JobHeader& header, size_t 
 template <typename Request>
 void RequestAdmission(const Call& call, const Request& request, AdmissionHandler on_admitted,
                       KnownJobHandler on_known) {
-  auto send = [call, &request, on_admitted = std::move(on_admitted),
-               on_known = std::move(on_known)](PermitPointer permit) mutable {
+  auto send = [call, &request, on_admitted = std::move(on_admitted), on_known = std::move(on_known),
+               deadline = EventLoop::Clock::now() + kAttachTimeout](PermitPointer permit) mutable {
+    // Otherwise each window of queued requests would wait for kAttachTimeout in turn.
+    if (EventLoop::Clock::now() >= deadline && !call.backend.GetCells().IsAttached()) {
+      return call.finish(MakeDetachedError());
+    }
     SendAdmissionRequest(call, request.header(), request.payload().size(), std::move(permit),
                          std::move(on_admitted), std::move(on_known));
   };

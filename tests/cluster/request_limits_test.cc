@@ -123,6 +123,32 @@ TEST_F(RequestLimitsTest, AGatewayRefusesOnlyTheTenantWhoseInputQueueIsFull) {
   EXPECT_EQ(other_tenant.GetClient().GetGatewayPool().GetOverloadedCount(), 0);
 }
 
+TEST_F(RequestLimitsTest, QueuedInputsFailTogetherWithoutACoordinator) {
+  // At one attach timeout per window of 64 inputs, the last call would exceed kCallTimeout.
+  constexpr int kCallCount = 2000;
+  ThrowIfError(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kCoordinator)));
+  v1::SubmitJobRequest request;
+  *request.mutable_header() = batch_.ciphertexts.GetHeader();
+  request.set_payload("input");
+  struct PendingCall {
+    grpc::ClientContext context;
+    v1::JobResponse response;
+    std::promise<grpc::StatusCode> code;
+  };
+  std::list<PendingCall> calls(kCallCount);
+  for (PendingCall& call : calls) {
+    SetTimeout(call.context, kCallTimeout);
+    gateway_->async()->SubmitJob(
+        &call.context, &request, &call.response,
+        [&call](const grpc::Status& status) { call.code.set_value(status.error_code()); });
+  }
+  int unavailable_count = 0;
+  for (PendingCall& call : calls) {
+    if (call.code.get_future().get() == grpc::StatusCode::UNAVAILABLE) ++unavailable_count;
+  }
+  EXPECT_EQ(unavailable_count, kCallCount);
+}
+
 TEST_F(RequestLimitsTest, ARequestWithExcessFieldsIsRefusedBeforeItIsParsed) {
   v1::SubmitJobRequest submission;
   v1::BeginKeyUploadRequest upload;

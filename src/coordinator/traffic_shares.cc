@@ -1,5 +1,6 @@
 #include "coordinator/traffic_shares.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace keylease::coordinator {
@@ -25,7 +26,8 @@ void TrafficShares::UpdateShares() {
   const std::optional<std::string> previous_tenant = std::exchange(dominant_tenant_, std::nullopt);
   for (auto& [tenant, count] : counts_) {
     const double share = counts_.size() > 1 ? count / total_count : 0;
-    const double exit_share = is_dominant_tenant_backlogged_ ? 0 : kExitShare;
+    const double exit_share =
+        is_dominant_tenant_backlogged_ ? std::min(kExitShare, 1.0 / counts_.size()) : kExitShare;
     const bool remains_dominant = tenant == previous_tenant && share > exit_share;
     if (share > kEntryShare || (remains_dominant && !dominant_tenant_)) dominant_tenant_ = tenant;
     count *= kDecayFactor;

@@ -12,7 +12,7 @@ namespace keylease::coordinator {
 // A tenant becomes *dominant* when other tenants are active and its recent inputs, divided by its
 // weight, outnumber the sum of theirs. Gateways throttle it at a much lower queueing delay than any
 // other. That lowers its share, so it stays dominant for as long as it has a backlog on a gateway
-// and another tenant is active. See journal/noisy-tenant.md.
+// and more than the mean share of the active tenants. See journal/noisy-tenant.md.
 class TrafficShares {
  public:
   static constexpr std::chrono::milliseconds kUpdateInterval{250};

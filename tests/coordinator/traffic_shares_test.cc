@@ -38,11 +38,22 @@ TEST_F(TrafficSharesTest, AThrottledTenantStaysDominantUntilItsBacklogEnds) {
   shares_.UpdateShares();
   for (const bool is_backlogged : {true, false}) {
     shares_.CountInput("north", 1, is_backlogged);
-    CountInputs("south", 90);
-    CountInputs("east", 90);
+    CountInputs("south", 80);
+    CountInputs("east", 80);
     shares_.UpdateShares();
     EXPECT_EQ(shares_.IsDominant("north"), is_backlogged);
   }
+}
+
+TEST_F(TrafficSharesTest, ABackloggedTenantIsNotDominantBelowTheMeanShare) {
+  CountInputs("north", 100);
+  CountInputs("south", 1);
+  shares_.UpdateShares();
+  ASSERT_TRUE(shares_.IsDominant("north"));
+  shares_.CountInput("north", 1, true);
+  for (const char* tenant : {"south", "east", "west"}) CountInputs(tenant, 200);
+  shares_.UpdateShares();
+  EXPECT_FALSE(shares_.IsDominant("north"));
 }
 
 TEST_F(TrafficSharesTest, AWeightEntitlesATenantToMoreInputs) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
+#include <zstd.h>
 
 #include <cstring>
 #include <fstream>
@@ -17,6 +18,21 @@ namespace {
 
 constexpr int kFilterBits = 18;
 constexpr size_t kAnchorSize = sizeof(uint64_t);
+constexpr std::string_view kFrameMagic = "\x28\xb5\x2f\xfd";
+constexpr uint64_t kMaxFrameContentBytes = 64 << 20;
+
+// Returns the content of the Zstandard frame at the start of `bytes`, or nothing if it is invalid.
+std::string DecompressFrame(std::string_view bytes) {
+  const size_t frame_size = ZSTD_findFrameCompressedSize(bytes.data(), bytes.size());
+  // The codes for an invalid header and an unknown size exceed the limit.
+  const uint64_t content_size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (ZSTD_isError(frame_size) != 0 || content_size > kMaxFrameContentBytes) return {};
+  std::string content(content_size, '\0');
+  if (ZSTD_decompress(content.data(), content.size(), bytes.data(), frame_size) != content_size) {
+    return {};
+  }
+  return content;
+}
 
 uint64_t LoadAnchor(const char* bytes) {
   uint64_t anchor = 0;
@@ -92,11 +108,8 @@ ByteSearch::ByteSearch(std::vector<Pattern> patterns)
   }
 }
 
-void ByteSearch::SearchRange(int descriptor, uint64_t offset, uint64_t size,
-                             SearchReport& report) const {
-  std::string content(size, '\0');
-  content.resize(std::max<ssize_t>(0, pread(descriptor, content.data(), size, offset)));
-  report.searched_bytes += content.size();
+void ByteSearch::VisitMatches(std::string_view content,
+                              const std::function<void(const Pattern&, size_t)>& visit) const {
   for (size_t index = 0; index + kAnchorSize <= content.size(); ++index) {
     const uint64_t anchor = LoadAnchor(&content[index]);
     if (anchor == 0 || !anchor_filter_[HashAnchor(anchor)]) continue;
@@ -104,13 +117,34 @@ void ByteSearch::SearchRange(int descriptor, uint64_t offset, uint64_t size,
       if (entry->second.offset > index) continue;
       const Pattern& pattern = patterns_[entry->second.pattern_index];
       const size_t start = index - entry->second.offset;
-      if (content.compare(start, pattern.bytes.size(), pattern.bytes) != 0) continue;
-      if (pattern.replacement.empty() || pwrite(descriptor, pattern.replacement.data(),
-                                                pattern.replacement.size(), offset + start) > 0) {
-        ++report.match_counts_by_label[pattern.label];
-      }
+      if (content.substr(start).starts_with(pattern.bytes)) visit(pattern, start);
     }
   }
+}
+
+void ByteSearch::SearchFrames(std::string_view content, SearchReport& report) const {
+  for (size_t offset = content.find(kFrameMagic); offset != std::string_view::npos;
+       offset = content.find(kFrameMagic, offset + 1)) {
+    const std::string frame_content = DecompressFrame(content.substr(offset));
+    report.searched_bytes += frame_content.size();
+    VisitMatches(frame_content, [&](const Pattern& pattern, size_t /*start*/) {
+      ++report.match_counts_by_label[pattern.label + " in a Zstandard frame"];
+    });
+  }
+}
+
+void ByteSearch::SearchRange(int descriptor, uint64_t offset, uint64_t size,
+                             SearchReport& report) const {
+  std::string content(size, '\0');
+  content.resize(std::max<ssize_t>(0, pread(descriptor, content.data(), size, offset)));
+  report.searched_bytes += content.size();
+  VisitMatches(content, [&](const Pattern& pattern, size_t start) {
+    if (pattern.replacement.empty() || pwrite(descriptor, pattern.replacement.data(),
+                                              pattern.replacement.size(), offset + start) > 0) {
+      ++report.match_counts_by_label[pattern.label];
+    }
+  });
+  if (open_flags_ == O_RDONLY) SearchFrames(content, report);
 }
 
 void ByteSearch::SearchFile(const std::filesystem::path& path, SearchReport& report) const {

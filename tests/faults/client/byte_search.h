@@ -1,10 +1,12 @@
 // Finds, and optionally overwrites, many byte strings in files and in other processes' memory.
+// A search that overwrites nothing also decompresses every Zstandard frame that it finds.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -23,6 +25,7 @@ struct Pattern {
 
 struct SearchReport {
   uint64_t searched_bytes = 0;
+  // The label of a match in decompressed bytes ends with " in a Zstandard frame".
   std::map<std::string, uint64_t> match_counts_by_label;
 };
 
@@ -42,6 +45,10 @@ class ByteSearch {
     size_t offset;
   };
 
+  // Calls `visit` with the pattern and the offset of each match.
+  void VisitMatches(std::string_view content,
+                    const std::function<void(const Pattern&, size_t)>& visit) const;
+  void SearchFrames(std::string_view content, SearchReport& report) const;
   void SearchFile(const std::filesystem::path& path, SearchReport& report) const;
   void SearchRange(int descriptor, uint64_t offset, uint64_t size, SearchReport& report) const;
 

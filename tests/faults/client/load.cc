@@ -18,6 +18,7 @@ constexpr size_t kLightClientThreadCount = 3;
 constexpr double kLightJobsPerSecond = 24;
 constexpr std::array kSubmissionWindowsSeconds = {20, 3};
 constexpr uint64_t kResultQuotaBytes = 48 << 20;
+constexpr uint64_t kInputQuotaBytes = 512 << 10;
 constexpr double kZipfExponent = 1.1;
 constexpr double kArchivalTimeoutSeconds = 180;
 // In the order of MakeTrafficCircuits.
@@ -90,6 +91,14 @@ void Load::CreateTenants() {
   definitions.push_back({"limited", "model-512", {MakeElementProduct()}});
   definitions.back().settings.set_result_quota_bytes(kResultQuotaBytes);
   definitions.back().settings.set_open_job_quota(4);
+  definitions.push_back({"throttled", "model-512", {MakeElementProduct()}});
+  definitions.back().settings.set_input_quota_bytes(kInputQuotaBytes);
+  for (const char* name : {"checkpointed", "dominant"}) {
+    definitions.push_back({name, "model-256", {MakeElementProduct()}});
+  }
+  for (const char* name : {"expanding-0", "expanding-1"}) {
+    definitions.push_back({name, "model-4096", {GenerateDeepNetwork(random, 256)}});
+  }
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];
@@ -99,6 +108,7 @@ void Load::CreateTenants() {
         deployment::CreateTenant(*cluster_, definition.name, home_directory, definition.settings));
     event["submission_window_s"] = definition.settings.submission_window_s();
     event["result_quota_bytes"] = definition.settings.result_quota_bytes();
+    event["input_quota_bytes"] = definition.settings.input_quota_bytes();
     history_.AppendEvent(event);
     tenants_.at(definition.name) = std::make_unique<RecordedTenant>(
         home_directory, definition.parameters_name, std::move(definition.circuits), history_);
@@ -195,6 +205,17 @@ void Load::SubmitJobs(const std::string& tenant_name, const std::string& circuit
   });
 }
 
+void Load::SubmitBurst(const std::string& tenant_name, const std::string& circuit_name,
+                       size_t job_count) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  Random random = MakeRandom();
+  std::vector<Submission> submissions;
+  while (submissions.size() < job_count) {
+    submissions.push_back(tenant.Encrypt(tenant.FindCircuit(circuit_name), random));
+  }
+  tenant.SubmitConcurrently(submissions);
+}
+
 void Load::WaitForJobs(const std::string& tenant_name) {
   RecordedTenant& tenant = GetTenant(tenant_name);
   const auto jobs = tenant.GetJobs();
@@ -210,6 +231,12 @@ void Load::ReadOpenJobs(const std::string& tenant_name) {
   }
 }
 
+void Load::ReadJobs(const std::string& tenant_name) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  const auto jobs = tenant.GetJobs();
+  VisitIndexes(jobs.size(), [&](size_t index) { tenant.Read(*jobs[index], "read"); });
+}
+
 void Load::DeleteJobs(const std::string& tenant_name) {
   RecordedTenant& tenant = GetTenant(tenant_name);
   const auto jobs = tenant.GetJobs();
@@ -219,9 +246,7 @@ void Load::DeleteJobs(const std::string& tenant_name) {
 void Load::RereadLightTraffic() {
   light_traffic_->SubmitRetainedBatches();
   for (size_t tenant_index = 0; tenant_index < kSubmissionWindowsSeconds.size(); ++tenant_index) {
-    RecordedTenant& tenant = GetTenant(GetMergingTenantName(tenant_index));
-    const auto jobs = tenant.GetJobs();
-    VisitIndexes(jobs.size(), [&](size_t index) { tenant.Read(*jobs[index], "read"); });
+    ReadJobs(GetMergingTenantName(tenant_index));
   }
 }
 

@@ -27,8 +27,8 @@ struct LoadOptions {
 
 enum class TrafficLevel { kNone, kLight, kFull };
 
-// Thread-safe. The tenants `tenant-N` carry the background traffic. Only directed steps use the
-// tenants `draining`, `substituted`, `oversized` and `limited`. LightTraffic uses `merging-N`.
+// Thread-safe. The tenants `tenant-N` carry the background traffic. LightTraffic uses
+// `merging-N`, and only directed steps use the other tenants.
 class Load {
  public:
   // Creates the tenants and starts the background traffic.
@@ -37,9 +37,13 @@ class Load {
   // Returns once the jobs are accepted or refused.
   void SubmitJobs(const std::string& tenant_name, const std::string& circuit_name, size_t job_count,
                   BatchOptions options);
+  // Sends all jobs at once. GetAcceptedCount does not count them.
+  void SubmitBurst(const std::string& tenant_name, const std::string& circuit_name,
+                   size_t job_count);
   void WaitForJobs(const std::string& tenant_name);
   // Reads each job that has no known outcome once, without waiting for one.
   void ReadOpenJobs(const std::string& tenant_name);
+  void ReadJobs(const std::string& tenant_name);
   void DeleteJobs(const std::string& tenant_name);
   // Submits the retained batches of the light traffic again, and reads all its jobs.
   void RereadLightTraffic();

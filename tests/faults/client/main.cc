@@ -23,6 +23,10 @@ Json ExecuteStep(Load& load, const Json& request) {
   if (step == "submit_jobs") {
     load.SubmitJobs(tenant, request.at("circuit"), request.at("job_count"),
                     {request.at("has_several_parts"), request.at("job_timeout_s")});
+  } else if (step == "submit_burst") {
+    load.SubmitBurst(tenant, request.at("circuit"), request.at("job_count"));
+  } else if (step == "get_overloaded_count") {
+    return load.GetTenant(tenant).GetOverloadedCount();
   } else if (step == "wait_for_jobs") {
     load.WaitForJobs(tenant);
   } else if (step == "regenerate_keys") {
@@ -33,6 +37,8 @@ Json ExecuteStep(Load& load, const Json& request) {
             {"is_acknowledged", state.generation_acknowledged()}};
   } else if (step == "read_open_jobs") {
     load.ReadOpenJobs(tenant);
+  } else if (step == "read_jobs") {
+    load.ReadJobs(tenant);
   } else if (step == "delete_jobs") {
     load.DeleteJobs(tenant);
   } else if (step == "reread_light_traffic") {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <limits>
 
 #include "common/digest.h"
@@ -73,6 +74,14 @@ absl::StatusOr<v1::JobResponse> WrapRecord(absl::StatusOr<v1::JobRecord> record)
   v1::JobResponse response;
   KL_ASSIGN_OR_RETURN(*response.mutable_job(), std::move(record));
   return response;
+}
+
+// Requires a batch of one part.
+v1::SubmitJobRequest MakeSubmitRequest(const client::MemoryBatch& batch) {
+  v1::SubmitJobRequest request;
+  *request.mutable_header() = batch.GetHeader();
+  request.set_payload(batch.GetParts().front());
+  return request;
 }
 
 Json DescribeRecord(const v1::JobRecord& record) {
@@ -217,6 +226,9 @@ Json RecordedTenant::BeginSubmitEvent(const Submission& submission) const {
   Json event = BeginJobEvent("submit", job);
   event["circuit"] = job.circuit->name;
   event["part_count"] = submission.batch.GetPartCount();
+  size_t input_bytes = 0;
+  for (const std::string& part : submission.batch.GetParts()) input_bytes += part.size();
+  event["input_bytes"] = input_bytes;
   event["age_s"] = GetMonotonicSeconds() - job.creation_seconds;
   if (job.is_mixed) event["is_mixed"] = true;
   if (job.input_seeds.size() > 1) event["payload_index"] = submission.payload_index;
@@ -263,9 +275,7 @@ bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
   const auto send_batch = [&]() -> absl::StatusOr<v1::JobResponse> {
     if (wait_ms == 0 || batch.GetPartCount() > 1)
       return WrapRecord(client_->GetJobService().Submit(batch));
-    v1::SubmitJobRequest request;
-    *request.mutable_header() = batch.GetHeader();
-    request.set_payload(batch.GetParts().front());
+    v1::SubmitJobRequest request = MakeSubmitRequest(batch);
     request.set_wait_ms(wait_ms);
     request.set_include_result(true);
     return client_->GetGatewayPool().Call(&Calls::SubmitJob, std::move(request));
@@ -281,6 +291,22 @@ bool RecordedTenant::Submit(const Submission& submission, uint32_t wait_ms) {
     RefreshPlans();
   }
   return response.ok();
+}
+
+void RecordedTenant::SubmitConcurrently(const std::vector<Submission>& submissions) {
+  std::vector<std::pair<Json, std::future<absl::StatusOr<v1::JobResponse>>>> calls;
+  for (const Submission& submission : submissions) {
+    Json event = BeginSubmitEvent(submission);
+    calls.emplace_back(std::move(event),
+                       client_->GetGatewayPool().StartCall(&Calls::SubmitJob,
+                                                           MakeSubmitRequest(submission.batch)));
+  }
+  // A recorded end may be later than the answer, which can hide a violation but not cause one.
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const absl::StatusOr<v1::JobResponse> response = calls[index].second.get();
+    RecordAnswer(std::move(calls[index].first), *submissions[index].job, response);
+    if (!response.ok() && IsRetryable(response.status())) Submit(submissions[index]);
+  }
 }
 
 std::vector<v1::ObjectReference> RecordedTenant::UploadParts(const Submission& submission) {

@@ -54,6 +54,8 @@ class RecordedTenant {
   const std::vector<Circuit>& GetCircuits() const { return circuits_; }
   const Circuit& FindCircuit(const std::string& circuit_name) const;
   v1::GetTenantResponse GetServiceState() { return RequireValue(client_->GetTenant()); }
+  // Counts attempts, which the client repeats without a record in the history.
+  uint64_t GetOverloadedCount() const { return client_->GetGatewayPool().GetOverloadedCount(); }
   // Every job that Encrypt has made.
   std::vector<std::shared_ptr<Job>> GetJobs() const;
 
@@ -69,6 +71,8 @@ class RecordedTenant {
   // Repeats the call until it has a final answer, and returns whether the job exists. With
   // `wait_ms`, a job of one part uses the call that also returns the result.
   bool Submit(const Submission& submission, uint32_t wait_ms = 0);
+  // Starts one call for each batch of one part at once, and repeats those without a final answer.
+  void SubmitConcurrently(const std::vector<Submission>& submissions);
   // Returns the receipts of all parts, or nothing if an upload got none.
   std::vector<v1::ObjectReference> UploadParts(const Submission& submission);
   // Makes one call. `is_altered` records that a receipt differs from the one that was issued.

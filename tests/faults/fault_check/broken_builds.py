@@ -13,11 +13,17 @@ PATCH_DIRECTORY = Path(__file__).parents[1] / "patches"
 # The directed cases that run against each broken build, by the promise in the patch's name.
 CASES_BY_PROMISE = {
     "P1": ["substitute_resident_keys", "substitute_stored_keys"],
-    "P2": ["lose_store_quorum", "start_early_without_store_quorum", "roll_back_merged_tombstones"],
+    "P2": [
+        "lose_store_quorum",
+        "start_early_without_store_quorum",
+        "roll_back_merged_tombstones",
+        "replace_leader_across_checkpoints",
+    ],
     "P3": ["regenerate_and_search"],
     "P4": ["interrupt_regenerations"],
-    "P5": ["exceed_key_budgets"],
-    "G8": ["exhaust_result_quota"],
+    "P5": ["exceed_key_budgets", "fill_budget_with_expansions"],
+    "G3": ["replace_leader_across_checkpoints"],
+    "G8": ["exhaust_result_quota", "exhaust_input_quota"],
 }
 
 

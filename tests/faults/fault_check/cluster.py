@@ -41,41 +41,50 @@ class Cluster:
         # A node may exit by itself only while its disk is full or damaged.
         self.nodes_with_bad_disks: set[str] = set()
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        self._peak_resident_bytes: dict[str, int] = {}
+        self._key_budgets = dict.fromkeys(list_nodes("worker"), KEY_BUDGET_BYTES)
+        # By worker and key budget.
+        self._peak_resident_bytes: dict[tuple[str, int], int] = {}
+        self._output_directory = output_directory
         self._lock = threading.RLock()
 
         self.log_directory.mkdir()
-        self._configure_nodes(output_directory)
+        self._configure_nodes()
         for name in list_nodes():
             self.start_node(name)
         self.run_operator_command("init")
         idle_bytes = max(self._read_peak_resident_bytes(name) for name in list_nodes("worker"))
         log.append_event(
-            "worker_limits",
-            idle_bytes=idle_bytes,
-            key_budget_bytes=KEY_BUDGET_BYTES,
-            workspace_budget_bytes=WORKSPACE_BUDGET_BYTES,
+            "worker_limits", idle_bytes=idle_bytes, workspace_budget_bytes=WORKSPACE_BUDGET_BYTES
         )
         threading.Thread(target=self._supervise_nodes, daemon=True).start()
 
-    def _configure_nodes(self, output_directory: Path) -> None:
-        topology = {
-            "format_version": 1,
-            "data_root": str(output_directory / "data"),
-            "settings": {"allow_insecure_parameters": True},
-            "worker_defaults": {
-                "key_budget": str(KEY_BUDGET_BYTES),
+    def _configure_nodes(self) -> None:
+        nodes: dict[str, dict[str, object]] = {
+            name: {"name": name, "role": get_role(name), "host": self.network.addresses[name]}
+            for name in list_nodes()
+        }
+        for name, budget_bytes in self._key_budgets.items():
+            nodes[name]["resources"] = {
+                "key_budget": str(budget_bytes),
                 "workspace_budget": str(WORKSPACE_BUDGET_BYTES),
                 "thread_count": 1,
-            },
-            "nodes": [
-                {"name": name, "role": get_role(name), "host": self.network.addresses[name]}
-                for name in list_nodes()
-            ],
+            }
+        topology = {
+            "format_version": 1,
+            "data_root": str(self._output_directory / "data"),
+            "settings": {"allow_insecure_parameters": True},
+            "nodes": list(nodes.values()),
         }
-        path = output_directory / "topology.json"
+        path = self._output_directory / "topology.json"
         path.write_text(json.dumps(topology))
         self.run_operator_command("configure", "--topology", path)
+
+    def set_key_budget(self, name: str, budget_bytes: int) -> None:
+        """Restarts the worker with another key budget."""
+        with self.kill_nodes([name]):
+            self._key_budgets[name] = budget_bytes
+            self._configure_nodes()
+        self.wait_until_serving()
 
     def run_operator_command(self, command: str, *arguments: object) -> str:
         program = self.programs / "keylease"
@@ -135,8 +144,9 @@ class Cluster:
         """Returns `cluster status`, and records the key bytes that the workers report."""
         status = json.loads(self.run_operator_command("status", "--json"))
         reports: list[dict[str, Any]] = status["nodes"]
-        peak_key_bytes = max(report.get("peak_key_bytes") or 0 for report in reports)
-        self.log.append_event("reported_key_bytes", byte_count=peak_key_bytes)
+        for report in reports:
+            if byte_count := report.get("peak_key_bytes"):
+                self._record_byte_count("reported_key_bytes", report["name"], byte_count)
         return reports
 
     def list_unready_nodes(self) -> dict[str, str]:
@@ -173,9 +183,15 @@ class Cluster:
         if get_role(name) != "worker" or self._processes[name].returncode is not None:
             return
         byte_count = self._read_peak_resident_bytes(name)
-        if byte_count > self._peak_resident_bytes.get(name, 0):
-            self._peak_resident_bytes[name] = byte_count
-            self.log.append_event("worker_memory", node=name, byte_count=byte_count)
+        key = (name, self._key_budgets[name])
+        if byte_count > self._peak_resident_bytes.get(key, 0):
+            self._peak_resident_bytes[key] = byte_count
+            self._record_byte_count("worker_memory", name, byte_count)
+
+    def _record_byte_count(self, operation: str, name: str, byte_count: int) -> None:
+        self.log.append_event(
+            operation, node=name, byte_count=byte_count, key_budget_bytes=self._key_budgets[name]
+        )
 
     def _supervise_nodes(self) -> None:
         while True:

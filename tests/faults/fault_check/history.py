@@ -92,6 +92,14 @@ class History:
             and window["begin"] < job.get_first_begin("submit") < window["end"]
         ]
 
+    def get_peak_bytes(self, operation: str) -> dict[int, int]:
+        """Returns the largest `byte_count` of the workers' events, by key budget."""
+        peaks: dict[int, int] = defaultdict(int)
+        for event in self.list_events(operation):
+            budget_bytes = event["key_budget_bytes"]
+            peaks[budget_bytes] = max(peaks[budget_bytes], event["byte_count"])
+        return peaks
+
     @cached_property
     def tenant_settings(self) -> dict[str, Event]:
         """A setting of zero stands for the default, which no run reaches."""

@@ -11,6 +11,7 @@ MAX_ERROR = 0.001
 # A worker's growth beyond its idle size that no budget covers: connections, plans, allocator slack.
 MAX_WORKER_OVERHEAD_BYTES = 64 << 20
 PUBLIC_IDENTIFIER_LABEL = "secret_key_id"
+COMPRESSED_IDENTIFIER_LABEL = f"{PUBLIC_IDENTIFIER_LABEL} in a Zstandard frame"
 # What one change of coordinator may do to the counted result bytes, as a fraction of the quota.
 MAX_QUOTA_ERROR = 0.001
 JOB_OVERHEAD_BYTES = 1000
@@ -112,7 +113,10 @@ def check_acceptances_need_two_stores(history: History) -> Violations:
 def check_servers_hold_no_secret(history: History) -> Violations:
     searches = history.list_events("secret_search")
     for search in searches:
-        for label in search["matches"].keys() - {PUBLIC_IDENTIFIER_LABEL}:
+        for label in search["matches"].keys() - {
+            PUBLIC_IDENTIFIER_LABEL,
+            COMPRESSED_IDENTIFIER_LABEL,
+        }:
             yield f"{search['location']}: found the {label}"
     for kind in {search["location"].split()[0] for search in searches} & {"disk", "memory"}:
         if not any(
@@ -120,6 +124,12 @@ def check_servers_hold_no_secret(history: History) -> Violations:
             for search in searches
         ):
             yield f"the {kind} search missed even the public secret key identifiers"
+    if searches and not any(
+        search["location"].startswith("disk of metadata")
+        and COMPRESSED_IDENTIFIER_LABEL in search["matches"]
+        for search in searches
+    ):
+        yield "the search missed the public secret key identifiers in etcd's log segments"
 
 
 def check_old_generations_end(history: History) -> Violations:
@@ -165,20 +175,18 @@ def check_regeneration_modes(history: History) -> Violations:
 
 
 def check_key_budgets(history: History) -> Violations:
-    for limits in history.list_events("worker_limits"):
-        peak = max((e["byte_count"] for e in history.list_events("reported_key_bytes")), default=0)
-        if peak > limits["key_budget_bytes"]:
-            yield f"a worker reports {peak} key bytes; its budget is {limits['key_budget_bytes']}"
+    for budget_bytes, peak in history.get_peak_bytes("reported_key_bytes").items():
+        if peak > budget_bytes:
+            yield f"a worker reports {peak} key bytes; its budget is {budget_bytes}"
 
 
 def check_resident_sets(history: History) -> Violations:
     for limits in history.list_events("worker_limits"):
-        budgets = limits["key_budget_bytes"] + limits["workspace_budget_bytes"]
-        max_bytes = limits["idle_bytes"] + budgets + MAX_WORKER_OVERHEAD_BYTES
-        peaks = {e["node"]: e["byte_count"] for e in history.list_events("worker_memory")}
-        for node, peak in peaks.items():
+        for key_budget_bytes, peak in history.get_peak_bytes("worker_memory").items():
+            budgets = key_budget_bytes + limits["workspace_budget_bytes"]
+            max_bytes = limits["idle_bytes"] + budgets + MAX_WORKER_OVERHEAD_BYTES
             if peak > max_bytes:
-                yield f"{node} had a resident set of {peak} bytes; the limit is {max_bytes}"
+                yield f"a worker had a resident set of {peak} bytes; the limit is {max_bytes}"
 
 
 def check_retries_make_no_second_job(history: History) -> Violations:
@@ -282,6 +290,19 @@ def check_result_quotas(history: History) -> Violations:
                 stored_bytes += job.outcomes[0].get("result_bytes", 0) + JOB_OVERHEAD_BYTES
 
 
+def check_input_quotas(history: History) -> Violations:
+    """No job of such a window can have finished, so all accepted ones count towards the quota."""
+    for window in history.list_events("no_workers"):
+        quota_bytes = history.tenant_settings[window["tenant"]]["input_quota_bytes"]
+        input_bytes = sum(
+            job.list_calls("submit")[0]["input_bytes"]
+            for job in history.list_jobs_submitted_during(window)
+            if get_first_end(job.records) < window["end"]
+        )
+        if input_bytes > quota_bytes:
+            yield f"unfinished jobs held {input_bytes} input bytes; the quota is {quota_bytes}"
+
+
 def is_answer_permitted(history: History, submission: Event) -> bool:
     is_caused_by_code: dict[str, bool] = {
         "MIXED_GENERATIONS": "is_mixed" in submission,
@@ -355,7 +376,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     "G5": [check_tenants_are_isolated],
     "G6": [check_records_are_archived],
     "G7": [check_refusals_have_a_cause, check_cluster_recovers, check_run_is_complete],
-    "G8": [check_result_quotas],
+    "G8": [check_result_quotas, check_input_quotas],
 }
 
 

@@ -22,8 +22,9 @@ def print_coverage(histories: list[History]) -> None:
     def collect_values(operation: str, field: str) -> list[str]:
         return [str(event[field]) for h in histories for event in h.list_events(operation)]
 
-    def find_largest(operation: str, field: str) -> int:
-        return max(map(int, collect_values(operation, field)), default=0)
+    def format_peaks(operation: str) -> str:
+        peaks = sorted(item for h in histories for item in h.get_peak_bytes(operation).items())
+        return ", ".join(f"{peak} (key budget {budget})" for budget, peak in dict(peaks).items())
 
     jobs = [job for history in histories for job in history.accepted_jobs]
     submissions = [c for h in histories for job in h.jobs for c in job.list_calls("submit")]
@@ -50,8 +51,9 @@ def print_coverage(histories: list[History]) -> None:
         "largest error / bound": f"{max(ratios, default=0):.3f}",
         "key generations": format_counts(collect_values("generate_keys", "code")),
         "faults": format_counts(collect_values("fault", "kind")),
-        "peak key bytes of a worker": find_largest("reported_key_bytes", "byte_count"),
-        "peak resident set of a worker": find_largest("worker_memory", "byte_count"),
+        "peak key bytes of a worker": format_peaks("reported_key_bytes"),
+        "peak resident set of a worker": format_peaks("worker_memory"),
+        "refused attempts of bursts": sum(map(int, collect_values("burst", "overloaded_count"))),
         "bytes searched for secrets": sum(
             map(int, collect_values("secret_search", "searched_bytes"))
         ),

@@ -175,7 +175,7 @@ We did not find the cause. What we know:
 
 Next to try: the metadata path alone under this load; a second transaction in flight; smaller records, since the
 plan and manifest references repeat in each; no put for a deletion that archival follows. Cells would give one
-transaction in flight per cell. They are still not built.
+transaction in flight per cell. They are still not built. [metadata-log.md](metadata-log.md) has what we did next.
 
 ## `severn`
 

@@ -49,3 +49,23 @@ range over periods of 10 s, and the other columns are ranges over the members.
 | | Segments | 20 to 22 | 34, 59, 36 | 0.23 to 0.31 | 71,000 to 77,000 | 390 to 420 |
 
 Compression and the segments were not measured separately.
+
+## Whole clusters
+
+We had no separate machines for this change, and tried `thousand` on the one machine instead.
+
+| Workers | Outcome |
+|---|---|
+| 1,000 | The machine's 32,768 thread identifiers ran out. Two stores and a gateway ended in `std::terminate`, which is fixed: they refuse the connection now |
+| 1,000, with transfer threads on demand | Stopped near the limit, at 60,000 jobs a minute |
+| 1,000 and 600, also without the workers' metrics endpoints | The same, soon after a cold start at 200,000. Most of the added threads served connections between peers and to stores |
+| 200, after 75 s at 100,000 | 200,000 jobs a minute, all 252,865 verified. p50 0.38 s, **p99 4.1 s**, the loop 48% busy |
+
+In that last run p99 was 0.24 to 0.72 s in the seconds that we printed, except from second 18 to 44, when it was 1.4 to
+4.8 s with a median near 0.5 s. Acceptance to outcome, which includes one commit, averaged 0.16 s for a risk score, and
+storing the result was 0.09 s of that. The metadata nodes took 0.16 core-ms per job. So etcd does not seem to be the
+limit there. The one store group is a candidate, and so is a hot tenant's queue in the gateway's new
+[limiter](noisy-tenant.md). We did not separate them.
+
+The goal at 1,000 workers therefore stays unconfirmed, and with it the question whether several cells are needed.
+A thread per connection is the next limit for many workers on one host; an event-driven transport was not tried.

@@ -107,7 +107,7 @@ def plot_steps(steps: dict[str, Variants], path: Path) -> None:
     """Plots each step's highest rates, or its p99 at fixed rates: bars of medians, dots of runs."""
     from matplotlib.figure import Figure
 
-    figure = Figure(figsize=(11, 2.3 * math.ceil(len(steps) / 2)), layout="constrained")
+    figure = Figure(figsize=(16, 2.3 * math.ceil(len(steps) / 2)), layout="constrained")
     for step_index, (name, variants) in enumerate(steps.items()):
         axes = figure.add_subplot(math.ceil(len(steps) / 2), 2, step_index + 1)
         has_rates = is_search(next(iter(variants.values())))

@@ -36,3 +36,12 @@ the gateways.
 - In `scarce` the steps ran in another order than the suite's: the baselines first. Starting rates also differed.
 - In `scarce-seeded` on seed 502, `bounded-hash` missed the limit at 16,800 by 0.02 s and ended at 14,512. Had it
   passed, the ratio would be 4.5 instead of 5.2.
+
+## A paused store
+
+In `failure` on seed 402, p99 after the store's pause was 5.04 s. The other five runs of `schedule` had 0.10 to 0.45 s,
+and release 0.2.0 had at most 0.22 s in five runs. A store call times out after 5 s, so we guess that some request
+waited for the paused store. Reading the quorum client's hedging showed no such path, and the run left no logs.
+
+We then paused the busiest store six times in one run with that seed and rate, on another machine. Release 0.2.0 had
+0.11 to 0.17 s and b8708c0 had 0.10 to 0.16 s.

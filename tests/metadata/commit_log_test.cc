@@ -77,7 +77,9 @@ TEST_F(CommitLogTest, EveryTakeoverReadsTheCommittedState) {
       Append(std::move(mutations));
       now_ += seconds(random() % 3);
       ASSERT_EQ(CommitLog(0, kRetention).Recover(records_, segments_, now_).value(), expected);
-      if (random() % 20 == 0) ASSERT_TRUE(TakeOver().ok());
+      if (random() % 20 == 0) {
+        ASSERT_TRUE(TakeOver().ok());
+      }
     }
     now_ += kRetention;
     Append({});

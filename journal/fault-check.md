@@ -171,3 +171,58 @@ both generations, and an accepted job that no worker had run. The new programs t
 loop. Unlike the seven-host run of 0.1.0, the runs on four hosts had no partitions or clock steps.
 Sanitizer builds now run the short check as two tests, each with half of the cases; that split has
 not been run under a sanitizer.
+
+## Release 0.3.0
+
+Model-checked: a model that wrote none of the servers' code took the new promises from the changelog and
+the manuals. The earlier traffic, cases, limits and seeds are unchanged, and four cases with five tenants
+of their own follow them.
+
+| Feature | Gap | What exercises it now |
+|---|---|---|
+| Log segments and checkpoints | Most job records leave etcd within the 6 s of retention, and no case placed a failover on purpose before and after a checkpoint | Three failovers: with open jobs 8 s old and new, after the successor's checkpoint, and 13 s after their deletion |
+| Compressed metadata | The search for secrets could not read it | It decompresses every Zstandard frame that states its content size, and must find the public key identifiers in those on etcd's disks |
+| Cached expansions | The reported peak is the worker's own account. Uncharged expansions would add at most 24 MiB to the resident set, whose limit is 56 MB above the measured peak | One worker runs with a budget of 256 MiB and 300 MiB of seeded keys in demand, under the same formula |
+| Input quota | Never reached | 66 jobs of 977 kB against a quota of 512 KiB, with paused workers and a failover. In one run 37 jobs of 514 kB were accepted before the workers resumed |
+| Fair shares and back-off | 32 client threads do not fill a window of 64 | 5,000 jobs at once with two paused stores, then a failover and restarts of both gateways. Only the jobs' promises are checked, not the shares |
+| Staggered prefetch | None for the promises | Every draining regeneration, and the leader killed during the wait. The pace is not measured |
+
+### Review of two changed tests
+
+**The key budget, from 48 to 24 MiB,** is as strict as before. Seeded keys have half the size, so the ratio
+of demand to budget is that of 0.2.0, and workers still fill the budget to within 64 bytes. The resident
+set's limit fell by the same 24 MiB. The build that ignores its budget is still caught.
+
+**`p2-merging-ignores-unarchived-jobs.patch`** removes the same guard as before: the one statement that
+lowers the merge limit to the first unarchived job. It is caught as P2, by 6 violations.
+
+### Runs
+
+All ran on a shared 32-vCPU AMD EPYC guest, with the servers of 6a92f59. None was repeated.
+
+| Run | Accepted jobs | Faults | Result |
+|---|---|---|---|
+| Short, with the new cases and the search only | 9,673 | 18 | Every promise kept |
+| Short: 4.4 minutes | 15,345 | 39 | Every promise kept |
+| `make fault-check`: 8 minutes | 174,606 | 398 | Every promise kept. The bursts had 3,159 refused attempts |
+| The 17 broken builds, built without `make broken-builds` and run in parallel with its cases and seed | | | All caught, each under the promise in its name |
+
+| New broken build | Evidence |
+|---|---|
+| A takeover ignores the log segments | 792 violations of P2 |
+| A checkpoint drops live job records | 219 violations of P2 |
+| A checkpoint keeps removed records | 123 violations of G3 |
+| Expansions are not charged | A resident set of 592 MB against a limit of 441 MB; the sound build has 363 MB |
+| A takeover forgets the inputs of open jobs | 976,932 accepted input bytes against a quota of 524,288 |
+
+The build whose client sends its seed is now also caught inside the log segments on etcd's disks.
+
+### Open
+
+- The case that kills the leader during a prefetch needed 20 attempts on four clusters, because the commit
+  had already happened, and it aborts a run after 10 misses in a row. Alone, at the same job rate, it needed
+  3, 2, 1 and 2. Presumably the background traffic has evicted the tenant's keys, so that no copy is
+  prefetched and the commit does not wait. That was not confirmed, and the case is unchanged.
+- The run on several hosts was not repeated, so log segments have not been tested under power loss.
+- An expansion that is charged, but not freed at its eviction, has no broken build.
+- The new cases have not run under a sanitizer or on 2 cores. Sanitizer builds skip the one for expansions.

@@ -45,3 +45,5 @@ waited for the paused store. Reading the quorum client's hedging showed no such 
 
 We then paused the busiest store six times in one run with that seed and rate, on another machine. Release 0.2.0 had
 0.11 to 0.17 s and b8708c0 had 0.10 to 0.16 s.
+Two repetitions of `failure` itself, with the same seed and rate, had 0.10 and 0.11 s. The cause stays unknown, and
+a regression is not excluded.

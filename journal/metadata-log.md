@@ -67,5 +67,17 @@ storing the result was 0.09 s of that. The metadata nodes took 0.16 core-ms per 
 limit there. The one store group is a candidate, and so is a hot tenant's queue in the gateway's new
 [limiter](noisy-tenant.md). We did not separate them.
 
+Release 0.2.0 and b8708c0 also ran alternately on an otherwise idle machine of 32 cores without AVX-512: `thousand` with
+400 workers and 100 tenants, 140,000 jobs a minute offered for 45 s. Each cell has 0.2.0 first.
+
+| Seed | Jobs a minute | p99, s | Metadata core-ms per job |
+|---|---|---|---|
+| 601 | 62,675, 81,671 | Overloaded, both | 0.48, 0.21 |
+| 602 | 89,336, 86,841 | Overloaded, both | 0.39, 0.21 |
+| 603 | 138,602, 138,633 | 0.33, 0.29 | 0.42, 0.21 |
+
+The metadata nodes' CPU time halved. No gain in throughput shows. On seed 603 both versions took half the worker time
+per job, presumably because the host had become faster.
+
 The goal at 1,000 workers therefore stays unconfirmed, and with it the question whether several cells are needed.
 A thread per connection is the next limit for many workers on one host; an event-driven transport was not tried.

@@ -220,11 +220,11 @@ The build whose client sends its seed is now also caught inside the log segments
 ### Open
 
 - The case that kills the leader during a prefetch needed 20 attempts on four clusters, because the commit
-  had already happened, and it aborted a run after 10 misses in a row. Alone, at the same job rate, it needed
+  had already happened, and it aborts a run after 10 misses in a row. Alone, at the same job rate, it needed
   3, 2, 1 and 2. Presumably the background traffic has evicted the tenant's keys, so that no copy is
   prefetched and the commit does not wait. That was not confirmed. At that rate about one cluster in ten
-  would abort without a violation, so this case now has 40 attempts. A lower hit rate is thus harder to notice. It must still hit its target, and every
-  attempt's history is checked.
+  aborts without a violation. We tried 40 attempts and reverted that, because it would hide a defect whose only
+  symptom is a low hit rate. The cause of the misses has to be found instead.
 - The run on several hosts was not repeated, so log segments have not been tested under power loss.
 - An expansion that is charged, but not freed at its eviction, has no broken build.
 - The new cases have not run under a sanitizer or on 2 cores. Sanitizer builds skip the one for expansions.

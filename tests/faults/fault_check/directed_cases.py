@@ -14,8 +14,6 @@ WORKERS = list_nodes("worker")
 STORES = list_nodes("store")
 IN_FLIGHT_JOB_COUNT = 300
 MAX_ATTEMPT_COUNT = 10
-# The kill during a prefetch hits its target in about one attempt of five.
-MAX_PREFETCH_ATTEMPT_COUNT = 40
 LIGHT_PROGRESS_JOB_COUNT = 20
 # Archival, the submission window of `merging-1`, and two passes of the merger.
 MERGE_DURATION_S = 8
@@ -53,10 +51,10 @@ def replace_leader(testbed: Testbed, kind: str) -> None:
     testbed.cluster.restart_nodes([leader])
 
 
-def repeat_until_effective(attempt: partial[bool], attempt_count: int = MAX_ATTEMPT_COUNT) -> None:
+def repeat_until_effective(attempt: partial[bool]) -> None:
     """Repeats a case whose fault missed its target. The histories of all attempts are checked."""
-    if not any(attempt() for _ in range(attempt_count)):
-        raise RuntimeError(f"{attempt.func.__name__} missed its target {attempt_count} times")
+    if not any(attempt() for _ in range(MAX_ATTEMPT_COUNT)):
+        raise RuntimeError(f"{attempt.func.__name__} missed its target {MAX_ATTEMPT_COUNT} times")
 
 
 def kill_coordinator_during_regeneration(testbed: Testbed, *, immediate: bool) -> bool:
@@ -232,8 +230,7 @@ def kill_coordinator_during_prefetch(testbed: Testbed) -> bool:
 
 
 def interrupt_prefetch(testbed: Testbed) -> None:
-    attempt = partial(kill_coordinator_during_prefetch, testbed)
-    repeat_until_effective(attempt, MAX_PREFETCH_ATTEMPT_COUNT)
+    repeat_until_effective(partial(kill_coordinator_during_prefetch, testbed))
 
 
 def run_light_traffic(testbed: Testbed) -> None:

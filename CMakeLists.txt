@@ -1,5 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-project(keylease VERSION 0.3.0 LANGUAGES C CXX)
+include(cmake/SelectCompiler.cmake)
+project(keylease VERSION 0.4.0 LANGUAGES C CXX)
 
 option(KEYLEASE_BUILD_TESTS "Build the tests" OFF)
 set(KEYLEASE_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
@@ -10,11 +11,10 @@ include(cmake/Targets.cmake)
 
 # A directory depends only on those before it.
 foreach(directory
-    proto src/common src/ckks src/compiler src/placement src/metadata src/store src/worker
-    src/coordinator src/gateway src/client src/deployment bench src/cli src/daemon python)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+    proto src/base src/runtime src/net src/ckks src/plan src/compiler src/scheduler src/store
+    src/metadata src/coordinator src/gateway src/worker src/client src/deployment bench
+    apps/common apps/keylease-bench apps/keylease apps/keyleased python)
+  add_subdirectory(${directory})
 endforeach()
 
 include(cmake/Packaging.cmake)

@@ -1,4 +1,4 @@
-# What `cmake --install` adds to the two programs, and the Debian package that CPack builds.
+# What `cmake --install` adds to the programs, and the Debian package that CPack builds.
 
 include(GNUInstallDirs)
 set(documentation_directory ${CMAKE_INSTALL_DATADIR}/doc/keylease)
@@ -10,7 +10,7 @@ install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Keylease authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Multi-tenant cluster for CKKS circuits on encrypted records")
-set(CPACK_PACKAGE_DESCRIPTION "Contains the server, keyleased, and the client and operator tool, keylease.")
+set(CPACK_PACKAGE_DESCRIPTION "Contains the server, keyleased, the client and operator tool, keylease, and keylease-bench.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)

@@ -1,5 +1,10 @@
 # Language standard, optimization, compiler cache, linker and sanitizers.
 
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  message(FATAL_ERROR "GCC ${CMAKE_CXX_COMPILER_VERSION} miscompiles C++20 coroutines. "
+                      "Delete ${PROJECT_BINARY_DIR} and configure again, which selects Clang 19.")
+endif()
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -11,6 +16,14 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 # Directories with arithmetic kernels raise this to -O3.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
+
+# Clang 18 changed the mangling of templates that Debian's Abseil exports.
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 18)
+  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fclang-abi-compat=17>)
+endif()
+
+# libstdc++ 12 calls its own deprecated get_temporary_buffer in std::stable_sort.
+add_compile_options(-Wno-deprecated-declarations)
 
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
@@ -30,11 +43,6 @@ if(KEYLEASE_SANITIZER)
   add_compile_options(-fsanitize=${KEYLEASE_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${KEYLEASE_SANITIZER})
-endif()
-
-# GCC's shared UndefinedBehaviorSanitizer runtime ignores log_path next to AddressSanitizer's.
-if(KEYLEASE_SANITIZER MATCHES address AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-  add_link_options(-static-libasan -static-libubsan)
 endif()
 
 # Every program links this library first, although it uses none of its symbols directly.

@@ -1,7 +1,8 @@
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 file(GLOB proto_files CONFIGURE_DEPENDS etcd/*.proto keylease/v1/*.proto)
 
-set(generated_sources)
+set(message_sources)
+set(service_sources)
 foreach(proto_file ${proto_files})
   cmake_path(RELATIVE_PATH proto_file OUTPUT_VARIABLE stem)
   cmake_path(REMOVE_EXTENSION stem)
@@ -12,9 +13,13 @@ foreach(proto_file ${proto_files})
             --cpp_out=${CMAKE_CURRENT_BINARY_DIR} --grpc_out=${CMAKE_CURRENT_BINARY_DIR}
             --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file}
     DEPENDS ${proto_files})
-  list(APPEND generated_sources ${prefix}.pb.cc ${prefix}.grpc.pb.cc)
+  list(APPEND message_sources ${prefix}.pb.cc)
+  list(APPEND service_sources ${prefix}.grpc.pb.cc)
 endforeach()
 
-add_library(keylease_proto STATIC ${generated_sources})
+add_library(keylease_proto STATIC ${message_sources})
 target_include_directories(keylease_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(keylease_proto PUBLIC protobuf::libprotobuf PkgConfig::GRPC)
+target_link_libraries(keylease_proto PUBLIC protobuf::libprotobuf)
+
+add_library(keylease_grpc_services STATIC ${service_sources})
+target_link_libraries(keylease_grpc_services PUBLIC keylease_proto PkgConfig::GRPC)

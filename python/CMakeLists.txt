@@ -14,4 +14,4 @@ target_link_libraries(_core PRIVATE keylease_client keylease_deployment)
 target_link_options(_core PRIVATE LINKER:--exclude-libs,ALL)
 
 install(TARGETS _core DESTINATION keylease COMPONENT python)
-install(TARGETS keylease keyleased DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)
+install(TARGETS keylease keylease-bench keyleased DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)

@@ -8,7 +8,7 @@ build_directory=${2:-build/fuzz}
 parsers=(circuit ciphertext key)
 
 # Tracing comparisons would slow the arithmetic loops more than it guides the search.
-cmake -S . -B "$build_directory" -G Ninja -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
+cmake -S . -B "$build_directory" -G Ninja \
   -DCMAKE_CXX_FLAGS=-fno-sanitize-coverage=trace-cmp \
   -DKEYLEASE_BUILD_TESTS=ON -DKEYLEASE_SANITIZER=address,undefined,fuzzer-no-link
 cmake --build "$build_directory" --parallel "${JOBS:-$(scripts/count_build_jobs.sh)}" \

@@ -9,8 +9,6 @@ environment=$root/build/python-venv
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 export CMAKE_BUILD_PARALLEL_LEVEL=${CMAKE_BUILD_PARALLEL_LEVEL:-$(scripts/count_build_jobs.sh)}
-# CMake's default compilers instead of Python's, so that ccache reuses the objects of build/.
-export CC=${CC:-cc} CXX=${CXX:-c++}
 
 [[ -x $environment/bin/pip ]] || python3 -m venv "$environment"
 pip=("$environment/bin/pip" --quiet)

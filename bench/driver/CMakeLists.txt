@@ -1,1 +1,1 @@
-keylease_add_library(bench keylease_workload keylease_client keylease_deployment keylease_placement)
+keylease_add_library(bench keylease_workload keylease_client keylease_deployment keylease_scheduler)

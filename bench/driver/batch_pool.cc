@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <random>
 
+#include "base/status.h"
 #include "client/reference_rows.h"
-#include "common/status.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::bench {
 namespace {
@@ -19,7 +19,7 @@ using Batches = std::vector<std::shared_ptr<const PooledBatch>>;
 absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Circuit& circuit,
                                       const client::BoundPlan& bound, uint32_t record_count,
                                       std::mt19937_64& random) {
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*bound.plan, record_count));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*bound.plan, record_count));
   std::vector<compiler::Records> inputs(bound.plan->inputs_size());
   client::InputSources sources;
   for (size_t index = 0; index < inputs.size(); ++index) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/client.h"
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
 
 namespace keylease::bench {
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include "common/digest.h"
-#include "common/identifiers.h"
-#include "common/machine.h"
-#include "common/status.h"
+#include "base/digest.h"
+#include "base/identifiers.h"
+#include "base/machine.h"
+#include "base/status.h"
 
 namespace keylease::bench {
 namespace {

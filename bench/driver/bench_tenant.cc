@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "absl/cleanup/cleanup.h"
-#include "common/digest.h"
-#include "common/status.h"
+#include "base/digest.h"
+#include "base/status.h"
 #include "deployment/tenants.h"
 
 namespace keylease::bench {

@@ -4,8 +4,8 @@
 
 #include <cmath>
 
+#include "base/status.h"
 #include "bench/driver/rate_search.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::bench {
 namespace {

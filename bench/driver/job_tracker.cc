@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <latch>
 
+#include "base/status.h"
 #include "client/parallel.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {
@@ -51,7 +51,7 @@ absl::StatusOr<v1::SubmitJobRequest> UploadInputs(client::GatewayPool& gateways,
     upload.set_payload(part);
     KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response,
                         gateways.Call(&Calls::UploadJobPart, std::move(upload)));
-    *submission.add_receipts() = response.receipt();
+    *submission.add_upload_tokens() = response.upload_token();
   }
   return submission;
 }

@@ -14,7 +14,7 @@
 #include "bench/driver/bench_tenant.h"
 #include "bench/driver/run_clock.h"
 #include "bench/driver/run_record.h"
-#include "common/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace keylease::bench {
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include "ckks/resident_key.h"
+#include "base/status.h"
+#include "ckks/keys/resident_key.h"
 #include "client/key_generator.h"
 #include "client/parallel.h"
-#include "common/status.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::bench {
 namespace {
@@ -23,7 +23,7 @@ void AddWholeKeys(const ckks::Parameters& parameters, const Keyset& candidates, 
   for (v1::KeySlice key : candidates) {
     if (key.role() == v1::KEY_ROLE_ROTATION && CountRotations(keys) >= max_rotation_count) continue;
     key.set_limb_count(parameters.GetMaxLimbCount());
-    compiler::MergeKey(key, keys);
+    plan::MergeKey(key, keys);
   }
 }
 
@@ -33,13 +33,13 @@ absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::Parameters& parameters,
                                            const std::vector<compiler::Circuit>& circuits,
                                            bool largest_plan_only) {
   KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
-  if (!largest_plan_only) return compiler::GetKeyBytes(parameters, slices);
+  if (!largest_plan_only) return plan::GetKeyBytes(parameters, slices);
   uint64_t largest_bytes = 0;
   for (const compiler::Circuit& circuit : circuits) {
     KL_ASSIGN_OR_RETURN(const v1::Plan plan,
                         compiler::Compile(circuit, parameters, {.available_keys = slices}));
     largest_bytes =
-        std::max(largest_bytes, compiler::GetKeyBytes(parameters, compiler::GetRequiredKeys(plan)));
+        std::max(largest_bytes, plan::GetKeyBytes(parameters, plan::GetRequiredKeys(plan)));
   }
   return largest_bytes;
 }

@@ -7,8 +7,8 @@
 #include <future>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/status.h"
 #include "bench/driver/fault_injector.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::bench {
 namespace {

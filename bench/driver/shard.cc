@@ -6,10 +6,10 @@
 #include <set>
 #include <tuple>
 
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 
 namespace keylease::bench {
 namespace {
@@ -48,9 +48,7 @@ auto TieMembers(ShardRecord& record) {
 }
 
 template <typename Value>
-concept HasMembers = requires(Value& value) {
-  TieMembers(value);
-};
+concept HasMembers = requires(Value& value) { TieMembers(value); };
 
 }  // namespace
 }  // namespace keylease::bench

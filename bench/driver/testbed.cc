@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "client/parallel.h"
-#include "common/identifiers.h"
-#include "common/status.h"
-#include "compiler/plan.h"
-#include "placement/scheduler.h"
+#include "plan/plan.h"
+#include "scheduler/scheduler.h"
 
 namespace keylease::bench {
 namespace {
@@ -77,7 +77,7 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
 }
 
 absl::StatusOr<ClusterVariant> Testbed::ParseVariant(const std::string& label) const {
-  const placement::SchedulerOptions parsed = placement::ParsePolicyLabel(label);
+  const scheduler::SchedulerOptions parsed = scheduler::ParsePolicyLabel(label);
   ClusterVariant variant{parsed.policy, parsed.tuning, key_budget_bytes_};
   variant.tuning.insert(scenario_.tuning().begin(), scenario_.tuning().end());
   if (variant.policy.empty()) {
@@ -85,10 +85,10 @@ absl::StatusOr<ClusterVariant> Testbed::ParseVariant(const std::string& label) c
   } else if (variant.policy == "ceiling" && cluster_->IsOwned()) {
     variant.policy = "schedule";
     variant.key_budget_bytes =
-        workload_.size() * compiler::GetKeyBytes(parameters_, MakeWholeKeyset(parameters_, {}));
+        workload_.size() * plan::GetKeyBytes(parameters_, MakeWholeKeyset(parameters_, {}));
   }
   KL_RETURN_IF_ERROR(
-      placement::Scheduler::Create({.policy = variant.policy, .tuning = variant.tuning}).status());
+      scheduler::Scheduler::Create({.policy = variant.policy, .tuning = variant.tuning}).status());
   return variant;
 }
 
@@ -97,7 +97,7 @@ absl::Status Testbed::SelectVariant(const std::string& label) {
   KL_RETURN_IF_ERROR(options_.progress("Starting the cluster", 0, 0));
   KL_RETURN_IF_ERROR(cluster_->Configure(variant));
   label_ = label.empty() ? variant.policy : label;
-  objective_ = placement::UsesWholeKeys(variant.policy) ? compiler::Objective::kConventional
+  objective_ = scheduler::UsesWholeKeys(variant.policy) ? compiler::Objective::kConventional
                                                         : compiler::Objective::kKeyAware;
   if (!tenants_.contains(objective_)) {
     KL_ASSIGN_OR_RETURN(tenants_[objective_], CreateTenants());

@@ -9,11 +9,11 @@
 #include <random>
 #include <set>
 
+#include "base/status.h"
 #include "bench/engine/keylease_library.h"
 #include "bench/engine/timing.h"
-#include "ckks/evaluator.h"
+#include "ckks/evaluator/evaluator.h"
 #include "ckks/kernels/limb_kernels.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {
@@ -221,7 +221,7 @@ class HardwareProbe {
   }
 
   // The memory floor applies only to keys and diagonals that are not in a cache.
-  Json GetFloor(size_t ntt_count, size_t byte_count) const {
+  Json GetLowWatermark(size_t ntt_count, size_t byte_count) const {
     const double bytes_per_second = buffer_.size() * kBlockBytes / GetMedian(read_seconds_);
     return {{"ntt_count", ntt_count},
             {"ntt_s", GetMedian(ntt_seconds_)},
@@ -253,14 +253,14 @@ Json ComputeFloor(const Operation& operation, const ckks::Parameters& parameters
   const size_t rotation_ntt_count = (limbs + 2) * (limbs + 1);
   const size_t two_prime_digit_count = ckks::ListDigits(limbs, ckks::DigitWidth::kTwoPrimes).size();
   if (operation.make_trial == &TrialFactory::MakeRotation) {
-    return probe.GetFloor(rotation_ntt_count, key_bytes);
+    return probe.GetLowWatermark(rotation_ntt_count, key_bytes);
   }
   if (operation.make_trial == &TrialFactory::MakeProduct) {
-    return probe.GetFloor((two_prime_digit_count + 2) * (limbs + 1), key_bytes);
+    return probe.GetLowWatermark((two_prime_digit_count + 2) * (limbs + 1), key_bytes);
   }
   if (operation.make_trial != &TrialFactory::MakeMatrixProduct) return nullptr;
   const size_t giant_count = kMatrixSize / baby_count;
-  return probe.GetFloor(
+  return probe.GetLowWatermark(
       rotation_ntt_count + (giant_count - 1) * (two_prime_digit_count + 1) * (limbs + 1),
       (baby_count + giant_count - 2) * key_bytes +
           kMatrixSize * ckks::GetPlaintextBytes(parameters, parameters.GetSlotCount(), limbs,

@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "bench/engine/library.h"
-#include "ckks/resident_key.h"
+#include "ckks/keys/resident_key.h"
 
 namespace keylease::bench {
 

@@ -7,7 +7,7 @@
 #include <map>
 #include <stdexcept>
 
-#include "ckks/evaluator.h"
+#include "ckks/evaluator/evaluator.h"
 #include "client/key_generator.h"
 
 namespace keylease::bench {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "bench/engine/library.h"
-#include "ckks/resident_key.h"
+#include "ckks/keys/resident_key.h"
 
 namespace keylease::bench {
 

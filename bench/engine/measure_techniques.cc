@@ -10,7 +10,7 @@
 
 #include "bench/engine/keylease_library.h"
 #include "bench/engine/timing.h"
-#include "ckks/evaluator.h"
+#include "ckks/evaluator/evaluator.h"
 #include "client/key_generator.h"
 
 namespace keylease::bench {

@@ -4,18 +4,18 @@
 
 #include <cmath>
 
+#include "base/status.h"
 #include "bench/driver/keyset.h"
 #include "bench/driver/rate_search.h"
-#include "ckks/key_format.h"
-#include "ckks/resident_key.h"
+#include "ckks/keys/key_format.h"
+#include "ckks/keys/resident_key.h"
 #include "client/parallel.h"
-#include "common/status.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::bench {
 namespace {
 
-using placement::SimulatedEvent;
+using scheduler::SimulatedEvent;
 using Circuits = std::vector<compiler::Circuit>;
 
 constexpr double kRateResolution = 0.03;
@@ -23,7 +23,7 @@ constexpr uint32_t kMaxWorkerCount = 4096;
 constexpr double kTailFraction = 0.01;
 
 compiler::Objective GetObjective(const std::string& label) {
-  return placement::UsesWholeKeys(placement::ParsePolicyLabel(label).policy)
+  return scheduler::UsesWholeKeys(scheduler::ParsePolicyLabel(label).policy)
              ? compiler::Objective::kConventional
              : compiler::Objective::kKeyAware;
 }
@@ -40,10 +40,10 @@ absl::StatusOr<std::vector<Circuits>> ParseTenantCircuits(const v1::Scenario& sc
   return circuits;
 }
 
-absl::StatusOr<placement::SimulatedTenant> CompileTenant(const ckks::Parameters& parameters,
+absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::Parameters& parameters,
                                                          const Circuits& circuits,
                                                          compiler::Objective objective) {
-  placement::SimulatedTenant tenant;
+  scheduler::SimulatedTenant tenant;
   KL_ASSIGN_OR_RETURN(tenant.keys, objective == compiler::Objective::kConventional
                                        ? SelectConventionalKeyset(parameters, circuits)
                                        : compiler::SelectKeys(circuits, parameters));
@@ -72,13 +72,12 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
   simulator.own_circuit_count_ = circuits.size();
   KL_ASSIGN_OR_RETURN(simulator.key_budget_bytes_,
                       ComputeKeyBudget(scenario, parameters, tenant_circuits));
-  simulator.whole_keyset_bytes_ =
-      compiler::GetKeyBytes(parameters, MakeWholeKeyset(parameters, {}));
+  simulator.whole_keyset_bytes_ = plan::GetKeyBytes(parameters, MakeWholeKeyset(parameters, {}));
   simulator.wire_fraction_ = 1.0 * ckks::GetWireKeyBytes(parameters, parameters.GetMaxLimbCount()) /
                              ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount());
   for (const std::string& policy : policies) {
     const compiler::Objective objective = GetObjective(policy);
-    std::vector<placement::SimulatedTenant>& tenants = simulator.tenants_[objective];
+    std::vector<scheduler::SimulatedTenant>& tenants = simulator.tenants_[objective];
     if (!tenants.empty()) continue;
     tenants.resize(tenant_circuits.size());
     KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) -> absl::Status {
@@ -164,7 +163,7 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
 
 absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool stops_early) const {
   KL_ASSIGN_OR_RETURN(const std::vector<SimulatedEvent> events, GenerateEvents(point));
-  placement::SimulationOptions options{.scheduler = placement::ParsePolicyLabel(point.policy),
+  scheduler::SimulationOptions options{.scheduler = scheduler::ParsePolicyLabel(point.policy),
                                        .worker_count = point.worker_count,
                                        .thread_count = scenario_.worker_core_count(),
                                        .key_budget_bytes = key_budget_bytes_,
@@ -182,8 +181,8 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
     options.max_late_job_count = kTailFraction * events.size();
   }
   KL_ASSIGN_OR_RETURN(
-      const placement::SimulationResult result,
-      placement::Simulate(tenants_.at(GetObjective(point.policy)), events, options));
+      const scheduler::SimulationResult result,
+      scheduler::Simulate(tenants_.at(GetObjective(point.policy)), events, options));
   std::vector<double> latencies_s;
   for (size_t index = 0; index < events.size(); ++index) {
     if (events[index].kind == SimulatedEvent::Kind::kJob &&

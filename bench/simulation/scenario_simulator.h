@@ -7,7 +7,7 @@
 
 #include "bench/driver/run_report.h"
 #include "compiler/compiler.h"
-#include "placement/simulator/simulator.h"
+#include "scheduler/simulator/simulator.h"
 
 namespace keylease::bench {
 
@@ -19,7 +19,7 @@ struct SimulationPoint {
   double jobs_per_minute = 0;
   // Of the arrivals.
   uint64_t seed = 1;
-  placement::CostModel costs;
+  scheduler::CostModel costs;
 };
 
 // Thread-safe. Of the scenario's faults, only those of workers are simulated.
@@ -43,12 +43,12 @@ class ScenarioSimulator {
  private:
   explicit ScenarioSimulator(v1::Scenario scenario) : scenario_(std::move(scenario)) {}
 
-  absl::StatusOr<std::vector<placement::SimulatedEvent>> GenerateEvents(
+  absl::StatusOr<std::vector<scheduler::SimulatedEvent>> GenerateEvents(
       const SimulationPoint& point) const;
   absl::StatusOr<Json> Run(const SimulationPoint& point, bool stops_early) const;
 
   v1::Scenario scenario_;
-  std::map<compiler::Objective, std::vector<placement::SimulatedTenant>> tenants_;
+  std::map<compiler::Objective, std::vector<scheduler::SimulatedTenant>> tenants_;
   size_t own_circuit_count_ = 0;
   uint64_t key_budget_bytes_ = 0;
   uint64_t whole_keyset_bytes_ = 0;

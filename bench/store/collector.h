@@ -6,7 +6,7 @@
 #include <thread>
 #include <utility>
 
-#include "common/interruptible_sleep.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace keylease::store {
 

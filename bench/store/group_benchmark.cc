@@ -1,6 +1,6 @@
 #include "bench/store/benchmarks.h"
 #include "bench/store/collector.h"
-#include "ckks/segment_hasher.h"
+#include "ckks/keys/segment_hasher.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

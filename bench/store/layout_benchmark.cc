@@ -2,8 +2,8 @@
 
 #include "bench/store/benchmarks.h"
 #include "bench/store/collector.h"
-#include "common/await.h"
-#include "store/node/local_store.h"
+#include "runtime/await.h"
+#include "store/disk/local_store.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

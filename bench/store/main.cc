@@ -2,9 +2,9 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "base/process_tuning.h"
 #include "bench/store/benchmarks.h"
-#include "common/process_tuning.h"
-#include "common/transport/gcm_provider.h"
+#include "net/frames/gcm_provider.h"
 
 int main(int argument_count, char** arguments) {
   using keylease::store::LoadOptions;
@@ -39,7 +39,7 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   if (!keeps_deadlock_detection) keylease::DisableDeadlockDetection();
   if (!keeps_malloc_defaults) keylease::RetainFreedMemory();
-  if (!keeps_openssl_gcm) keylease::transport::InstallGcmProvider();
+  if (!keeps_openssl_gcm) keylease::net::InstallGcmProvider();
   try {
     std::cout << benchmarks.at(name)(name, options) << "\n";
   } catch (const std::exception& error) {

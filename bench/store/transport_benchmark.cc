@@ -1,9 +1,9 @@
 #include "bench/store/benchmarks.h"
-#include "common/transport/frame_channel.h"
-#include "common/transport/frame_server.h"
-#include "common/transport/socket.h"
 #include "keylease/v1/gateway.grpc.pb.h"
-#include "tests/common/test_authority.h"
+#include "net/frames/frame_channel.h"
+#include "net/frames/frame_server.h"
+#include "net/frames/socket.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::store {
 namespace {
@@ -41,13 +41,13 @@ nlohmann::ordered_json MeasureGrpc(const v1::TlsFiles& files, const std::string&
 
 nlohmann::ordered_json MeasureFrames(const v1::TlsFiles& files, const std::string& address,
                                      const LoadOptions& options) {
-  const auto credentials = transport::TlsCredentials::Load(files).value();
-  const transport::FrameServer server(
-      transport::ListenOnAddress(address).value(),
-      {credentials, {Role::kStore}, [](const auto& connection, const transport::Frame& request) {
+  const auto credentials = net::TlsCredentials::Load(files).value();
+  const net::FrameServer server(
+      net::ListenOnAddress(address).value(),
+      {credentials, {Role::kStore}, [](const auto& connection, const net::Frame& request) {
          connection->Send(request.call_id, "", nullptr);
        }});
-  transport::FrameChannel channel(credentials, address, Role::kStore);
+  net::FrameChannel channel(credentials, address, Role::kStore);
   const auto payload = std::make_shared<std::string>(GenerateRandomBytes(options.object_size));
   return MeasureLoad(options, 1, [&](uint64_t /*index*/, const OperationDone& done) {
     const absl::Status status =

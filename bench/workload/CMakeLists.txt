@@ -9,5 +9,5 @@ foreach(scenario_file ${scenario_files})
 endforeach()
 file(CONFIGURE OUTPUT built_in_scenarios.inc CONTENT "${scenario_entries}" @ONLY)
 
-keylease_add_library(workload keylease_common)
+keylease_add_library(workload keylease_base)
 target_include_directories(keylease_workload SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

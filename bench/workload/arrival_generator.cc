@@ -6,8 +6,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/status.h"
 #include "bench/workload/workload.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {

@@ -6,11 +6,11 @@
 #include <filesystem>
 #include <map>
 
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "bench/workload/workload.h"
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {
@@ -36,7 +36,7 @@ absl::StatusOr<v1::Scenario> ReadScenario(const std::string& name_or_path) {
                      fmt::format("scenario {} is neither a file nor one of: {}",
                                  QuoteText(name_or_path), fmt::join(ListScenarioNames(), ", ")));
   }
-  KL_RETURN_IF_ERROR(CheckFormatVersion("scenario", scenario.format_version()));
+  KL_RETURN_IF_ERROR(CheckFormatVersion("scenario", scenario.format_version(), kScenarioVersion));
   if (scenario.name().empty()) scenario.set_name(name_or_path);
   return scenario;
 }

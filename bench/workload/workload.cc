@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 
 namespace keylease::bench {
 

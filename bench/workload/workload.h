@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "common/identity.h"
 #include "keylease/v1/scenario.pb.h"
+#include "net/identity.h"
 
 namespace keylease::bench {
 

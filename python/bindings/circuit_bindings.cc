@@ -1,9 +1,9 @@
 // Parameters, circuits and plans.
 #include "client/bound_plan.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
 #include "compiler/report.h"
+#include "plan/plan.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {
@@ -98,8 +98,8 @@ void BindPlan(nb::module_& module) {
       .def_prop_ro("is_per_batch", [](const BoundPlan& self) { return self.plan->is_per_batch(); })
       .def_prop_ro("key_bytes",
                    [](const BoundPlan& self) {
-                     return compiler::GetKeyBytes(self.context->GetParameters(),
-                                                  compiler::GetRequiredKeys(*self.plan));
+                     return plan::GetKeyBytes(self.context->GetParameters(),
+                                              plan::GetRequiredKeys(*self.plan));
                    })
       .def_prop_ro("inputs",
                    [](const BoundPlan& self) { return DescribeValues(self.plan->inputs()); })

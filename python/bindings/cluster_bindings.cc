@@ -1,5 +1,5 @@
 // A cluster on this machine.
-#include "common/byte_size.h"
+#include "base/byte_size.h"
 #include "deployment/local_cluster.h"
 #include "deployment/tenants.h"
 #include "python/bindings/bindings.h"
@@ -32,8 +32,7 @@ void BindCluster(nb::module_& module) {
   nb::class_<LocalCluster>(module, "LocalCluster")
       .def_static("start", StartCluster, ReleaseGil())
       .def("create_tenant", CreateTenant, ReleaseGil())
-      .def(
-          "stop", [](const LocalCluster& self) { Unwrap(self.StopAllNodes()); }, ReleaseGil());
+      .def("stop", [](const LocalCluster& self) { Unwrap(self.StopAllNodes()); }, ReleaseGil());
 }
 
 }  // namespace keylease::python

@@ -1,4 +1,4 @@
-#include "common/status.h"
+#include "base/status.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {

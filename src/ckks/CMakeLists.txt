@@ -1,12 +1,17 @@
 pkg_check_modules(GCRYPT REQUIRED IMPORTED_TARGET GLOBAL libgcrypt)
-keylease_add_library(ckks keylease_common PkgConfig::GCRYPT)
+keylease_add_library(ckks keylease_base PkgConfig::GCRYPT)
 target_compile_options(keylease_ckks PRIVATE -O3 -ffp-contract=off)
 
 # Only these files may contain vector instructions beyond the baseline. context.cc selects one.
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   target_link_libraries(keylease_ckks PRIVATE ${IPSEC_MB_LIBRARY})
   set_source_files_properties(kernels/avx2_kernels.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-mfma")
-  # GCC 12 reports the deliberately undefined operands inside its own AVX-512 intrinsics.
   set_source_files_properties(kernels/avx512_kernels.cc PROPERTIES COMPILE_OPTIONS
-    "-mavx512f;-mavx512dq;-mavx512bw;-mavx512ifma;-mavx512vbmi;-Wno-uninitialized;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")
+    "-mavx512f;-mavx512dq;-mavx512bw;-mavx512ifma;-mavx512vbmi")
+endif()
+
+# Without this, Clang leaves calls inside the NTT passes, which then take up to 1.6 times as long.
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  set_property(SOURCE kernels/avx2_kernels.cc kernels/avx512_kernels.cc kernels/portable_kernels.cc
+    APPEND PROPERTY COMPILE_OPTIONS -mllvm=-inline-threshold=10000)
 endif()

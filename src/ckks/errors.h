@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::ckks {
 

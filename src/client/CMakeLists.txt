@@ -1,3 +1,3 @@
 pkg_check_modules(SEAL_FORMAT REQUIRED IMPORTED_TARGET libb2 libzstd zlib)
-keylease_add_library(client keylease_common keylease_ckks keylease_compiler PkgConfig::SEAL_FORMAT)
+keylease_add_library(client keylease_net keylease_compiler PkgConfig::SEAL_FORMAT)
 set_source_files_properties(key_generator.cc limb_encryptor.cc sampling.cc PROPERTIES COMPILE_OPTIONS -O3)

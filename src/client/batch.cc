@@ -4,10 +4,10 @@
 
 #include <set>
 
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 
 namespace keylease::client {
 namespace {
@@ -38,8 +38,8 @@ absl::StatusOr<std::string> MergePart(const std::vector<MemoryBatch>& batches, s
   v1::JobPart merged;
   std::set<std::string> names;
   for (const MemoryBatch& batch : batches) {
-    KL_ASSIGN_OR_RETURN(const v1::JobPart part,
-                        ParseVersioned<v1::JobPart>("job part", batch.GetParts()[part_index]));
+    KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseVersioned<v1::JobPart, kJobPartVersion>(
+                                                    "job part", batch.GetParts()[part_index]));
     for (const v1::EncryptedValue& value : part.values()) {
       if (!names.insert(value.name()).second) {
         return MakeError(ErrorCode::kInvalidInput,

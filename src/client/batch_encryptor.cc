@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "client/parallel.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
-#include "compiler/packing.h"
-#include "compiler/plan.h"
+#include "compiler/passes/packing.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -120,7 +120,7 @@ class StreamingBatch final : public Batch {
   const v1::JobHeader& GetHeader() const override { return header_; }
 
   uint32_t GetPartCount() const override {
-    return compiler::GetPartCount(*bound_.plan, header_.record_count());
+    return plan::GetPartCount(*bound_.plan, header_.record_count());
   }
 
   absl::Status VisitParts(const PartVisitor& visitor) const override {
@@ -147,7 +147,7 @@ class StreamingBatch final : public Batch {
     std::vector<ChunkTask> tasks;
     for (uint32_t part_index = begin; part_index < end; ++part_index) {
       v1::JobPart& part = parts[part_index - begin];
-      part.set_format_version(kFormatVersion);
+      part.set_format_version(kJobPartVersion);
       part.set_part_index(part_index);
       for (const Input& input : inputs_) KL_RETURN_IF_ERROR(AddValue(input, part, tasks));
     }
@@ -171,11 +171,11 @@ class StreamingBatch final : public Batch {
     value.set_plan_digest(bound_.digest);
     const uint64_t begin = uint64_t{part.part_index()} * plan.chunks_per_part();
     const uint64_t end =
-        begin + compiler::GetPartChunkCount(plan, header_.record_count(), part.part_index());
+        begin + plan::GetPartChunkCount(plan, header_.record_count(), part.part_index());
     for (uint64_t chunk_index = begin; chunk_index < end; ++chunk_index) {
-      KL_ASSIGN_OR_RETURN(std::vector<double> records,
-                          ReadRecords(input, compiler::GetChunkRecordCount(
-                                                 plan, header_.record_count(), chunk_index)));
+      KL_ASSIGN_OR_RETURN(
+          std::vector<double> records,
+          ReadRecords(input, plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index)));
       tasks.push_back({input.description, chunk_index * plan.records_per_chunk(),
                        std::move(records), value.add_ciphertexts()});
     }
@@ -215,7 +215,7 @@ absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
                                    other_count, inputs.front().Describe(), record_count));
     }
   }
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*plan.plan, record_count));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, record_count));
   return std::make_unique<StreamingBatch>(std::move(plan), std::move(cipher), std::move(inputs),
                                           record_count, std::move(options));
 }

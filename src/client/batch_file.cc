@@ -6,14 +6,14 @@
 #include <cerrno>
 #include <fstream>
 
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "client/batch.h"
 #include "client/little_endian.h"
-#include "common/digest.h"
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/rpc.h"
-#include "common/status.h"
+#include "net/grpc/rpc.h"
 
 namespace keylease::client {
 namespace {
@@ -38,7 +38,7 @@ class BatchFile final : public Batch {
       return MakeFormatError("is not a batch file");
     }
     KL_ASSIGN_OR_RETURN(const uint32_t version, ReadInteger());
-    KL_RETURN_IF_ERROR(CheckFormatVersion("batch file", version));
+    KL_RETURN_IF_ERROR(CheckFormatVersion("batch file", version, kBatchFileVersion));
     KL_ASSIGN_OR_RETURN(part_count_, ReadInteger());
     KL_ASSIGN_OR_RETURN(const std::string header, ReadBlock());
     if (!header_.ParseFromString(header) || part_count_ == 0) return MakeFormatError("is corrupt");
@@ -105,7 +105,7 @@ class BatchFile final : public Batch {
 absl::Status WriteBatchFile(const Batch& batch, const std::filesystem::path& path) {
   KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kSharedFileMode));
   std::string prefix(kMagic);
-  AppendField(prefix, kFormatVersion);
+  AppendField(prefix, kBatchFileVersion);
   AppendField(prefix, batch.GetPartCount());
   KL_RETURN_IF_ERROR(file->Append(prefix));
   KL_RETURN_IF_ERROR(AppendBlock(*file, batch.GetHeader().SerializeAsString()));

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "ckks/context.h"
+#include "ckks/ring/context.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {

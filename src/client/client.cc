@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "compiler/plan.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -26,7 +26,8 @@ absl::StatusOr<v1::ClientConfig> ReadClientConfig(const std::filesystem::path& h
                                  QuoteText(home_directory.string())));
   }
   KL_RETURN_IF_ERROR(status);
-  KL_RETURN_IF_ERROR(CheckFormatVersion(QuoteText(path.string()), config.format_version()));
+  KL_RETURN_IF_ERROR(
+      CheckFormatVersion(QuoteText(path.string()), config.format_version(), kClientConfigVersion));
   if (config.gateway_addresses().empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("gateway_addresses in {} is empty", QuoteText(path.string())));
@@ -136,8 +137,8 @@ absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
   const v1::JobHeader& header = result.job.header();
   KL_ASSIGN_OR_RETURN(const BoundPlan plan, GetJobPlan(header));
   KL_ASSIGN_OR_RETURN(const ResultKeys keys, LoadResultKeys(plan, std::move(cipher)));
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*plan.plan, header.record_count()));
-  const int part_count = compiler::GetResultPartCount(*plan.plan, header.record_count());
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, header.record_count()));
+  const int part_count = plan::GetResultPartCount(*plan.plan, header.record_count());
   if (result.job.results_size() != part_count) {
     return MakeError(ErrorCode::kVerificationFailed,
                      fmt::format("job {} has {} result parts instead of {}", header.job_id(),

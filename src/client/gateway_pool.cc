@@ -115,7 +115,7 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   }
   const absl::StatusOr<bool> needs_admission = backoff_.CheckSubmission();
   if (needs_admission.ok()) return SendAttempt(request, *needs_admission);
-  ApplyVerdict(request, DecideRetry(needs_admission.status(), request->retry));
+  ApplyRetryDecision(request, DecideRetry(needs_admission.status(), request->retry));
 }
 
 void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
@@ -131,7 +131,7 @@ void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
     // The context refers to its channel. Released before the pool can end, it is never the last
     // reference, so gRPC's own thread never destroys the channel.
     running->context.reset();
-    if (!asks_for_admission || !status.ok()) return ApplyVerdict(request, verdict);
+    if (!asks_for_admission || !status.ok()) return ApplyRetryDecision(request, verdict);
     request->is_admitted = true;
     ScheduleAttempt(request, {});
   };
@@ -143,8 +143,8 @@ void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
   request->start_attempt(stub, *attempt->context, std::move(finish_attempt));
 }
 
-void GatewayPool::ApplyVerdict(const std::shared_ptr<AsyncRequest>& request,
-                               const Verdict& verdict) {
+void GatewayPool::ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
+                                     const Verdict& verdict) {
   verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
                       : FinishRequest(*request, verdict.status);
 }

@@ -13,11 +13,11 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "client/submission_backoff.h"
-#include "common/event_loop.h"
-#include "common/rpc.h"
-#include "common/status.h"
 #include "keylease/v1/gateway.grpc.pb.h"
+#include "net/grpc/rpc.h"
+#include "runtime/event_loop.h"
 
 namespace keylease::client {
 
@@ -166,7 +166,7 @@ class GatewayPool {
 
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool asks_for_admission);
-  void ApplyVerdict(const std::shared_ptr<AsyncRequest>& request, const Verdict& verdict);
+  void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request, const Verdict& verdict);
   void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
   absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);

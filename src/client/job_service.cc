@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "absl/strings/ascii.h"
-#include "common/identifiers.h"
+#include "base/identifiers.h"
 
 namespace keylease::client {
 namespace {
@@ -208,13 +208,13 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
     }
     response =
         NameJobInError(batch.GetHeader().job_id(), gateways_.Call(&Calls::SubmitJob, request));
-    const bool have_receipts_expired =
+    const bool have_upload_tokens_expired =
         HasErrorCode(response.status(), ErrorCode::kFailedPrecondition);
-    if (!have_receipts_expired || upload_count == kMaxUploadCount) return response;
+    if (!have_upload_tokens_expired || upload_count == kMaxUploadCount) return response;
   }
 }
 
-// Sets the receipts of `request`, or returns the job if the service already has it.
+// Sets the upload tokens of `request`, or returns the job if the service already has it.
 absl::StatusOr<std::optional<v1::JobRecord>> JobService::UploadParts(
     const Batch& batch, v1::SubmitJobRequest& request, const ProgressCallback& progress) const {
   v1::UploadJobPartRequest admission_request;
@@ -223,17 +223,17 @@ absl::StatusOr<std::optional<v1::JobRecord>> JobService::UploadParts(
                       gateways_.Call(&Calls::UploadJobPart, admission_request));
   if (admission.has_job()) return admission.job();
 
-  request.clear_receipts();
+  request.clear_upload_tokens();
   std::optional<v1::JobRecord> existing_job;
   std::deque<std::future<absl::StatusOr<v1::UploadJobPartResponse>>> uploads;
   const auto finish_oldest_upload = [&]() -> absl::Status {
     KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response, uploads.front().get());
     uploads.pop_front();
     if (response.has_job()) existing_job = response.job();
-    *request.add_receipts() = response.receipt();
-    return ReportProgress(
-        progress,
-        {Phase::kUploading, static_cast<uint64_t>(request.receipts_size()), batch.GetPartCount()});
+    *request.add_upload_tokens() = response.upload_token();
+    return ReportProgress(progress,
+                          {Phase::kUploading, static_cast<uint64_t>(request.upload_tokens_size()),
+                           batch.GetPartCount()});
   };
   KL_RETURN_IF_ERROR(batch.VisitParts([&](std::string payload) {
     v1::UploadJobPartRequest part_request = admission_request;

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "client/limb_encryptor.h"
-#include "common/identifiers.h"
-#include "common/status.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -175,7 +175,7 @@ std::vector<v1::KeySlice> ListWholeKeys(const ckks::Parameters& parameters,
   slice.set_role(v1::KEY_ROLE_ROTATION);
   for (const int64_t step : steps) {
     slice.set_galois_element(parameters.GetGaloisElement(step));
-    if (slice.galois_element() != ckks::kIdentityGaloisElement) compiler::MergeKey(slice, slices);
+    if (slice.galois_element() != ckks::kIdentityGaloisElement) plan::MergeKey(slice, slices);
   }
   return slices;
 }

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "ckks/key_format.h"
+#include "ckks/keys/key_format.h"
 #include "client/secret_key.h"
 
 namespace keylease::client {

@@ -7,10 +7,10 @@
 #include <mutex>
 #include <utility>
 
+#include "base/identifiers.h"
 #include "client/key_generator.h"
 #include "client/parallel.h"
-#include "common/identifiers.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -44,7 +44,7 @@ std::vector<v1::KeySlice> RemoveCoveredSlices(const std::vector<v1::KeySlice>& s
                                               std::span<const v1::KeySlice> existing_keys) {
   std::vector<v1::KeySlice> remaining;
   for (const v1::KeySlice& slice : slices) {
-    if (!compiler::ContainsKey(existing_keys, slice)) compiler::MergeKey(slice, remaining);
+    if (!plan::ContainsKey(existing_keys, slice)) plan::MergeKey(slice, remaining);
   }
   return remaining;
 }
@@ -107,7 +107,7 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
 absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
-  const std::vector<v1::KeySlice> existing_keys = compiler::GetManifestKeys(manifest);
+  const std::vector<v1::KeySlice> existing_keys = plan::GetManifestKeys(manifest);
   KL_ASSIGN_OR_RETURN(const KeySelection selection,
                       options.slices
                           ? KeySelection{RemoveCoveredSlices(*options.slices, existing_keys)}

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "ckks/key_format.h"
+#include "ckks/keys/key_format.h"
 #include "client/gateway_pool.h"
 #include "client/keyring.h"
 #include "client/progress.h"

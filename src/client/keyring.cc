@@ -11,13 +11,13 @@
 #include <optional>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "client/little_endian.h"
-#include "common/digest.h"
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/status.h"
 
 namespace keylease::client {
 namespace {
@@ -42,7 +42,7 @@ absl::Status WriteSecretFile(const fs::path& path, const SecretFile& secret) {
   std::string content(kMagic);
   content.reserve(kFileSize);
   const absl::Cleanup cleanser = [&content] { OPENSSL_cleanse(content.data(), content.size()); };
-  AppendField(content, kFormatVersion);
+  AppendField(content, kSecretFileVersion);
   content += secret.seed.secret_key_id;
   AppendField(content, secret.seed.bytes);
   content += secret.parameters_digest;
@@ -59,7 +59,8 @@ absl::StatusOr<SecretFile> ReadSecretFile(const fs::path& path) {
   const std::string_view bytes = content;
   const std::string description = "secret key file " + QuoteText(path.string());
   if (bytes.starts_with(kMagic) && bytes.size() >= kIdOffset) {
-    KL_RETURN_IF_ERROR(CheckFormatVersion(description, LoadField<uint32_t>(bytes, kMagic.size())));
+    KL_RETURN_IF_ERROR(CheckFormatVersion(description, LoadField<uint32_t>(bytes, kMagic.size()),
+                                          kSecretFileVersion));
   }
   if (bytes.size() != kFileSize ||
       bytes.substr(kChecksumOffset) != ComputeDigest(bytes.substr(0, kChecksumOffset))) {

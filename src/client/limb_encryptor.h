@@ -7,8 +7,8 @@
 #include <span>
 #include <string_view>
 
-#include "ckks/polynomial.h"
-#include "ckks/seed_expander.h"
+#include "ckks/keys/seed_expander.h"
+#include "ckks/ring/polynomial.h"
 #include "client/sampling.h"
 
 namespace keylease::client {

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "common/machine.h"
+#include "base/machine.h"
 
 namespace keylease::client {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::client {
 

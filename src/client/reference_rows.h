@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {

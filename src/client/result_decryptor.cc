@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <cmath>
 
-#include "ckks/evaluator.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "ckks/evaluator/evaluator.h"
 #include "client/parallel.h"
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/status.h"
-#include "compiler/packing.h"
-#include "compiler/plan.h"
+#include "compiler/passes/packing.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -146,11 +146,12 @@ absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::Jo
     return MakeError(ErrorCode::kPlanMismatch,
                      fmt::format("job {} was encrypted for another plan", header.job_id()));
   }
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(*bound.plan, header.record_count()));
-  absl::StatusOr<v1::JobPart> part = ParseVersioned<v1::JobPart>("result part", payload);
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*bound.plan, header.record_count()));
+  absl::StatusOr<v1::JobPart> part =
+      ParseVersioned<v1::JobPart, kJobPartVersion>("result part", payload);
   if (!part.ok()) return MakeVerificationError(std::string(part.status().message()));
   if (part->job_id() != header.job_id() || part->part_index() != part_index ||
-      part_index >= compiler::GetResultPartCount(*bound.plan, header.record_count())) {
+      part_index >= plan::GetResultPartCount(*bound.plan, header.record_count())) {
     return MakeVerificationError(
         fmt::format("expected part {} of job {}, but got part {} of job {}", part_index,
                     header.job_id(), part->part_index(), QuoteText(part->job_id())));

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "ckks/encoder.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "ckks/evaluator/encoder.h"
 #include "client/limb_encryptor.h"
-#include "common/identifiers.h"
-#include "common/status.h"
 
 namespace keylease::client {
 

@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
 
 namespace keylease::client {
 

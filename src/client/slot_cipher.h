@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "ckks/ciphertext.h"
+#include "ckks/evaluator/ciphertext.h"
 
 namespace keylease::client {
 

@@ -1,3 +1,3 @@
-keylease_add_library(compiler keylease_ckks)
+keylease_add_library(compiler keylease_plan)
 # A fused multiply-add rounds differently, and plans must not depend on the build's target.
 target_compile_options(keylease_compiler PRIVATE -ffp-contract=off)

@@ -2,14 +2,14 @@
 
 #include <bit>
 
-#include "ckks/key_format.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "compiler/json_fields.h"
-#include "compiler/lowering.h"
-#include "compiler/plan.h"
-#include "compiler/plan_interface.h"
-#include "compiler/staging.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "ckks/keys/key_format.h"
+#include "compiler/frontend/json_fields.h"
+#include "compiler/passes/lowering.h"
+#include "compiler/passes/plan_interface.h"
+#include "compiler/passes/staging.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -171,7 +171,7 @@ class Compilation {
     const RotationPlan& rotations = free->schedule.rotations;
     const bool is_available = std::all_of(
         rotations.keys.begin(), rotations.keys.end(),
-        [&](const v1::KeySlice& key) { return ContainsKey(*options_.available_keys, key); });
+        [&](const v1::KeySlice& key) { return plan::ContainsKey(*options_.available_keys, key); });
     if (is_available &&
         (!has_restricted || rotations.cost <= (*restricted)->schedule.rotations.cost)) {
       return free;
@@ -230,7 +230,7 @@ class Compilation {
 
   absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, const Candidate& candidate) const {
     v1::Plan plan;
-    plan.set_format_version(kFormatVersion);
+    plan.set_format_version(kPlanVersion);
     plan.set_circuit_name(circuit_.name);
     plan.set_circuit_digest(circuit_.digest);
     *plan.mutable_parameters() = parameters_.ToProto();
@@ -245,7 +245,7 @@ class Compilation {
     if (!options_.available_keys) return absl::OkStatus();
     for (const v1::Stage& stage : plan.stages()) {
       for (const v1::KeySlice& key : stage.keys()) {
-        if (ContainsKey(*options_.available_keys, key)) continue;
+        if (plan::ContainsKey(*options_.available_keys, key)) continue;
         return MakeError(ErrorCode::kMissingKey,
                          fmt::format("node {} needs the {}, which the tenant lacks; run `keylease "
                                      "keys extend`",

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "ckks/parameters.h"
-#include "compiler/circuit.h"
+#include "ckks/ring/parameters.h"
+#include "compiler/frontend/circuit.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::compiler {
@@ -36,7 +36,7 @@ enum class TransformVariant {
 };
 
 struct CompileOptions {
-  // The tenant's keys, as from GetManifestKeys. Without a value, the compiler chooses freely.
+  // The tenant's keys, as from plan::GetManifestKeys. Without a value, the compiler chooses freely.
   std::optional<std::vector<v1::KeySlice>> available_keys;
   // Slices that the tenant's other circuits read. The objective does not charge for them again.
   std::vector<v1::KeySlice> shared_keys;

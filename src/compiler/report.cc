@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "ckks/resident_key.h"
-#include "common/byte_size.h"
-#include "common/identifiers.h"
-#include "compiler/plan.h"
+#include "base/byte_size.h"
+#include "base/identifiers.h"
+#include "ckks/keys/resident_key.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -33,7 +33,7 @@ std::string DescribeKey(const ckks::Parameters& parameters, const v1::KeySlice& 
 }
 
 uint64_t GetStageKeyBytes(const ckks::Parameters& parameters, const v1::Stage& stage) {
-  return GetKeyBytes(parameters, std::vector(stage.keys().begin(), stage.keys().end()));
+  return plan::GetKeyBytes(parameters, std::vector(stage.keys().begin(), stage.keys().end()));
 }
 
 uint64_t GetWholeKeyBytes(const ckks::Parameters& parameters, size_t key_count) {
@@ -74,9 +74,9 @@ std::string FormatPortText(std::string_view kind, const v1::Plan& plan, const Po
 }
 
 std::string FormatKeysText(const ckks::Parameters& parameters, const v1::Plan& plan) {
-  const std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+  const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
   std::string text = fmt::format("\nKeys: {} slices, {} resident ({} as whole keys)\n", keys.size(),
-                                 FormatByteSize(GetKeyBytes(parameters, keys)),
+                                 FormatByteSize(plan::GetKeyBytes(parameters, keys)),
                                  FormatByteSize(GetWholeKeyBytes(parameters, keys.size())));
   if (keys.empty()) return text;
   constexpr std::string_view kRow = "  {:<24}{:>15}{:>7}{:>12}\n";
@@ -102,7 +102,7 @@ std::string FormatStagesText(const ckks::Parameters& parameters, const v1::Plan&
         QuoteText(stage.name()) + (stage.is_per_batch() ? ", per batch" : ""));
   }
   return fmt::format("\nStages: {}, an estimated {:.1f} ms of one core per ciphertext\n{}",
-                     plan.stages_size(), GetCostMicroseconds(plan) / 1000, rows);
+                     plan.stages_size(), plan::GetCostMicroseconds(plan) / 1000, rows);
 }
 
 // Escapes text for a quoted DOT string.
@@ -133,13 +133,13 @@ std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& p
 }
 
 Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
-  const std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+  const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
   Json report = {{"circuit", plan.circuit_name()},
                  {"parameters", parameters.GetName()},
                  {"error_bound", plan.error_bound()},
                  {"records_per_chunk", plan.records_per_chunk()},
                  {"max_records", plan.max_records()},
-                 {"key_bytes", GetKeyBytes(parameters, keys)},
+                 {"key_bytes", plan::GetKeyBytes(parameters, keys)},
                  {"whole_key_bytes", GetWholeKeyBytes(parameters, keys.size())},
                  {"keys", FormatKeysJson(parameters, keys)}};
   for (const v1::PlanInput& input : plan.inputs()) {

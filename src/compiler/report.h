@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "ckks/parameters.h"
+#include "ckks/ring/parameters.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::compiler {

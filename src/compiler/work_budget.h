@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "compiler/json_fields.h"
+#include "compiler/frontend/json_fields.h"
 
 namespace keylease::compiler {
 

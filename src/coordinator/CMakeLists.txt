@@ -1,2 +1,1 @@
-keylease_add_library(
-    coordinator keylease_compiler keylease_metadata keylease_placement keylease_store)
+keylease_add_library(coordinator keylease_metadata keylease_scheduler keylease_store_client)

@@ -2,19 +2,20 @@
 
 #include <fmt/format.h>
 
-#include "common/byte_size.h"
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/metrics.h"
-#include "common/object_names.h"
-#include "compiler/plan.h"
+#include "base/byte_size.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/metrics.h"
+#include "base/object_names.h"
+#include "plan/plan.h"
 
 namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::minutes kAdmissionLifetime{5};
-// Renewals end, because a held ticket delays the collection of every tenant's abandoned inputs.
+// Renewals end, because a held admission number delays the collection of every tenant's abandoned
+// inputs.
 constexpr std::chrono::hours kMaxAdmissionLifetime{24};
 constexpr std::chrono::seconds kExpiryCheckInterval{5};
 constexpr std::chrono::seconds kRetryHint{1};
@@ -51,7 +52,7 @@ absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submi
 JobPointer MakeJobRecord(v1::JobHeader header, const JobDefinition& definition,
                          v1::TenantRequest::AcceptJob& request) {
   auto job = std::make_shared<v1::JobRecord>();
-  job->set_format_version(kFormatVersion);
+  job->set_format_version(kJobRecordVersion);
   *job->mutable_header() = std::move(header);
   job->set_circuit_name(definition.plan.message->circuit_name());
   job->set_state(v1::JOB_STATE_QUEUED);
@@ -66,7 +67,7 @@ JobPointer MakeJobRecord(v1::JobHeader header, const JobDefinition& definition,
 AdmissionControl::AdmissionControl(const JobManager::Dependencies& dependencies, JobManager& jobs)
     : context_(dependencies.context),
       table_(dependencies.table),
-      tickets_(dependencies.tickets),
+      admission_numbers_(dependencies.admission_numbers),
       scheduler_(dependencies.scheduler),
       jobs_(jobs),
       definitions_(dependencies.context, dependencies.caches) {
@@ -103,7 +104,8 @@ void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobP
     return context_.FailWhenDurable(std::move(request.reply), admission.status());
   const v1::TenantRecord& tenant = request.tenant;
   if (request.payload_bytes > 0) {
-    tickets_.ChargeUpload(tenant.name(), (*admission)->ticket, request.payload_bytes);
+    admission_numbers_.ChargeUpload(tenant.name(), (*admission)->admission_number,
+                                    request.payload_bytes);
     shares_.CountInput(tenant.name(), tenant.settings().weight(), request.is_backlogged);
   }
   v1::TenantResponse response;
@@ -123,7 +125,8 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   const auto now = EventLoop::Clock::now();
   if (const auto known = admissions_.find(key); known != admissions_.end()) {
     KL_RETURN_IF_ERROR(CheckSameJob(known->second.header, header));
-    KL_RETURN_IF_ERROR(CheckInputQuota(request, tickets_.GetTicketBytes(known->second.ticket)));
+    KL_RETURN_IF_ERROR(CheckInputQuota(
+        request, admission_numbers_.GetAdmissionNumberBytes(known->second.admission_number)));
     known->second.expiry = std::min(now + kAdmissionLifetime, known->second.last_expiry);
     return &known->second;
   }
@@ -132,7 +135,7 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
     return MakeError(ErrorCode::kUnavailable, "the generation changed during admission");
   }
   const v1::Plan& plan = *definition->plan.message;
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, header.record_count()));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, header.record_count()));
   KL_RETURN_IF_ERROR(CheckInputQuota(request, 0));
   if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
     static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
@@ -140,10 +143,11 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
     return capacity;
   }
   ++admission_counts_[tenant.name()];
-  std::string ticket = tickets_.IssueTicket();
-  std::string prefix = GetInputPrefix(context_.GetCellName(), ticket, key.first, key.second);
+  std::string admission_number = admission_numbers_.IssueAdmissionNumber();
+  std::string prefix =
+      GetInputPrefix(context_.GetCellName(), admission_number, key.first, key.second);
   return &(admissions_[std::move(key)] = {std::move(request.header), std::move(definition),
-                                          std::move(ticket), std::move(prefix),
+                                          std::move(admission_number), std::move(prefix),
                                           now + kAdmissionLifetime, now + kMaxAdmissionLifetime});
 }
 
@@ -176,7 +180,8 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
 absl::Status AdmissionControl::CheckInputQuota(const Request& request, uint64_t job_bytes) const {
   const v1::TenantRecord& tenant = request.tenant;
   const uint64_t quota_bytes = tenant.settings().input_quota_bytes();
-  const uint64_t tenant_bytes = tickets_.GetTenantBytes(tenant.name()) + request.payload_bytes;
+  const uint64_t tenant_bytes =
+      admission_numbers_.GetTenantBytes(tenant.name()) + request.payload_bytes;
   if (request.payload_bytes == 0 || tenant_bytes <= quota_bytes) return absl::OkStatus();
   if (job_bytes + request.payload_bytes > quota_bytes) {
     return MakeError(
@@ -236,14 +241,14 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
   }
   Admission admission = TakeAdmission(entry);
   absl::Status status = CheckGeneration(tenant, admission.header);
-  status.Update(table_.CheckHorizon({tenant.name(), admission.header.job_id()}));
+  status.Update(table_.CheckWatermark({tenant.name(), admission.header.job_id()}));
   if (!status.ok()) {
-    tickets_.ReleaseTicket(admission.ticket);
+    admission_numbers_.ReleaseAdmissionNumber(admission.admission_number);
     return status;
   }
 
   const JobPointer job = MakeJobRecord(std::move(admission.header), *admission.definition, request);
-  job->set_ticket(std::move(admission.ticket));
+  job->set_admission_number(std::move(admission.admission_number));
   job->set_accepted_unix_ms(GetUnixMilliseconds());
   const uint64_t timeout_s =
       job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;
@@ -269,7 +274,8 @@ void AdmissionControl::ExpireAdmissions() {
   const auto now = EventLoop::Clock::now();
   for (auto next = admissions_.begin(); next != admissions_.end();) {
     const auto entry = next++;
-    if (entry->second.expiry <= now) tickets_.ReleaseTicket(TakeAdmission(entry).ticket);
+    if (entry->second.expiry <= now)
+      admission_numbers_.ReleaseAdmissionNumber(TakeAdmission(entry).admission_number);
   }
 }
 

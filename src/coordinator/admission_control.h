@@ -39,7 +39,7 @@ class AdmissionControl {
   struct Admission {
     v1::JobHeader header;
     JobDefinitionPointer definition;
-    std::string ticket;
+    std::string admission_number;
     std::string input_prefix;
     EventLoop::Clock::time_point expiry;
     // No renewal moves `expiry` beyond this.
@@ -65,8 +65,8 @@ class AdmissionControl {
 
   TermContext& context_;
   JobTable& table_;
-  TicketBook& tickets_;
-  placement::Scheduler& scheduler_;
+  AdmissionNumbers& admission_numbers_;
+  scheduler::Scheduler& scheduler_;
   JobManager& jobs_;
   DefinitionCache definitions_;
   Admissions admissions_;

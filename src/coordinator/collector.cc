@@ -1,10 +1,10 @@
 #include "coordinator/collector.h"
 
-#include "common/logging.h"
-#include "common/object_names.h"
-#include "common/status_join.h"
+#include "base/logging.h"
+#include "base/object_names.h"
 #include "coordinator/job_archival.h"
 #include "coordinator/range_deletion.h"
+#include "runtime/status_join.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -19,8 +19,8 @@ constexpr size_t kMaxArchivingCount = 4096;
 }  // namespace
 
 Collector::Collector(TermContext& context, Registry& registry, JobTable& table,
-                     const TicketBook& tickets)
-    : context_(context), registry_(registry), table_(table), tickets_(tickets) {
+                     const AdmissionNumbers& admission_numbers)
+    : context_(context), registry_(registry), table_(table), admission_numbers_(admission_numbers) {
   context_.GetLoop().PostPeriodically(kInputCollectionInterval, [this] { CollectInputs(); });
   context_.GetLoop().PostPeriodically(kArchivalInterval, [this] { ArchiveDueJobs(); });
 }
@@ -30,14 +30,14 @@ void Collector::ScheduleArchival(const JobPointer& job) {
 }
 
 void Collector::CollectInputs() {
-  const std::string floor = tickets_.GetFloor();
-  if (floor == collected_floor_ || std::exchange(is_collecting_inputs_, true)) return;
-  context_.RunWhenDurable([this, floor] {
+  const std::string low_watermark = admission_numbers_.GetLowWatermark();
+  if (low_watermark == collected_watermark_ || std::exchange(is_collecting_inputs_, true)) return;
+  context_.RunWhenDurable([this, low_watermark] {
     const std::string prefix = GetCellInputPrefix(context_.GetCellName());
-    DeleteRangeInAllGroups(context_.GetStores(), prefix, prefix + floor,
-                           context_.BindToLoop([this, floor](const absl::Status& status) {
+    DeleteRangeInAllGroups(context_.GetStores(), prefix, prefix + low_watermark,
+                           context_.BindToLoop([this, low_watermark](const absl::Status& status) {
                              is_collecting_inputs_ = false;
-                             if (status.ok()) collected_floor_ = floor;
+                             if (status.ok()) collected_watermark_ = low_watermark;
                            }));
   });
 }
@@ -50,8 +50,8 @@ void Collector::ArchiveDueJobs() {
     const JobPointer& job = queue_.front().job;
     const uint32_t home_group = registry_.GetTenants().at(GetJobKey(*job).first).home_group();
     Archival& archival = batch->emplace_back(Archival{job, *job, job->deleted(), home_group});
-    if (job->ticket() < collected_floor_) archival.snapshot.clear_inputs();
-    if (job->deleted() && !table_.CheckHorizon(GetJobKey(*job)).ok()) {
+    if (job->admission_number() < collected_watermark_) archival.snapshot.clear_inputs();
+    if (job->deleted() && !table_.CheckWatermark(GetJobKey(*job)).ok()) {
       // Deletes the job's whole result prefix in every group, which joins the adjacent tombstones.
       archival.snapshot.clear_results();
       archival.snapshot.set_has_losing_attempts(true);

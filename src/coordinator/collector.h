@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/admission_numbers.h"
 #include "coordinator/job_table.h"
 #include "coordinator/registry.h"
 #include "coordinator/term_context.h"
-#include "coordinator/ticket_book.h"
 
 namespace keylease::coordinator {
 
@@ -18,7 +18,8 @@ namespace keylease::coordinator {
 // that was interrupted.
 class Collector {
  public:
-  Collector(TermContext& context, Registry& registry, JobTable& table, const TicketBook& tickets);
+  Collector(TermContext& context, Registry& registry, JobTable& table,
+            const AdmissionNumbers& admission_numbers);
 
   // Archives a recent job after a delay. Its outcome, or its `deleted` mark, must be durable.
   void ScheduleArchival(const JobPointer& job);
@@ -45,11 +46,11 @@ class Collector {
   TermContext& context_;
   Registry& registry_;
   JobTable& table_;
-  const TicketBook& tickets_;
+  const AdmissionNumbers& admission_numbers_;
   std::deque<QueuedJob> queue_;
   size_t archiving_count_ = 0;
-  // The inputs of all lower tickets have been deleted.
-  std::string collected_floor_;
+  // The inputs of all lower admission numbers have been deleted.
+  std::string collected_watermark_;
   bool is_collecting_inputs_ = false;
   // Runs WriteBatch, whose hashing and TLS took half of the event loop's time.
   EventLoop store_loop_;

@@ -4,12 +4,12 @@
 #include <mutex>
 #include <thread>
 
-#include "common/logging.h"
-#include "common/metrics.h"
+#include "base/logging.h"
+#include "base/metrics.h"
 #include "coordinator/services.h"
 #include "coordinator/term_holder.h"
 #include "metadata/cell_session.h"
-#include "store/quorum_client.h"
+#include "store/client/quorum_client.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "common/node.h"
+#include "net/node.h"
 
 namespace keylease::coordinator {
 

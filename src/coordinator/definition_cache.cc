@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "common/digest.h"
-#include "common/identifiers.h"
-#include "common/object_names.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
+#include "plan/plan.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -40,8 +40,8 @@ void DefinitionCache::Get(const v1::TenantRecord& tenant, const std::string& pla
                                         tenant.name(), EncodeHex(plan_digest))));
     }
     if (!definition.ok()) return done(definition);
-    const absl::Status coverage = compiler::CheckKeysCoverPlan(*(*definition)->plan.message,
-                                                               *(*definition)->manifest.message);
+    const absl::Status coverage =
+        plan::CheckKeysCoverPlan(*(*definition)->plan.message, *(*definition)->manifest.message);
     if (!coverage.ok()) return done(coverage);
     current_[key] = *definition;
     done(definition);

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/logging.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
 #include "coordinator/key_collector.h"
 
 namespace keylease::coordinator {
@@ -201,12 +201,12 @@ bool GenerationManager::AdvanceRetirement(v1::TenantRecord& tenant, Retirement& 
   if (open_job_count == 0 && !std::exchange(retirement.is_drained, true)) {
     context_.RunWhenDurable([this, &tenant, &retirement, old_generation] {
       scheduler_.DropGeneration(tenant.name(), old_generation);
-      workers_.PublishFloor(tenant.name(), old_generation + 1);
+      workers_.PublishMinimumGeneration(tenant.name(), old_generation + 1);
       retirement.worker_deadline = Clock::now() + kWorkerTimeout;
     });
   }
   if (retirement.worker_deadline &&
-      (*retirement.worker_deadline <= now || workers_.IsFloorApplied(tenant.name()))) {
+      (*retirement.worker_deadline <= now || workers_.IsMinimumGenerationApplied(tenant.name()))) {
     tenant.add_collectable_secret_key_ids(tenant.retiring().identity().secret_key_id());
     tenant.clear_retiring();
     tenant.clear_drain_deadline_unix_ms();

@@ -56,7 +56,7 @@ class GenerationManager {
   void AdvanceRetirements();
 
   TermContext& context_;
-  placement::Scheduler& scheduler_;
+  scheduler::Scheduler& scheduler_;
   Registry& registry_;
   JobManager& jobs_;
   WorkerPool& workers_;

@@ -20,7 +20,7 @@ class GenerationPrefetcher {
   explicit GenerationPrefetcher(const JobManager::Dependencies& dependencies);
 
   // Runs `done` on the loop, with OK once the keys that replace those in use are resident, or
-  // placement::kGenerationPrefetchTimeout after the first call for this generation. If
+  // scheduler::kGenerationPrefetchTimeout after the first call for this generation. If
   // `reply_deadline` comes first, it gets UNAVAILABLE. The transfers continue in every case.
   void PrefetchKeys(const v1::GenerationRecord& generation, Clock::time_point reply_deadline,
                     Callback done);
@@ -38,7 +38,7 @@ class GenerationPrefetcher {
 
   TermContext& context_;
   ObjectCaches& caches_;
-  placement::Scheduler& scheduler_;
+  scheduler::Scheduler& scheduler_;
   std::list<std::shared_ptr<Prefetch>> prefetches_;
   PrefetchDeadlines deadlines_;
 };

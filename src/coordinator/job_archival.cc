@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/object_names.h"
-#include "common/status_join.h"
+#include "base/object_names.h"
 #include "coordinator/range_deletion.h"
+#include "runtime/status_join.h"
 
 namespace keylease::coordinator {
 namespace {

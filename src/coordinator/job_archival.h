@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "keylease/v1/job.pb.h"
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 
 namespace keylease::coordinator {
 

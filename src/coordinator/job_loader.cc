@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "common/format_version.h"
-#include "common/status_join.h"
-#include "compiler/plan.h"
+#include "base/format_version.h"
+#include "plan/plan.h"
+#include "runtime/status_join.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -15,9 +15,9 @@ constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 }  // namespace
 
 ObjectCaches::ObjectCaches()
-    : plans(kPlanCacheBytes, compiler::ParsePlan),
+    : plans(kPlanCacheBytes, plan::ParsePlan),
       manifests(kManifestCacheBytes, [](std::string_view bytes) {
-        return ParseVersioned<v1::Manifest>("manifest", bytes);
+        return ParseVersioned<v1::Manifest, kManifestVersion>("manifest", bytes);
       }) {}
 
 void LoadJobDefinition(TermContext& context, ObjectCaches& caches, const v1::ObjectReference& plan,

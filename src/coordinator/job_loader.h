@@ -8,7 +8,7 @@
 #include "coordinator/term_context.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/plan.pb.h"
-#include "store/message_cache.h"
+#include "store/client/message_cache.h"
 
 namespace keylease::coordinator {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "common/identifiers.h"
-#include "common/logging.h"
-#include "common/metrics.h"
-#include "common/status.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/status.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -48,7 +48,7 @@ JobManager::JobManager(const Dependencies& dependencies)
       registry_(dependencies.registry),
       caches_(dependencies.caches),
       table_(dependencies.table),
-      tickets_(dependencies.tickets),
+      admission_numbers_(dependencies.admission_numbers),
       collector_(dependencies.collector),
       scheduler_(dependencies.scheduler) {
   context_.GetLoop().PostPeriodically(kDeadlineCheckInterval, [this] { ExpireDeadlines(); });
@@ -67,7 +67,7 @@ void JobManager::Recover() {
       continue;
     }
     job->set_has_losing_attempts(true);
-    tickets_.HoldJobTicket(*job);
+    admission_numbers_.HoldJobAdmissionNumber(*job);
     OpenRecord(job);
     ResumeJob(job);
   }
@@ -111,13 +111,13 @@ void JobManager::ScheduleJob(const JobPointer& job, const JobDefinition& definit
   scheduler_.AddJob({job, definition.plan.message, definition.manifest.message});
 }
 
-void JobManager::CompleteJob(placement::JobCompletion completion) {
+void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   auto entry = open_jobs_.extract(JobKey(completion.tenant, completion.job_id));
   if (entry.empty()) return;
   const JobPointer job = entry.mapped().record;
   const auto count = open_job_counts_.find(GetGenerationKey(*job));
   if (--count->second == 0) open_job_counts_.erase(count);
-  tickets_.ReleaseJobTicket(*job);
+  admission_numbers_.ReleaseJobAdmissionNumber(*job);
 
   // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
   job->clear_plan();
@@ -144,9 +144,9 @@ void JobManager::CompleteJob(placement::JobCompletion completion) {
 void JobManager::FailJob(const JobKey& key, const absl::Status& error) {
   // The scheduler also lacks a job that succeeded in this batch of events, whose results are
   // stored.
-  placement::JobCompletion completion =
+  scheduler::JobCompletion completion =
       scheduler_.RemoveJob(key.first, key.second)
-          .value_or(placement::JobCompletion{
+          .value_or(scheduler::JobCompletion{
               .tenant = key.first, .job_id = key.second, .has_losing_attempts = true});
   completion.status = error;
   CompleteJob(std::move(completion));

@@ -5,14 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/admission_numbers.h"
 #include "coordinator/collector.h"
 #include "coordinator/job_loader.h"
 #include "coordinator/job_table.h"
 #include "coordinator/outcome_reporter.h"
 #include "coordinator/registry.h"
 #include "coordinator/term_context.h"
-#include "coordinator/ticket_book.h"
-#include "placement/scheduler.h"
+#include "scheduler/scheduler.h"
 
 namespace keylease::coordinator {
 
@@ -23,9 +23,9 @@ class JobManager {
     Registry& registry;
     ObjectCaches& caches;
     JobTable& table;
-    TicketBook& tickets;
+    AdmissionNumbers& admission_numbers;
     Collector& collector;
-    placement::Scheduler& scheduler;
+    scheduler::Scheduler& scheduler;
   };
 
   explicit JobManager(const Dependencies& dependencies);
@@ -33,11 +33,11 @@ class JobManager {
   // Resumes the jobs that the table recovered.
   void Recover();
 
-  // Commits the acceptance of `job`, which holds a ticket, and then schedules it.
+  // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
   void StartJob(const JobPointer& job, JobDefinitionPointer definition);
 
   // Commits the outcome, unless the job already has one.
-  void CompleteJob(placement::JobCompletion completion);
+  void CompleteJob(scheduler::JobCompletion completion);
 
   // Replies when the job has a durable outcome, or after `wait_ms`.
   void ReplyWithJob(const JobPointer& job, uint32_t wait_ms, Reply reply);
@@ -76,9 +76,9 @@ class JobManager {
   Registry& registry_;
   ObjectCaches& caches_;
   JobTable& table_;
-  TicketBook& tickets_;
+  AdmissionNumbers& admission_numbers_;
   Collector& collector_;
-  placement::Scheduler& scheduler_;
+  scheduler::Scheduler& scheduler_;
   OutcomeReporter reporter_;
   JobMap<OpenJob> open_jobs_;
   // By tenant and generation.

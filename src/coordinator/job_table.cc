@@ -3,16 +3,16 @@
 #include <fmt/format.h>
 
 #include "absl/strings/str_cat.h"
-#include "common/format_version.h"
-#include "common/object_names.h"
-#include "common/status_join.h"
+#include "base/format_version.h"
+#include "base/object_names.h"
+#include "runtime/status_join.h"
 
 namespace keylease::coordinator {
 namespace {
 
 constexpr char kJobKeyPrefix[] = "jobs/";
 constexpr char kArchivedKeyPrefix[] = "archived/";
-constexpr char kHorizonKeyPrefix[] = "horizons/";
+constexpr char kWatermarkKeyPrefix[] = "horizons/";
 constexpr size_t kListPageSize = 500;
 
 // By job identifier.
@@ -32,7 +32,8 @@ absl::StatusOr<JobPointer> ParseArchivedJob(const JobKey& key,
   if (HasErrorCode(object.status(), ErrorCode::kNotFound)) return MakeNotFoundError(key);
   if (HasErrorCode(object.status(), ErrorCode::kDeleted)) return MakeDeletedError(key);
   KL_RETURN_IF_ERROR(object.status());
-  KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", object->content));
+  KL_ASSIGN_OR_RETURN(
+      auto job, ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", object->content));
   return std::make_shared<v1::JobRecord>(std::move(job));
 }
 
@@ -40,8 +41,8 @@ absl::StatusOr<std::vector<v1::JobRecord>> ParseJobRecords(
     const std::vector<store::Object>& objects) {
   std::vector<v1::JobRecord> jobs;
   for (const store::Object& object : objects) {
-    KL_ASSIGN_OR_RETURN(jobs.emplace_back(),
-                        ParseVersioned<v1::JobRecord>("job record", object.content));
+    KL_ASSIGN_OR_RETURN(jobs.emplace_back(), ParseVersioned<v1::JobRecord, kJobRecordVersion>(
+                                                 "job record", object.content));
   }
   return jobs;
 }
@@ -92,13 +93,15 @@ absl::Status JobTable::Recover(const metadata::Snapshot& snapshot) {
         return absl::OkStatus();
       }));
   KL_RETURN_IF_ERROR(
-      VisitRecords(snapshot, kHorizonKeyPrefix, [this](const auto& tenant, const auto& value) {
-        KL_ASSIGN_OR_RETURN(horizons_[tenant],
-                            ParseVersioned<v1::HorizonRecord>("horizon record", value));
+      VisitRecords(snapshot, kWatermarkKeyPrefix, [this](const auto& tenant, const auto& value) {
+        KL_ASSIGN_OR_RETURN(watermarks_[tenant],
+                            ParseVersioned<v1::WatermarkRecord, kWatermarkRecordVersion>(
+                                "watermark record", value));
         return absl::OkStatus();
       }));
   return VisitRecords(snapshot, kJobKeyPrefix, [this](const auto& /*key*/, const auto& value) {
-    KL_ASSIGN_OR_RETURN(auto job, ParseVersioned<v1::JobRecord>("job record", value));
+    KL_ASSIGN_OR_RETURN(auto job,
+                        ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", value));
     JobKey key = GetJobKey(job);
     AddRecentJob(std::move(key), std::make_shared<v1::JobRecord>(std::move(job)));
     return absl::OkStatus();
@@ -141,7 +144,7 @@ void JobTable::FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
   const Lookup lookup = std::move(lookups_.extract(key).mapped());
   if (HasErrorCode(archived.status(), ErrorCode::kNotFound) ||
       HasErrorCode(archived.status(), ErrorCode::kDeleted)) {
-    if (absl::Status status = CheckHorizon(key); !status.ok()) archived = std::move(status);
+    if (absl::Status status = CheckWatermark(key); !status.ok()) archived = std::move(status);
   }
   for (const FindCallback& done : lookup.callbacks) {
     if (lookup.is_stale || IsRecent(key)) {
@@ -172,21 +175,23 @@ void JobTable::RemoveArchived(const JobKey& key) {
   }
   --recent_job_count_;
   if (recent_jobs_[key.first].extract(key.second).mapped()->deleted()) {
-    std::string& greatest_id = *horizons_[key.first].mutable_greatest_deleted_id();
+    std::string& greatest_id = *watermarks_[key.first].mutable_greatest_deleted_id();
     if (key.second > greatest_id) greatest_id = key.second;
   }
 }
 
-void JobTable::SaveHorizon(const std::string& tenant, EventLoop::Task on_durable) {
-  v1::HorizonRecord& record = horizons_[tenant];
-  record.set_format_version(kFormatVersion);
-  context_.Commit({metadata::Mutation::Put(kHorizonKeyPrefix + tenant, record.SerializeAsString())},
-                  std::move(on_durable));
+void JobTable::SaveWatermark(const std::string& tenant, EventLoop::Task on_durable) {
+  v1::WatermarkRecord& record = watermarks_[tenant];
+  record.set_format_version(kWatermarkRecordVersion);
+  context_.Commit(
+      {metadata::Mutation::Put(kWatermarkKeyPrefix + tenant, record.SerializeAsString())},
+      std::move(on_durable));
 }
 
-absl::Status JobTable::CheckHorizon(const JobKey& key) const {
-  const auto record = horizons_.find(key.first);
-  if (record == horizons_.end() || key.second >= record->second.horizon()) return absl::OkStatus();
+absl::Status JobTable::CheckWatermark(const JobKey& key) const {
+  const auto record = watermarks_.find(key.first);
+  if (record == watermarks_.end() || key.second >= record->second.watermark())
+    return absl::OkStatus();
   return MakeError(ErrorCode::kDeleted,
                    fmt::format("job {} was deleted, or its batch was not submitted within the "
                                "submission window of tenant {}; to run the batch, encrypt it again",

@@ -52,11 +52,11 @@ class JobTable {
   // Forgets a recent job whose record or tombstone is durable in the tenant's home group.
   void RemoveArchived(const JobKey& key);
 
-  // The record may be changed. SaveHorizon commits its present content.
-  v1::HorizonRecord& GetHorizon(const std::string& tenant) { return horizons_[tenant]; }
-  void SaveHorizon(const std::string& tenant, EventLoop::Task on_durable = {});
-  // Fails with DELETED if no new job may have the identifier, because it is below the horizon.
-  absl::Status CheckHorizon(const JobKey& key) const;
+  // The record may be changed. SaveWatermark commits its present content.
+  v1::WatermarkRecord& GetWatermark(const std::string& tenant) { return watermarks_[tenant]; }
+  void SaveWatermark(const std::string& tenant, EventLoop::Task on_durable = {});
+  // Fails with DELETED if no new job may have the identifier, because it is below the watermark.
+  absl::Status CheckWatermark(const JobKey& key) const;
 
   // Replies with one page of the jobs after `start_after_job_id`.
   void List(const v1::TenantRecord& tenant, const std::string& start_after_job_id, Reply reply);
@@ -85,7 +85,7 @@ class JobTable {
   // By tenant. A greater identifier is not archived, so a new job needs no store read.
   std::unordered_map<std::string, std::string> greatest_archived_ids_;
   // By tenant.
-  std::unordered_map<std::string, v1::HorizonRecord> horizons_;
+  std::unordered_map<std::string, v1::WatermarkRecord> watermarks_;
   std::map<JobKey, Lookup> lookups_;
   // A backlog makes most lookups reach the stores, and sending them would slow the event loop more.
   EventLoop store_loop_;

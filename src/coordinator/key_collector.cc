@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "common/identifiers.h"
-#include "common/object_names.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
 #include "coordinator/range_deletion.h"
 
 namespace keylease::coordinator {

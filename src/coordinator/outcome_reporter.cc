@@ -3,9 +3,9 @@
 #include <map>
 #include <utility>
 
-#include "common/await.h"
-#include "common/logging.h"
-#include "common/metrics.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "runtime/await.h"
 
 namespace keylease::coordinator {
 

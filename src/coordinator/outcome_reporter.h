@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "common/event_loop.h"
 #include "keylease/v1/job.pb.h"
+#include "runtime/event_loop.h"
 
 namespace keylease::coordinator {
 

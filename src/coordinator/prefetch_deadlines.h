@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "placement/scheduler.h"
+#include "scheduler/scheduler.h"
 
 namespace keylease::coordinator {
 
@@ -17,19 +17,19 @@ class PrefetchDeadlines {
   // A deadline is forgotten this long after it has passed.
   static constexpr std::chrono::minutes kRetention{10};
 
-  // Returns placement::kGenerationPrefetchTimeout after the first call for `identity`.
-  placement::TimePoint GetOrCreateDeadline(const v1::GenerationIdentity& identity,
-                                           placement::TimePoint now) {
+  // Returns scheduler::kGenerationPrefetchTimeout after the first call for `identity`.
+  scheduler::TimePoint GetOrCreateDeadline(const v1::GenerationIdentity& identity,
+                                           scheduler::TimePoint now) {
     std::erase_if(deadlines_, [now](const auto& entry) { return entry.second + kRetention < now; });
     return deadlines_
         .try_emplace({identity.tenant(), identity.secret_key_id()},
-                     now + placement::kGenerationPrefetchTimeout)
+                     now + scheduler::kGenerationPrefetchTimeout)
         .first->second;
   }
 
  private:
   // By tenant and secret key identifier.
-  std::map<std::pair<std::string, std::string>, placement::TimePoint> deadlines_;
+  std::map<std::pair<std::string, std::string>, scheduler::TimePoint> deadlines_;
 };
 
 }  // namespace keylease::coordinator

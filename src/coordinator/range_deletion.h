@@ -4,8 +4,8 @@
 #include <string>
 #include <utility>
 
-#include "common/status_join.h"
-#include "store/store_client.h"
+#include "runtime/status_join.h"
+#include "store/client/store_client.h"
 
 namespace keylease::coordinator {
 

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/identity.h"
-#include "common/logging.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "net/identity.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -71,9 +71,10 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
 
 absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
                                const std::vector<v1::StoreGroup>& configured_groups) {
-  cell_.set_format_version(kFormatVersion);
+  cell_.set_format_version(kCellRecordVersion);
   if (const auto record = snapshot.find(kCellKey); record != snapshot.end()) {
-    KL_ASSIGN_OR_RETURN(cell_, ParseVersioned<v1::CellRecord>("cell record", record->second));
+    KL_ASSIGN_OR_RETURN(
+        cell_, ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", record->second));
   }
   cell_time_origin_ = EventLoop::Clock::now() -
                       std::chrono::milliseconds(std::max<uint64_t>(cell_.cell_time_ms(), 1));
@@ -88,7 +89,8 @@ absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
   CommitCell();
   return VisitRecords(snapshot, kTenantKeyPrefix, [this](const auto& name, const auto& value) {
     v1::TenantRecord& tenant = tenants_[name];
-    KL_ASSIGN_OR_RETURN(tenant, ParseVersioned<v1::TenantRecord>("tenant record", value));
+    KL_ASSIGN_OR_RETURN(
+        tenant, ParseVersioned<v1::TenantRecord, kTenantRecordVersion>("tenant record", value));
     *tenant.mutable_settings() = AddDefaults(tenant.settings());
     return absl::OkStatus();
   });
@@ -144,7 +146,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
     return MakeError(ErrorCode::kAlreadyExists,
                      fmt::format("tenant {} already exists", request.name()));
   }
-  tenant.set_format_version(kFormatVersion);
+  tenant.set_format_version(kTenantRecordVersion);
   tenant.set_name(request.name());
   tenant.set_home_group(context_.GetStores().ChooseGroup(request.name()));
   *tenant.mutable_settings() = AddDefaults(request.settings());

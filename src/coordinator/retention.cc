@@ -1,6 +1,6 @@
 #include "coordinator/retention.h"
 
-#include "common/identifiers.h"
+#include "base/identifiers.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "common/rpc.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/grpc/rpc.h"
 
 namespace keylease::coordinator {
 namespace {

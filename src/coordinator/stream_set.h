@@ -9,10 +9,10 @@
 #include <utility>
 #include <vector>
 
-#include "common/coordinator_link.h"
-#include "common/logging.h"
-#include "common/message_stream.h"
+#include "base/logging.h"
 #include "coordinator/term_context.h"
+#include "net/grpc/coordinator_link.h"
+#include "net/grpc/message_stream.h"
 
 namespace keylease::coordinator {
 
@@ -30,7 +30,7 @@ class StreamSet {
     Outgoing outbox;
     bool is_dirty = false;
     // These are used outside the loop.
-    std::atomic<bool> is_greeted = false;
+    std::atomic<bool> has_initial_state = false;
     std::atomic<bool> has_sent = false;
     std::atomic<int> silent_intervals = 0;
   };
@@ -102,7 +102,7 @@ class StreamSet {
     writer_.Post([writes = std::move(writes), garbage = std::exchange(handled_messages_, {})] {
       for (const auto& write : writes) {
         write.first->stream->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
-        write.first->is_greeted = write.first->has_sent = true;
+        write.first->has_initial_state = write.first->has_sent = true;
       }
     });
   }
@@ -130,7 +130,7 @@ class StreamSet {
     for (const PeerPointer& peer : peers) {
       if (++peer->silent_intervals >= kFailureIntervals) ++late_count;
       // The first message must be the loop's greeting.
-      if (!peer->has_sent.exchange(false) && peer->is_greeted)
+      if (!peer->has_sent.exchange(false) && peer->has_initial_state)
         peer->stream->Send([](Outgoing& /*heartbeat*/) {});
     }
     const int limit =

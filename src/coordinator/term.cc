@@ -1,7 +1,7 @@
 #include "coordinator/term.h"
 
-#include "common/node.h"
-#include "common/status.h"
+#include "base/status.h"
+#include "net/node.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -22,13 +22,13 @@ void AddTenantSettings(const v1::TenantRecord& tenant, v1::CoordinatorToGateway&
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<placement::Scheduler>> CreateScheduler(
+absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
     const v1::ClusterSettings& settings, uint64_t epoch) {
-  placement::SchedulerOptions options;
+  scheduler::SchedulerOptions options;
   if (!settings.policy().empty()) options.policy = settings.policy();
   options.epoch = epoch;
   options.tuning.insert(settings.tuning().begin(), settings.tuning().end());
-  return placement::Scheduler::Create(options);
+  return scheduler::Scheduler::Create(options);
 }
 
 absl::StatusOr<std::unique_ptr<Term>> Term::Start(const v1::NodeConfig& config,
@@ -43,13 +43,14 @@ absl::StatusOr<std::unique_ptr<Term>> Term::Start(const v1::NodeConfig& config,
 }
 
 Term::Term(const v1::NodeConfig& config, metadata::CellSession& session, store::StoreClient& stores,
-           ObjectCaches& caches, std::unique_ptr<placement::Scheduler> scheduler)
+           ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler)
     : config_(config),
       scheduler_(std::move(scheduler)),
       context_(config.node().cell(), session, stores, [this] { FinishBatch(); }),
-      dependencies_{context_, registry_, caches, table_, tickets_, collector_, *scheduler_},
+      dependencies_{context_,           registry_,  caches,     table_,
+                    admission_numbers_, collector_, *scheduler_},
       generations_(dependencies_, registry_, jobs_, workers_, GetDrainTimeout(config.settings())),
-      gateways_(context_, {std::bind_front(&Term::GreetGateway, this),
+      gateways_(context_, {std::bind_front(&Term::SendInitialGatewayState, this),
                            std::bind_front(&Term::HandleGatewayMessage, this),
                            [](const GatewayStreams::PeerPointer& /*peer*/) {}}) {}
 
@@ -92,7 +93,8 @@ absl::StatusOr<v1::CellRecord> Term::AddStoreGroup(const v1::StoreGroup& group) 
   KL_RETURN_IF_ERROR(registry_.PutStoreGroup(group));
   context_.RunWhenDurable([this] {
     workers_.PublishCell();
-    for (const GatewayStreams::PeerPointer& peer : gateways_.GetPeers()) GreetGateway(peer);
+    for (const GatewayStreams::PeerPointer& peer : gateways_.GetPeers())
+      SendInitialGatewayState(peer);
   });
   return registry_.GetCell();
 }
@@ -119,11 +121,11 @@ absl::StatusOr<v1::GetCellResponse> Term::GetCell(const v1::GetCellRequest& /*re
   return response;
 }
 
-void Term::GreetGateway(const GatewayStreams::PeerPointer& peer) {
+void Term::SendInitialGatewayState(const GatewayStreams::PeerPointer& peer) {
   v1::CoordinatorToGateway& message = gateways_.GetOutbox(peer);
   message.set_epoch(context_.GetEpoch());
   *message.mutable_store_groups() = registry_.GetCell().store_groups();
-  message.set_receipt_key(receipt_key_);
+  message.set_upload_token_key(upload_token_key_);
   for (const auto& entry : registry_.GetTenants()) AddTenantSettings(entry.second, message);
 }
 
@@ -206,10 +208,10 @@ void Term::VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, R
 
 void Term::FinishBatch() {
   const EventLoop::Clock::time_point now = EventLoop::Clock::now();
-  placement::SchedulerOutput output = scheduler_->Advance(now);
+  scheduler::SchedulerOutput output = scheduler_->Advance(now);
   for (auto& command : output.commands) workers_.SendCommand(std::move(command));
   for (auto& completion : output.completions) jobs_.CompleteJob(std::move(completion));
-  if (output.wake_time != placement::TimePoint::max() &&
+  if (output.wake_time != scheduler::TimePoint::max() &&
       (wake_time_ <= now || output.wake_time < wake_time_)) {
     wake_time_ = output.wake_time;
     context_.GetLoop().PostAt(wake_time_, [] {});

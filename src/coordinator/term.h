@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "common/digest.h"
-#include "common/identifiers.h"
+#include "base/digest.h"
+#include "base/identifiers.h"
 #include "coordinator/admission_control.h"
 #include "coordinator/collector.h"
 #include "coordinator/generation_manager.h"
@@ -19,7 +19,7 @@
 
 namespace keylease::coordinator {
 
-absl::StatusOr<std::unique_ptr<placement::Scheduler>> CreateScheduler(
+absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
     const v1::ClusterSettings& settings, uint64_t epoch);
 
 class Term {
@@ -47,11 +47,11 @@ class Term {
 
  private:
   Term(const v1::NodeConfig& config, metadata::CellSession& session, store::StoreClient& stores,
-       ObjectCaches& caches, std::unique_ptr<placement::Scheduler> scheduler);
+       ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler);
 
   absl::Status Recover(const metadata::Snapshot& snapshot);
   absl::StatusOr<v1::TenantRecord> PublishTenant(const absl::StatusOr<v1::TenantRecord*>& tenant);
-  void GreetGateway(const GatewayStreams::PeerPointer& peer);
+  void SendInitialGatewayState(const GatewayStreams::PeerPointer& peer);
   void HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
                             v1::GatewayToCoordinator& message);
   void HandleRequest(v1::TenantRequest& request, Reply reply);
@@ -62,13 +62,13 @@ class Term {
   void FinishBatch();
 
   const v1::NodeConfig& config_;
-  const std::string receipt_key_ = GenerateRandomBytes(kDigestSize);
-  const std::unique_ptr<placement::Scheduler> scheduler_;
+  const std::string upload_token_key_ = GenerateRandomBytes(kDigestSize);
+  const std::unique_ptr<scheduler::Scheduler> scheduler_;
   TermContext context_;
   Registry registry_{context_};
   JobTable table_{context_};
-  TicketBook tickets_{context_.GetEpoch()};
-  Collector collector_{context_, registry_, table_, tickets_};
+  AdmissionNumbers admission_numbers_{context_.GetEpoch()};
+  Collector collector_{context_, registry_, table_, admission_numbers_};
   const JobManager::Dependencies dependencies_;
   JobManager jobs_{dependencies_};
   AdmissionControl admissions_{dependencies_, jobs_};

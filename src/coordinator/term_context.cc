@@ -3,7 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::coordinator {
 namespace {

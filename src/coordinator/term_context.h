@@ -7,10 +7,10 @@
 #include <utility>
 #include <vector>
 
-#include "common/event_loop.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "metadata/cell_session.h"
-#include "store/store_client.h"
+#include "runtime/event_loop.h"
+#include "store/client/store_client.h"
 
 namespace keylease::coordinator {
 

@@ -2,17 +2,17 @@
 
 #include <algorithm>
 
-#include "common/identifiers.h"
-#include "common/logging.h"
-#include "common/object_names.h"
-#include "common/status_join.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/object_names.h"
 #include "coordinator/range_deletion.h"
+#include "runtime/status_join.h"
 
 namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::seconds kPassInterval{1};
-// The horizon advances in steps of this fraction of the window, and at least once a minute.
+// The watermark advances in steps of this fraction of the window, and at least once a minute.
 constexpr uint64_t kStepsPerWindow = 8;
 constexpr uint64_t kMaxStepMs = 60'000;
 constexpr size_t kPageJobCount = 256;
@@ -23,7 +23,7 @@ constexpr char kLeastJobId[] = "0";
 // tombstone in front of the range, for a name that no job has, stops it.
 constexpr char kSeekBarrierName[] = "-";
 
-std::string GetMergedEnd(const v1::HorizonRecord& record) {
+std::string GetMergedEnd(const v1::WatermarkRecord& record) {
   return record.merged_end().empty() ? kLeastJobId : record.merged_end();
 }
 
@@ -44,31 +44,31 @@ void TombstoneMerger::VisitNextTenant() {
   while (!unvisited_tenants_.empty()) {
     const v1::TenantRecord& tenant = *unvisited_tenants_.back();
     unvisited_tenants_.pop_back();
-    const v1::HorizonRecord& record = table_.GetHorizon(tenant.name());
+    const v1::WatermarkRecord& record = table_.GetWatermark(tenant.name());
     const auto merge = [this, &tenant] { StartMerge(tenant); };
-    if (RaiseHorizon(tenant)) return table_.SaveHorizon(tenant.name(), merge);
-    if (GetMergedEnd(record) < record.horizon()) return context_.GetLoop().Post(merge);
+    if (RaiseWatermark(tenant)) return table_.SaveWatermark(tenant.name(), merge);
+    if (GetMergedEnd(record) < record.watermark()) return context_.GetLoop().Post(merge);
   }
   is_pass_running_ = false;
 }
 
-bool TombstoneMerger::RaiseHorizon(const v1::TenantRecord& tenant) {
+bool TombstoneMerger::RaiseWatermark(const v1::TenantRecord& tenant) {
   const uint64_t window_ms = tenant.settings().submission_window_s() * 1000;
   const uint64_t now_ms = GetUnixMilliseconds();
   if (window_ms == 0 || window_ms > now_ms) return false;
   const uint64_t step_ms = std::min(window_ms / kStepsPerWindow, kMaxStepMs);
-  v1::HorizonRecord& record = table_.GetHorizon(tenant.name());
+  v1::WatermarkRecord& record = table_.GetWatermark(tenant.name());
   // Without tombstones to merge nothing is refused, and a wrong clock refuses no new batch.
-  const std::string horizon = std::min(FormatJobIdPrefix((now_ms - window_ms) / step_ms * step_ms),
-                                       record.greatest_deleted_id());
-  if (horizon <= record.horizon()) return false;
-  record.set_horizon(horizon);
+  const std::string watermark = std::min(
+      FormatJobIdPrefix((now_ms - window_ms) / step_ms * step_ms), record.greatest_deleted_id());
+  if (watermark <= record.watermark()) return false;
+  record.set_watermark(watermark);
   return true;
 }
 
 void TombstoneMerger::StartMerge(const v1::TenantRecord& tenant) {
-  const v1::HorizonRecord& record = table_.GetHorizon(tenant.name());
-  merge_limit_ = record.horizon();
+  const v1::WatermarkRecord& record = table_.GetWatermark(tenant.name());
+  merge_limit_ = record.watermark();
   const JobTable::TenantJobs& recent_jobs = table_.GetRecentJobs(tenant.name());
   const auto first_unmerged = recent_jobs.lower_bound(record.merged_end());
   if (first_unmerged != recent_jobs.end()) {
@@ -78,7 +78,7 @@ void TombstoneMerger::StartMerge(const v1::TenantRecord& tenant) {
 }
 
 void TombstoneMerger::MergeNextPage(const v1::TenantRecord& tenant) {
-  const std::string begin = GetMergedEnd(table_.GetHorizon(tenant.name()));
+  const std::string begin = GetMergedEnd(table_.GetWatermark(tenant.name()));
   if (begin >= merge_limit_) return VisitNextTenant();
   const std::string prefix = GetJobRecordPrefix(tenant.name());
   context_.GetStores().ScanAsync(
@@ -96,8 +96,8 @@ void TombstoneMerger::DeleteUnusedNames(const v1::TenantRecord& tenant,
   const std::string end = page.end.substr(record_prefix.size(), kJobIdSize);
   StatusJoin join(context_.BindToLoop([this, &tenant, end](const absl::Status& status) {
     if (!status.ok()) return PostponeTenant(tenant, status);
-    table_.GetHorizon(tenant.name()).set_merged_end(end);
-    table_.SaveHorizon(tenant.name());
+    table_.GetWatermark(tenant.name()).set_merged_end(end);
+    table_.SaveWatermark(tenant.name());
     MergeNextPage(tenant);
   }));
   store::StoreClient& stores = context_.GetStores();
@@ -115,7 +115,7 @@ void TombstoneMerger::DeleteUnusedNames(const v1::TenantRecord& tenant,
   delete_names(record_barrier, result_barrier, store::GetNameSuccessor(record_barrier),
                store::GetNameSuccessor(result_barrier));
 
-  const std::string begin = GetMergedEnd(table_.GetHorizon(tenant.name()));
+  const std::string begin = GetMergedEnd(table_.GetWatermark(tenant.name()));
   std::string record_begin = record_prefix + begin;
   std::string result_begin = result_prefix + begin;
   for (const store::Object& job : page.objects) {

@@ -10,13 +10,13 @@
 namespace keylease::coordinator {
 
 // A deleted job leaves tombstones for its record and results. They cannot merge with those of other
-// jobs while a new job may take an identifier between them. So each tenant has a horizon in etcd,
+// jobs while a new job may take an identifier between them. So each tenant has a watermark in etcd,
 // below which no job is accepted. Once it is durable, the names below it that belong to no job can
 // never be referenced, and are deleted as ranges that replace the tombstones inside them.
 //
 // No tombstone is ever dropped, so late writes and old disks restore nothing, and a range that a
-// paused leader deletes late still holds no job. The clock only chooses the horizon, and any
-// horizon is safe. See journal/tombstone-merging.md.
+// paused leader deletes late still holds no job. The clock only chooses the watermark, and any
+// watermark is safe. See journal/tombstone-merging.md.
 class TombstoneMerger {
  public:
   TombstoneMerger(TermContext& context, Registry& registry, JobTable& table);
@@ -25,9 +25,9 @@ class TombstoneMerger {
   // A pass visits one tenant at a time, which limits the load on the stores.
   void StartPass();
   void VisitNextTenant();
-  // Returns whether the horizon in memory has changed.
-  bool RaiseHorizon(const v1::TenantRecord& tenant);
-  // Requires that the tenant's horizon is durable.
+  // Returns whether the watermark in memory has changed.
+  bool RaiseWatermark(const v1::TenantRecord& tenant);
+  // Requires that the tenant's watermark is durable.
   void StartMerge(const v1::TenantRecord& tenant);
   void MergeNextPage(const v1::TenantRecord& tenant);
   void DeleteUnusedNames(const v1::TenantRecord& tenant, const store::ScanResult& page);
@@ -38,7 +38,7 @@ class TombstoneMerger {
   JobTable& table_;
   bool is_pass_running_ = false;
   std::vector<const v1::TenantRecord*> unvisited_tenants_;
-  // The visited tenant's horizon, or its first recent job if that is lower. So every job between
+  // The visited tenant's watermark, or its first recent job if that is lower. So every job between
   // the merged identifiers and this one is in the archive.
   std::string merge_limit_;
 };

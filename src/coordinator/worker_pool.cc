@@ -2,16 +2,17 @@
 
 #include <algorithm>
 
-#include "common/logging.h"
-#include "common/metrics.h"
+#include "base/logging.h"
+#include "base/metrics.h"
 
 namespace keylease::coordinator {
 namespace {
 
-void AddFloor(v1::CoordinatorToWorker& message, const std::string& tenant, uint64_t generation) {
-  v1::GenerationFloor& floor = *message.add_floors();
-  floor.set_tenant(tenant);
-  floor.set_generation(generation);
+void AddMinimumGeneration(v1::CoordinatorToWorker& message, const std::string& tenant,
+                          uint64_t generation) {
+  v1::MinimumGeneration& minimum_generation = *message.add_minimum_generations();
+  minimum_generation.set_tenant(tenant);
+  minimum_generation.set_generation(generation);
 }
 
 void ReportWorkerCount(size_t worker_count) {
@@ -21,23 +22,23 @@ void ReportWorkerCount(size_t worker_count) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(TermContext& context, Registry& registry, placement::Scheduler& scheduler)
+WorkerPool::WorkerPool(TermContext& context, Registry& registry, scheduler::Scheduler& scheduler)
     : context_(context),
       registry_(registry),
       scheduler_(scheduler),
-      streams_(context, {std::bind_front(&WorkerPool::GreetWorker, this),
+      streams_(context, {std::bind_front(&WorkerPool::SendInitialWorkerState, this),
                          std::bind_front(&WorkerPool::HandleMessage, this),
                          std::bind_front(&WorkerPool::HandleDetach, this)}) {}
 
-void WorkerPool::GreetWorker(const Streams::PeerPointer& peer) {
+void WorkerPool::SendInitialWorkerState(const Streams::PeerPointer& peer) {
   v1::CoordinatorToWorker& message = streams_.GetOutbox(peer);
   message.set_epoch(context_.GetEpoch());
   *message.mutable_store_groups() = registry_.GetCell().store_groups();
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     // `retiring` is cleared only after `current` has become durable.
-    const uint64_t floor =
+    const uint64_t minimum_generation =
         (tenant.has_retiring() ? tenant.retiring() : tenant.current()).identity().generation();
-    if (floor > 1) AddFloor(message, name, floor);
+    if (minimum_generation > 1) AddMinimumGeneration(message, name, minimum_generation);
   }
 }
 
@@ -57,11 +58,12 @@ void WorkerPool::HandleMessage(const Streams::PeerPointer& peer, v1::WorkerToCoo
   const auto worker = workers_.find(peer->name);
   if (worker == workers_.end() || worker->second.peer != peer) return;
   if (message.has_report()) scheduler_.HandleReport(peer->name, message.report());
-  auto& unconfirmed_floors = worker->second.unconfirmed_floors;
-  for (const v1::GenerationFloor& floor : message.applied_floors()) {
-    const auto expected = unconfirmed_floors.find(floor.tenant());
-    if (expected != unconfirmed_floors.end() && expected->second <= floor.generation()) {
-      unconfirmed_floors.erase(expected);
+  auto& unconfirmed_minimum_generations = worker->second.unconfirmed_minimum_generations;
+  for (const v1::MinimumGeneration& minimum_generation : message.applied_minimum_generations()) {
+    const auto expected = unconfirmed_minimum_generations.find(minimum_generation.tenant());
+    if (expected != unconfirmed_minimum_generations.end() &&
+        expected->second <= minimum_generation.generation()) {
+      unconfirmed_minimum_generations.erase(expected);
     }
   }
 }
@@ -75,7 +77,7 @@ void WorkerPool::HandleDetach(const Streams::PeerPointer& peer) {
   LogEvent(LogLevel::kWarning, "worker_detached", {{"worker", peer->name}});
 }
 
-void WorkerPool::SendCommand(placement::AddressedCommand command) {
+void WorkerPool::SendCommand(scheduler::AddressedCommand command) {
   const auto worker = workers_.find(command.worker);
   if (worker == workers_.end()) return;
   v1::CoordinatorToWorker& outbox = streams_.GetOutbox(worker->second.peer);
@@ -95,16 +97,16 @@ void WorkerPool::PublishCell() {
   }
 }
 
-void WorkerPool::PublishFloor(const std::string& tenant, uint64_t generation) {
+void WorkerPool::PublishMinimumGeneration(const std::string& tenant, uint64_t generation) {
   for (const Streams::PeerPointer& peer : streams_.GetPeers()) {
-    AddFloor(streams_.GetOutbox(peer), tenant, generation);
+    AddMinimumGeneration(streams_.GetOutbox(peer), tenant, generation);
   }
-  for (auto& entry : workers_) entry.second.unconfirmed_floors[tenant] = generation;
+  for (auto& entry : workers_) entry.second.unconfirmed_minimum_generations[tenant] = generation;
 }
 
-bool WorkerPool::IsFloorApplied(const std::string& tenant) const {
+bool WorkerPool::IsMinimumGenerationApplied(const std::string& tenant) const {
   return std::none_of(workers_.begin(), workers_.end(), [&](const auto& entry) {
-    return entry.second.unconfirmed_floors.contains(tenant);
+    return entry.second.unconfirmed_minimum_generations.contains(tenant);
   });
 }
 

@@ -7,12 +7,12 @@
 #include <thread>
 
 #include "absl/algorithm/container.h"
-#include "common/node.h"
-#include "common/unary_call.h"
 #include "deployment/pid_file.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "keylease/v1/node.grpc.pb.h"
 #include "metadata/restart_plan.h"
+#include "net/grpc/unary_call.h"
+#include "net/node.h"
 
 namespace keylease::deployment {
 namespace {

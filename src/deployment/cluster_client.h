@@ -11,9 +11,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/rpc.h"
 #include "deployment/cluster_directory.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/grpc/rpc.h"
 
 namespace keylease::deployment {
 

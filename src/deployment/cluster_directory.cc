@@ -4,10 +4,10 @@
 #include <sys/stat.h>
 
 #include "absl/algorithm/container.h"
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "deployment/systemd_unit.h"
 #include "deployment/topology.h"
 
@@ -149,7 +149,7 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
   }
 
   v1::NodeConfig config;
-  config.set_format_version(kFormatVersion);
+  config.set_format_version(kNodeConfigVersion);
   *config.mutable_node() = nodes_[node_index];
   config.set_listen_address(GetListenAddress(entry));
   // Relative paths let the directory be moved or copied to its host.

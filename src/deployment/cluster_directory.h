@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "common/pki.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/topology.pb.h"
+#include "net/pki.h"
 
 namespace keylease::deployment {
 

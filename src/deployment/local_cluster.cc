@@ -9,10 +9,10 @@
 #include <csignal>
 #include <thread>
 
-#include "common/file_descriptor.h"
-#include "common/file_io.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/file_descriptor.h"
+#include "base/file_io.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "deployment/pid_file.h"
 #include "deployment/topology.h"
 

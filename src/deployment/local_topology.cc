@@ -9,9 +9,9 @@
 #include <random>
 
 #include "absl/algorithm/container.h"
-#include "common/format_version.h"
-#include "common/machine.h"
-#include "common/status.h"
+#include "base/format_version.h"
+#include "base/machine.h"
+#include "base/status.h"
 #include "deployment/topology.h"
 
 namespace keylease::deployment {
@@ -136,7 +136,7 @@ void AssignCpus(const LocalClusterOptions& options, v1::Topology& topology) {
 
 absl::StatusOr<v1::Topology> ApplyLocalOptions(v1::Topology topology,
                                                const LocalClusterOptions& options) {
-  topology.set_format_version(kFormatVersion);
+  topology.set_format_version(kTopologyVersion);
   topology.mutable_settings()->MergeFrom(options.settings);
   PortAllocator ports(topology);
   std::optional<uint64_t> store_count;

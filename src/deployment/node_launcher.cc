@@ -9,9 +9,9 @@
 #include <deque>
 #include <fstream>
 
-#include "common/file_io.h"
-#include "common/program.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/program.h"
+#include "base/status.h"
 
 namespace keylease::deployment {
 namespace {
@@ -20,11 +20,7 @@ constexpr char kDaemonName[] = "keyleased";
 
 absl::StatusOr<std::filesystem::path> FindDaemon(const LaunchOptions& options) {
   if (!options.daemon_path.empty()) return options.daemon_path;
-  std::error_code ignored;
-  std::filesystem::path sibling =
-      std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename(kDaemonName);
-  if (std::filesystem::exists(sibling, ignored)) return sibling;
-  return FindInSearchPath(kDaemonName);
+  return FindCompanionProgram(kDaemonName);
 }
 
 // The node inherits no descriptor, so that it keeps no pipe of the caller's open.

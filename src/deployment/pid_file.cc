@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "common/file_io.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/status.h"
 
 namespace keylease::deployment {
 

@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
-#include "common/file_io.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 
 namespace keylease::deployment {
 namespace {
@@ -53,7 +53,7 @@ absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const s
       directory.GetTenantDirectory(name) / (credential.serial + ".pem"), credential.certificate));
 
   v1::ClientConfig config;
-  config.set_format_version(kFormatVersion);
+  config.set_format_version(kClientConfigVersion);
   config.set_tenant(name);
   for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {
     config.add_gateway_addresses(gateway.address());

@@ -8,10 +8,10 @@
 #include <regex>
 #include <set>
 
-#include "common/byte_size.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/status.h"
+#include "base/byte_size.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 
 namespace keylease::deployment {
 namespace {
@@ -165,7 +165,8 @@ std::string FormatAddress(const std::string& host, uint32_t port) {
 }
 
 absl::StatusOr<std::vector<v1::NodeDescription>> DescribeNodes(const v1::Topology& topology) {
-  KL_RETURN_IF_ERROR(CheckFormatVersion("the topology", topology.format_version()));
+  KL_RETURN_IF_ERROR(
+      CheckFormatVersion("the topology", topology.format_version(), kTopologyVersion));
   if (static_cast<uint32_t>(topology.nodes_size()) > kMaxNodeCount) {
     return MakeTopologyError(fmt::format("the topology has {} nodes, but the limit is {}",
                                          topology.nodes_size(), kMaxNodeCount));

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "common/identity.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/topology.pb.h"
+#include "net/identity.h"
 
 namespace keylease::deployment {
 

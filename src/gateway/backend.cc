@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "common/await.h"
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/machine.h"
-#include "compiler/plan.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/machine.h"
+#include "plan/plan.h"
+#include "runtime/await.h"
 
 namespace keylease::gateway {
 namespace {
@@ -18,7 +18,7 @@ constexpr size_t kPlanCacheBytes = size_t{512} << 20;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 
 absl::StatusOr<LoadedPlan> ParseLoadedPlan(std::string_view bytes) {
-  KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::ParsePlan(bytes));
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, plan::ParsePlan(bytes));
   KL_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(plan.parameters()));
   return LoadedPlan{std::move(plan), std::move(parameters)};
 }
@@ -31,7 +31,8 @@ Backend::Backend(const v1::NodeConfig& config, const TlsContext& tls,
       quota_(kCallMemoryBytes),
       plans_(kPlanCacheBytes, ParseLoadedPlan),
       manifests_(kManifestCacheBytes,
-                 std::bind_front(ParseVersioned<v1::Manifest>, std::string_view("manifest"))),
+                 std::bind_front(ParseVersioned<v1::Manifest, kManifestVersion>,
+                                 std::string_view("manifest"))),
       loops_(std::min(GetAllowedCpus().size(), kMaxComputeThreadCount)),
       stores_(std::move(stores)),
       cells_(config, tls, *stores_, tenants_) {}

@@ -5,8 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "ckks/parameters.h"
-#include "common/event_loop.h"
+#include "ckks/ring/parameters.h"
 #include "gateway/cell_router.h"
 #include "gateway/concurrency_limiter.h"
 #include "gateway/memory_quota.h"
@@ -16,7 +15,8 @@
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/plan.pb.h"
-#include "store/message_cache.h"
+#include "runtime/event_loop.h"
+#include "store/client/message_cache.h"
 
 namespace keylease::gateway {
 

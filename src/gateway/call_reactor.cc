@@ -6,16 +6,16 @@
 
 #include <utility>
 
-#include "common/metrics.h"
-#include "common/rpc.h"
+#include "base/metrics.h"
 #include "gateway/wire_format.h"
+#include "net/grpc/rpc.h"
 
 namespace keylease::gateway {
 namespace {
 
 using Codec = grpc::SerializationTraits<google::protobuf::Message>;
 
-// The request with the most fields has 2,048 receipts of 6 fields each.
+// The request with the most fields has 2,048 upload tokens of 6 fields each.
 constexpr int64_t kMaxRequestFieldCount = 16'384;
 
 void CountCall(const absl::Status& status) {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 namespace {
@@ -37,9 +37,9 @@ void CellClient::Stop() {
   FlushQueue();
 }
 
-std::string CellClient::GetReceiptKey() {
+std::string CellClient::GetUploadTokenKey() {
   const std::lock_guard lock(mutex_);
-  return receipt_key_;
+  return upload_token_key_;
 }
 
 void CellClient::Call(v1::TenantRequest request, ResponseCallback done) {
@@ -86,9 +86,9 @@ void CellClient::HandleMessage(v1::CoordinatorToGateway& message) {
     stores_.SetGroups({message.store_groups().begin(), message.store_groups().end()});
   }
   tenants_.Update(message);
-  if (!message.receipt_key().empty()) {
+  if (!message.upload_token_key().empty()) {
     const std::lock_guard lock(mutex_);
-    receipt_key_ = message.receipt_key();
+    upload_token_key_ = message.upload_token_key();
   }
   for (v1::TenantResponse& response : *message.mutable_responses()) {
     std::unique_lock lock(mutex_);

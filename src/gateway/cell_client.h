@@ -8,10 +8,10 @@
 #include <unordered_map>
 #include <vector>
 
-#include "common/coordinator_link.h"
-#include "common/event_loop.h"
 #include "gateway/tenant_directory.h"
-#include "store/store_client.h"
+#include "net/grpc/coordinator_link.h"
+#include "runtime/event_loop.h"
+#include "store/client/store_client.h"
 
 namespace keylease::gateway {
 
@@ -32,7 +32,7 @@ class CellClient {
   bool IsAttached() const { return link_.IsAttached(); }
 
   // That of the coordinator which attached last.
-  std::string GetReceiptKey();
+  std::string GetUploadTokenKey();
 
   // Calls `done` once, on any thread; it must not block. During a failover the request waits a few
   // seconds for the next coordinator. After UNAVAILABLE it may or may not have taken effect.
@@ -60,7 +60,7 @@ class CellClient {
   uint64_t next_request_id_ = 0;
   std::unordered_map<uint64_t, ResponseCallback> sent_calls_;
   std::vector<QueuedCall> queued_calls_;
-  std::string receipt_key_;
+  std::string upload_token_key_;
   bool is_stopped_ = false;
 
   CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link_;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "common/await.h"
-#include "common/node.h"
-#include "common/status.h"
+#include "base/status.h"
+#include "net/node.h"
+#include "runtime/await.h"
 
 namespace keylease::gateway {
 
@@ -34,9 +34,9 @@ CellClient* CellRouter::FindCell(const std::string& tenant) {
   return route == cells_by_tenant_.end() ? nullptr : route->second;
 }
 
-std::string CellRouter::GetReceiptKey(const std::string& tenant) {
+std::string CellRouter::GetUploadTokenKey(const std::string& tenant) {
   CellClient* const cell = FindCell(tenant);
-  return cell == nullptr ? std::string() : cell->GetReceiptKey();
+  return cell == nullptr ? std::string() : cell->GetUploadTokenKey();
 }
 
 void CellRouter::CallAsync(const Identity& caller, v1::TenantRequest request,

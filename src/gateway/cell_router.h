@@ -7,9 +7,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "common/identity.h"
 #include "gateway/cell_client.h"
 #include "keylease/v1/node.pb.h"
+#include "net/identity.h"
 
 namespace keylease::gateway {
 
@@ -29,7 +29,7 @@ class CellRouter {
   absl::StatusOr<v1::TenantRecord> ReadTenant(const Identity& caller);
 
   // The key of the cell that has last answered for `tenant`.
-  std::string GetReceiptKey(const std::string& tenant);
+  std::string GetUploadTokenKey(const std::string& tenant);
 
  private:
   CellClient* FindCell(const std::string& tenant);

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "common/byte_size.h"
-#include "common/digest.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "common/object_names.h"
-#include "compiler/circuit.h"
+#include "base/byte_size.h"
+#include "base/digest.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
+#include "compiler/frontend/circuit.h"
+#include "plan/plan.h"
 
 namespace keylease::gateway {
 namespace {
@@ -68,7 +68,7 @@ absl::StatusOr<std::string> CompilePlan(std::string_view json, const v1::Manifes
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
   KL_ASSIGN_OR_RETURN(const v1::Plan plan,
                       compiler::Compile(circuit, parameters,
-                                        {.available_keys = compiler::GetManifestKeys(manifest),
+                                        {.available_keys = plan::GetManifestKeys(manifest),
                                          .objective = objective}));
   std::string bytes = plan.SerializeAsString();
   if (bytes.size() >= kMaxMessageBytes - 1024) {

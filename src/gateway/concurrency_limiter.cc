@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 namespace {

@@ -1,9 +1,9 @@
 #include "gateway/gateway_node.h"
 
-#include "common/object_names.h"
+#include "base/object_names.h"
 #include "gateway/backend.h"
 #include "gateway/gateway_service.h"
-#include "store/quorum_client.h"
+#include "store/client/quorum_client.h"
 
 namespace keylease::gateway {
 namespace {

@@ -4,13 +4,13 @@
 
 #include <list>
 
-#include "common/await.h"
-#include "common/thread_set.h"
 #include "gateway/call_reactor.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
+#include "runtime/await.h"
+#include "runtime/thread_set.h"
 
 namespace keylease::gateway {
 namespace {

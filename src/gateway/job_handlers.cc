@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "common/identifiers.h"
-#include "common/status_join.h"
+#include "base/identifiers.h"
+#include "runtime/status_join.h"
 
 namespace keylease::gateway {
 namespace {

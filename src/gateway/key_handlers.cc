@@ -6,11 +6,11 @@
 #include <set>
 #include <string>
 
-#include "ckks/key_format.h"
-#include "common/byte_size.h"
-#include "common/format_version.h"
-#include "common/generation_identity.h"
-#include "common/object_names.h"
+#include "base/byte_size.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/object_names.h"
+#include "ckks/keys/key_format.h"
 
 namespace keylease::gateway {
 namespace {
@@ -74,8 +74,8 @@ absl::StatusOr<Entries> ListUploadedKeys(Backend& backend, const v1::TenantRecor
   while (entries.size() <= kMaxUploadedKeyCount) {
     KL_ASSIGN_OR_RETURN(const auto objects, backend.GetStores().List(tenant.home_group(), request));
     for (const store::Object& object : objects) {
-      KL_ASSIGN_OR_RETURN(const auto record,
-                          ParseVersioned<v1::Manifest>("key record", object.content));
+      KL_ASSIGN_OR_RETURN(const auto record, ParseVersioned<v1::Manifest, kManifestVersion>(
+                                                 "key record", object.content));
       for (const v1::ManifestEntry& entry : record.keys()) entries[entry.key_digest()] = entry;
       request.start_after = object.reference.name();
     }
@@ -126,7 +126,7 @@ absl::StatusOr<v1::Manifest> LoadBaseManifest(Backend& backend, const Upload& up
     return *current;
   }
   v1::Manifest manifest;
-  manifest.set_format_version(kFormatVersion);
+  manifest.set_format_version(kManifestVersion);
   *manifest.mutable_identity() = identity;
   *manifest.mutable_parameters() = upload.parameters.ToProto();
   return manifest;
@@ -192,7 +192,7 @@ absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& requ
 
   // A manifest of this one key proves to any gateway that it was validated and stored.
   v1::Manifest record;
-  record.set_format_version(kFormatVersion);
+  record.set_format_version(kManifestVersion);
   *record.add_keys() = response;
   const absl::Status status =
       stores

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "common/byte_size.h"
-#include "common/status.h"
+#include "base/byte_size.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 

@@ -1,7 +1,7 @@
 #include "gateway/part_parser.h"
 
-#include "common/format_version.h"
-#include "common/status.h"
+#include "base/format_version.h"
+#include "base/status.h"
 #include "gateway/wire_format.h"
 
 namespace keylease::gateway {
@@ -18,7 +18,7 @@ absl::StatusOr<v1::JobPart> ParseJobPart(const v1::Plan& plan, std::string_view 
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()),
                                                static_cast<int>(bytes.size()));
   KL_RETURN_IF_ERROR(CountFields(*v1::JobPart::descriptor(), input, max_field_count).status());
-  return ParseVersioned<v1::JobPart>("job part", bytes);
+  return ParseVersioned<v1::JobPart, kJobPartVersion>("job part", bytes);
 }
 
 }  // namespace keylease::gateway

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "common/digest.h"
-#include "common/identifiers.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "base/identifiers.h"
 #include "gateway/part_parser.h"
-#include "gateway/receipts.h"
+#include "gateway/upload_tokens.h"
+#include "plan/plan.h"
 
 namespace keylease::gateway {
 namespace {
@@ -124,8 +124,8 @@ absl::StatusOr<v1::ObjectReference> StorePart(
     const Call& call, const Admission& admission, const v1::JobHeader& header, std::string payload,
     std::function<void(const v1::ObjectReference&)> on_stored) {
   KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseJobPart(admission.loaded->plan, payload));
-  KL_RETURN_IF_ERROR(compiler::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan,
-                                               header, part));
+  KL_RETURN_IF_ERROR(
+      plan::ValidateJobPart(admission.loaded->parameters, admission.loaded->plan, header, part));
   const std::string name = GeneratePartName(admission, part.part_index());
   store::StoreClient& stores = call.backend.GetStores();
   return stores.PutAsync(
@@ -141,20 +141,21 @@ absl::StatusOr<v1::ObjectReference> StorePart(
       });
 }
 
-std::string GetReceiptKey(const Call& call) {
-  return call.backend.GetCells().GetReceiptKey(call.caller.name);
+std::string GetUploadTokenKey(const Call& call) {
+  return call.backend.GetCells().GetUploadTokenKey(call.caller.name);
 }
 
-absl::Status ValidateReceipts(const Admission& admission, const v1::SubmitJobRequest& request,
-                              std::string_view key) {
-  for (int index = 0; index < request.receipts_size(); ++index) {
-    const v1::ObjectReference& receipt = request.receipts(index);
-    if (!receipt.name().starts_with(GetPartPrefix(admission, index)) ||
-        !IsReceiptAuthentic(key, receipt)) {
-      return MakeError(ErrorCode::kFailedPrecondition,
-                       fmt::format("the receipt of part {} of job {} has expired or is not that "
-                                   "part's; upload the parts again",
-                                   index, request.header().job_id()));
+absl::Status ValidateUploadTokens(const Admission& admission, const v1::SubmitJobRequest& request,
+                                  std::string_view key) {
+  for (int index = 0; index < request.upload_tokens_size(); ++index) {
+    const v1::ObjectReference& upload_token = request.upload_tokens(index);
+    if (!upload_token.name().starts_with(GetPartPrefix(admission, index)) ||
+        !IsUploadTokenAuthentic(key, upload_token)) {
+      return MakeError(
+          ErrorCode::kFailedPrecondition,
+          fmt::format("the upload token of part {} of job {} has expired or is not that "
+                      "part's; upload the parts again",
+                      index, request.header().job_id()));
     }
   }
   return absl::OkStatus();
@@ -192,17 +193,18 @@ absl::Status SubmitPayload(const Call& call, const v1::SubmitJobRequest& request
 absl::Status SubmitAdmittedJob(const Call& call, const v1::SubmitJobRequest& request,
                                v1::JobResponse& response, const Admission& admission) {
   const size_t expected_count =
-      compiler::GetPartCount(admission.loaded->plan, request.header().record_count());
-  const size_t part_count = request.receipts_size() + (request.payload().empty() ? 0 : 1);
+      plan::GetPartCount(admission.loaded->plan, request.header().record_count());
+  const size_t part_count = request.upload_tokens_size() + (request.payload().empty() ? 0 : 1);
   if (part_count != expected_count || (!request.payload().empty() && part_count > 1)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("a job of {} records has {} parts; send the payload of a single "
-                                 "part, or the receipts of all parts",
+                                 "part, or the upload tokens of all parts",
                                  request.header().record_count(), expected_count));
   }
   if (!request.payload().empty()) return SubmitPayload(call, request, response, admission);
-  KL_RETURN_IF_ERROR(ValidateReceipts(admission, request, GetReceiptKey(call)));
-  AcceptJob(call, request, {request.receipts().begin(), request.receipts().end()}, response);
+  KL_RETURN_IF_ERROR(ValidateUploadTokens(admission, request, GetUploadTokenKey(call)));
+  AcceptJob(call, request, {request.upload_tokens().begin(), request.upload_tokens().end()},
+            response);
   return absl::OkStatus();
 }
 
@@ -229,7 +231,8 @@ absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& req
         }
         return StorePart(call, admission, request.header(), TakePayload(request),
                          [call, &response](const v1::ObjectReference& input) {
-                           *response.mutable_receipt() = SignReceipt(GetReceiptKey(call), input);
+                           *response.mutable_upload_token() =
+                               SignUploadToken(GetUploadTokenKey(call), input);
                            call.finish(absl::OkStatus());
                          })
             .status();

@@ -6,10 +6,10 @@
 #include <unordered_map>
 
 #include "absl/status/status.h"
-#include "common/identity.h"
 #include "gateway/concurrency_limiter.h"
 #include "gateway/rate_limiter.h"
 #include "keylease/v1/coordinator.pb.h"
+#include "net/identity.h"
 
 namespace keylease::gateway {
 

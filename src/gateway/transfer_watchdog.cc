@@ -1,7 +1,7 @@
 #include "gateway/transfer_watchdog.h"
 
-#include "common/metrics.h"
-#include "common/periodic_thread.h"
+#include "base/metrics.h"
+#include "runtime/periodic_thread.h"
 
 namespace keylease::gateway {
 namespace {

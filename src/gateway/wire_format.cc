@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/wire_format_lite.h>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 namespace {

@@ -3,13 +3,13 @@
 
 #include <algorithm>
 
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/interruptible_sleep.h"
-#include "common/logging.h"
-#include "common/status.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/status.h"
 #include "metadata/cell_session.h"
 #include "metadata/etcd_session.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace keylease::metadata {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "common/interruptible_sleep.h"
-#include "common/metrics.h"
-#include "common/object_names.h"
-#include "common/rpc.h"
-#include "common/status.h"
+#include "base/metrics.h"
+#include "base/object_names.h"
+#include "base/status.h"
+#include "net/grpc/rpc.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace keylease::metadata {
 namespace {

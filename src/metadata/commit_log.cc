@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <zstd.h>
 
-#include "common/format_version.h"
-#include "common/status.h"
+#include "base/format_version.h"
+#include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
 
 namespace keylease::metadata {
@@ -19,7 +19,7 @@ constexpr size_t kMaxWriteBytes = kMaxCommitBytes + (size_t{1} << 20);
 
 absl::StatusOr<std::string> EncodeSegment(const std::vector<Mutation>& mutations) {
   v1::LogSegment segment;
-  segment.set_format_version(kFormatVersion);
+  segment.set_format_version(kLogSegmentVersion);
   for (const Mutation& mutation : mutations) {
     v1::LogSegment::Mutation& entry = *segment.add_mutations();
     entry.set_key(mutation.key);
@@ -47,7 +47,8 @@ absl::StatusOr<std::vector<Mutation>> DecodeSegment(const std::string& frame) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("log segment of {} bytes is malformed", frame.size()));
   }
-  KL_ASSIGN_OR_RETURN(auto segment, ParseVersioned<v1::LogSegment>("log segment", bytes));
+  KL_ASSIGN_OR_RETURN(auto segment,
+                      ParseVersioned<v1::LogSegment, kLogSegmentVersion>("log segment", bytes));
   std::vector<Mutation> mutations;
   for (v1::LogSegment::Mutation& entry : *segment.mutable_mutations()) {
     Mutation& mutation = mutations.emplace_back(Mutation::Delete(std::move(*entry.mutable_key())));

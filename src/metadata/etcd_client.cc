@@ -1,7 +1,7 @@
 #include "metadata/etcd_client.h"
 
-#include "common/rpc.h"
-#include "common/unary_call.h"
+#include "net/grpc/rpc.h"
+#include "net/grpc/unary_call.h"
 
 namespace keylease::metadata {
 namespace {

@@ -10,12 +10,12 @@
 #include <ctime>
 #include <thread>
 
-#include "common/file_io.h"
-#include "common/identity.h"
-#include "common/node.h"
-#include "common/program.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/program.h"
+#include "base/status.h"
 #include "metadata/cell_session.h"
+#include "net/identity.h"
+#include "net/node.h"
 
 namespace keylease::metadata {
 namespace {

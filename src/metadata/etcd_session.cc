@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <future>
 
-#include "common/logging.h"
-#include "common/metrics.h"
-#include "common/status.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/status.h"
 
 namespace keylease::metadata {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/algorithm/container.h"
-#include "common/status.h"
+#include "base/status.h"
 #include "metadata/supervisor.h"
 
 namespace keylease::metadata {

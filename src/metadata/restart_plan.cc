@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "absl/algorithm/container.h"
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::metadata {
 namespace {

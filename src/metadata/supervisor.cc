@@ -6,16 +6,16 @@
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
-#include "common/file_io.h"
-#include "common/identifiers.h"
-#include "common/interruptible_sleep.h"
-#include "common/logging.h"
-#include "common/metrics.h"
-#include "common/node.h"
-#include "common/unary_call.h"
+#include "base/file_io.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/metrics.h"
 #include "metadata/cell_storage.h"
 #include "metadata/restart_plan.h"
 #include "metadata/write_ahead_log.h"
+#include "net/grpc/unary_call.h"
+#include "net/node.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace keylease::metadata {
 namespace {

@@ -10,10 +10,10 @@
 #include <thread>
 #include <vector>
 
-#include "common/rpc.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/etcd_client.h"
 #include "metadata/etcd_process.h"
+#include "net/grpc/rpc.h"
 
 namespace keylease::metadata {
 

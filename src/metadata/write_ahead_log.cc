@@ -10,8 +10,8 @@
 #include <set>
 #include <vector>
 
-#include "common/file_io.h"
-#include "common/status.h"
+#include "base/file_io.h"
+#include "base/status.h"
 #include "etcd/wal.pb.h"
 
 namespace keylease::metadata {

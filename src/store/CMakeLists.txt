@@ -1,2 +1,3 @@
-find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
-keylease_add_library(store keylease_common ${ROCKSDB_LIBRARY})
+add_subdirectory(client)
+add_subdirectory(disk)
+add_subdirectory(replica)

@@ -1,1 +1,1 @@
-keylease_add_library(worker keylease_compiler keylease_placement keylease_store)
+keylease_add_library(worker keylease_plan keylease_scheduler keylease_store_client)

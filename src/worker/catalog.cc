@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "common/digest.h"
-#include "common/generation_identity.h"
-#include "common/status_join.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "base/generation_identity.h"
+#include "plan/plan.h"
+#include "runtime/status_join.h"
 
 namespace keylease::worker {
 namespace {
@@ -34,7 +34,7 @@ absl::StatusOr<Program> ValidateProgram(const v1::GenerationIdentity& identity, 
 
 absl::StatusOr<LoadedPlan> LoadedPlan::Parse(std::string_view bytes) {
   LoadedPlan plan;
-  KL_ASSIGN_OR_RETURN(plan.message, compiler::ParsePlan(bytes));
+  KL_ASSIGN_OR_RETURN(plan.message, plan::ParsePlan(bytes));
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::Parameters::FromProto(plan.message.parameters()));
   plan.digest = ComputeDigest(bytes);

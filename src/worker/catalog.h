@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "keylease/v1/plan.pb.h"
-#include "store/message_cache.h"
+#include "store/client/message_cache.h"
 #include "worker/environment.h"
 #include "worker/keyset.h"
 

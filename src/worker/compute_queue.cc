@@ -63,8 +63,7 @@ void ComputeQueue::RunNextGroup() {
   }
 }
 
-absl::StatusOr<std::vector<compiler::ChunkInputs>> ComputeQueue::PrepareStep(
-    Computation& computation) {
+absl::StatusOr<std::vector<plan::ChunkInputs>> ComputeQueue::PrepareStep(Computation& computation) {
   if (!computation.execution) {
     ckks::ParallelFor parallel_for;
     if (options_.GetTaskThreadCount(computation.program.keyset->GetContext()->GetParameters()) >
@@ -81,7 +80,7 @@ absl::StatusOr<std::vector<compiler::ChunkInputs>> ComputeQueue::PrepareStep(
 
 void ComputeQueue::RunStep(const std::vector<Entry>& group) {
   const Clock::time_point start_time = Clock::now();
-  std::vector<compiler::ChunkInputs> chunks;
+  std::vector<plan::ChunkInputs> chunks;
   // With their chunk counts. A computation with an invalid input fails alone.
   std::vector<std::pair<Computation*, size_t>> members;
   for (const Entry& entry : group) {

@@ -63,7 +63,7 @@ class ComputeQueue {
 
   void RunNextGroup();
   std::vector<Entry> TakeGroup();
-  absl::StatusOr<std::vector<compiler::ChunkInputs>> PrepareStep(Computation& computation);
+  absl::StatusOr<std::vector<plan::ChunkInputs>> PrepareStep(Computation& computation);
   void RunStep(const std::vector<Entry>& group);
 
   const WorkerOptions& options_;

@@ -4,9 +4,9 @@
 
 #include <set>
 
-#include "common/digest.h"
-#include "common/generation_identity.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "base/generation_identity.h"
+#include "plan/plan.h"
 
 namespace keylease::worker {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 using SummedParts = std::map<uint32_t, std::multiset<uint32_t>>;
 
 absl::Status AddBatchValue(const Program& program, const v1::KeptValue& kept,
-                           compiler::ValueMap& sums) {
+                           plan::ValueMap& sums) {
   const std::shared_ptr<const ckks::Context>& context = program.keyset->GetContext();
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
                       ckks::ParseCiphertext(*context, kept.value().ciphertexts(0)));
@@ -27,7 +27,7 @@ absl::Status AddBatchValue(const Program& program, const v1::KeptValue& kept,
 
 // A sum that lacks a part, or has one twice, would decrypt to a plausible wrong answer.
 absl::Status CheckSumsAreComplete(const v1::Task& task, const v1::Plan& plan, SummedParts parts) {
-  const uint32_t part_count = compiler::GetPartCount(plan, task.header().record_count());
+  const uint32_t part_count = plan::GetPartCount(plan, task.header().record_count());
   for (const uint32_t index : task.stages()) {
     const v1::Stage& stage = plan.stages(index);
     for (const uint32_t value : stage.input_values()) {
@@ -90,8 +90,7 @@ absl::StatusOr<v1::KeptValue> IntermediateReader::ReadValue(const v1::Task& task
   const v1::JobHeader& header = task.header();
   const bool is_batch_value = program.plan->is_batch_value[value_index];
   const uint32_t ciphertext_count =
-      is_batch_value ? 1
-                     : compiler::GetPartChunkCount(plan, header.record_count(), task.part_index());
+      is_batch_value ? 1 : plan::GetPartChunkCount(plan, header.record_count(), task.part_index());
   v1::ReadValueRequest request;
   request.set_task_id(source.task_id());
   request.set_value_index(value_index);

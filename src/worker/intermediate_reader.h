@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "compiler/executor.h"
+#include "plan/executor.h"
 #include "worker/value_store.h"
 
 namespace keylease::worker {
@@ -15,7 +15,7 @@ struct Intermediates {
   // Still serialized, by value index.
   std::map<uint32_t, v1::EncryptedValue> chunk_values;
   // Summed over their sources.
-  compiler::ValueMap batch_values;
+  plan::ValueMap batch_values;
   // The sources that could not be read, or whose values failed verification.
   std::vector<uint64_t> missing_task_ids;
 };

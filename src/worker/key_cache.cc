@@ -7,7 +7,7 @@
 namespace keylease::worker {
 namespace {
 
-using placement::LeaseCache;
+using scheduler::LeaseCache;
 
 constexpr uint64_t kMaxRangeBytes = uint64_t{4} << 20;
 
@@ -225,9 +225,9 @@ std::optional<KeyCache::PinnedKey> KeyCache::PinForPeer(const std::string& key_d
                    entry.resident, depth};
 }
 
-void KeyCache::RaiseGenerationFloor(const std::string& tenant, uint64_t generation) {
-  uint64_t& floor = generation_floors_[tenant];
-  floor = std::max(floor, generation);
+void KeyCache::RaiseMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  uint64_t& minimum_generation = minimum_generations_[tenant];
+  minimum_generation = std::max(minimum_generation, generation);
 }
 
 void KeyCache::DropRetiredKeys() {
@@ -239,8 +239,8 @@ void KeyCache::DropRetiredKeys() {
 }
 
 bool KeyCache::IsRetired(const v1::GenerationIdentity& identity) const {
-  const auto found = generation_floors_.find(identity.tenant());
-  return found != generation_floors_.end() && identity.generation() < found->second;
+  const auto found = minimum_generations_.find(identity.tenant());
+  return found != minimum_generations_.end() && identity.generation() < found->second;
 }
 
 absl::Status KeyCache::CheckGeneration(const v1::GenerationIdentity& identity) const {
@@ -248,7 +248,7 @@ absl::Status KeyCache::CheckGeneration(const v1::GenerationIdentity& identity) c
   return MakeError(
       ErrorCode::kStaleGeneration,
       fmt::format("generation {} was replaced by generation {}; encrypt the batch again",
-                  identity.generation(), generation_floors_.at(identity.tenant())));
+                  identity.generation(), minimum_generations_.at(identity.tenant())));
 }
 
 void KeyCache::DescribeResidency(const Entry& entry, v1::KeyResidency& residency) {

@@ -59,7 +59,7 @@ class KeyCache {
 
   // Retires the tenant's generations below `generation`. Their keys are freed by the next
   // DropRetiredKeys, or with their last lease.
-  void RaiseGenerationFloor(const std::string& tenant, uint64_t generation);
+  void RaiseMinimumGeneration(const std::string& tenant, uint64_t generation);
   void DropRetiredKeys();
   // Returns STALE_GENERATION for a retired generation.
   absl::Status CheckGeneration(const v1::GenerationIdentity& identity) const;
@@ -89,8 +89,8 @@ class KeyCache {
   };
 
   std::optional<LeaseId> ReserveFor(const std::vector<KeyRequirement>& keys,
-                                    placement::LeaseCache::Purpose purpose);
-  void ApplyEvictions(const std::vector<placement::LeaseCache::Eviction>& evictions);
+                                    scheduler::LeaseCache::Purpose purpose);
+  void ApplyEvictions(const std::vector<scheduler::LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
   void StartTransfers();
   Entry* FindNextTransfer();
@@ -99,13 +99,13 @@ class KeyCache {
   static void DescribeResidency(const Entry& entry, v1::KeyResidency& residency);
 
   const Environment& environment_;
-  placement::LeaseCache accounts_;
+  scheduler::LeaseCache accounts_;
   // By key digest.
   absl::node_hash_map<std::string, Entry> entries_;
   absl::flat_hash_map<LeaseId, std::vector<KeyRequirement>> leases_;
   // Includes the digest of every entry with a waiter.
   absl::flat_hash_set<std::string> requested_digests_;
-  absl::flat_hash_map<std::string, uint64_t> generation_floors_;
+  absl::flat_hash_map<std::string, uint64_t> minimum_generations_;
   TransferBudget transfer_budget_;
   size_t transfer_count_ = 0;
   uint64_t request_count_ = 0;

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "common/logging.h"
+#include "base/logging.h"
 #include "worker/pending_result.h"
 
 namespace keylease::worker {

@@ -5,7 +5,7 @@
 #include <stop_token>
 #include <string>
 
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 #include "worker/keyset.h"
 #include "worker/peer_client.h"
 

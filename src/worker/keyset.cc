@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/format_version.h"
+#include "base/format_version.h"
 
 namespace keylease::worker {
 namespace {
@@ -51,7 +51,7 @@ uint64_t SumResidentBytes(const std::vector<KeyRequirement>& requirements) {
 
 absl::StatusOr<Keyset> Keyset::Parse(std::string_view manifest_bytes, ckks::KeyStorage storage) {
   KL_ASSIGN_OR_RETURN(const auto manifest,
-                      ParseVersioned<v1::Manifest>("manifest", manifest_bytes));
+                      ParseVersioned<v1::Manifest, kManifestVersion>("manifest", manifest_bytes));
   Keyset keyset;
   keyset.identity_ = manifest.identity();
   KL_ASSIGN_OR_RETURN(keyset.context_, ckks::Context::FromProto(manifest.parameters()));

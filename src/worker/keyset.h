@@ -8,7 +8,7 @@
 #include <tuple>
 #include <vector>
 
-#include "ckks/resident_key.h"
+#include "ckks/keys/resident_key.h"
 
 namespace keylease::worker {
 

@@ -21,13 +21,13 @@ struct Response {
   std::string payload;
 };
 
-absl::StatusOr<Response> CallPeer(transport::FrameChannel& channel, const PeerClient::Call& call,
+absl::StatusOr<Response> CallPeer(net::FrameChannel& channel, const PeerClient::Call& call,
                                   const v1::PeerRequest& request, milliseconds timeout) {
-  PendingResult<transport::Frame> pending;
+  PendingResult<net::Frame> pending;
   KL_RETURN_IF_ERROR(
       channel.Call(request.SerializeAsString(), nullptr, call.byte_count, pending.GetCallback()));
   KL_ASSIGN_OR_RETURN(
-      transport::Frame frame,
+      net::Frame frame,
       pending.Wait(call.stop, timeout + milliseconds(call.byte_count / kMinBytesPerMillisecond)));
   Response response{.payload = std::move(frame.payload)};
   if (!response.header.ParseFromString(frame.header)) {
@@ -73,7 +73,7 @@ PeerClient::Peer PeerClient::GetPeer(const std::string& address) {
   }
   Peer& peer = peers_[address];
   if (!peer.channel) {
-    peer.channel = std::make_shared<transport::FrameChannel>(credentials_, address, Role::kWorker);
+    peer.channel = std::make_shared<net::FrameChannel>(credentials_, address, Role::kWorker);
   }
   peer.last_use = Clock::now();
   return peer;

@@ -8,14 +8,14 @@
 #include <stop_token>
 #include <string>
 
-#include "common/transport/frame_channel.h"
 #include "keylease/v1/peer.pb.h"
+#include "net/frames/frame_channel.h"
 
 namespace keylease::worker {
 
 // A serialized v1::KeptValue, and the digest that its producer computed.
 struct SerializedValue {
-  transport::SharedBytes bytes;
+  net::SharedBytes bytes;
   std::string digest;
 };
 
@@ -29,7 +29,7 @@ class PeerClient {
     std::stop_token stop;
   };
 
-  explicit PeerClient(std::shared_ptr<transport::TlsCredentials> credentials)
+  explicit PeerClient(std::shared_ptr<net::TlsCredentials> credentials)
       : credentials_(std::move(credentials)) {}
 
   // Fails at once with OVERLOADED while the peer is suspended.
@@ -43,14 +43,14 @@ class PeerClient {
   using Clock = std::chrono::steady_clock;
 
   struct Peer {
-    std::shared_ptr<transport::FrameChannel> channel;
+    std::shared_ptr<net::FrameChannel> channel;
     Clock::time_point last_use;
     Clock::time_point suspended_until;
   };
 
   Peer GetPeer(const std::string& address);
 
-  const std::shared_ptr<transport::TlsCredentials> credentials_;
+  const std::shared_ptr<net::TlsCredentials> credentials_;
   std::mutex mutex_;
   std::map<std::string, Peer> peers_;  // Guarded by mutex_.
 };

@@ -5,16 +5,15 @@
 
 namespace keylease::worker {
 
-void PeerService::HandleRequest(transport::FrameConnection& connection,
-                                const transport::Frame& frame) {
+void PeerService::HandleRequest(net::FrameConnection& connection, const net::Frame& frame) {
   v1::PeerResponse response;
-  const absl::StatusOr<transport::SharedBytes> payload = ReadPayload(frame.header, response);
+  const absl::StatusOr<net::SharedBytes> payload = ReadPayload(frame.header, response);
   if (!payload.ok()) *response.mutable_error() = ToErrorProto(payload.status());
   connection.Send(frame.call_id, response.SerializeAsString(), payload.value_or(nullptr));
 }
 
-absl::StatusOr<transport::SharedBytes> PeerService::ReadPayload(const std::string& request_bytes,
-                                                                v1::PeerResponse& response) {
+absl::StatusOr<net::SharedBytes> PeerService::ReadPayload(const std::string& request_bytes,
+                                                          v1::PeerResponse& response) {
   v1::PeerRequest request;
   if (!request.ParseFromString(request_bytes) ||
       request.operation_case() == v1::PeerRequest::OPERATION_NOT_SET) {
@@ -26,7 +25,7 @@ absl::StatusOr<transport::SharedBytes> PeerService::ReadPayload(const std::strin
   return value.bytes;
 }
 
-absl::StatusOr<transport::SharedBytes> PeerService::ReadKey(const v1::ReadKeyRequest& request) {
+absl::StatusOr<net::SharedBytes> PeerService::ReadKey(const v1::ReadKeyRequest& request) {
   PendingResult<std::optional<KeyCache::PinnedKey>> pending;
   environment_.strand.Post([this, request, done = pending.GetCallback()] {
     done(keys_.PinForPeer(request.key_digest(), request.last_piece()));

@@ -1,7 +1,7 @@
 // Serves resident keys and kept values to other workers.
 #pragma once
 
-#include "common/transport/frame_connection.h"
+#include "net/frames/frame_connection.h"
 #include "worker/key_cache.h"
 #include "worker/value_store.h"
 
@@ -17,12 +17,12 @@ class PeerService {
 
   // Runs on the connection's thread and waits for the strand, so the server must stop before the
   // loop.
-  void HandleRequest(transport::FrameConnection& connection, const transport::Frame& frame);
+  void HandleRequest(net::FrameConnection& connection, const net::Frame& frame);
 
  private:
-  absl::StatusOr<transport::SharedBytes> ReadPayload(const std::string& request_bytes,
-                                                     v1::PeerResponse& response);
-  absl::StatusOr<transport::SharedBytes> ReadKey(const v1::ReadKeyRequest& request);
+  absl::StatusOr<net::SharedBytes> ReadPayload(const std::string& request_bytes,
+                                               v1::PeerResponse& response);
+  absl::StatusOr<net::SharedBytes> ReadKey(const v1::ReadKeyRequest& request);
 
   const Environment& environment_;
   KeyCache& keys_;

@@ -10,7 +10,7 @@
 #include <optional>
 #include <stop_token>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::worker {
 

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "common/digest.h"
-#include "common/format_version.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "plan/plan.h"
 
 namespace keylease::worker {
 
@@ -25,10 +25,10 @@ absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
     serialized_values_[index] = &value;
   }
   if (task_.has_input()) {
-    KL_ASSIGN_OR_RETURN(input_part_,
-                        ParseVersioned<v1::JobPart>("input part", std::exchange(inputs_.part, {})));
-    KL_RETURN_IF_ERROR(compiler::ValidateJobPart(evaluator_.GetContext().GetParameters(), plan_,
-                                                 task_.header(), input_part_));
+    KL_ASSIGN_OR_RETURN(input_part_, ParseVersioned<v1::JobPart, kJobPartVersion>(
+                                         "input part", std::exchange(inputs_.part, {})));
+    KL_RETURN_IF_ERROR(plan::ValidateJobPart(evaluator_.GetContext().GetParameters(), plan_,
+                                             task_.header(), input_part_));
     if (input_part_.part_index() != task_.part_index()) {
       return MakeError(ErrorCode::kInvalidInput,
                        fmt::format("the input of part {} has part_index {}", task_.part_index(),
@@ -55,7 +55,7 @@ absl::Status TaskExecution::CreateOutputs() {
     exports_.emplace(index, kept.mutable_value());
   }
   if (task_.result_name().empty()) return absl::OkStatus();
-  result_.set_format_version(kFormatVersion);
+  result_.set_format_version(kJobPartVersion);
   result_.set_part_index(plan_.is_per_batch() ? 0 : task_.part_index());
   result_.set_job_id(task_.header().job_id());
   for (const v1::PlanOutput& output : plan_.outputs()) {
@@ -85,9 +85,9 @@ uint32_t TaskExecution::GetStepChunkCount() const {
              : std::min(schedule_.shared_chunk_count, schedule_.chunk_count - chunk_index_);
 }
 
-absl::StatusOr<std::vector<compiler::ChunkInputs>> TaskExecution::PrepareStep() {
+absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   const Step& step = schedule_.steps[step_index_];
-  std::vector<compiler::ChunkInputs> chunks(GetStepChunkCount());
+  std::vector<plan::ChunkInputs> chunks(GetStepChunkCount());
   if (step.is_per_batch) {
     chunks.front() = {&inputs_.intermediates.batch_values, 1};
     return chunks;
@@ -98,29 +98,29 @@ absl::StatusOr<std::vector<compiler::ChunkInputs>> TaskExecution::PrepareStep() 
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
     chunks[offset] = {
         &chunk_values_[index],
-        compiler::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + index)};
+        plan::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + index)};
   }
   return chunks;
 }
 
-absl::StatusOr<std::vector<compiler::ValueMap>> TaskExecution::ExecuteStep(
-    const StepKeys& keys, std::span<const compiler::ChunkInputs> chunks) {
+absl::StatusOr<std::vector<plan::ValueMap>> TaskExecution::ExecuteStep(
+    const StepKeys& keys, std::span<const plan::ChunkInputs> chunks) {
   step_keys_ = &keys;
   is_step_shared_ = chunks.size() > GetStepChunkCount();
-  return compiler::ExecuteStagesOnChunks(evaluator_, plan_, schedule_.steps[step_index_].stages,
-                                         chunks, *this);
+  return plan::ExecuteStagesOnChunks(evaluator_, plan_, schedule_.steps[step_index_].stages, chunks,
+                                     *this);
 }
 
-absl::Status TaskExecution::FinishStep(std::span<compiler::ValueMap> results) {
+absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
   const Step& step = schedule_.steps[step_index_];
   for (size_t offset = 0; offset < results.size(); ++offset) {
-    compiler::ValueMap& yielded = results[offset];
+    plan::ValueMap& yielded = results[offset];
     if (!step.is_per_batch) {
-      KL_RETURN_IF_ERROR(compiler::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
+      KL_RETURN_IF_ERROR(plan::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
     }
     ExportValues(yielded);
-    compiler::ValueMap& values = step.is_per_batch ? inputs_.intermediates.batch_values
-                                                   : chunk_values_[chunk_index_ + offset];
+    plan::ValueMap& values = step.is_per_batch ? inputs_.intermediates.batch_values
+                                               : chunk_values_[chunk_index_ + offset];
     values.merge(yielded);
     for (const uint32_t index : step.dead_values) values.erase(index);
   }
@@ -128,7 +128,7 @@ absl::Status TaskExecution::FinishStep(std::span<compiler::ValueMap> results) {
 }
 
 absl::Status TaskExecution::ParseStepInputs(const Step& step, uint32_t chunk_index) {
-  compiler::ValueMap& values = chunk_values_[chunk_index];
+  plan::ValueMap& values = chunk_values_[chunk_index];
   for (const uint32_t stage : step.stages) {
     for (const uint32_t index : plan_.stages(stage).input_values()) {
       const auto serialized = serialized_values_.find(index);
@@ -141,7 +141,7 @@ absl::Status TaskExecution::ParseStepInputs(const Step& step, uint32_t chunk_ind
   return absl::OkStatus();
 }
 
-void TaskExecution::ExportValues(const compiler::ValueMap& values) {
+void TaskExecution::ExportValues(const plan::ValueMap& values) {
   for (const auto& [index, ciphertext] : values) {
     for (auto [target, end] = exports_.equal_range(index); target != end; ++target) {
       target->second->add_ciphertexts(
@@ -160,8 +160,8 @@ absl::Status TaskExecution::Advance() {
   if (is_last_chunk && is_last_step) {
     ++step_index_;
     ExportValues(part_sums_);
-    return compiler::AccumulateBatchValues(evaluator_, plan_, part_sums_,
-                                           inputs_.intermediates.batch_values);
+    return plan::AccumulateBatchValues(evaluator_, plan_, part_sums_,
+                                       inputs_.intermediates.batch_values);
   }
   if (schedule_.is_streamed) {
     if (++chunk_index_ == schedule_.steps[step_index_].end_chunk) {

@@ -29,7 +29,7 @@ struct TaskOutputs {
 };
 
 // Performs no I/O and never blocks. Not thread-safe. The references must outlive it.
-class TaskExecution : private compiler::ExecutionResources {
+class TaskExecution : private plan::ExecutionResources {
  public:
   TaskExecution(const v1::Task& task, const Program& program, const TaskSchedule& schedule,
                 const std::atomic<bool>& is_cancelled, ckks::ParallelFor parallel_for);
@@ -42,11 +42,11 @@ class TaskExecution : private compiler::ExecutionResources {
 
   // A step is three calls. The second may also take the chunks of other tasks that are at an equal
   // step with the same plan and keyset; a cancellation then does not interrupt it.
-  absl::StatusOr<std::vector<compiler::ChunkInputs>> PrepareStep();
-  absl::StatusOr<std::vector<compiler::ValueMap>> ExecuteStep(
-      const StepKeys& keys, std::span<const compiler::ChunkInputs> chunks);
+  absl::StatusOr<std::vector<plan::ChunkInputs>> PrepareStep();
+  absl::StatusOr<std::vector<plan::ValueMap>> ExecuteStep(
+      const StepKeys& keys, std::span<const plan::ChunkInputs> chunks);
   // Takes the results for this task's chunks.
-  absl::Status FinishStep(std::span<compiler::ValueMap> results);
+  absl::Status FinishStep(std::span<plan::ValueMap> results);
 
   // Requires that all steps have run.
   TaskOutputs TakeOutputs();
@@ -59,7 +59,7 @@ class TaskExecution : private compiler::ExecutionResources {
   absl::Status CreateOutputs();
   void InitializeValue(v1::EncryptedValue& value) const;
   absl::Status ParseStepInputs(const Step& step, uint32_t chunk_index);
-  void ExportValues(const compiler::ValueMap& values);
+  void ExportValues(const plan::ValueMap& values);
   uint32_t GetStepChunkCount() const;
   absl::Status Advance();
 
@@ -79,9 +79,9 @@ class TaskExecution : private compiler::ExecutionResources {
   uint32_t chunk_index_ = 0;
   const StepKeys* step_keys_ = nullptr;
   bool is_step_shared_ = false;
-  std::vector<compiler::ValueMap> chunk_values_;
+  std::vector<plan::ValueMap> chunk_values_;
   // The sums over this part's chunks.
-  compiler::ValueMap part_sums_;
+  plan::ValueMap part_sums_;
 
   v1::JobPart result_;
   std::vector<v1::KeptValue> kept_values_;

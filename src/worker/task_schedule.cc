@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "ckks/evaluator.h"
-#include "common/byte_size.h"
-#include "compiler/plan.h"
+#include "base/byte_size.h"
+#include "ckks/evaluator/evaluator.h"
+#include "plan/plan.h"
 #include "worker/transfer_budget.h"
 
 namespace keylease::worker {
@@ -29,7 +29,7 @@ absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
   if (task.header().plan_digest() != loaded.digest) {
     return MakeError(ErrorCode::kPlanMismatch, "the job was encrypted for another plan");
   }
-  KL_RETURN_IF_ERROR(compiler::ValidateRecordCount(plan, task.header().record_count()));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, task.header().record_count()));
   const auto& stages = task.stages();
   const auto has_known_values = [&plan](const v1::IntermediateSource& source) {
     return AreBelow(source.values(), plan.values_size());
@@ -39,7 +39,7 @@ absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
       std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end() &&
       (*stages.rbegin() + 1 == static_cast<uint32_t>(plan.stages_size())) !=
           task.result_name().empty() &&
-      task.part_index() < compiler::GetPartCount(plan, task.header().record_count()) &&
+      task.part_index() < plan::GetPartCount(plan, task.header().record_count()) &&
       AreBelow(task.kept_values(), plan.values_size()) &&
       std::all_of(task.intermediates().begin(), task.intermediates().end(), has_known_values);
   if (is_valid) return absl::OkStatus();
@@ -58,7 +58,7 @@ class ScheduleBuilder {
     KL_RETURN_IF_ERROR(SelectKeys());
     if (!plan_.stages(task_.stages(0)).is_per_batch()) {
       schedule_.chunk_count =
-          compiler::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
+          plan::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
     }
     schedule_.output_bytes = CountOutputBytes();
     const uint64_t budget = options_.task_workspace_bytes;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "common/logging.h"
-#include "common/metrics.h"
+#include "base/logging.h"
+#include "base/metrics.h"
 
 namespace keylease::worker {
 namespace {

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "common/thread_set.h"
+#include "runtime/thread_set.h"
 
 namespace keylease::worker {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <fstream>
 
-#include "common/file_io.h"
-#include "common/logging.h"
-#include "common/metrics.h"
+#include "base/file_io.h"
+#include "base/logging.h"
+#include "base/metrics.h"
 
 namespace keylease::worker {
 

@@ -6,15 +6,15 @@
 #include <atomic>
 #include <mutex>
 
-#include "ckks/memory_pool.h"
-#include "common/coordinator_link.h"
-#include "common/identifiers.h"
-#include "common/logging.h"
-#include "common/metrics.h"
-#include "common/periodic_thread.h"
-#include "common/transport/shared_port_server.h"
-#include "common/transport/socket.h"
-#include "store/quorum_client.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "ckks/ring/memory_pool.h"
+#include "net/frames/shared_port_server.h"
+#include "net/frames/socket.h"
+#include "net/grpc/coordinator_link.h"
+#include "runtime/periodic_thread.h"
+#include "store/client/quorum_client.h"
 #include "worker/peer_service.h"
 #include "worker/prefetcher.h"
 
@@ -45,7 +45,7 @@ void EnableBatchScheduling() {
 class WorkerNode final : public Node {
  public:
   WorkerNode(const v1::NodeConfig& config, const WorkerOptions& options, const TlsContext& tls,
-             const std::shared_ptr<transport::TlsCredentials>& credentials,
+             const std::shared_ptr<net::TlsCredentials>& credentials,
              std::shared_ptr<store::StoreClient> stores)
       : description_(config.node()),
         options_(options),
@@ -68,14 +68,14 @@ class WorkerNode final : public Node {
   }
 
   absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls, FileDescriptor listener,
-                     const std::shared_ptr<transport::TlsCredentials>& credentials) {
+                     const std::shared_ptr<net::TlsCredentials>& credentials) {
     stores_->SetGroups(GetStoreGroups(config));
-    const auto handle_request = [this](const auto& connection, const transport::Frame& request) {
+    const auto handle_request = [this](const auto& connection, const net::Frame& request) {
       peer_service_.HandleRequest(*connection, request);
     };
-    KL_ASSIGN_OR_RETURN(server_, transport::SharedPortServer::Start(
-                                     config, tls, *this, {}, std::move(listener),
-                                     {credentials, {Role::kWorker}, handle_request}));
+    KL_ASSIGN_OR_RETURN(
+        server_, net::SharedPortServer::Start(config, tls, *this, {}, std::move(listener),
+                                              {credentials, {Role::kWorker}, handle_request}));
     metrics_thread_ = StartPeriodicThread([this](const std::stop_token&) {
       UpdateMetrics();
       return kMetricsInterval;
@@ -105,7 +105,7 @@ class WorkerNode final : public Node {
               // Not on the strand, which may be running on a thread of the store client.
               const auto& groups = message.store_groups();
               if (!groups.empty()) stores_->SetGroups({groups.begin(), groups.end()});
-              if (!message.has_command() && message.floors().empty()) return;
+              if (!message.has_command() && message.minimum_generations().empty()) return;
               strand_.Post([this, owned = std::move(message)]() mutable { HandleMessage(owned); });
             },
         .on_detach =
@@ -148,7 +148,7 @@ class WorkerNode final : public Node {
   }
 
   void HandleMessage(v1::CoordinatorToWorker& message) {
-    if (!message.floors().empty()) ApplyFloors(message);
+    if (!message.minimum_generations().empty()) ApplyMinimumGenerations(message);
     if (!message.has_command()) return;
     v1::WorkerCommand& command = *message.mutable_command();
     caches_.keys.SetEvictionPolicy(command.eviction_policy());
@@ -163,16 +163,17 @@ class WorkerNode final : public Node {
     for (const uint64_t id : command.accepted_task_ids()) tasks_.AcceptTask(id);
   }
 
-  void ApplyFloors(const v1::CoordinatorToWorker& message) {
-    for (const v1::GenerationFloor& floor : message.floors()) {
-      caches_.keys.RaiseGenerationFloor(floor.tenant(), floor.generation());
+  void ApplyMinimumGenerations(const v1::CoordinatorToWorker& message) {
+    for (const v1::MinimumGeneration& minimum_generation : message.minimum_generations()) {
+      caches_.keys.RaiseMinimumGeneration(minimum_generation.tenant(),
+                                          minimum_generation.generation());
     }
     tasks_.FailRetiredTasks();
     prefetcher_.EndRetiredPrefetches();
     caches_.keys.DropRetiredKeys();
     SendReport();
     Send([&message](v1::WorkerToCoordinator& reply) {
-      reply.mutable_applied_floors()->MergeFrom(message.floors());
+      reply.mutable_applied_minimum_generations()->MergeFrom(message.minimum_generations());
     });
   }
 
@@ -241,7 +242,7 @@ class WorkerNode final : public Node {
   Prefetcher prefetcher_{environment_, caches_, tasks_};
   PeerService peer_service_{environment_, caches_.keys, caches_.values};
   Link link_;
-  std::unique_ptr<transport::SharedPortServer> server_;
+  std::unique_ptr<net::SharedPortServer> server_;
   std::jthread metrics_thread_;
 };
 
@@ -259,10 +260,10 @@ absl::StatusOr<std::unique_ptr<Node>> StartWorkerWithStores(
     const v1::NodeConfig& config, std::shared_ptr<store::StoreClient> stores) {
   KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  KL_ASSIGN_OR_RETURN(const auto credentials, transport::TlsCredentials::Load(config.tls()));
+  KL_ASSIGN_OR_RETURN(const auto credentials, net::TlsCredentials::Load(config.tls()));
   // The port is bound first, so that a second process never touches the data directory.
   KL_ASSIGN_OR_RETURN(auto listener,
-                      transport::ListenOnAddress(GetBindAddress(config, config.node().address())));
+                      net::ListenOnAddress(GetBindAddress(config, config.node().address())));
   auto node = std::make_unique<WorkerNode>(config, options, tls, credentials, std::move(stores));
   KL_RETURN_IF_ERROR(node->Start(config, tls, std::move(listener), credentials));
   return node;

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "common/node.h"
-#include "store/store_client.h"
+#include "net/node.h"
+#include "store/client/store_client.h"
 
 namespace keylease::worker {
 

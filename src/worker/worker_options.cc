@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
-#include "common/machine.h"
-#include "common/status.h"
-#include "placement/tuning.h"
+#include "base/machine.h"
+#include "base/status.h"
+#include "scheduler/tuning.h"
 
 namespace keylease::worker {
 namespace {
@@ -68,7 +68,7 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.max_task_workspace_bytes =
       std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
 
-  options.key_storage = placement::GetDefaultTuning(config.settings().policy()).key_storage;
+  options.key_storage = scheduler::GetDefaultTuning(config.settings().policy()).key_storage;
   for (const auto& [name, value] : config.settings().tuning()) {
     if (name.starts_with("worker.")) KL_RETURN_IF_ERROR(ApplyTuning(name, value, options));
   }

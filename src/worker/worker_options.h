@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "ckks/resident_key.h"
+#include "ckks/keys/resident_key.h"
 #include "keylease/v1/node.pb.h"
 
 namespace keylease::worker {

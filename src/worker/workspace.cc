@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "compiler/executor.h"
+#include "plan/executor.h"
 
 namespace keylease::worker {
 namespace {
 
-using placement::LeaseCache;
+using scheduler::LeaseCache;
 
 // Bounds the bookkeeping for a set of constants that very many plans share.
 constexpr size_t kMaxReportedStageCount = 256;
@@ -38,7 +38,7 @@ class ConstantRequests {
 
 absl::StatusOr<SharedPlaintext> EncodeSharedConstant(const ckks::Context& context,
                                                      const v1::PlanConstant& constant) {
-  KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, compiler::EncodeConstant(context, constant));
+  KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, plan::EncodeConstant(context, constant));
   return std::make_shared<const ckks::Plaintext>(std::move(plaintext));
 }
 

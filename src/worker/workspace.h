@@ -12,7 +12,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
-#include "ckks/encoder.h"
+#include "ckks/evaluator/encoder.h"
 #include "worker/catalog.h"
 
 namespace keylease::worker {
@@ -81,7 +81,7 @@ class Workspace {
                                 v1::ConstantResidency& residency);
 
   const Environment& environment_;
-  placement::LeaseCache accounts_;
+  scheduler::LeaseCache accounts_;
   // By LoadedPlan::constant_set_digests.
   absl::flat_hash_map<std::string, Entry> entries_;
 };

@@ -7,7 +7,7 @@
 #include "bench/driver/run_report.h"
 #include "bench/driver/shard.h"
 #include "client/reference_rows.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::bench {
 namespace {

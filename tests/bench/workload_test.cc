@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/file_io.h"
 #include "bench/driver/keyset.h"
 #include "bench/workload/scenario.h"
-#include "common/file_io.h"
-#include "compiler/plan.h"
-#include "tests/common/test_authority.h"
+#include "plan/plan.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::bench {
 namespace {
@@ -128,7 +128,7 @@ TEST(KeysetTest, BudgetFollowsTheScenario) {
   const ckks::Parameters model = ckks::Parameters::FromName("model-2048").value();
   const std::vector<compiler::Circuit> circuits = ParseFirstTenant();
   const uint64_t slice_bytes =
-      compiler::GetKeyBytes(model, compiler::SelectKeys(circuits, model).value());
+      plan::GetKeyBytes(model, compiler::SelectKeys(circuits, model).value());
   EXPECT_NEAR(16 * ComputeKeyBudget(LoadScenario("starved").value(), model, {circuits}).value(),
               slice_bytes * 2 / 3.0, slice_bytes * 0.001);
 }

@@ -1,7 +1,7 @@
 #include <set>
 #include <thread>
 
-#include "common/digest.h"
+#include "base/digest.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "ckks/automorphism.h"
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/automorphism.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {

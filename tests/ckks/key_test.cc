@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "ckks/segment_hasher.h"
-#include "common/digest.h"
+#include "base/digest.h"
+#include "ckks/keys/segment_hasher.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {

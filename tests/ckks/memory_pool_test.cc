@@ -1,4 +1,4 @@
-#include "ckks/memory_pool.h"
+#include "ckks/ring/memory_pool.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

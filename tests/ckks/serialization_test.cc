@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/digest.h"
+#include "base/digest.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {

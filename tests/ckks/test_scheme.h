@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "ckks/evaluator.h"
-#include "common/status.h"
+#include "base/status.h"
+#include "ckks/evaluator/evaluator.h"
 
 namespace keylease::ckks::test {
 

@@ -11,8 +11,8 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "common/file_io.h"
-#include "tests/common/test_authority.h"
+#include "base/file_io.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::cli {
 

@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cli/csv/csv_writer.h"
-#include "cli/csv/table_reader.h"
-#include "common/status.h"
-#include "tests/common/test_authority.h"
+#include "apps/common/csv/csv_writer.h"
+#include "apps/common/csv/table_reader.h"
+#include "base/status.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::cli {
 namespace {

@@ -6,10 +6,10 @@
 #include "client/batch_encryptor.h"
 #include "client/result_decryptor.h"
 #include "compiler/compiler.h"
-#include "compiler/packing.h"
-#include "compiler/plan.h"
+#include "compiler/passes/packing.h"
+#include "plan/plan.h"
 #include "tests/client/test_support.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::client {
 namespace {
@@ -60,9 +60,8 @@ class BatchTest : public testing::Test {
       const std::function<void(Slots&)>& change = [](Slots&) {}) const {
     v1::JobPart part;
     part.ParseFromString(batch.GetParts()[part_index]);
-    EXPECT_THAT(
-        compiler::ValidateJobPart(context_->GetParameters(), plan_, batch.GetHeader(), part),
-        IsOk());
+    EXPECT_THAT(plan::ValidateJobPart(context_->GetParameters(), plan_, batch.GetHeader(), part),
+                IsOk());
     v1::EncryptedValue total = part.values(0);
     total.set_name("total");
     for (int chunk_index = 0; chunk_index < total.ciphertexts_size(); ++chunk_index) {

@@ -6,9 +6,9 @@
 #include <atomic>
 #include <deque>
 
-#include "common/await.h"
+#include "runtime/await.h"
 #include "tests/client/test_support.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::client {
 namespace {
@@ -62,7 +62,7 @@ class ScriptedGateway final : public v1::Gateway::Service {
       return ToGrpcStatus(TakeNextStatus(backend_.admission_errors));
     }
     backend_.uploaded_payloads.push_back(request->payload());
-    response->mutable_receipt()->set_name(request->payload());
+    response->mutable_upload_token()->set_name(request->payload());
     return grpc::Status::OK;
   }
 
@@ -79,7 +79,7 @@ class ScriptedGateway final : public v1::Gateway::Service {
       return ToGrpcStatus(status);
     }
     *response->mutable_job()->mutable_header() = request->header();
-    *response->mutable_job()->mutable_inputs() = request->receipts();
+    *response->mutable_job()->mutable_inputs() = request->upload_tokens();
     response->mutable_job()->set_state(v1::JOB_STATE_QUEUED);
     return grpc::Status::OK;
   }
@@ -210,13 +210,13 @@ TEST_F(JobServiceTest, LeavesAPausedGateway) {
   EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
 }
 
-TEST_F(JobServiceTest, UploadsPartsAgainAfterReceiptsExpire) {
+TEST_F(JobServiceTest, UploadsPartsAgainAfterUploadTokensExpire) {
   backend_.submission_errors = {MakeError(ErrorCode::kFailedPrecondition, "expired")};
   const MemoryBatch batch(batch_.GetHeader(), {"a", "b", "c", "d", "e", "f"});
   const v1::JobRecord job = Connect().Submit(batch).value();
-  std::string receipt_names;
-  for (const v1::ObjectReference& input : job.inputs()) receipt_names += input.name();
-  EXPECT_EQ(receipt_names, "abcdef");
+  std::string upload_token_names;
+  for (const v1::ObjectReference& input : job.inputs()) upload_token_names += input.name();
+  EXPECT_EQ(upload_token_names, "abcdef");
   EXPECT_EQ(backend_.uploaded_payloads.size(), 12);
 }
 

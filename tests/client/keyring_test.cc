@@ -6,7 +6,7 @@
 
 #include "client/parallel.h"
 #include "tests/client/test_support.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::client {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "ckks/evaluator.h"
+#include "ckks/evaluator/evaluator.h"
 #include "client/key_generator.h"
 #include "client/seal/seal_cipher.h"
 #include "client/seal/seal_format.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::client {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <random>
 
+#include "base/status.h"
 #include "client/slot_cipher.h"
-#include "common/status.h"
 
 namespace keylease::client {
 

@@ -1,8 +1,8 @@
 // Retries, cancellation, deletion, retention, quotas and collection.
 #include <gtest/gtest.h>
 
-#include "common/identifiers.h"
-#include "common/object_names.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -112,15 +112,15 @@ TEST_F(JobLifecycleTest, MergingTombstonesKeepsResultsAndRefusesOldIdentifiers) 
   EXPECT_EQ(tenant_.GetJobs().List().value().size(), 2);
 }
 
-TEST_F(JobLifecycleTest, AnUploadThatTheHorizonPassesIsNotAccepted) {
+TEST_F(JobLifecycleTest, AnUploadThatTheWatermarkPassesIsNotAccepted) {
   auto& gateways = tenant_.GetClient().GetGatewayPool();
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = batch_.ciphertexts.GetHeader();
   upload.set_payload(batch_.ciphertexts.GetParts().at(0));
   v1::SubmitJobRequest submission;
   *submission.mutable_header() = upload.header();
-  *submission.add_receipts() =
-      gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().receipt();
+  *submission.add_upload_tokens() =
+      gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().upload_token();
   MergeTombstonesAfter(batch_);
   EXPECT_THAT(gateways.Call(&client::GatewayPool::Calls::SubmitJob, submission).status(),
               HasCode(ErrorCode::kDeleted));
@@ -134,12 +134,12 @@ TEST_F(JobLifecycleTest, TwoPayloadsOfOneIdentifierAreStoredUnderDifferentNames)
     v1::UploadJobPartRequest upload;
     *upload.mutable_header() = submission.header();
     upload.set_payload(batch.ciphertexts.GetParts().at(0));
-    return gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().receipt();
+    return gateways.Call(&client::GatewayPool::Calls::UploadJobPart, upload).value().upload_token();
   };
-  const v1::ObjectReference other_receipt =
+  const v1::ObjectReference other_upload_token =
       upload_payload(tenant_.EncryptRecords(submission.header().record_count()));
-  *submission.add_receipts() = upload_payload(batch_);
-  EXPECT_NE(submission.receipts(0).name(), other_receipt.name());
+  *submission.add_upload_tokens() = upload_payload(batch_);
+  EXPECT_NE(submission.upload_tokens(0).name(), other_upload_token.name());
   ASSERT_TRUE(gateways.Call(&client::GatewayPool::Calls::SubmitJob, submission).ok());
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }

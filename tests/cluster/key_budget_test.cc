@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "client/key_generator.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 #include "tests/cluster/test_tenant.h"
 #include "tests/compiler_support/sample_circuits.h"
 
@@ -127,9 +127,8 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
   StartCluster(options);
   TestTenant tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");
   const v1::Manifest manifest = tenant.GetClient().GetKeyService().GetManifest().value();
-  const uint64_t packed_bytes =
-      compiler::GetKeyBytes(ckks::Parameters::FromProto(manifest.parameters()).value(),
-                            compiler::GetManifestKeys(manifest));
+  const uint64_t packed_bytes = plan::GetKeyBytes(
+      ckks::Parameters::FromProto(manifest.parameters()).value(), plan::GetManifestKeys(manifest));
   // Workers need only the seeded form, which is half as large.
   ASSERT_GT(packed_bytes / 2, 2 * kKeyBudgetBytes);
   std::vector<std::pair<TestTenant*, TestBatch>> jobs;

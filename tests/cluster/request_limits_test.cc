@@ -7,9 +7,9 @@
 #include <list>
 
 #include "absl/strings/match.h"
-#include "common/identifiers.h"
-#include "common/unary_call.h"
+#include "base/identifiers.h"
 #include "keylease/v1/gateway.grpc.pb.h"
+#include "net/grpc/unary_call.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -153,7 +153,7 @@ TEST_F(RequestLimitsTest, ARequestWithExcessFieldsIsRefusedBeforeItIsParsed) {
   v1::SubmitJobRequest submission;
   v1::BeginKeyUploadRequest upload;
   for (int count = 0; count < 100'000; ++count) {
-    submission.add_receipts();
+    submission.add_upload_tokens();
     upload.mutable_parameters()->add_data_primes(0);
   }
   // A handler would call these requests invalid.
@@ -192,29 +192,29 @@ TEST_F(RequestLimitsTest, CallsThatSendNoRequestAreChargedToTheTenant) {
   EXPECT_TRUE(WaitUntil([&] { return get_status().ok(); }));
 }
 
-TEST_F(RequestLimitsTest, OnlyASignedReceiptIsAcceptedAndByEveryGateway) {
+TEST_F(RequestLimitsTest, OnlyASignedUploadTokenIsAcceptedAndByEveryGateway) {
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = batch_.ciphertexts.GetHeader();
   upload.set_payload(batch_.ciphertexts.GetParts().at(0));
-  const v1::ObjectReference receipt =
+  const v1::ObjectReference upload_token =
       CallUnary(*gateway_, &v1::Gateway::Stub::UploadJobPart, upload, kCallTimeout)
           .value()
-          .receipt();
+          .upload_token();
   const auto other_gateway = v1::Gateway::NewStub(ConnectToGateway(1));
   const auto submit = [&](const v1::ObjectReference& input) {
     v1::SubmitJobRequest request;
     *request.mutable_header() = upload.header();
-    *request.add_receipts() = input;
+    *request.add_upload_tokens() = input;
     return CallUnary(*other_gateway, &v1::Gateway::Stub::SubmitJob, request, kCallTimeout).status();
   };
-  std::vector<v1::ObjectReference> altered_receipts(3, receipt);
-  altered_receipts[0].set_size(receipt.size() + 1);
-  altered_receipts[1].mutable_digest()->front() ^= 1;
-  altered_receipts[2].clear_signature();
-  for (const v1::ObjectReference& altered : altered_receipts) {
+  std::vector<v1::ObjectReference> altered_upload_tokens(3, upload_token);
+  altered_upload_tokens[0].set_size(upload_token.size() + 1);
+  altered_upload_tokens[1].mutable_digest()->front() ^= 1;
+  altered_upload_tokens[2].clear_signature();
+  for (const v1::ObjectReference& altered : altered_upload_tokens) {
     EXPECT_THAT(submit(altered), HasCode(ErrorCode::kFailedPrecondition));
   }
-  EXPECT_EQ(submit(receipt), absl::OkStatus());
+  EXPECT_EQ(submit(upload_token), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }
 

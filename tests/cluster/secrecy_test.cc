@@ -1,7 +1,7 @@
 // P3: no server receives a secret key. tests/faults also searches the servers' memory.
 #include <gtest/gtest.h>
 
-#include "common/file_io.h"
+#include "base/file_io.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

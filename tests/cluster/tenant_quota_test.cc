@@ -113,7 +113,8 @@ TEST_F(TenantQuotaTest, TheInputQuotaCountsEveryUploadUntilItsJobEnds) {
   using Calls = client::GatewayPool::Calls;
   v1::SubmitJobRequest submission;
   *submission.mutable_header() = upload.header();
-  *submission.add_receipts() = gateways.Call(&Calls::UploadJobPart, upload).value().receipt();
+  *submission.add_upload_tokens() =
+      gateways.Call(&Calls::UploadJobPart, upload).value().upload_token();
   EXPECT_EQ(gateways.Call(&Calls::UploadJobPart, upload).status(), absl::OkStatus());
   EXPECT_THAT(gateways.Call(&Calls::UploadJobPart, upload).status(), IsLimitError("input quota"));
   const TestBatch second_batch = batch_.CopyWithNewJobId();

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "compiler/reference.h"
-#include "store/quorum_client.h"
+#include "compiler/frontend/reference.h"
+#include "store/client/quorum_client.h"
 
 namespace keylease::test {
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/client.h"
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"
 

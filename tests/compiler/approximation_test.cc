@@ -1,4 +1,4 @@
-#include "compiler/approximation.h"
+#include "compiler/analysis/approximation.h"
 
 #include <gtest/gtest.h>
 

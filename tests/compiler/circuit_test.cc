@@ -4,7 +4,7 @@
 #include <fstream>
 #include <set>
 
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
 #include "tests/compiler/compiler_fixture.h"
 
 namespace keylease::compiler::test {

@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/compiler_support/sample_circuits.h"
 
@@ -40,8 +40,8 @@ inline std::vector<v1::KeySlice> MakeRotationKeys(const ckks::Parameters& parame
   std::vector<v1::KeySlice> keys;
   keys.reserve(slot_steps.size());
   for (const int64_t steps : slot_steps) {
-    keys.push_back(MakeKeySlice(v1::KEY_ROLE_ROTATION, parameters.GetGaloisElement(steps),
-                                parameters.GetMaxLimbCount()));
+    keys.push_back(plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, parameters.GetGaloisElement(steps),
+                                      parameters.GetMaxLimbCount()));
   }
   return keys;
 }
@@ -59,7 +59,7 @@ struct VerifiedPlan {
   RunReport report;
 
   uint32_t GetInputLimbCount() const { return plan.inputs(0).limb_count(); }
-  size_t GetKeyCount() const { return GetRequiredKeys(plan).size(); }
+  size_t GetKeyCount() const { return plan::GetRequiredKeys(plan).size(); }
 };
 
 // Compiles, runs a batch of several chunks, and expects all results within bounds.

@@ -1,13 +1,13 @@
 // What the client, gateway and worker do with a plan.
-#include "common/format_version.h"
-#include "compiler/packing.h"
+#include "base/format_version.h"
+#include "compiler/passes/packing.h"
 #include "compiler/report.h"
 #include "tests/compiler/compiler_fixture.h"
 
 namespace keylease::compiler::test {
 namespace {
 
-class FailingResources final : public ExecutionResources {
+class FailingResources final : public plan::ExecutionResources {
  public:
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& /*slice*/) override {
     return MakeError(ErrorCode::kMissingKey, "no key");
@@ -27,7 +27,7 @@ class PlanTest : public testing::Test {
     *header_.mutable_identity() = secret_.MakeIdentity("hospital", 2);
     header_.set_plan_digest("digest");
     header_.set_record_count(2);
-    part_.set_format_version(kFormatVersion);
+    part_.set_format_version(kJobPartVersion);
     v1::EncryptedValue& value = *part_.add_values();
     value.set_name("x");
     *value.mutable_identity() = header_.identity();
@@ -44,7 +44,7 @@ class PlanTest : public testing::Test {
   absl::Status ValidateChanged(Change change) const {
     v1::JobPart part = part_;
     change(*part.mutable_values(0));
-    return ValidateJobPart(parameters_, plan_, header_, part);
+    return plan::ValidateJobPart(parameters_, plan_, header_, part);
   }
 
   const ckks::Parameters parameters_ = GetParameters();
@@ -56,7 +56,7 @@ class PlanTest : public testing::Test {
 
 TEST_F(PlanTest, RefusesABatchOfAnotherPlan) {
   const v1::PlanInput& input = plan_.inputs(0);
-  EXPECT_TRUE(ValidateJobPart(parameters_, plan_, header_, part_).ok());
+  EXPECT_TRUE(plan::ValidateJobPart(parameters_, plan_, header_, part_).ok());
   ExpectError(ValidateChanged([](auto& value) { value.set_plan_digest("other"); }),
               ErrorCode::kPlanMismatch, {"input \"x\""});
   for (const std::string& ciphertext : {Encrypt(input.limb_count() + 1, input.scale()),
@@ -77,22 +77,22 @@ TEST_F(PlanTest, RefusesAnInputOfAnotherKey) {
 TEST_F(PlanTest, RefusesWrongNamesAndCounts) {
   ExpectError(ValidateChanged([](auto& value) { value.set_name("y"); }), ErrorCode::kInvalidInput);
   header_.set_record_count(plan_.records_per_chunk() + 1);
-  ExpectError(ValidateJobPart(parameters_, plan_, header_, part_), ErrorCode::kInvalidInput,
+  ExpectError(plan::ValidateJobPart(parameters_, plan_, header_, part_), ErrorCode::kInvalidInput,
               {"needs 2"});
   part_.set_part_index(1);
-  ExpectError(ValidateJobPart(parameters_, plan_, header_, part_), ErrorCode::kInvalidInput,
+  ExpectError(plan::ValidateJobPart(parameters_, plan_, header_, part_), ErrorCode::kInvalidInput,
               {"part index 1"});
-  ExpectError(ValidateRecordCount(plan_, 0), ErrorCode::kInvalidInput);
-  ExpectError(ValidateRecordCount(plan_, plan_.max_records() + 1), ErrorCode::kLimitExceeded);
+  ExpectError(plan::ValidateRecordCount(plan_, 0), ErrorCode::kInvalidInput);
+  ExpectError(plan::ValidateRecordCount(plan_, plan_.max_records() + 1), ErrorCode::kLimitExceeded);
 }
 
 TEST_F(PlanTest, CountsPartsAndChunks) {
   const uint64_t count = uint64_t{plan_.chunks_per_part()} * plan_.records_per_chunk() + 3;
-  EXPECT_EQ(GetPartCount(plan_, count), 2);
-  EXPECT_EQ(GetPartChunkCount(plan_, count, 0), plan_.chunks_per_part());
-  EXPECT_EQ(GetPartChunkCount(plan_, count, 1), 1);
-  EXPECT_EQ(GetChunkRecordCount(plan_, count, plan_.chunks_per_part()), 3);
-  EXPECT_EQ(GetPartCount(plan_, plan_.max_records()), kMaxPartCount);
+  EXPECT_EQ(plan::GetPartCount(plan_, count), 2);
+  EXPECT_EQ(plan::GetPartChunkCount(plan_, count, 0), plan_.chunks_per_part());
+  EXPECT_EQ(plan::GetPartChunkCount(plan_, count, 1), 1);
+  EXPECT_EQ(plan::GetChunkRecordCount(plan_, count, plan_.chunks_per_part()), 3);
+  EXPECT_EQ(plan::GetPartCount(plan_, plan_.max_records()), plan::kMaxPartCount);
 }
 
 TEST_F(PlanTest, PackingRefusesValuesOutsideTheRange) {
@@ -113,29 +113,29 @@ TEST_F(PlanTest, RoundsToShortDecimals) {
 TEST_F(PlanTest, ParsingRefusesAnUnknownVersionAndABrokenLayout) {
   v1::Plan plan = plan_;
   plan.set_records_per_chunk(2 * plan.records_per_chunk());
-  ExpectError(ParsePlan(plan.SerializeAsString()).status(), ErrorCode::kInvalidArgument);
-  plan.set_format_version(kFormatVersion + 1);
-  ExpectError(ParsePlan(plan.SerializeAsString()).status(), ErrorCode::kFailedPrecondition);
+  ExpectError(plan::ParsePlan(plan.SerializeAsString()).status(), ErrorCode::kInvalidArgument);
+  plan.set_format_version(kPlanVersion + 1);
+  ExpectError(plan::ParsePlan(plan.SerializeAsString()).status(), ErrorCode::kFailedPrecondition);
 }
 
 TEST_F(PlanTest, ManifestMustHoldEveryRequiredSlice) {
   v1::Manifest manifest;
   *manifest.mutable_parameters() = parameters_.ToProto();
-  for (const v1::KeySlice& key : GetRequiredKeys(plan_)) {
-    ExpectError(CheckKeysCoverPlan(plan_, manifest), ErrorCode::kMissingKey);
+  for (const v1::KeySlice& key : plan::GetRequiredKeys(plan_)) {
+    ExpectError(plan::CheckKeysCoverPlan(plan_, manifest), ErrorCode::kMissingKey);
     *manifest.add_keys()->mutable_slice() = key;
   }
-  EXPECT_TRUE(CheckKeysCoverPlan(plan_, manifest).ok());
+  EXPECT_TRUE(plan::CheckKeysCoverPlan(plan_, manifest).ok());
   *manifest.mutable_parameters() = GetParameters("small").ToProto();
-  ExpectError(CheckKeysCoverPlan(plan_, manifest), ErrorCode::kPlanMismatch);
+  ExpectError(plan::CheckKeysCoverPlan(plan_, manifest), ErrorCode::kPlanMismatch);
 }
 
 TEST_F(PlanTest, ExecutionChecksItsArgumentsAndCanBeCancelled) {
   const ckks::Evaluator evaluator(secret_.GetContext());
   FailingResources resources;
-  ValueMap inputs;
+  plan::ValueMap inputs;
   const auto execute = [&](const std::vector<uint32_t>& stages) {
-    return ExecuteStages(evaluator, plan_, stages, inputs, 1, resources).status();
+    return plan::ExecuteStages(evaluator, plan_, stages, inputs, 1, resources).status();
   };
   ExpectError(execute({0}), ErrorCode::kPlanMismatch, {"value 0 is missing"});
   inputs[0] = ckks::ParseCiphertext(*secret_.GetContext(), part_.values(0).ciphertexts(0)).value();
@@ -149,7 +149,7 @@ TEST_F(PlanTest, ExecutionChecksItsArgumentsAndCanBeCancelled) {
 TEST_F(PlanTest, JsonReportHasTheDocumentedFields) {
   const Json report = FormatPlanJson(parameters_, plan_);
   EXPECT_EQ(report["error_bound"], plan_.error_bound());
-  EXPECT_EQ(report["key_bytes"], GetKeyBytes(parameters_, GetRequiredKeys(plan_)));
+  EXPECT_EQ(report["key_bytes"], plan::GetKeyBytes(parameters_, plan::GetRequiredKeys(plan_)));
   EXPECT_EQ(report["keys"][0]["role"], "rotation");
   EXPECT_EQ(report["keys"][0]["galois_element"], parameters_.GetGaloisElement(128));
   EXPECT_EQ(report["keys"][0]["limb_count"], 1);

@@ -78,12 +78,13 @@ TEST(Scheduling, NoStageReadsMoreThanTheLargestSlice) {
   for (const Circuit& circuit : GenerateBenchmarkCircuits(2)) {
     const v1::Plan plan = Compile(circuit, parameters).value();
     uint64_t largest = 0;
-    for (const v1::KeySlice& key : GetRequiredKeys(plan)) {
-      largest = std::max(largest, GetKeyBytes(parameters, {&key, 1}));
+    for (const v1::KeySlice& key : plan::GetRequiredKeys(plan)) {
+      largest = std::max(largest, plan::GetKeyBytes(parameters, {&key, 1}));
     }
     for (const v1::Stage& stage : plan.stages()) {
-      EXPECT_LE(GetKeyBytes(parameters, std::vector(stage.keys().begin(), stage.keys().end())),
-                largest);
+      EXPECT_LE(
+          plan::GetKeyBytes(parameters, std::vector(stage.keys().begin(), stage.keys().end())),
+          largest);
     }
   }
 }
@@ -101,7 +102,7 @@ TEST(Scheduling, IndependentBranchesAreIndependentStages) {
 TEST(Scheduling, CompilationIsDeterministic) {
   const Circuit circuit = GenerateBenchmarkCircuits(3).back();
   const v1::Plan plan = Compile(circuit, GetParameters()).value();
-  std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
   const auto compile = [&] {
     return Compile(circuit, GetParameters(), {.available_keys = keys}).value().SerializeAsString();
   };
@@ -118,7 +119,7 @@ TEST(Scheduling, FoldsAndFactorsRotations) {
   const VerifiedPlan product = VerifyCircuit(MakeChain(
       16, 0, 1, {MakeNode("exp"), MakeRotation(3), second, MakeNode("multiply", {"n1", "n2"})}));
   EXPECT_EQ(CountKeySwitches(product.plan, v1::KEY_ROLE_ROTATION), 1);
-  EXPECT_EQ(GetRequiredKeys(product.plan).back().limb_count(), 1);
+  EXPECT_EQ(plan::GetRequiredKeys(product.plan).back().limb_count(), 1);
 }
 
 TEST(Scheduling, FoldsLinearOperationsIntoOneLimb) {
@@ -156,9 +157,9 @@ TEST(Scheduling, SparseSearchSavesKeyBytesAndTime) {
   const v1::Plan searched = Compile(circuit, parameters).value();
   const v1::Plan hoisted =
       Compile(circuit, parameters, {.variant = TransformVariant::kHoisted}).value();
-  EXPECT_LT(GetKeyBytes(parameters, GetRequiredKeys(searched)),
-            0.75 * GetKeyBytes(parameters, GetRequiredKeys(hoisted)));
-  EXPECT_LT(GetCostMicroseconds(searched), GetCostMicroseconds(hoisted));
+  EXPECT_LT(plan::GetKeyBytes(parameters, plan::GetRequiredKeys(searched)),
+            0.75 * plan::GetKeyBytes(parameters, plan::GetRequiredKeys(hoisted)));
+  EXPECT_LT(plan::GetCostMicroseconds(searched), plan::GetCostMicroseconds(hoisted));
 }
 
 TEST(Scheduling, ComposesMissingSteps) {
@@ -209,8 +210,8 @@ TEST(SelectKeys, ServesAllCircuitsAndExtendsOnce) {
   std::vector<v1::KeySlice> keys = SelectKeys(std::span(circuits).first(2), parameters).value();
   const std::vector<v1::KeySlice> added = SelectKeys(circuits, parameters, keys).value();
   EXPECT_THAT(added, testing::Not(testing::IsEmpty()));
-  for (const v1::KeySlice& key : added) EXPECT_FALSE(ContainsKey(keys, key));
-  MergeKeys(added, keys);
+  for (const v1::KeySlice& key : added) EXPECT_FALSE(plan::ContainsKey(keys, key));
+  plan::MergeKeys(added, keys);
   EXPECT_THAT(SelectKeys(circuits, parameters, keys).value(), testing::IsEmpty());
   for (const Circuit& circuit : circuits)
     VerifyCircuit(circuit, parameters, {.available_keys = keys});
@@ -222,7 +223,7 @@ TEST(SelectKeys, SharesStridesBetweenCircuits) {
   size_t largest_key_count = 0;
   for (const size_t size : {16, 32, 64, 128}) {
     circuits.push_back(MakeChain(size, -1, 1, {MakeDenseNode(size, size)}));
-    largest_key_count = GetRequiredKeys(Compile(circuits.back(), parameters).value()).size();
+    largest_key_count = plan::GetRequiredKeys(Compile(circuits.back(), parameters).value()).size();
   }
   EXPECT_LE(SelectKeys(circuits, parameters).value().size(), largest_key_count + 2);
 }

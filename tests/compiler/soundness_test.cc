@@ -71,8 +71,8 @@ TEST(Soundness, EqualStepsGiveEqualKeys) {
   for (const int64_t length : {6, 16, 256}) {
     const auto get_keys = [&](int64_t steps) {
       std::vector<uint32_t> elements;
-      for (const v1::KeySlice& key :
-           GetRequiredKeys(VerifyCircuit(MakeChain(length, 0, 9, {MakeRotation(steps)})).plan)) {
+      for (const v1::KeySlice& key : plan::GetRequiredKeys(
+               VerifyCircuit(MakeChain(length, 0, 9, {MakeRotation(steps)})).plan)) {
         elements.push_back(key.galois_element());
       }
       return elements;
@@ -132,10 +132,10 @@ TEST(Soundness, ComplexValuesUseTheConjugationAndSwitchKeys) {
                                Json{{"op", "switch_key"}, {"target", "archive"}}},
                               overrides));
   std::vector<v1::KeyRole> roles;
-  for (const v1::KeySlice& key : GetRequiredKeys(result.plan)) roles.push_back(key.role());
+  for (const v1::KeySlice& key : plan::GetRequiredKeys(result.plan)) roles.push_back(key.role());
   EXPECT_THAT(roles, testing::ElementsAre(v1::KEY_ROLE_CONJUGATION, v1::KEY_ROLE_RELINEARIZATION,
                                           v1::KEY_ROLE_SWITCH));
-  EXPECT_EQ(GetRequiredKeys(result.plan).back().limb_count(), 1);
+  EXPECT_EQ(plan::GetRequiredKeys(result.plan).back().limb_count(), 1);
 }
 
 TEST(Soundness, PolynomialsOfEveryDegreeTakeTheLeastDepth) {

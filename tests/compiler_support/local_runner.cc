@@ -2,10 +2,10 @@
 
 #include <ctime>
 
+#include "base/status.h"
 #include "client/key_generator.h"
-#include "common/status.h"
-#include "compiler/packing.h"
-#include "compiler/plan.h"
+#include "compiler/passes/packing.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler::test {
 namespace {
@@ -40,9 +40,9 @@ absl::StatusOr<ckks::BoundKey> LocalRunner::GetKey(const v1::KeySlice& slice) {
   const ScopedTimer timer(report_.execution_s, -1);
   std::vector<v1::KeySlice> declared;
   for (const uint32_t stage : group_) {
-    for (const v1::KeySlice& key : plan_->stages(stage).keys()) MergeKey(key, declared);
+    for (const v1::KeySlice& key : plan_->stages(stage).keys()) plan::MergeKey(key, declared);
   }
-  if (!ContainsKey(declared, slice)) {
+  if (!plan::ContainsKey(declared, slice)) {
     return MakeError(ErrorCode::kInternal, "undeclared " + ckks::DescribeKeySlice(slice));
   }
   const v1::GenerationIdentity identity = GetSecret("").MakeIdentity("hospital", 1);
@@ -75,7 +75,7 @@ absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
   if (!is_declared) return MakeError(ErrorCode::kInternal, "undeclared constant");
   std::shared_ptr<const ckks::Plaintext>& cached = constants_[constant.digest()];
   if (!cached) {
-    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, EncodeConstant(*context_, constant));
+    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, plan::EncodeConstant(*context_, constant));
     if (plaintext.polynomial.GetByteCount() != constant.memory_bytes()) {
       return MakeError(ErrorCode::kInternal, "a constant's size differs from the plan's");
     }
@@ -84,9 +84,9 @@ absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
   return cached;
 }
 
-absl::StatusOr<ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
-                                                   size_t first_record, size_t record_count) {
-  ValueMap values;
+absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
+                                                         size_t first_record, size_t record_count) {
+  plan::ValueMap values;
   for (size_t index = 0; index < inputs.size(); ++index) {
     const v1::PlanInput& input = plan_->inputs(index);
     const size_t column_count = input.minimum_size();
@@ -102,8 +102,8 @@ absl::StatusOr<ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& i
 
 // Passes only the declared input values, as a worker would receive them.
 absl::Status LocalRunner::RunGroup(std::vector<Chunk>& chunks) {
-  std::vector<ValueMap> inputs(chunks.size());
-  std::vector<ChunkInputs> arguments;
+  std::vector<plan::ValueMap> inputs(chunks.size());
+  std::vector<plan::ChunkInputs> arguments;
   for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
     arguments.push_back({&inputs[chunk], chunks[chunk].record_count});
     for (const uint32_t stage : group_) {
@@ -116,8 +116,8 @@ absl::Status LocalRunner::RunGroup(std::vector<Chunk>& chunks) {
     }
   }
   const ScopedTimer timer(report_.execution_s, 1);
-  KL_ASSIGN_OR_RETURN(std::vector<ValueMap> results,
-                      ExecuteStagesOnChunks(evaluator_, *plan_, group_, arguments, *this));
+  KL_ASSIGN_OR_RETURN(std::vector<plan::ValueMap> results,
+                      plan::ExecuteStagesOnChunks(evaluator_, *plan_, group_, arguments, *this));
   for (size_t chunk = 0; chunk < chunks.size(); ++chunk) chunks[chunk].values.merge(results[chunk]);
   return absl::OkStatus();
 }
@@ -189,19 +189,20 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
   sample_counts_.assign(plan.records_per_chunk(), 0);
   KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
-  KL_RETURN_IF_ERROR(ValidateRecordCount(plan, total_count));
-  std::vector<Chunk> chunks(GetChunkCount(plan, total_count));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, total_count));
+  std::vector<Chunk> chunks(plan::GetChunkCount(plan, total_count));
   for (size_t index = 0; index < chunks.size(); ++index) {
     Chunk& chunk = chunks[index];
     chunk.first_record = index * plan.records_per_chunk();
-    chunk.record_count = GetChunkRecordCount(plan, total_count, index);
+    chunk.record_count = plan::GetChunkRecordCount(plan, total_count, index);
     KL_ASSIGN_OR_RETURN(chunk.values, EncryptChunk(inputs, chunk.first_record, chunk.record_count));
   }
   KL_RETURN_IF_ERROR(RunStages(false, chunks));
   if (plan.is_per_batch()) {
     std::vector<Chunk> batch(1);
     for (Chunk& chunk : chunks) {
-      KL_RETURN_IF_ERROR(AccumulateBatchValues(evaluator_, plan, chunk.values, batch[0].values));
+      KL_RETURN_IF_ERROR(
+          plan::AccumulateBatchValues(evaluator_, plan, chunk.values, batch[0].values));
     }
     chunks = std::move(batch);
     KL_RETURN_IF_ERROR(RunStages(true, chunks));

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "client/secret_key.h"
-#include "compiler/executor.h"
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
+#include "plan/executor.h"
 
 namespace keylease::compiler::test {
 
@@ -34,7 +34,7 @@ struct RunReport {
 };
 
 // Holds a secret key, and caches the keys and constants that it has made.
-class LocalRunner : private ExecutionResources {
+class LocalRunner : private plan::ExecutionResources {
  public:
   explicit LocalRunner(const ckks::Parameters& parameters);
 
@@ -44,7 +44,7 @@ class LocalRunner : private ExecutionResources {
 
  private:
   struct Chunk {
-    ValueMap values;
+    plan::ValueMap values;
     uint32_t record_count = 1;
     size_t first_record = 0;
   };
@@ -55,8 +55,8 @@ class LocalRunner : private ExecutionResources {
   absl::Status CheckCancellation() override { return absl::OkStatus(); }
 
   const client::SecretKey& GetSecret(const std::string& target);
-  absl::StatusOr<ValueMap> EncryptChunk(const std::vector<Records>& inputs, size_t first_record,
-                                        size_t record_count);
+  absl::StatusOr<plan::ValueMap> EncryptChunk(const std::vector<Records>& inputs,
+                                              size_t first_record, size_t record_count);
   absl::Status RunGroup(std::vector<Chunk>& chunks);
   absl::Status RunStages(bool is_per_batch, std::vector<Chunk>& chunks);
   absl::Status CompareChunk(const Chunk& chunk, const std::vector<Records>& expected);

@@ -5,7 +5,7 @@
 #include <chrono>
 
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/compiler_support/random_circuit.h"
 #include "tests/compiler_support/sample_circuits.h"
@@ -40,15 +40,15 @@ void PrintComparison(const ckks::Parameters& parameters, const std::vector<Conte
       "Bound | Bound / error | Before rounding |\n|-|-|-|-|-|-|-|-|-|-|-|-|\n");
   for (size_t index = 0; index < contenders.size(); ++index) {
     const v1::Plan& plan = contenders[index].plan;
-    const std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+    const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
     std::vector<double>& times = times_ms[index];
     std::sort(times.begin(), times.end());
     fmt::print(
         "| {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.1e} | {:.1f} | "
         "{:.1f} |\n",
         contenders[index].label, plan.inputs(0).limb_count(), plan.stages_size(), keys.size(),
-        GetKeyBytes(parameters, keys) / 1e6, GetCostMicroseconds(plan) / 1000, times.front(),
-        times[times.size() / 2], times.back(), plan.error_bound(),
+        plan::GetKeyBytes(parameters, keys) / 1e6, plan::GetCostMicroseconds(plan) / 1000,
+        times.front(), times[times.size() / 2], times.back(), plan.error_bound(),
         plan.error_bound() / worst[index].error,
         plan.outputs(0).unrounded_error_bound() / worst[index].unrounded_error);
   }
@@ -65,12 +65,13 @@ void CompareObjectives(const ckks::Parameters& parameters, uint64_t seed, size_t
       contenders.push_back(
           {circuit.name + ", " + name, circuit,
            Compile(circuit, parameters, {.available_keys = keys, .objective = objective}).value()});
-      MergeKeys(GetRequiredKeys(Compile(circuit, parameters, {.objective = objective}).value()),
-                unshared_keys);
+      plan::MergeKeys(
+          plan::GetRequiredKeys(Compile(circuit, parameters, {.objective = objective}).value()),
+          unshared_keys);
     }
     fmt::print("The {} keyset has {} keys and {:.2f} MB; chosen per circuit, {} and {:.2f} MB.\n",
-               name, keys.size(), GetKeyBytes(parameters, keys) / 1e6, unshared_keys.size(),
-               GetKeyBytes(parameters, unshared_keys) / 1e6);
+               name, keys.size(), plan::GetKeyBytes(parameters, keys) / 1e6, unshared_keys.size(),
+               plan::GetKeyBytes(parameters, unshared_keys) / 1e6);
   }
   PrintComparison(parameters, contenders, round_count);
 }

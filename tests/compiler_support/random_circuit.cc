@@ -5,9 +5,9 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 
 namespace keylease::compiler::test {
@@ -235,14 +235,14 @@ absl::StatusOr<ckks::Parameters> DrawParameters(std::mt19937_64& random) {
 // The plan's keys for other roles, and rotations by powers of two or by random steps.
 std::vector<v1::KeySlice> DrawKeys(const ckks::Parameters& parameters, const v1::Plan& plan,
                                    std::mt19937_64& random) {
-  std::vector<v1::KeySlice> keys = GetRequiredKeys(plan);
+  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
   std::erase_if(keys, [&](const v1::KeySlice& key) {
     return key.role() == v1::KEY_ROLE_ROTATION && random() % 4 != 0;
   });
   const auto add_rotation = [&](size_t steps, size_t limb_count) {
     const uint32_t element = parameters.GetGaloisElement(static_cast<int64_t>(steps));
     if (element == ckks::kIdentityGaloisElement) return;
-    MergeKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count), keys);
+    plan::MergeKey(plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count), keys);
   };
   const size_t max_limb_count = parameters.GetMaxLimbCount();
   const bool has_powers = random() % 3 == 0;
@@ -264,7 +264,7 @@ absl::Status MakeViolation(std::string_view message) {
 absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& plan,
                                      LocalRunner& runner, std::mt19937_64& random) {
   const std::vector<Records> inputs = DrawInputs(circuit, 1, random);
-  for (const v1::KeySlice& key : GetRequiredKeys(plan)) {
+  for (const v1::KeySlice& key : plan::GetRequiredKeys(plan)) {
     const absl::Status status = runner.Run(circuit, plan, inputs, {.shortened_key = key}).status();
     if (HasErrorCode(status, ErrorCode::kMissingKey)) continue;
     return MakeViolation(fmt::format("without the {}, the job ends with {}",
@@ -285,7 +285,7 @@ bool HasTwoPrimeDigits(const v1::Plan& plan) {
 absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameters,
                        const v1::Plan& plan, std::mt19937_64& random,
                        RandomCircuitOutcome& outcome) {
-  KL_RETURN_IF_ERROR(ParsePlan(plan.SerializeAsString()).status());
+  KL_RETURN_IF_ERROR(plan::ParsePlan(plan.SerializeAsString()).status());
   const size_t record_count =
       plan.is_per_batch() && random() % 2 == 0 &&
               plan.max_records() <= 40 * plan.records_per_chunk()
@@ -302,7 +302,7 @@ absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameter
                                      report.bound_fraction));
   }
   outcome.has_two_prime_digits = HasTwoPrimeDigits(plan);
-  outcome.removed_slice_count = GetRequiredKeys(plan).size();
+  outcome.removed_slice_count = plan::GetRequiredKeys(plan).size();
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
 }
 
@@ -330,7 +330,7 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   if (!plan.ok()) return plan.status();
 
   RandomCircuitOutcome outcome{.has_random_keys = random() % 3 != 0};
-  const std::vector<v1::KeySlice> selected_keys = GetRequiredKeys(*plan);
+  const std::vector<v1::KeySlice> selected_keys = plan::GetRequiredKeys(*plan);
   if (outcome.has_random_keys) {
     options.available_keys = DrawKeys(parameters, *plan, random);
     plan = Compile(circuit, parameters, options);
@@ -340,8 +340,9 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
     options.available_keys = selected_keys;
     KL_ASSIGN_OR_RETURN(plan, Compile(circuit, parameters, options));
   }
-  for (const v1::KeySlice& key : GetRequiredKeys(*plan)) {
-    if (!ContainsKey(*options.available_keys, key)) return MakeViolation("an unavailable key");
+  for (const v1::KeySlice& key : plan::GetRequiredKeys(*plan)) {
+    if (!plan::ContainsKey(*options.available_keys, key))
+      return MakeViolation("an unavailable key");
   }
   const absl::Status status = CheckPlan(circuit, parameters, *plan, random, outcome);
   if (!status.ok()) return AddContext(status, fmt::format("{} at {}", json, parameters.GetName()));

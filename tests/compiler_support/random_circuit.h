@@ -6,7 +6,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "ckks/parameters.h"
+#include "ckks/ring/parameters.h"
 
 namespace keylease::compiler::test {
 

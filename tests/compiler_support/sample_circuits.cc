@@ -4,7 +4,7 @@
 
 #include "bench/workload/scenario.h"
 #include "bench/workload/workload.h"
-#include "compiler/chebyshev.h"
+#include "compiler/analysis/chebyshev.h"
 
 namespace keylease::compiler::test {
 

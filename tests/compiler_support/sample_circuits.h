@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "compiler/circuit.h"
+#include "compiler/frontend/circuit.h"
 
 namespace keylease::compiler::test {
 

@@ -5,8 +5,8 @@
 namespace keylease::coordinator {
 namespace {
 
-using placement::kGenerationPrefetchTimeout;
-using placement::TimePoint;
+using scheduler::kGenerationPrefetchTimeout;
+using scheduler::TimePoint;
 using std::chrono::seconds;
 
 v1::GenerationIdentity MakeIdentity(const std::string& secret_key_id) {

@@ -7,11 +7,11 @@
 #include <mutex>
 #include <random>
 
-#include "common/await.h"
-#include "common/format_version.h"
-#include "common/identifiers.h"
-#include "common/object_names.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
 #include "coordinator/collector.h"
+#include "runtime/await.h"
 #include "tests/store_fakes/in_memory_store.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -39,7 +39,7 @@ class FakeSession final : public metadata::CellSession {
   void Commit(std::vector<metadata::Mutation> mutations, metadata::StatusCallback done) override {
     const std::lock_guard lock(mutex_);
     for (const metadata::Mutation& mutation : mutations) {
-      if (mutation.key.starts_with("horizons/") && is_lost_at_horizon_) is_lost_ = true;
+      if (mutation.key.starts_with("horizons/") && is_lost_at_watermark_) is_lost_ = true;
       if (is_lost_) return;
       records_.erase(mutation.key);
       if (mutation.value) records_[mutation.key] = *mutation.value;
@@ -48,14 +48,14 @@ class FakeSession final : public metadata::CellSession {
       callback_loop_.Post([done = std::move(done)] { done(absl::OkStatus()); });
   }
 
-  // The first commit of a horizon and all later commits are never applied.
-  void LoseLeadAtHorizon() { is_lost_at_horizon_ = true; }
+  // The first commit of a watermark and all later commits are never applied.
+  void LoseLeadAtWatermark() { is_lost_at_watermark_ = true; }
   bool IsLost() const { return is_lost_; }
 
  private:
   std::mutex mutex_;
   metadata::Snapshot records_;
-  std::atomic<bool> is_lost_at_horizon_ = false;
+  std::atomic<bool> is_lost_at_watermark_ = false;
   std::atomic<bool> is_lost_ = false;
   EventLoop callback_loop_;
 };
@@ -110,8 +110,8 @@ struct TestTerm {
   TermContext context;
   Registry registry{context};
   JobTable table{context};
-  TicketBook tickets{1};
-  Collector collector{context, registry, table, tickets};
+  AdmissionNumbers admission_numbers{1};
+  Collector collector{context, registry, table, admission_numbers};
   TombstoneMerger merger{context, registry, table};
 };
 
@@ -138,7 +138,7 @@ class TombstoneMergerTest : public testing::Test {
   // Stores a job's result and makes the job recent.
   JobPointer AddJob(int index) {
     auto job = std::make_shared<v1::JobRecord>();
-    job->set_format_version(kFormatVersion);
+    job->set_format_version(kJobRecordVersion);
     job->mutable_header()->set_job_id(MakeJobId(index));
     job->mutable_header()->mutable_identity()->set_tenant(kTenant);
     job->set_state(v1::JOB_STATE_SUCCEEDED);
@@ -158,11 +158,11 @@ class TombstoneMergerTest : public testing::Test {
     });
   }
 
-  v1::HorizonRecord GetHorizon() {
-    return Evaluate([&] { return term_->table.GetHorizon(kTenant); });
+  v1::WatermarkRecord GetWatermark() {
+    return Evaluate([&] { return term_->table.GetWatermark(kTenant); });
   }
   bool WaitUntilMerged(int end_index) {
-    return WaitUntil([&] { return GetHorizon().merged_end() == MakeJobId(end_index); });
+    return WaitUntil([&] { return GetWatermark().merged_end() == MakeJobId(end_index); });
   }
 
   std::string FindJob(int index) {
@@ -215,7 +215,7 @@ TEST_F(TombstoneMergerTest, MergingWaitsForAJobThatIsNotArchived) {
   const JobPointer slow_job = AddJob(5);
   for (const int index : {1, 9}) Archive(AddJob(index), /*is_deleted=*/true);
   ASSERT_TRUE(WaitUntilMerged(5));
-  EXPECT_EQ(GetHorizon().horizon(), MakeJobId(9));
+  EXPECT_EQ(GetWatermark().watermark(), MakeJobId(9));
   EXPECT_EQ(FindJob(7), "DELETED");
   EXPECT_EQ(FindResult(7), "NOT_FOUND");
 
@@ -225,8 +225,8 @@ TEST_F(TombstoneMergerTest, MergingWaitsForAJobThatIsNotArchived) {
   EXPECT_EQ(FindResult(5), "OK");
 }
 
-TEST_F(TombstoneMergerTest, ALeaderThatCannotCommitTheHorizonDeletesNoRange) {
-  session_.LoseLeadAtHorizon();
+TEST_F(TombstoneMergerTest, ALeaderThatCannotCommitTheWatermarkDeletesNoRange) {
+  session_.LoseLeadAtWatermark();
   for (const int index : {1, 9}) Archive(AddJob(index), /*is_deleted=*/true);
   ASSERT_TRUE(WaitUntil([&] { return session_.IsLost(); }));
   // Longer than the interval between two passes.
@@ -234,7 +234,7 @@ TEST_F(TombstoneMergerTest, ALeaderThatCannotCommitTheHorizonDeletesNoRange) {
       WaitUntil([&] { return stores_.GetDeletions().size() > 4; }, std::chrono::seconds(3)));
 }
 
-TEST_F(TombstoneMergerTest, TheNextTermKeepsTheHorizonAndFinishesTheMerge) {
+TEST_F(TombstoneMergerTest, TheNextTermKeepsTheWatermarkAndFinishesTheMerge) {
   const JobPointer slow_job = AddJob(5);
   Archive(AddJob(9), /*is_deleted=*/true);
   ASSERT_TRUE(WaitUntilMerged(5));

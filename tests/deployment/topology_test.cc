@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "deployment/cluster_directory.h"
 #include "deployment/local_topology.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::deployment {
 namespace {

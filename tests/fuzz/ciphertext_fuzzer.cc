@@ -1,5 +1,5 @@
 // The three ciphertext parsers agree, and what they accept can be computed on and serialized again.
-#include "ckks/evaluator.h"
+#include "ckks/evaluator/evaluator.h"
 #include "tests/fuzz/fuzz_input.h"
 
 namespace keylease::fuzz {

@@ -1,8 +1,8 @@
 // Any text is refused as INVALID_CIRCUIT, or gives a plan whose results are within its bound.
-#include "common/status.h"
+#include "base/status.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
 #include "compiler/report.h"
+#include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/fuzz/fuzz_input.h"
 
@@ -17,10 +17,10 @@ absl::Status CompileAndRun(std::string_view text) {
   static compiler::test::LocalRunner runner(kParameters);
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(text));
   KL_ASSIGN_OR_RETURN(const v1::Plan plan, compiler::Compile(circuit, kParameters));
-  KL_RETURN_IF_ERROR(compiler::ParsePlan(plan.SerializeAsString()).status());
+  KL_RETURN_IF_ERROR(plan::ParsePlan(plan.SerializeAsString()).status());
   Require(!compiler::FormatPlanJson(kParameters, plan).dump().empty(), "the report is valid text");
   Require(plan.error_bound() <= circuit.max_error, "the bound is at most max_error");
-  if (compiler::GetCostMicroseconds(plan) > kMaxCostMicroseconds) return absl::OkStatus();
+  if (plan::GetCostMicroseconds(plan) > kMaxCostMicroseconds) return absl::OkStatus();
   std::mt19937_64 random(text.size());
   const auto inputs =
       compiler::test::DrawInputs(circuit, std::min<size_t>(plan.max_records(), 8), random);

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "ckks/context.h"
+#include "ckks/ring/context.h"
 
 namespace keylease::fuzz {
 

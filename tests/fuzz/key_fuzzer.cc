@@ -1,9 +1,9 @@
 // The gateway's validator and the worker's loader agree on a key object, and what they accept can
 // be used. A tenant chooses the digests too, so the target makes them match the edited bytes.
-#include "ckks/evaluator.h"
-#include "ckks/segment_hasher.h"
-#include "common/digest.h"
-#include "compiler/plan.h"
+#include "base/digest.h"
+#include "ckks/evaluator/evaluator.h"
+#include "ckks/keys/segment_hasher.h"
+#include "plan/plan.h"
 #include "tests/fuzz/fuzz_input.h"
 
 namespace keylease::fuzz {
@@ -24,7 +24,7 @@ ckks::SerializedKey MakeValidKey(bool is_seeded) {
   const std::string seed(ckks::kSeedSize, 's');
   v1::KeyHeader header;
   *header.mutable_identity() = MakeIdentity();
-  *header.mutable_slice() = compiler::MakeKeySlice(v1::KEY_ROLE_ROTATION, 3, kLimbCount);
+  *header.mutable_slice() = plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, 3, kLimbCount);
   if (is_seeded) header.set_seed(seed);
   ckks::KeyWriter writer = ckks::KeyWriter::Create(GetContext(), header).value();
   for (size_t digit = 0; digit < kLimbCount; ++digit) {

@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::gateway {
 namespace {

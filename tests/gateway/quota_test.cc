@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "gateway/memory_quota.h"
 #include "gateway/rate_limiter.h"
 

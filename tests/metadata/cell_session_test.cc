@@ -8,11 +8,11 @@
 #include <future>
 #include <numeric>
 
-#include "common/identifiers.h"
-#include "common/rpc.h"
-#include "common/status.h"
+#include "base/identifiers.h"
+#include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
 #include "metadata/cell_storage.h"
+#include "net/grpc/rpc.h"
 #include "tests/metadata/metadata_fixture.h"
 #include "tests/support/wait_until.h"
 

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "common/identifiers.h"
+#include "base/identifiers.h"
 
 namespace keylease::metadata {
 namespace {

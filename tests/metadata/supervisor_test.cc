@@ -5,7 +5,7 @@
 #include <fstream>
 #include <random>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "metadata/cell_storage.h"
 #include "metadata/commit_log.h"
 #include "tests/metadata/metadata_fixture.h"

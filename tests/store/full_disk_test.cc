@@ -4,9 +4,9 @@
 
 #include <fstream>
 
-#include "common/await.h"
-#include "store/node/index_batch.h"
-#include "store/node/local_store.h"
+#include "runtime/await.h"
+#include "store/disk/index_batch.h"
+#include "store/disk/local_store.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

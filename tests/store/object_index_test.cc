@@ -1,4 +1,4 @@
-#include "store/node/object_index.h"
+#include "store/disk/object_index.h"
 
 #include <fmt/format.h>
 #include <rapidcheck.h>
@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "store/node/index_batch.h"
+#include "store/disk/index_batch.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

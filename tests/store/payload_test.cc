@@ -5,9 +5,9 @@
 #include <future>
 #include <latch>
 
-#include "common/object_names.h"
-#include "store/node/direct_io.h"
-#include "store/node/payload_cache.h"
+#include "base/object_names.h"
+#include "store/disk/direct_io.h"
+#include "store/disk/payload_cache.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -24,7 +24,7 @@ class PayloadTest : public testing::Test {
 };
 
 TEST(PayloadNameTest, MatchesOnlyInputsAndResults) {
-  EXPECT_TRUE(IsJobPayloadName(GetInputPrefix("cell", "ticket", "tenant", "job") + "0"));
+  EXPECT_TRUE(IsJobPayloadName(GetInputPrefix("cell", "admission_number", "tenant", "job") + "0"));
   EXPECT_TRUE(IsJobPayloadName(GetResultPrefix("tenant", "job") + "0"));
   EXPECT_FALSE(IsJobPayloadName(GetKeyName("results", "secret", "key")));
   EXPECT_FALSE(IsJobPayloadName("tenants/tenant"));

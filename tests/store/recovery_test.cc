@@ -7,8 +7,8 @@
 #include <random>
 #include <thread>
 
-#include "common/await.h"
-#include "common/transport/socket.h"
+#include "net/frames/socket.h"
+#include "runtime/await.h"
 #include "store/client/write_operation.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -150,7 +150,7 @@ TEST_F(RecoveryTest, PausedReplicaBlocksNoOperation) {
     group_.StopNode(slot);
     {
       // Like a paused process, this socket completes connections and reads nothing.
-      const auto listener = transport::ListenOnAddress(group_.GetConfig(slot).node().address());
+      const auto listener = net::ListenOnAddress(group_.GetConfig(slot).node().address());
       ASSERT_EQ(listener.status(), absl::OkStatus());
       // The timeout is shorter than that of a connection, so only hedging can succeed.
       const auto client = group_.CreateClient(milliseconds(4500));

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "common/await.h"
-#include "common/digest.h"
+#include "base/digest.h"
+#include "runtime/await.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

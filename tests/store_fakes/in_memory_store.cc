@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/digest.h"
+#include "base/digest.h"
 
 namespace keylease::store {
 

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 
 namespace keylease::store {
 

@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "common/await.h"
-#include "common/object_names.h"
+#include "base/object_names.h"
+#include "runtime/await.h"
 
 namespace keylease::store {
 
@@ -24,7 +24,7 @@ void CorruptFiles(const std::filesystem::path& directory) {
 uint64_t GetAllocatedBytes(const std::filesystem::path& directory) {
   uint64_t byte_count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-    struct stat attributes {};
+    struct stat attributes{};
     if (stat(entry.path().c_str(), &attributes) == 0) byte_count += attributes.st_blocks * 512;
   }
   return byte_count;
@@ -41,7 +41,7 @@ TestGroup::TestGroup(const StoreOptions& options, std::filesystem::path root) : 
     *configs_[slot].mutable_tls() = authority_.IssueFiles(Role::kStore, node.name());
     for (v1::NodeConfig& config : configs_) *config.add_peers() = node;
   }
-  credentials_ = transport::TlsCredentials::Load(configs_[0].tls()).value();
+  credentials_ = net::TlsCredentials::Load(configs_[0].tls()).value();
   client_ = CreateClient(std::chrono::seconds(60));
 }
 
@@ -115,7 +115,7 @@ v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std:
 
 Reply TestGroup::CallReplica(size_t slot, const v1::StoreRequest& request,
                              const std::string& payload) {
-  transport::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
+  net::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
   return AwaitResult<Reply>([&](auto done) {
     const absl::Status status =
         SendRequest(channel, request, std::make_shared<std::string>(payload), done);

@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "store/protocol.h"
-#include "store/quorum_client.h"
-#include "store/store_node.h"
-#include "tests/common/test_authority.h"
+#include "store/client/protocol.h"
+#include "store/client/quorum_client.h"
+#include "store/replica/store_node.h"
+#include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::store {
@@ -76,7 +76,7 @@ class TestGroup {
   const test::TemporaryDirectory directory_;
   std::array<v1::NodeConfig, kReplicaCount> configs_;
   std::array<std::unique_ptr<Node>, kReplicaCount> nodes_;
-  std::shared_ptr<transport::TlsCredentials> credentials_;
+  std::shared_ptr<net::TlsCredentials> credentials_;
   std::unique_ptr<StoreClient> client_;
 };
 

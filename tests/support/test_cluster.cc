@@ -5,7 +5,7 @@
 #include <iostream>
 #include <stdexcept>
 
-#include "common/status.h"
+#include "base/status.h"
 #include "deployment/tenants.h"
 #include "tests/support/wait_until.h"
 

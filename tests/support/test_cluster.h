@@ -6,7 +6,7 @@
 #include <string>
 
 #include "deployment/local_cluster.h"
-#include "tests/common/test_authority.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::test {
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <random>
 
-#include "ckks/memory_pool.h"
-#include "placement/lease_cache.h"
+#include "ckks/ring/memory_pool.h"
+#include "scheduler/lease_cache.h"
 #include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 #include "worker/worker_options.h"
@@ -41,7 +41,7 @@ TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
 TEST_F(BudgetTest, AFixedStorageKeepsItsSize) {
   for (const auto& [storage, factor] : {std::pair("seeded", 1), {"packed", 2}}) {
     TestWorker& worker = StartWorker({.key_storage = storage});
-    for (uint32_t count = 0; count <= placement::LeaseCache::kMinExpansionUseCount; ++count) {
+    for (uint32_t count = 0; count <= scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
       RunJob(worker, tenant_);
       EXPECT_EQ(worker.GetStatus().resident_key_bytes(), factor * tenant_.GetSliceBytes());
     }
@@ -60,7 +60,7 @@ TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
     EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes,
               expected_bytes + usage.workspace_bytes());
   };
-  for (uint32_t count = 1; count < placement::LeaseCache::kMinExpansionUseCount; ++count) {
+  for (uint32_t count = 1; count < scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
     RunJob(worker, tenant_);
   }
   expect_key_bytes(budget / 2);
@@ -71,7 +71,7 @@ TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
 
   RunJob(worker, other_tenant);
   expect_key_bytes(budget);
-  for (uint32_t count = 0; count <= placement::LeaseCache::kMinExpansionUseCount; ++count) {
+  for (uint32_t count = 0; count <= scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
     EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
     EXPECT_EQ(RunJob(worker, other_tenant).store_key_bytes(), 0);
   }

@@ -23,7 +23,7 @@ class EarlyTaskTest : public WorkerTest {
   }
 
   bool IsResultStored(const v1::Task& task) {
-    worker_.ApplyFloor("unrelated", 1);
+    worker_.ApplyMinimumGeneration("unrelated", 1);
     return stores_->Stat(task.result_group(), task.result_name()).ok();
   }
 

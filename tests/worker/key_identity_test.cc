@@ -1,27 +1,26 @@
 // A key of the wrong step, tenant or generation is never used, wherever it comes from (P1).
 #include <gmock/gmock.h>
 
-#include "common/transport/frame_server.h"
-#include "common/transport/socket.h"
+#include "net/frames/frame_server.h"
+#include "net/frames/socket.h"
 #include "tests/worker/test_worker.h"
 #include "worker/peer_client.h"
 
 namespace keylease::test {
 namespace {
 
-std::shared_ptr<transport::TlsCredentials> IssueCredentials(const TestAuthority& authority,
-                                                            Role role) {
-  return transport::TlsCredentials::Load(authority.IssueFiles(role, "test")).value();
+std::shared_ptr<net::TlsCredentials> IssueCredentials(const TestAuthority& authority, Role role) {
+  return net::TlsCredentials::Load(authority.IssueFiles(role, "test")).value();
 }
 
 // Answers every request with `payload`, or never if that is null.
 class FixedPeer {
  public:
-  FixedPeer(const TestAuthority& authority, const transport::SharedBytes& payload)
-      : server_(transport::ListenOnAddress(address_).value(),
+  FixedPeer(const TestAuthority& authority, const net::SharedBytes& payload)
+      : server_(net::ListenOnAddress(address_).value(),
                 {IssueCredentials(authority, Role::kWorker),
                  {Role::kWorker},
-                 [payload](const auto& connection, const transport::Frame& request) {
+                 [payload](const auto& connection, const net::Frame& request) {
                    if (payload) connection->Send(request.call_id, "", payload);
                  }}) {}
 
@@ -29,7 +28,7 @@ class FixedPeer {
 
  private:
   const std::string address_ = PickLoopbackAddress();
-  const transport::FrameServer server_;
+  const net::FrameServer server_;
 };
 
 enum class WrongKey { kStep, kTenant, kGeneration };

@@ -71,7 +71,7 @@ TEST_F(TaskTest, TasksThatShareStepsSucceedAndFailSeparately) {
   }
   *tasks[1].mutable_input() = summing_tenant_.CreateJob(2).inputs[0];
   for (const v1::Task& task : tasks) worker.StartTask(task);
-  worker.ApplyFloor("unused", 1);
+  worker.ApplyMinimumGeneration("unused", 1);
   stores_->ResumeReads();
   worker.CancelTask(tasks[0]);
   ExpectFailure(worker.WaitForResult(tasks[1]), ErrorCode::kMixedGenerations);
@@ -223,7 +223,7 @@ TEST_F(TaskTest, ARetiredGenerationLosesItsTasksAndKeys) {
   TestWorker& worker = StartWorker();
   RunJob(worker, summing_tenant_);
   const v1::Task blocked = StartBlockedTask(worker);
-  worker.ApplyFloor("north", 2);
+  worker.ApplyMinimumGeneration("north", 2);
   ExpectFailure(worker.WaitForResult(blocked), ErrorCode::kStaleGeneration);
   stores_->ResumeReads();
   EXPECT_TRUE(WaitUntil(

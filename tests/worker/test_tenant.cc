@@ -6,14 +6,14 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/digest.h"
+#include "base/format_version.h"
 #include "client/batch_encryptor.h"
 #include "client/key_generator.h"
 #include "client/result_decryptor.h"
-#include "common/digest.h"
-#include "common/format_version.h"
 #include "compiler/compiler.h"
-#include "compiler/plan.h"
-#include "compiler/reference.h"
+#include "compiler/frontend/reference.h"
+#include "plan/plan.h"
 
 namespace keylease::test {
 namespace {
@@ -106,10 +106,10 @@ TestTenant::TestTenant(store::StoreClient& stores, const std::string& name,
   plan_ = client::BoundPlan::Parse(plan_bytes, secret_->MakeIdentity(name, generation)).value();
   plan_reference_ = PutContent(stores, plan_bytes);
 
-  manifest_.set_format_version(kFormatVersion);
+  manifest_.set_format_version(kManifestVersion);
   *manifest_.mutable_identity() = plan_.identity;
   *manifest_.mutable_parameters() = plan.parameters();
-  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(plan)) AddKey(slice);
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan)) AddKey(slice);
 }
 
 void TestTenant::AddKey(v1::KeySlice slice) {
@@ -134,24 +134,24 @@ void TestTenant::SetManifest(const v1::Manifest& manifest) {
 }
 
 uint64_t TestTenant::GetSliceBytes() const {
-  return GetSeededBytes(GetParameters(), compiler::GetRequiredKeys(GetPlan()));
+  return GetSeededBytes(GetParameters(), plan::GetRequiredKeys(GetPlan()));
 }
 
 uint64_t TestTenant::GetLargestSliceBytes() const {
   uint64_t largest_bytes = 0;
-  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(GetPlan())) {
     largest_bytes = std::max(largest_bytes, GetSeededBytes(GetParameters(), {&slice, 1}));
   }
   return largest_bytes;
 }
 
 uint64_t TestTenant::GetWholeKeyBytes() const {
-  return GetSeededBytes(GetParameters(), compiler::GetManifestKeys(manifest_));
+  return GetSeededBytes(GetParameters(), plan::GetManifestKeys(manifest_));
 }
 
 uint64_t TestTenant::GetWireSliceBytes() const {
   uint64_t byte_count = 0;
-  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(GetPlan())) {
     byte_count += ckks::FindKey(manifest_, slice).value()->header_size() +
                   ckks::GetWireKeyBytes(GetParameters(), slice.limb_count());
   }
@@ -203,7 +203,7 @@ v1::Prefetch TestTenant::CreatePrefetch() const {
   *prefetch.mutable_identity() = plan_.identity;
   *prefetch.mutable_manifest() = manifest_reference_;
   *prefetch.mutable_plan() = plan_reference_;
-  for (const v1::KeySlice& slice : compiler::GetRequiredKeys(GetPlan())) {
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(GetPlan())) {
     *prefetch.add_keys() = slice;
   }
   for (int index = 0; index < GetPlan().stages_size(); ++index) prefetch.add_stages(index);

@@ -7,9 +7,9 @@
 
 #include "client/bound_plan.h"
 #include "client/secret_key.h"
-#include "compiler/circuit.h"
+#include "compiler/frontend/circuit.h"
 #include "keylease/v1/worker.pb.h"
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 
 namespace keylease::test {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/coordinator_link.h"
+#include "net/grpc/coordinator_link.h"
 
 namespace keylease::test {
 
@@ -86,7 +86,7 @@ void TestWorker::HandleMessage(const v1::WorkerToCoordinator& message) {
   const std::lock_guard lock(mutex_);
   if (message.has_hello()) hellos_.push_back(message.hello());
   report_.MergeFrom(message.report());
-  applied_floor_count_ += message.applied_floors_size();
+  applied_minimum_generation_count_ += message.applied_minimum_generations_size();
   changed_.notify_all();
 }
 
@@ -122,7 +122,7 @@ void TestWorker::CancelTask(const v1::Task& task) {
   v1::CoordinatorToWorker message;
   message.mutable_command()->add_cancelled_task_ids(task.task_id());
   Send(message);
-  ApplyFloor("unused", 1);
+  ApplyMinimumGeneration("unused", 1);
 }
 
 v1::TaskResult TestWorker::WaitForResult(const v1::Task& task) {
@@ -151,13 +151,13 @@ void TestWorker::RunPrefetch(const v1::Prefetch& prefetch) {
   });
 }
 
-void TestWorker::ApplyFloor(const std::string& tenant, uint64_t generation) {
+void TestWorker::ApplyMinimumGeneration(const std::string& tenant, uint64_t generation) {
   v1::CoordinatorToWorker message;
-  v1::GenerationFloor& floor = *message.add_floors();
-  floor.set_tenant(tenant);
-  floor.set_generation(generation);
+  v1::MinimumGeneration& minimum_generation = *message.add_minimum_generations();
+  minimum_generation.set_tenant(tenant);
+  minimum_generation.set_generation(generation);
   Send(message);
-  WaitUntil([this] { return std::exchange(applied_floor_count_, 0) > 0; });
+  WaitUntil([this] { return std::exchange(applied_minimum_generation_count_, 0) > 0; });
 }
 
 v1::WorkerHello TestWorker::Reattach() {

@@ -7,10 +7,10 @@
 #include <functional>
 #include <mutex>
 
-#include "common/message_stream.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
-#include "tests/common/test_authority.h"
+#include "net/grpc/message_stream.h"
 #include "tests/store_fakes/in_memory_store.h"
+#include "tests/support/test_authority.h"
 #include "tests/worker/test_tenant.h"
 #include "worker/worker_node.h"
 
@@ -57,8 +57,9 @@ class TestWorker : private v1::Coordinator::CallbackService {
   v1::TaskResult WaitForResult(const v1::Task& task);
   v1::TaskResult RunTask(const v1::Task& task);
   void RunPrefetch(const v1::Prefetch& prefetch);
-  // Returns once the worker has echoed the floor, and so has handled every earlier message.
-  void ApplyFloor(const std::string& tenant, uint64_t generation);
+  // Returns once the worker has echoed the minimum generation, and so has handled every earlier
+  // message.
+  void ApplyMinimumGeneration(const std::string& tenant, uint64_t generation);
   // Ends the stream and returns the hello of the next one.
   v1::WorkerHello Reattach();
 
@@ -84,7 +85,7 @@ class TestWorker : private v1::Coordinator::CallbackService {
   std::shared_ptr<Stream> stream_;
   std::vector<v1::WorkerHello> hellos_;
   v1::WorkerReport report_;
-  int applied_floor_count_ = 0;
+  int applied_minimum_generation_count_ = 0;
 
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<Node> node_;

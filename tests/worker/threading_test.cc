@@ -6,7 +6,7 @@
 #include <latch>
 #include <thread>
 
-#include "common/file_io.h"
+#include "base/file_io.h"
 #include "tests/support/wait_until.h"
 #include "worker/strand.h"
 #include "worker/thread_pool.h"

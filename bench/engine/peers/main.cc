@@ -6,10 +6,10 @@
 #include <iostream>
 #include <limits>
 
+#include "base/status.h"
 #include "bench/engine/engine_benchmark.h"
 #include "bench/engine/keylease_library.h"
 #include "bench/engine/peers/peer_libraries.h"
-#include "common/status.h"
 
 namespace keylease::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "bench/engine/library.h"
-#include "ckks/parameters.h"
+#include "ckks/ring/parameters.h"
 
 namespace keylease::bench {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "ckks/evaluator.h"
+#include "base/status.h"
+#include "ckks/evaluator/evaluator.h"
 #include "client/sampling.h"
 #include "client/seal/seal_format.h"
-#include "common/status.h"
 
 namespace keylease::client {
 namespace {

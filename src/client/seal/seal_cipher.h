@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "ckks/key_format.h"
+#include "ckks/keys/key_format.h"
 #include "client/seal/seal_reader.h"
 #include "client/slot_cipher.h"
 

@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "ckks/ciphertext.h"
-#include "ckks/key_format.h"
+#include "ckks/evaluator/ciphertext.h"
+#include "ckks/keys/key_format.h"
 #include "client/seal/seal_reader.h"
 
 namespace keylease::client {

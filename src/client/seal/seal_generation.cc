@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "base/file_io.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
 #include "client/seal/seal_format.h"
-#include "common/file_io.h"
-#include "common/generation_identity.h"
-#include "common/identifiers.h"
-#include "compiler/plan.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -87,7 +87,7 @@ absl::StatusOr<std::vector<v1::KeySlice>> ListRequiredSealKeys(Client& client,
     KL_ASSIGN_OR_RETURN(manifest, GetExtendedManifest(client, parameters));
   }
   KL_ASSIGN_OR_RETURN(KeySelection selection, client.GetKeyService().SelectKeys(
-                                                  parameters, compiler::GetManifestKeys(manifest)));
+                                                  parameters, plan::GetManifestKeys(manifest)));
   for (const v1::KeySlice& slice : selection.slices) {
     if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
     return MakeError(ErrorCode::kMissingKey,

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "absl/status/status.h"
-#include "ckks/polynomial.h"
+#include "ckks/ring/polynomial.h"
 
 namespace keylease::client {
 

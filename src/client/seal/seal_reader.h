@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::client {
 

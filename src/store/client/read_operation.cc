@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/digest.h"
+#include "base/digest.h"
 
 namespace keylease::store {
 
@@ -27,21 +27,21 @@ QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply)
     }
     GetGroup().RequestRepair(slot, request.name());
   }
-  findings_[slot] = Finding::kUnknown;
+  read_states_[slot] = ReplicaReadState::kUnknown;
   if (!reply.response.is_serving()) return nullptr;
   if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
-    findings_[slot] = Finding::kCorrupt;
+    read_states_[slot] = ReplicaReadState::kCorrupt;
   } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
-    findings_[slot] = Finding::kAbsent;
+    read_states_[slot] = ReplicaReadState::kAbsent;
   }
 
-  const auto count_findings = [this](Finding finding) -> size_t {
-    return std::count(findings_.begin(), findings_.end(), finding);
+  const auto count_states = [this](ReplicaReadState read_state) -> size_t {
+    return std::count(read_states_.begin(), read_states_.end(), read_state);
   };
-  if (count_findings(Finding::kAbsent) >= kQuorumSize) {
+  if (count_states(ReplicaReadState::kAbsent) >= kQuorumSize) {
     return MakeFailure(MakeNotFoundError(request.name()));
   }
-  if (count_findings(Finding::kUnknown) > 0) return nullptr;
+  if (count_states(ReplicaReadState::kUnknown) > 0) return nullptr;
   return MakeFailure(MakeObjectError(ErrorCode::kDataLoss, request.name(),
                                      "fails verification on every replica that has it"));
 }

@@ -12,7 +12,7 @@ class ReadOperation final : public QuorumOperation {
       : QuorumOperation(std::move(request)), verify_(std::move(verify)), done_(std::move(done)) {}
 
  private:
-  enum class Finding { kUnknown, kAbsent, kCorrupt };
+  enum class ReplicaReadState { kUnknown, kAbsent, kCorrupt };
 
   bool VerifyPayload(const Reply& reply) const;
   Completion HandleReply(size_t slot, Reply reply) override;
@@ -22,7 +22,7 @@ class ReadOperation final : public QuorumOperation {
 
   RangeVerifier verify_;
   StoreClient::Callback<std::string> done_;
-  std::array<Finding, kReplicaCount> findings_{};
+  std::array<ReplicaReadState, kReplicaCount> read_states_{};
 };
 
 }  // namespace keylease::store

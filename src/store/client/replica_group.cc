@@ -32,7 +32,7 @@ void HedgeDelay::RecordLatency(size_t byte_count, Clock::duration latency) {
   average_ratio_ = std::lerp(average_ratio_.load(), ratio, kLatestLatencyWeight);
 }
 
-ReplicaGroup::ReplicaGroup(const std::shared_ptr<transport::TlsCredentials>& credentials,
+ReplicaGroup::ReplicaGroup(const std::shared_ptr<net::TlsCredentials>& credentials,
                            const v1::StoreGroup& description)
     : description_(description),
       channels_{{{credentials, description.addresses(0), Role::kStore},

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <memory>
 
-#include "store/protocol.h"
+#include "store/client/protocol.h"
 
 namespace keylease::store {
 
@@ -24,7 +24,7 @@ class HedgeDelay {
 // Thread-safe. The destructor waits for the callbacks.
 class ReplicaGroup {
  public:
-  ReplicaGroup(const std::shared_ptr<transport::TlsCredentials>& credentials,
+  ReplicaGroup(const std::shared_ptr<net::TlsCredentials>& credentials,
                const v1::StoreGroup& description);
 
   const v1::StoreGroup& GetDescription() const { return description_; }
@@ -55,7 +55,7 @@ class ReplicaGroup {
   // Whether the last call failed or found the replica recovering.
   std::array<std::atomic<bool>, kReplicaCount> is_unavailable_{};
   std::array<std::atomic<Clock::time_point>, kReplicaCount> next_probe_times_{};
-  std::array<transport::FrameChannel, kReplicaCount> channels_;
+  std::array<net::FrameChannel, kReplicaCount> channels_;
 };
 
 }  // namespace keylease::store

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "common/digest.h"
+#include "base/digest.h"
 
 namespace keylease::store {
 

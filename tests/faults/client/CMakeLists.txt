@@ -1,5 +1,3 @@
-find_package(CLI11 REQUIRED)
-
 keylease_add_library(fault_load keylease_client keylease_deployment keylease_store PkgConfig::ZSTD)
 add_executable(keylease_fault_client main.cc)
 keylease_set_target_options(keylease_fault_client)

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <stdexcept>
 
-#include "common/status.h"
+#include "base/status.h"
 
 namespace keylease::faults {
 

@@ -5,12 +5,12 @@
 #include <bit>
 
 #include "absl/strings/escaping.h"
-#include "ckks/resident_key.h"
+#include "base/digest.h"
+#include "ckks/keys/resident_key.h"
 #include "client/client.h"
 #include "client/key_generator.h"
-#include "common/digest.h"
 #include "deployment/cluster_client.h"
-#include "store/quorum_client.h"
+#include "store/client/quorum_client.h"
 #include "tests/faults/client/history.h"
 
 namespace keylease::faults {

@@ -21,14 +21,15 @@ bool SubmitConflictingPayloads(RecordedTenant& tenant, const Submission& first,
 }
 
 // The delay lets gateways and coordinators change between the upload and the submission.
-void SubmitDelayedReceipts(RecordedTenant& tenant, const Submission& submission, Random& random) {
-  const std::vector<v1::ObjectReference> receipts = tenant.UploadParts(submission);
-  if (receipts.empty()) return;
+void SubmitDelayedUploadTokens(RecordedTenant& tenant, const Submission& submission,
+                               Random& random) {
+  const std::vector<v1::ObjectReference> upload_tokens = tenant.UploadParts(submission);
+  if (upload_tokens.empty()) return;
   std::this_thread::sleep_for(DrawDelay(random, 0.5));
-  std::vector<v1::ObjectReference> altered_receipts = receipts;
-  altered_receipts.back().mutable_digest()->front() ^= 1;
-  tenant.SubmitReceipts(submission, altered_receipts, /*is_altered=*/true);
-  tenant.SubmitReceipts(submission, receipts, /*is_altered=*/false);
+  std::vector<v1::ObjectReference> altered_upload_tokens = upload_tokens;
+  altered_upload_tokens.back().mutable_digest()->front() ^= 1;
+  tenant.SubmitUploadTokens(submission, altered_upload_tokens, /*is_altered=*/true);
+  tenant.SubmitUploadTokens(submission, upload_tokens, /*is_altered=*/false);
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ bool LightTraffic::RunJob(Random& random) {
     job = submissions.first.job;
   } else {
     const Submission submission = tenant.Encrypt(circuit, random);
-    if (DrawEvent(random, 0.1)) SubmitDelayedReceipts(tenant, submission, random);
+    if (DrawEvent(random, 0.1)) SubmitDelayedUploadTokens(tenant, submission, random);
     const bool is_accepted = tenant.Submit(submission, DrawEvent(random, 0.5) ? 2000 : 0);
     if (DrawEvent(random, 0.1)) RetainBatch(tenant, submission);
     if (!is_accepted) return false;

@@ -10,7 +10,7 @@
 namespace keylease::faults {
 
 // For tenants with a short submission window. Most jobs are deleted, so tombstones merge around the
-// others. Submissions conflict, hold their receipts, or come late. Thread-safe.
+// others. Submissions conflict, hold their upload tokens, or come late. Thread-safe.
 class LightTraffic {
  public:
   explicit LightTraffic(std::vector<RecordedTenant*> tenants) : tenants_(std::move(tenants)) {}

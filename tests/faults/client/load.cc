@@ -6,8 +6,8 @@
 #include <future>
 
 #include "client/parallel.h"
-#include "common/interruptible_sleep.h"
 #include "deployment/tenants.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace keylease::faults {
 namespace {

@@ -5,7 +5,7 @@
 #include <future>
 #include <limits>
 
-#include "common/digest.h"
+#include "base/digest.h"
 
 namespace keylease::faults {
 namespace {
@@ -310,26 +310,26 @@ void RecordedTenant::SubmitConcurrently(const std::vector<Submission>& submissio
 }
 
 std::vector<v1::ObjectReference> RecordedTenant::UploadParts(const Submission& submission) {
-  std::vector<v1::ObjectReference> receipts;
+  std::vector<v1::ObjectReference> upload_tokens;
   for (const std::string& part : submission.batch.GetParts()) {
     v1::UploadJobPartRequest request;
     *request.mutable_header() = submission.batch.GetHeader();
     request.set_payload(part);
     const auto response = client_->GetGatewayPool().Call(&Calls::UploadJobPart, request);
-    if (!response.ok() || !response->has_receipt()) return {};
-    receipts.push_back(response->receipt());
+    if (!response.ok() || !response->has_upload_token()) return {};
+    upload_tokens.push_back(response->upload_token());
   }
-  return receipts;
+  return upload_tokens;
 }
 
-void RecordedTenant::SubmitReceipts(const Submission& submission,
-                                    const std::vector<v1::ObjectReference>& receipts,
-                                    bool is_altered) {
+void RecordedTenant::SubmitUploadTokens(const Submission& submission,
+                                        const std::vector<v1::ObjectReference>& upload_tokens,
+                                        bool is_altered) {
   v1::SubmitJobRequest request;
   *request.mutable_header() = submission.batch.GetHeader();
-  request.mutable_receipts()->Add(receipts.begin(), receipts.end());
+  request.mutable_upload_tokens()->Add(upload_tokens.begin(), upload_tokens.end());
   Json event = BeginSubmitEvent(submission);
-  event["receipts"] = is_altered ? "altered" : "issued";
+  event["upload_tokens"] = is_altered ? "altered" : "issued";
   const auto response = client_->GetGatewayPool().Call(&Calls::SubmitJob, request);
   RecordAnswer(std::move(event), *submission.job, response);
 }

@@ -73,11 +73,11 @@ class RecordedTenant {
   bool Submit(const Submission& submission, uint32_t wait_ms = 0);
   // Starts one call for each batch of one part at once, and repeats those without a final answer.
   void SubmitConcurrently(const std::vector<Submission>& submissions);
-  // Returns the receipts of all parts, or nothing if an upload got none.
+  // Returns the upload tokens of all parts, or nothing if an upload got none.
   std::vector<v1::ObjectReference> UploadParts(const Submission& submission);
-  // Makes one call. `is_altered` records that a receipt differs from the one that was issued.
-  void SubmitReceipts(const Submission& submission,
-                      const std::vector<v1::ObjectReference>& receipts, bool is_altered);
+  // Makes one call. `is_altered` records that an upload token differs from the one that was issued.
+  void SubmitUploadTokens(const Submission& submission,
+                          const std::vector<v1::ObjectReference>& upload_tokens, bool is_altered);
   // Reads the job once. `purpose` becomes the event's operation. Returns whether that was final.
   bool Read(Job& job, const std::string& purpose, uint32_t wait_ms = 0);
   void WaitForOutcome(Job& job, const std::string& purpose = "read");

@@ -41,10 +41,10 @@ def check_results_match_the_accepted_payload(history: History) -> Violations:
                 yield f"{job} has the result of payload {index}, which was not accepted"
 
 
-def check_altered_receipts_are_refused(history: History) -> Violations:
+def check_altered_upload_tokens_are_refused(history: History) -> Violations:
     for job in history.accepted_jobs:
-        if any(call.get("receipts") == "altered" for call in job.records):
-            yield f"{job} was accepted with an altered receipt"
+        if any(call.get("upload_tokens") == "altered" for call in job.records):
+            yield f"{job} was accepted with an altered upload token"
 
 
 def check_no_garbage_is_acknowledged(history: History) -> Violations:
@@ -306,7 +306,7 @@ def check_input_quotas(history: History) -> Violations:
 def is_answer_permitted(history: History, submission: Event) -> bool:
     is_caused_by_code: dict[str, bool] = {
         "MIXED_GENERATIONS": "is_mixed" in submission,
-        "FAILED_PRECONDITION": "receipts" in submission,
+        "FAILED_PRECONDITION": "upload_tokens" in submission,
         "LIMIT_EXCEEDED": history.tenant_settings[submission["tenant"]]["result_quota_bytes"] > 0,
     }
     code = submission["code"]
@@ -356,7 +356,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     "P1": [
         check_error_bounds,
         check_results_match_the_accepted_payload,
-        check_altered_receipts_are_refused,
+        check_altered_upload_tokens_are_refused,
         check_no_garbage_is_acknowledged,
         check_every_job_ends,
     ],

@@ -39,8 +39,8 @@ def print_coverage(histories: list[History]) -> None:
         "with conflicting payloads": format_counts(
             call["code"] for call in submissions if "payload_index" in call
         ),
-        "with receipts": format_counts(
-            f"{call['receipts']} {call['code']}" for call in submissions if "receipts" in call
+        "with upload tokens": format_counts(
+            f"{call['upload tokens']} {call['code']}" for call in submissions if "upload_tokens" in call
         ),
         "batches that missed their window": sum(
             not job.records and any(call["code"] == "DELETED" for call in job.list_calls("submit"))

@@ -1,0 +1,87 @@
+// `keylease circuit compile|register|list`.
+#include <fmt/format.h>
+
+#include "apps/keylease/commands.h"
+#include "apps/keylease/tenant/session.h"
+#include "base/file_io.h"
+#include "base/status.h"
+#include "compiler/compiler.h"
+#include "compiler/report.h"
+
+namespace keylease::cli {
+namespace {
+
+struct CircuitOptions : SessionOptions {
+  std::string path;
+  std::string parameters;
+  std::string format = "text";
+  bool conventional = false;
+};
+
+CommandResult RunCompile(const CircuitOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
+  KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(options.path, compiler::kMaxCircuitBytes));
+  KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
+  compiler::CompileOptions compile_options;
+  if (options.conventional) compile_options.objective = compiler::Objective::kConventional;
+  KL_ASSIGN_OR_RETURN(const v1::Plan plan, compiler::Compile(circuit, parameters, compile_options));
+  CommandOutput output{.json = compiler::FormatPlanJson(parameters, plan)};
+  if (options.format == "text") output.text = compiler::FormatPlanText(parameters, plan);
+  if (options.format == "json") output.text = output.json.dump(2) + "\n";
+  if (options.format == "dot") output.text = compiler::FormatPlanGraph(parameters, plan);
+  return output;
+}
+
+CommandResult RunRegister(const CircuitOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(options.path, compiler::kMaxCircuitBytes));
+  KL_ASSIGN_OR_RETURN(const std::string name, session.client->RegisterCircuit(json));
+  CommandOutput output{.json = {{"name", name}}, .text = fmt::format("Registered {}.\n", name)};
+  // The circuit is registered whether or not the current keys can run it.
+  const absl::Status plan_status = session.client->GetPlan(name).status();
+  output.json["ready"] = plan_status.ok();
+  if (!plan_status.ok()) {
+    output.json["not_ready_reason"] = std::string(plan_status.message());
+    output.text += fmt::format("It cannot run yet: {}\n", std::string(plan_status.message()));
+  }
+  return output;
+}
+
+CommandResult RunList(const SessionOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
+  CommandOutput output{.json = {{"circuits", Json::array()}}};
+  for (const std::string& name : tenant.circuit_names()) {
+    output.json["circuits"].push_back(name);
+    output.text += name + "\n";
+  }
+  return output;
+}
+
+}  // namespace
+
+void RegisterCircuitCommands(CommandRegistry& registry) {
+  registry.AddGroup("circuit", "Compile and register circuits");
+  {
+    auto [app, options] = registry.AddCommand(
+        "circuit", "compile", "Show a circuit's stages, keys and error bound, offline", RunCompile);
+    app.add_option("FILE", options.path, "The circuit's JSON file")->required();
+    AddParametersOption(app, options.parameters)->required();
+    app.add_option("--format", options.format, "Default text; dot is a Graphviz graph")
+        ->check(CLI::IsMember({"text", "json", "dot"}));
+    app.add_flag("--conventional", options.conventional,
+                 "Show the plan with the least compute instead of the key-aware one");
+    // Accepted like every hospital command's, and unused.
+    app.add_option("--home", options.home)->group("");
+  }
+  {
+    auto [app, options] = registry.AddCommand(
+        "circuit", "register", "Store a circuit under its name, replacing any other", RunRegister);
+    app.add_option("FILE", options.path, "The circuit's JSON file")->required();
+    AddSessionOptions(app, options);
+  }
+  auto [app, options] = registry.AddCommand("circuit", "list", "List registered circuits", RunList);
+  AddSessionOptions(app, options);
+}
+
+}  // namespace keylease::cli

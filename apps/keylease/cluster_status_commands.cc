@@ -1,0 +1,252 @@
+// `keylease cluster status` and `keylease cluster top`.
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "apps/common/text_format.h"
+#include "apps/keylease/cluster_options.h"
+#include "apps/keylease/commands.h"
+#include "base/byte_size.h"
+#include "base/status.h"
+#include "deployment/cluster_client.h"
+
+namespace keylease::cli {
+namespace {
+
+using deployment::ClusterClient;
+using deployment::NodeReport;
+using deployment::NodeState;
+using Clock = std::chrono::steady_clock;
+
+constexpr int kListedTenantsPerWorker = 4;
+
+struct StatusOptions {
+  std::string directory;
+};
+
+struct TopOptions {
+  std::string directory;
+  double interval_s = 1;
+  bool print_once = false;
+};
+
+Json DescribeNodeAsJson(const deployment::ClusterDirectory& directory, const NodeReport& report) {
+  const v1::NodeDescription& node = report.description;
+  const v1::NodeStatus& status = report.status;
+  Json json = {{"name", node.name()},
+               {"role", node.role()},
+               {"pid", status.pid() == 0 ? Json() : Json(status.pid())},
+               {"state", GetNodeStateName(report.state)},
+               {"data_directory", directory.GetDataDirectory(node.name()).string()},
+               {"address", node.address()},
+               {"metrics_address", node.metrics_address()}};
+  const Role role = *ParseRole(node.role());
+  if (role == Role::kCoordinator || role == Role::kMetadata) json["leader"] = status.leader();
+  if (role == Role::kStore) json["store_group"] = node.store_group();
+  if (role == Role::kWorker) {
+    json["resident_key_bytes"] = status.resident_key_bytes();
+    json["peak_key_bytes"] = status.peak_key_bytes();
+    json["key_budget_bytes"] = node.key_budget_bytes();
+  }
+  if (report.state != NodeState::kServing) json["detail"] = status.detail();
+  return json;
+}
+
+std::string SummarizeNode(const NodeReport& report) {
+  const v1::NodeStatus& status = report.status;
+  if (report.state != NodeState::kServing) return status.detail();
+  const Role role = *ParseRole(report.description.role());
+  if (role == Role::kCoordinator) return status.leader() ? "leader" : "standby";
+  if (role == Role::kMetadata) return status.leader() ? "leader" : "follower";
+  if (role == Role::kStore) return fmt::format("group {}", report.description.store_group());
+  if (role != Role::kWorker) return "";
+  return fmt::format("keys {} of {}, peak {}", FormatByteSize(status.resident_key_bytes()),
+                     FormatByteSize(report.description.key_budget_bytes()),
+                     FormatByteSize(status.peak_key_bytes()));
+}
+
+CommandResult RunStatus(const StatusOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  Json nodes = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
+  for (const NodeReport& report : cluster->GetNodeReports()) {
+    nodes.push_back(DescribeNodeAsJson(cluster->GetDirectory(), report));
+    rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
+                    report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
+                    report.description.address(), SummarizeNode(report)});
+  }
+  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows)};
+}
+
+// Two views of the cell, from which rates are computed.
+struct CellInterval {
+  v1::GetCellResponse before;
+  v1::GetCellResponse after;
+  double seconds;
+
+  // A total restarts from zero when its worker reattaches.
+  double GetRate(uint64_t total_before, uint64_t total_after) const {
+    return static_cast<double>(total_after - std::min(total_before, total_after)) / seconds;
+  }
+};
+
+std::string FormatByteRate(double bytes_per_second) {
+  return FormatByteSize(static_cast<uint64_t>(bytes_per_second)) + "/s";
+}
+
+std::string SummarizeResidency(const v1::WorkerSnapshot& worker) {
+  std::vector<std::string> entries;
+  for (int index = 0; index < std::min(worker.tenants_size(), kListedTenantsPerWorker); ++index) {
+    entries.push_back(worker.tenants(index).tenant() + " " +
+                      FormatByteSize(worker.tenants(index).key_bytes()));
+  }
+  if (worker.tenants_size() > kListedTenantsPerWorker) {
+    entries.push_back(fmt::format("{} more", worker.tenants_size() - kListedTenantsPerWorker));
+  }
+  return fmt::format("{}", fmt::join(entries, ", "));
+}
+
+void AppendWorkers(const CellInterval& interval, CommandOutput& output) {
+  std::map<std::string, v1::WorkerSnapshot> earlier_workers;
+  for (const auto& worker : interval.before.pool().workers())
+    earlier_workers[worker.name()] = worker;
+  Json& workers = output.json["workers"] = Json::array();
+  std::vector<TableRow> rows = {{"WORKER", "BUSY", "TASKS", "KEYS", "LEASED", "BUDGET",
+                                 "FROM STORES", "FROM PEERS", "RESIDENT KEYS"}};
+  for (const v1::WorkerSnapshot& worker : interval.after.pool().workers()) {
+    const v1::WorkerSnapshot& earlier =
+        earlier_workers.emplace(worker.name(), worker).first->second;
+    const v1::WorkerUsage& usage = worker.usage();
+    const double busy_fraction =
+        std::min(1.0, interval.GetRate(earlier.compute_us(), worker.compute_us()) / 1e6 /
+                          std::max(1U, worker.thread_count()));
+    const double store_rate =
+        interval.GetRate(earlier.usage().total_store_key_bytes(), usage.total_store_key_bytes());
+    const double peer_rate =
+        interval.GetRate(earlier.usage().total_peer_key_bytes(), usage.total_peer_key_bytes());
+    Json tenants = Json::array();
+    for (const v1::TenantResidency& tenant : worker.tenants()) {
+      tenants.push_back({{"name", tenant.tenant()},
+                         {"key_bytes", tenant.key_bytes()},
+                         {"key_count", tenant.key_count()}});
+    }
+    workers.push_back({{"name", worker.name()},
+                       {"draining", worker.draining()},
+                       {"busy_fraction", busy_fraction},
+                       {"task_count", worker.task_count()},
+                       {"finished_task_count", worker.finished_task_count()},
+                       {"resident_key_bytes", usage.resident_key_bytes()},
+                       {"leased_key_bytes", usage.leased_key_bytes()},
+                       {"key_budget_bytes", worker.key_budget_bytes()},
+                       {"store_key_bytes_per_s", store_rate},
+                       {"peer_key_bytes_per_s", peer_rate},
+                       {"tenants", tenants}});
+    rows.push_back({worker.name() + (worker.draining() ? " (draining)" : ""),
+                    fmt::format("{:.0f}%", 100 * busy_fraction),
+                    std::to_string(worker.task_count()), FormatByteSize(usage.resident_key_bytes()),
+                    FormatByteSize(usage.leased_key_bytes()),
+                    FormatByteSize(worker.key_budget_bytes()), FormatByteRate(store_rate),
+                    FormatByteRate(peer_rate), SummarizeResidency(worker)});
+  }
+  output.text += "\n" + FormatTable(rows);
+}
+
+// Lists the tenants that have open jobs or resident keys.
+void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
+  struct TenantTotals {
+    v1::TenantSnapshot queue;
+    uint64_t key_bytes = 0;
+    size_t worker_count = 0;
+  };
+  std::map<std::string, TenantTotals> totals_by_name;
+  for (const v1::TenantSnapshot& tenant : pool.tenants()) {
+    if (tenant.open_job_count() > 0) totals_by_name[tenant.tenant()].queue = tenant;
+  }
+  for (const v1::WorkerSnapshot& worker : pool.workers()) {
+    for (const v1::TenantResidency& tenant : worker.tenants()) {
+      totals_by_name[tenant.tenant()].key_bytes += tenant.key_bytes();
+      ++totals_by_name[tenant.tenant()].worker_count;
+    }
+  }
+  Json& tenants = output.json["tenants"] = Json::array();
+  std::vector<TableRow> rows = {
+      {"TENANT", "OPEN JOBS", "OPEN WORK", "QUEUED TASKS", "KEYS", "ON WORKERS"}};
+  for (const auto& [name, totals] : totals_by_name) {
+    const double open_work_s = static_cast<double>(totals.queue.open_work_us()) / 1e6;
+    tenants.push_back({{"name", name},
+                       {"open_job_count", totals.queue.open_job_count()},
+                       {"open_work_s", open_work_s},
+                       {"queued_task_count", totals.queue.queued_task_count()},
+                       {"resident_key_bytes", totals.key_bytes},
+                       {"worker_count", totals.worker_count}});
+    rows.push_back({name, std::to_string(totals.queue.open_job_count()),
+                    fmt::format("{:.1f} s", open_work_s),
+                    std::to_string(totals.queue.queued_task_count()),
+                    FormatByteSize(totals.key_bytes), std::to_string(totals.worker_count)});
+  }
+  if (!totals_by_name.empty()) output.text += "\n" + FormatTable(rows);
+}
+
+CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
+  CellInterval interval;
+  KL_ASSIGN_OR_RETURN(interval.before, cluster.GetCell());
+  const Clock::time_point start_time = Clock::now();
+  std::this_thread::sleep_for(std::chrono::duration<double>(interval_s));
+  KL_ASSIGN_OR_RETURN(interval.after, cluster.GetCell());
+  interval.seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
+
+  const v1::GetCellResponse& cell = interval.after;
+  const double task_rate = interval.GetRate(interval.before.pool().dispatched_task_count(),
+                                            cell.pool().dispatched_task_count());
+  CommandOutput output{
+      {{"coordinator", cell.coordinator()},
+       {"epoch", cell.epoch()},
+       {"policy", cell.pool().policy()},
+       {"gateway_count", cell.gateway_count()},
+       {"store_group_count", cell.cell().store_groups_size()},
+       {"open_job_count", cell.open_job_count()},
+       {"tasks_per_s", task_rate},
+       {"retried_task_count", cell.pool().retried_task_count()}},
+      fmt::format("{}, epoch {}, policy {}; gateways: {}, store groups: {}, open jobs: {}, "
+                  "tasks: {:.0f}/s, retried: {}\n",
+                  cell.coordinator(), cell.epoch(), cell.pool().policy(), cell.gateway_count(),
+                  cell.cell().store_groups_size(), cell.open_job_count(), task_rate,
+                  cell.pool().retried_task_count())};
+  AppendWorkers(interval, output);
+  AppendTenants(cell.pool(), output);
+  return output;
+}
+
+CommandResult RunTop(const TopOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  while (true) {
+    KL_ASSIGN_OR_RETURN(CommandOutput output, SampleCell(*cluster, options.interval_s));
+    if (options.print_once || isatty(STDOUT_FILENO) == 0) return output;
+    // The escape sequences move the cursor home and clear the screen.
+    fmt::print("\033[H\033[J{}", output.text);
+    std::fflush(stdout);
+  }
+}
+
+}  // namespace
+
+void RegisterClusterStatusCommands(CommandRegistry& registry) {
+  const auto status =
+      registry.AddCommand("cluster", "status", "Show every node's state", RunStatus);
+  AddDirectoryArgument(status.app, status.options.directory);
+
+  const auto top = registry.AddCommand(
+      "cluster", "top", "Show which tenants' keys are on which worker, queues and key traffic",
+      RunTop);
+  AddDirectoryArgument(top.app, top.options.directory);
+  top.app.add_option("--interval", top.options.interval_s, "Seconds over which rates are measured")
+      ->check(CLI::Range(0.1, 3600.0))
+      ->capture_default_str();
+  top.app.add_flag("--once", top.options.print_once, "Print once instead of refreshing a terminal");
+  top.app.callback([top] { top.options.print_once |= top.app.count("--json") > 0; });
+}
+
+}  // namespace keylease::cli

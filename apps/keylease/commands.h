@@ -1,0 +1,17 @@
+// The command groups of `keylease`. Each is defined in the file of the same name.
+#pragma once
+
+#include "apps/common/command_registry.h"
+
+namespace keylease::cli {
+
+void RegisterCircuitCommands(CommandRegistry& registry);
+void RegisterKeyCommands(CommandRegistry& registry);
+void RegisterBatchCommands(CommandRegistry& registry);
+void RegisterJobCommands(CommandRegistry& registry);
+void RegisterClusterCommands(CommandRegistry& registry);
+// Called by RegisterClusterCommands.
+void RegisterClusterStatusCommands(CommandRegistry& registry);
+void RegisterTenantCommands(CommandRegistry& registry);
+
+}  // namespace keylease::cli

@@ -1,0 +1,157 @@
+// `keylease keys generate|extend|add-target|status`.
+#include <fmt/format.h>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "apps/keylease/commands.h"
+#include "apps/keylease/tenant/session.h"
+#include "base/byte_size.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "client/key_generator.h"
+#include "plan/plan.h"
+
+namespace keylease::cli {
+namespace {
+
+constexpr int64_t kMaxRangeLength = 4096;
+
+struct KeyOptions : SessionOptions {
+  std::string parameters;
+  std::optional<std::string> steps;
+  bool immediate = false;
+  std::string target;
+};
+
+// Parses a list such as "1,-2,8..15".
+absl::StatusOr<std::vector<int64_t>> ParseSteps(const std::string& list) {
+  std::vector<int64_t> steps;
+  for (const absl::string_view item :
+       absl::StrSplit(list, absl::ByAnyChar(", \n"), absl::SkipEmpty())) {
+    const std::vector<absl::string_view> ends = absl::StrSplit(item, "..");
+    int32_t first = 0;
+    int32_t last = 0;
+    if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &first) ||
+        !absl::SimpleAtoi(ends.back(), &last) || last < first ||
+        int64_t{last} - first >= kMaxRangeLength) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("{} in --steps is neither an integer nor a range FIRST..LAST of "
+                                   "1 to {} steps; write a list such as 1,-2,8..15",
+                                   QuoteText(std::string(item)), kMaxRangeLength));
+    }
+    for (int64_t step = first; step <= last; ++step) steps.push_back(step);
+  }
+  return steps;
+}
+
+absl::StatusOr<client::KeyOptions> MakeKeyOptions(const KeyOptions& options, const Session& session,
+                                                  const ckks::Parameters& parameters) {
+  client::KeyOptions key_options{.immediate = options.immediate, .progress = session.progress};
+  if (options.steps) {
+    KL_ASSIGN_OR_RETURN(const std::vector<int64_t> steps, ParseSteps(*options.steps));
+    key_options.slices = client::ListWholeKeys(parameters, steps);
+  }
+  return key_options;
+}
+
+CommandResult DescribeManifest(const v1::Manifest& manifest) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  const std::vector<v1::KeySlice> keys = plan::GetManifestKeys(manifest);
+  const uint64_t key_bytes = plan::GetKeyBytes(parameters, keys);
+  const uint64_t generation = manifest.identity().generation();
+  return CommandOutput{
+      .json = {{"generation", generation},
+               {"parameters", parameters.GetName()},
+               {"key_count", keys.size()},
+               {"key_bytes", key_bytes}},
+      .text =
+          fmt::format("Generation {} at {} has {} keys, which take {} on a worker.\n", generation,
+                      parameters.GetName(), keys.size(), FormatByteSize(key_bytes))};
+}
+
+CommandResult DescribeUpload(const client::KeyReport& report) {
+  KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeManifest(report.manifest));
+  output.json["uploaded_key_count"] = report.uploaded_key_count;
+  output.json["uploaded_bytes"] = report.uploaded_byte_count;
+  output.text.insert(0, fmt::format("Uploaded {} keys in {}. ", report.uploaded_key_count,
+                                    FormatByteSize(report.uploaded_byte_count)));
+  output.json["skipped_circuit_errors"] = report.skipped_circuit_errors;
+  for (const std::string& error : report.skipped_circuit_errors) {
+    output.text += fmt::format("No keys for {}\n", error);
+  }
+  return output;
+}
+
+CommandResult RunGenerate(const KeyOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
+  KL_ASSIGN_OR_RETURN(const auto report,
+                      session.client->GetKeyService().Generate(parameters, key_options));
+  return DescribeUpload(report);
+}
+
+CommandResult RunExtend(const KeyOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
+  KL_ASSIGN_OR_RETURN(const auto report, session.client->GetKeyService().Extend(key_options));
+  return DescribeUpload(report);
+}
+
+CommandResult RunAddTarget(const KeyOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_RETURN_IF_ERROR(session.client->GetKeyService().AddTarget(options.target));
+  return CommandOutput{
+      .json = {{"target", options.target}},
+      .text = fmt::format("Created the secret {}. After registering a circuit that switches to it, "
+                          "run `keylease keys extend`.\n",
+                          options.target)};
+}
+
+CommandResult RunStatus(const SessionOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
+  return DescribeManifest(manifest);
+}
+
+void AddStepsOption(CLI::App& app, KeyOptions& options) {
+  app.add_option_function<std::string>(
+         "--steps", [&options](const std::string& list) { options.steps = list; },
+         "Whole keys for these rotations, in slots, and for relinearization: 1,-2,8..15")
+      ->type_name("LIST");
+}
+
+}  // namespace
+
+void RegisterKeyCommands(CommandRegistry& registry) {
+  registry.AddGroup("keys", "Generate and upload evaluation keys");
+  {
+    auto [app, options] = registry.AddCommand(
+        "keys", "generate", "Create the next generation, with the keys that the circuits need",
+        RunGenerate);
+    AddParametersOption(app, options.parameters)->required();
+    AddStepsOption(app, options);
+    app.add_flag("--immediate", options.immediate,
+                 "Fail the previous generation's jobs instead of letting them finish");
+    AddSessionOptions(app, options);
+  }
+  {
+    auto [app, options] = registry.AddCommand(
+        "keys", "extend", "Add the keys that newly registered circuits lack", RunExtend);
+    AddStepsOption(app, options);
+    AddSessionOptions(app, options);
+  }
+  {
+    auto [app, options] = registry.AddCommand("keys", "add-target",
+                                              "Create a named secret for switch_key", RunAddTarget);
+    app.add_option("NAME", options.target, "The name that circuits give as `target`")->required();
+    AddSessionOptions(app, options);
+  }
+  auto [app, options] =
+      registry.AddCommand("keys", "status", "Show the current generation", RunStatus);
+  AddSessionOptions(app, options);
+}
+
+}  // namespace keylease::cli

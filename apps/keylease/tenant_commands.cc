@@ -1,0 +1,202 @@
+// `keylease tenant`: the operator's commands for tenants and their certificates.
+
+#include <fmt/format.h>
+
+#include "absl/algorithm/container.h"
+#include "apps/common/text_format.h"
+#include "apps/keylease/cluster_options.h"
+#include "apps/keylease/commands.h"
+#include "base/byte_size.h"
+#include "base/status.h"
+#include "deployment/tenants.h"
+
+namespace keylease::cli {
+namespace {
+
+using deployment::ClusterClient;
+
+struct TenantOptions {
+  std::string name;
+  std::string directory;
+  std::string home;
+  v1::TenantSettings settings;
+  uint32_t validity_days = 0;
+  std::vector<std::string> serials;
+  bool revoke_all = false;
+};
+
+CommandOutput DescribeHome(const TenantOptions& options, const std::string& serial) {
+  return {{{"tenant", options.name}, {"home", options.home}, {"serial", serial}},
+          fmt::format("Tenant {} has the certificate {} in {}\nPass that directory as --home or "
+                      "KEYLEASE_HOME.\n",
+                      options.name, serial, options.home)};
+}
+
+// A setting that is absent has the coordinator's default.
+Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant) {
+  std::vector<std::string> serials = ListIssuedSerials(cluster.GetDirectory(), tenant.name());
+  std::erase_if(serials, [&](const std::string& serial) {
+    return absl::c_linear_search(tenant.revoked_serials(), serial);
+  });
+  const v1::TenantSettings& settings = tenant.settings();
+  return {
+      {"name", tenant.name()},
+      {"generation", tenant.current().identity().generation()},
+      {"circuit_count", tenant.circuits_size()},
+      {"weight", settings.has_weight() ? Json(settings.weight()) : Json()},
+      {"open_job_quota", settings.has_open_job_quota() ? Json(settings.open_job_quota()) : Json()},
+      {"retention_s", settings.has_retention_s() ? Json(settings.retention_s()) : Json()},
+      {"call_rate_quota", settings.call_rate_quota()},
+      {"input_quota_bytes", settings.input_quota_bytes()},
+      {"result_bytes", tenant.result_bytes()},
+      {"result_quota_bytes", settings.result_quota_bytes()},
+      {"key_quota_bytes", settings.key_quota_bytes()},
+      {"circuit_quota_bytes", settings.circuit_quota_bytes()},
+      {"submission_window_s", settings.submission_window_s()},
+      {"serials", serials}};
+}
+
+std::string FormatTenants(const Json& tenants) {
+  std::vector<TableRow> rows = {{"TENANT", "GENERATION", "CIRCUITS", "WEIGHT", "QUOTA",
+                                 "RETENTION (S)", "RESULTS", "CERTIFICATES"}};
+  for (const Json& tenant : tenants) {
+    TableRow& row = rows.emplace_back(TableRow{tenant["name"].get<std::string>()});
+    for (const char* key :
+         {"generation", "circuit_count", "weight", "open_job_quota", "retention_s"}) {
+      row.push_back(tenant[key].is_null() ? "default" : tenant[key].dump());
+    }
+    row.push_back(fmt::format("{} of {}", FormatByteSize(tenant["result_bytes"]),
+                              FormatByteSize(tenant["result_quota_bytes"])));
+    row.push_back(fmt::format("{}", fmt::join(tenant["serials"].get<TableRow>(), " ")));
+  }
+  return FormatTable(rows);
+}
+
+CommandResult RunCreate(const TenantOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const std::string serial,
+                      CreateTenant(*cluster, options.name, options.home, options.settings));
+  return DescribeHome(options, serial);
+}
+
+CommandResult RunIssueCertificate(const TenantOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const std::string serial,
+                      IssueTenantCertificate(*cluster, options.name, options.home,
+                                             std::chrono::days(options.validity_days)));
+  return DescribeHome(options, serial);
+}
+
+CommandResult RunUpdate(const TenantOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  v1::UpdateTenantRequest request;
+  request.set_name(options.name);
+  *request.mutable_settings() = options.settings;
+  KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, cluster->UpdateTenant(request));
+  const Json json = DescribeTenant(*cluster, tenant);
+  return CommandOutput{json, FormatTenants(Json::array({json}))};
+}
+
+CommandResult RunRevoke(const TenantOptions& options) {
+  if (options.serials.empty() != options.revoke_all) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "give either --serial or --all; `keylease tenant list` shows serial numbers");
+  }
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
+                      RevokeTenantCertificates(*cluster, options.name, options.serials));
+  return CommandOutput{{{"tenant", options.name}, {"revoked_serials", serials}},
+                       fmt::format("Revoked {}\n", fmt::join(serials, ", "))};
+}
+
+CommandResult RunList(const TenantOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(v1::GetCellResponse cell, cluster->GetCell());
+  absl::c_sort(*cell.mutable_tenants(),
+               [](const auto& left, const auto& right) { return left.name() < right.name(); });
+  Json tenants = Json::array();
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    tenants.push_back(DescribeTenant(*cluster, tenant));
+  }
+  return CommandOutput{{{"tenants", tenants}}, FormatTenants(tenants)};
+}
+
+Command<TenantOptions> AddTenantCommand(CommandRegistry& registry, const std::string& name,
+                                        const std::string& description,
+                                        CommandResult (*run)(const TenantOptions&)) {
+  const auto command = registry.AddCommand("tenant", name, description, run);
+  if (run != RunList) {
+    command.app.add_option("NAME", command.options.name, "The tenant's name")->required();
+  }
+  command.app.add_option("--cluster", command.options.directory, "The cluster directory")
+      ->required();
+  return command;
+}
+
+void AddHomeOption(const Command<TenantOptions>& command) {
+  command.app.add_option("--home", command.options.home, "The tenant's directory, to be written")
+      ->required();
+}
+
+void AddSettingsOptions(const Command<TenantOptions>& command) {
+  v1::TenantSettings* const settings = &command.options.settings;
+  command.app.add_option_function<double>(
+      "--weight", [settings](double weight) { settings->set_weight(weight); },
+      "Share of a contended pool, relative to other tenants (default 1)");
+  command.app.add_option_function<uint32_t>(
+      "--quota", [settings](uint32_t quota) { settings->set_open_job_quota(quota); },
+      "Most unfinished jobs (default 10000)");
+  command.app.add_option_function<uint32_t>(
+      "--retention", [settings](uint32_t seconds) { settings->set_retention_s(seconds); },
+      "Seconds after which finished jobs are deleted (default 0: never)");
+  command.app.add_option_function<uint32_t>(
+      "--call-rate", [settings](uint32_t rate) { settings->set_call_rate_quota(rate); },
+      "Most calls per second on each gateway (default 20000)");
+  AddByteSizeOption(
+      command.app, "--input-quota",
+      [settings](uint64_t size) { settings->set_input_quota_bytes(size); },
+      "Most stored bytes of unfinished jobs' inputs (default 1TB)");
+  AddByteSizeOption(
+      command.app, "--result-quota",
+      [settings](uint64_t size) { settings->set_result_quota_bytes(size); },
+      "Most stored bytes of finished jobs (default 10TB)");
+  AddByteSizeOption(
+      command.app, "--key-quota",
+      [settings](uint64_t size) { settings->set_key_quota_bytes(size); },
+      "Most stored bytes of one generation's keys (default 64GB)");
+  AddByteSizeOption(
+      command.app, "--circuit-quota",
+      [settings](uint64_t size) { settings->set_circuit_quota_bytes(size); },
+      "Most stored bytes of circuits and plans (default 16GB)");
+  command.app.add_option_function<uint32_t>(
+      "--submission-window",
+      [settings](uint32_t seconds) { settings->set_submission_window_s(seconds); },
+      "Seconds after its encryption for which a batch can be submitted (default 7 days; 0: no "
+      "limit, and every deleted job keeps its own tombstones)");
+}
+
+}  // namespace
+
+void RegisterTenantCommands(CommandRegistry& registry) {
+  registry.AddGroup("tenant", "Manage a cluster's tenants");
+  const auto create = AddTenantCommand(registry, "create",
+                                       "Register a tenant and write its home directory", RunCreate);
+  AddHomeOption(create);
+  AddSettingsOptions(create);
+  AddTenantCommand(registry, "list", "Show the tenants and their valid certificates", RunList);
+  AddSettingsOptions(AddTenantCommand(registry, "update",
+                                      "Change a tenant's weight, quotas or retention", RunUpdate));
+
+  const auto issue = AddTenantCommand(
+      registry, "issue-certificate",
+      "Write a new certificate and the gateway addresses to a tenant's home", RunIssueCertificate);
+  AddHomeOption(issue);
+  AddValidityOption(issue.app, issue.options.validity_days);
+
+  const auto revoke =
+      AddTenantCommand(registry, "revoke", "Revoke a tenant's certificates", RunRevoke);
+  revoke.app.add_option("--serial", revoke.options.serials, "Serial numbers to revoke");
+  revoke.app.add_flag("--all", revoke.options.revoke_all, "Revoke every certificate issued so far");
+}
+
+}  // namespace keylease::cli

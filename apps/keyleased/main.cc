@@ -1,0 +1,26 @@
+// The `keyleased` program: one node of a cluster.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "apps/keyleased/allocator.h"
+#include "apps/keyleased/run_node.h"
+
+int main(int argument_count, char** arguments) {
+  keylease::daemon::DaemonOptions options;
+  CLI::App app("Runs one Keylease node until it gets SIGTERM", "keyleased");
+  app.set_version_flag("--version", KEYLEASE_VERSION);
+  app.add_option("ROLE", options.role, "The node's role")
+      ->required()
+      ->check(CLI::IsMember({"gateway", "coordinator", "worker", "store", "metadata"}));
+  app.add_option("--config", options.config_path, "The node's config.json")->required();
+  app.add_option("--pid-file", options.pid_path, "A file to keep locked, with the pid in it");
+  app.add_flag("--detach", options.detach, "Continue in the background once started");
+  app.add_option("--exit-with-pid", options.watched_pid, "Stop when this process has ended")
+      ->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argument_count, arguments);
+  if (options.role == "coordinator") keylease::daemon::MaybeRestartWithJemalloc(arguments);
+
+  const absl::Status status = keylease::daemon::RunNode(options);
+  if (!status.ok()) std::cerr << "keyleased: " << status.message() << "\n";
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

@@ -1,0 +1,65 @@
+// The newest version of each stored format, and the check of a stored version. A release reads
+// every version from 1 to the newest. Raise a version whenever an older reader would misread the
+// new content: protobuf readers ignore unknown fields.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace keylease {
+
+// Objects in the stores. Keys and ciphertexts have their versions in src/ckks.
+inline constexpr uint32_t kManifestVersion = 1;
+
+inline constexpr uint32_t kPlanVersion = 1;
+
+inline constexpr uint32_t kJobPartVersion = 1;
+
+// Records in etcd. The leader record has its version in src/metadata/campaign.cc.
+inline constexpr uint32_t kJobRecordVersion = 1;
+inline constexpr uint32_t kTenantRecordVersion = 1;
+inline constexpr uint32_t kCellRecordVersion = 1;
+inline constexpr uint32_t kWatermarkRecordVersion = 1;
+inline constexpr uint32_t kLogSegmentVersion = 1;
+
+// Files of operators and nodes.
+inline constexpr uint32_t kTopologyVersion = 1;
+inline constexpr uint32_t kNodeConfigVersion = 1;
+inline constexpr uint32_t kReplicaIdentityVersion = 1;
+inline constexpr uint32_t kScenarioVersion = 1;
+
+// Files of tenants.
+inline constexpr uint32_t kClientConfigVersion = 1;
+
+inline constexpr uint32_t kSecretFileVersion = 1;
+
+inline constexpr uint32_t kBatchFileVersion = 1;
+inline constexpr uint32_t kIdentifierFileVersion = 1;
+
+// `kind`, such as "job record", is for the error message.
+inline absl::Status CheckFormatVersion(std::string_view kind, uint32_t version,
+                                       uint32_t newest_version) {
+  if (version >= 1 && version <= newest_version) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format("{} has format version {}, but this release reads version {}{}", kind, version,
+                  newest_version, newest_version > 1 ? " and older" : ""));
+}
+
+// Parses a serialized protobuf message that has a `format_version` field.
+template <typename Message, uint32_t NewestVersion>
+absl::StatusOr<Message> ParseVersioned(std::string_view kind, std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} of {} bytes is malformed", kind, bytes.size()));
+  }
+  KL_RETURN_IF_ERROR(CheckFormatVersion(kind, message.format_version(), NewestVersion));
+  return message;
+}
+
+}  // namespace keylease

@@ -1,0 +1,71 @@
+#include "base/object_names.h"
+
+#include <fmt/format.h>
+
+#include "base/digest.h"
+
+namespace keylease {
+
+std::string GetCircuitName(std::string_view tenant, std::string_view digest) {
+  return fmt::format("tenants/{}/circuits/{}", tenant, EncodeHex(digest));
+}
+
+std::string GetPlanName(std::string_view tenant, std::string_view digest) {
+  return fmt::format("tenants/{}/plans/{}", tenant, EncodeHex(digest));
+}
+
+std::string GetGenerationPrefix(std::string_view tenant, std::string_view secret_key_id) {
+  return fmt::format("tenants/{}/generations/{}/", tenant, EncodeHex(secret_key_id));
+}
+
+std::string GetKeyName(std::string_view tenant, std::string_view secret_key_id,
+                       std::string_view key_digest) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "keys/" + EncodeHex(key_digest);
+}
+
+std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view secret_key_id) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "entries/";
+}
+
+std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
+                            std::string_view digest) {
+  return GetGenerationPrefix(tenant, secret_key_id) + "manifests/" + EncodeHex(digest);
+}
+
+std::string GetCellInputPrefix(std::string_view cell) {
+  return fmt::format("{}{}/inputs/", kInputRoot, cell);
+}
+
+std::string GetInputPrefix(std::string_view cell, std::string_view admission_number,
+                           std::string_view tenant, std::string_view job_id) {
+  return fmt::format("{}{}/{}/{}/", GetCellInputPrefix(cell), admission_number, tenant, job_id);
+}
+
+std::string GetTenantResultPrefix(std::string_view tenant) {
+  return fmt::format("tenants/{}/results/", tenant);
+}
+
+std::string GetResultPrefix(std::string_view tenant, std::string_view job_id) {
+  return fmt::format("{}{}/", GetTenantResultPrefix(tenant), job_id);
+}
+
+bool IsJobPayloadName(std::string_view name) {
+  constexpr std::string_view kTenantRoot = "tenants/";
+  if (!name.starts_with(kTenantRoot)) return name.starts_with(kInputRoot);
+  const size_t tenant_end = name.find('/', kTenantRoot.size());
+  return tenant_end != std::string_view::npos && name.substr(tenant_end).starts_with("/results/");
+}
+
+std::string GetJobRecordPrefix(std::string_view tenant) {
+  return fmt::format("tenants/{}/jobs/", tenant);
+}
+
+std::string GetPrefixEnd(std::string_view prefix) {
+  std::string end(prefix);
+  while (!end.empty() && end.back() == '\xff') end.pop_back();
+  if (end.empty()) return "\xff";
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return end;
+}
+
+}  // namespace keylease

@@ -1,0 +1,43 @@
+// The names of objects in the stores. Every argument must have been validated.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace keylease {
+
+// `digest`, `key_digest` and `secret_key_id` are raw bytes.
+std::string GetCircuitName(std::string_view tenant, std::string_view digest);
+std::string GetPlanName(std::string_view tenant, std::string_view digest);
+
+// Covers every object of one secret key: keys, their manifest entries and manifests.
+std::string GetGenerationPrefix(std::string_view tenant, std::string_view secret_key_id);
+std::string GetKeyName(std::string_view tenant, std::string_view secret_key_id,
+                       std::string_view key_digest);
+// Followed by the key digest in hexadecimal.
+std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view secret_key_id);
+std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
+                            std::string_view digest);
+
+// Starts the name of every input, and of no other object.
+inline constexpr std::string_view kInputRoot = "cells/";
+// Inputs sort by admission number, so that one range covers all that can no longer be accepted.
+std::string GetCellInputPrefix(std::string_view cell);
+std::string GetInputPrefix(std::string_view cell, std::string_view admission_number,
+                           std::string_view tenant, std::string_view job_id);
+
+// Followed by the job identifier and a slash.
+std::string GetTenantResultPrefix(std::string_view tenant);
+// Followed by a suffix that is unique to the part and the attempt.
+std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
+
+// Returns whether `name` is that of an input or a result.
+bool IsJobPayloadName(std::string_view name);
+
+// Followed by the job identifier.
+std::string GetJobRecordPrefix(std::string_view tenant);
+
+// Returns the least name greater than every name that starts with `prefix`.
+std::string GetPrefixEnd(std::string_view prefix);
+
+}  // namespace keylease

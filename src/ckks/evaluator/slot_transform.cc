@@ -1,0 +1,119 @@
+#include "ckks/evaluator/slot_transform.h"
+
+#include <bit>
+#include <cmath>
+#include <numbers>
+
+#include "ckks/ring/modulus.h"
+
+namespace keylease::ckks {
+namespace {
+
+// Calls visit(slot_index, fft_index, sign) for the first `count` slots. An odd slot's root is not
+// one of X^p - i, but its conjugate is, so its imaginary part has sign -1.
+template <typename Visit>
+void ForEachSlot(size_t slot_count, size_t count, Visit visit) {
+  const size_t mask = 4 * slot_count - 1;
+  const int bit_count = std::countr_zero(slot_count);
+  size_t exponent = 1;
+  for (size_t slot_index = 0; slot_index < count; ++slot_index) {
+    visit(slot_index, ReverseBits(exponent / 4, bit_count), slot_index % 2 == 0 ? 1.0 : -1.0);
+    exponent = -3 * exponent & mask;
+  }
+}
+
+template <bool IsForward>
+inline void RunButterflies(double* __restrict real, double* __restrict imaginary, size_t half,
+                           double root_real, double root_imaginary) {
+  for (size_t lower = 0, upper = half; lower < half; ++lower, ++upper) {
+    const double x_real = real[lower];
+    const double x_imaginary = imaginary[lower];
+    if constexpr (IsForward) {
+      const double y_real = real[upper] * root_real - imaginary[upper] * root_imaginary;
+      const double y_imaginary = real[upper] * root_imaginary + imaginary[upper] * root_real;
+      real[lower] = x_real + y_real;
+      imaginary[lower] = x_imaginary + y_imaginary;
+      real[upper] = x_real - y_real;
+      imaginary[upper] = x_imaginary - y_imaginary;
+    } else {
+      const double y_real = x_real - real[upper];
+      const double y_imaginary = x_imaginary - imaginary[upper];
+      real[lower] = x_real + real[upper];
+      imaginary[lower] = x_imaginary + imaginary[upper];
+      real[upper] = y_real * root_real + y_imaginary * root_imaginary;
+      imaginary[upper] = y_imaginary * root_real - y_real * root_imaginary;
+    }
+  }
+}
+
+}  // namespace
+
+SlotTransform::SlotTransform(size_t ring_degree)
+    : root_real_parts_(ring_degree / 2), root_imaginary_parts_(ring_degree / 2) {
+  for (size_t index = 1; index < ring_degree / 2; ++index) {
+    const size_t node = index + std::bit_floor(index);
+    const long double angle = std::numbers::pi_v<long double> *
+                              ReverseBits(node, std::countr_zero(ring_degree)) / ring_degree;
+    root_real_parts_[index] = std::cos(angle);
+    root_imaginary_parts_[index] = std::sin(angle);
+  }
+}
+
+template <bool IsForward>
+void SlotTransform::RunStage(std::vector<double>& data, size_t block_count) const {
+  double* real = data.data();
+  double* imaginary = real + data.size() / 2;
+  const auto run_blocks = [&](auto half) {
+    for (size_t block = 0; block < block_count; ++block) {
+      RunButterflies<IsForward>(real + 2 * half * block, imaginary + 2 * half * block, half,
+                                root_real_parts_[block_count + block],
+                                root_imaginary_parts_[block_count + block]);
+    }
+  };
+  // A constant trip count removes the loop overhead from the stages with the most blocks.
+  switch (const size_t half = data.size() / 4 / block_count) {
+    case 1:
+      return run_blocks(std::integral_constant<size_t, 1>{});
+    case 2:
+      return run_blocks(std::integral_constant<size_t, 2>{});
+    case 4:
+      return run_blocks(std::integral_constant<size_t, 4>{});
+    default:
+      return run_blocks(half);
+  }
+}
+
+template <typename Value>
+std::vector<double> SlotTransform::ComputeCoefficients(std::span<const Value> values,
+                                                       size_t slot_count, double scale) const {
+  std::vector<double> data(2 * slot_count);
+  const double factor = scale / slot_count;
+  ForEachSlot(slot_count, values.size(), [&](size_t slot_index, size_t fft_index, double sign) {
+    data[fft_index] = std::real(values[slot_index]) * factor;
+    data[slot_count + fft_index] = std::imag(values[slot_index]) * sign * factor;
+  });
+  for (size_t block_count = slot_count / 2; block_count > 0; block_count /= 2) {
+    RunStage<false>(data, block_count);
+  }
+  return data;
+}
+
+template std::vector<double> SlotTransform::ComputeCoefficients(std::span<const double>, size_t,
+                                                                double) const;
+template std::vector<double> SlotTransform::ComputeCoefficients(
+    std::span<const std::complex<double>>, size_t, double) const;
+
+std::vector<std::complex<double>> SlotTransform::ComputeSlots(
+    std::vector<double> coefficients) const {
+  const size_t slot_count = coefficients.size() / 2;
+  for (size_t block_count = 1; block_count < slot_count; block_count *= 2) {
+    RunStage<true>(coefficients, block_count);
+  }
+  std::vector<std::complex<double>> slots(slot_count);
+  ForEachSlot(slot_count, slot_count, [&](size_t slot_index, size_t fft_index, double sign) {
+    slots[slot_index] = {coefficients[fft_index], coefficients[slot_count + fft_index] * sign};
+  });
+  return slots;
+}
+
+}  // namespace keylease::ckks

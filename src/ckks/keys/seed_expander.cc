@@ -1,0 +1,88 @@
+#include "ckks/keys/seed_expander.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "ckks/errors.h"
+#include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/polynomial.h"
+
+namespace keylease::ckks {
+namespace {
+
+// Stands for the special prime in a stream's counter block, whatever the limb count.
+constexpr uint8_t kSpecialLimbIndex = 0xFF;
+
+// The seed is the cipher key, then the start of the counter block, whose last bytes start at zero.
+constexpr size_t kNonceBytes = 12;
+// The bytes generated between two bursts of prefetches.
+constexpr size_t kPieceBytes = 2048;
+
+}  // namespace
+
+SeedExpander::SeedExpander(const Context& context, std::string_view seed) : context_(context) {
+  CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
+  CipherBlock key{};
+  seed.copy(reinterpret_cast<char*>(key.data()), key.size());
+  seed.copy(reinterpret_cast<char*>(nonce_.data()), kNonceBytes, key.size());
+  stream_ = KeyStream::Create(key, context.GetInstructionSet());
+}
+
+void SeedExpander::ReadStream(size_t offset, size_t byte_count, uint8_t* output) {
+  const uint32_t big_endian_counter = __builtin_bswap32(offset / kCipherBlockBytes);
+  std::memcpy(&counter_block_[kNonceBytes], &big_endian_counter, sizeof(big_endian_counter));
+  stream_->Generate(counter_block_, byte_count, output);
+}
+
+void SeedExpander::ReplaceRejectedValues(const LimbKernels& kernels, size_t tile_size,
+                                         uint8_t* packed) {
+  std::array<uint64_t, kMaxTileSize> residues;
+  kernels.Unpack(packed, tile_size, residues.data());
+  const Modulus& modulus = kernels.GetModulus();
+  std::array<uint64_t, 32> words;
+  size_t used_count = 0;
+  for (uint64_t& residue : std::span(residues).first(tile_size)) {
+    for (; residue >= modulus.GetValue(); ++used_count) {
+      if (used_count % words.size() == 0) {
+        ReadStream(kernels.GetPackedBytes(tile_size) + used_count * sizeof(uint64_t), sizeof(words),
+                   reinterpret_cast<uint8_t*>(words.data()));
+      }
+      residue = words[used_count % words.size()] & ((uint64_t{1} << modulus.GetBitCount()) - 1);
+    }
+  }
+  kernels.Pack(residues.data(), tile_size, packed);
+}
+
+void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count,
+                              size_t tile_index, uint8_t* packed, PrefetchQueue& prefetch) {
+  counter_block_ = nonce_;
+  counter_block_[0] ^= digit_index;
+  counter_block_[1] ^= limb_index == limb_count ? kSpecialLimbIndex : limb_index;
+  counter_block_[2] ^= tile_index;
+  const LimbKernels& kernels = context_.GetKernels(limb_index, limb_count);
+  const size_t tile_size = GetTileSize(context_.GetRingDegree());
+  const size_t byte_count = kernels.GetPackedBytes(tile_size);
+
+  const size_t burst_count = prefetch.GetBurstCount(tile_size * kPieceBytes / byte_count);
+  const size_t step = burst_count == 0 ? byte_count : kPieceBytes;
+  for (size_t begin = 0; begin < byte_count; begin += step) {
+    prefetch.Advance(burst_count);
+    ReadStream(begin, std::min(step, byte_count - begin), packed + begin);
+  }
+  // With a prime just below a power of two, as SEAL selects, a rejection is rare.
+  if (!kernels.Unpack(packed, tile_size, nullptr))
+    ReplaceRejectedValues(kernels, tile_size, packed);
+}
+
+void SeedExpander::ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count,
+                              uint8_t* packed) {
+  const size_t tile_size = GetTileSize(context_.GetRingDegree());
+  const size_t tile_bytes = context_.GetKernels(limb_index, limb_count).GetPackedBytes(tile_size);
+  PrefetchQueue no_prefetch;
+  for (size_t tile_index = 0; tile_index < context_.GetRingDegree() / tile_size; ++tile_index) {
+    ExpandTile(digit_index, limb_index, limb_count, tile_index, packed + tile_index * tile_bytes,
+               no_prefetch);
+  }
+}
+
+}  // namespace keylease::ckks

@@ -1,0 +1,41 @@
+// The expansion of a public seed into uniform residues.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "ckks/kernels/prefetch.h"
+#include "ckks/keys/key_stream.h"
+#include "ckks/ring/context.h"
+
+namespace keylease::ckks {
+
+// Each digit, limb and tile has an AES-128-CTR stream (see docs/evaluator.md). The start of the
+// stream is the tile in bit-packed form. In order of index, each value that is not below the prime
+// is then replaced by the first that is, among the low bits of the following 64-bit words. Not
+// thread-safe.
+class SeedExpander {
+ public:
+  SeedExpander(const Context& context, std::string_view seed);
+
+  // Writes one tile in bit-packed form. `limb_index` == `limb_count` selects the special prime.
+  // It counts as one pass over the tile for `prefetch`.
+  void ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count, size_t tile_index,
+                  uint8_t* packed, PrefetchQueue& prefetch);
+  // Writes every tile of a limb.
+  void ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count, uint8_t* packed);
+
+ private:
+  // `offset` is a multiple of kCipherBlockBytes, in the current tile's stream.
+  void ReadStream(size_t offset, size_t byte_count, uint8_t* output);
+  void ReplaceRejectedValues(const LimbKernels& kernels, size_t tile_size, uint8_t* packed);
+
+  const Context& context_;
+  std::unique_ptr<KeyStream> stream_;
+  CipherBlock nonce_{};
+  // Of the current tile.
+  CipherBlock counter_block_{};
+};
+
+}  // namespace keylease::ckks

@@ -1,0 +1,103 @@
+#include "ckks/ring/context.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+#include <list>
+#include <mutex>
+
+#include "ckks/errors.h"
+#include "ckks/evaluator/slot_transform.h"
+#include "ckks/kernels/limb_kernels.h"
+
+namespace keylease::ckks {
+namespace {
+
+constexpr size_t kMaxCachedContexts = 8;
+
+const LimbKernels* CreateKernels([[maybe_unused]] InstructionSet instruction_set, uint64_t prime,
+                                 size_t ring_degree) {
+#ifdef __x86_64__
+  if (prime >> kMaxVectorPrimeBits == 0) {
+    if (instruction_set == InstructionSet::kAvx2) return CreateAvx2Kernels(prime, ring_degree);
+    if (instruction_set == InstructionSet::kAvx512Ifma) {
+      return CreateAvx512Kernels(prime, ring_degree);
+    }
+  }
+#endif
+  return CreatePortableKernels(prime, ring_degree);
+}
+
+}  // namespace
+
+std::string_view GetInstructionSetName(InstructionSet instruction_set) {
+  constexpr std::string_view kNames[] = {"portable", "avx2", "avx512-ifma"};
+  return kNames[static_cast<size_t>(instruction_set)];
+}
+
+bool IsSupported(InstructionSet instruction_set) {
+#ifdef __x86_64__
+  if (instruction_set == InstructionSet::kAvx2) {
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
+  }
+  if (instruction_set == InstructionSet::kAvx512Ifma) {
+    return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
+           __builtin_cpu_supports("avx512ifma") && __builtin_cpu_supports("avx512vbmi");
+  }
+#endif
+  return instruction_set == InstructionSet::kPortable;
+}
+
+InstructionSet GetDefaultInstructionSet() {
+  const char* limit = std::getenv("KEYLEASE_INSTRUCTION_SET");
+  InstructionSet fastest = InstructionSet::kPortable;
+  for (const InstructionSet candidate : kInstructionSets) {
+    if (IsSupported(candidate)) fastest = candidate;
+    if (limit != nullptr && GetInstructionSetName(candidate) == limit) break;
+  }
+  return fastest;
+}
+
+std::shared_ptr<const Context> Context::Get(const Parameters& parameters) {
+  static std::mutex& mutex = *new std::mutex;
+  // The most recently used is first.
+  static auto& cache = *new std::list<std::shared_ptr<const Context>>;
+  const std::lock_guard lock(mutex);
+  const auto cached = std::find_if(cache.begin(), cache.end(), [&](const auto& context) {
+    return context->GetParameters() == parameters;
+  });
+  if (cached != cache.end()) {
+    cache.splice(cache.begin(), cache, cached);
+  } else {
+    cache.push_front(std::make_shared<Context>(parameters, GetDefaultInstructionSet()));
+    if (cache.size() > kMaxCachedContexts) cache.pop_back();
+  }
+  return cache.front();
+}
+
+absl::StatusOr<std::shared_ptr<const Context>> Context::FromName(std::string_view name) {
+  KL_ASSIGN_OR_RETURN(const Parameters parameters, Parameters::FromName(name));
+  return Get(parameters);
+}
+
+absl::StatusOr<std::shared_ptr<const Context>> Context::FromProto(const v1::ParameterSet& proto) {
+  KL_ASSIGN_OR_RETURN(const Parameters parameters, Parameters::FromProto(proto));
+  return Get(parameters);
+}
+
+Context::Context(Parameters parameters, InstructionSet instruction_set)
+    : parameters_(std::move(parameters)),
+      instruction_set_(instruction_set),
+      slot_transform_(std::make_unique<SlotTransform>(GetRingDegree())) {
+  CheckPrecondition(IsSupported(instruction_set), "the processor supports the instruction set");
+  std::vector<uint64_t> primes = parameters_.GetDataPrimes();
+  primes.push_back(parameters_.GetSpecialPrime());
+  kernels_.reserve(primes.size());
+  for (const uint64_t prime : primes) {
+    kernels_.emplace_back(CreateKernels(instruction_set, prime, GetRingDegree()));
+  }
+}
+
+Context::~Context() = default;
+
+}  // namespace keylease::ckks

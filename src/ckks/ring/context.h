@@ -1,0 +1,57 @@
+// The precomputed tables of one parameter set.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "ckks/ring/parameters.h"
+
+namespace keylease::ckks {
+
+class LimbKernels;
+class SlotTransform;
+
+// In order of speed. Primes of more than 50 bits use the portable kernels on every processor.
+enum class InstructionSet { kPortable, kAvx2, kAvx512Ifma };
+inline constexpr InstructionSet kInstructionSets[] = {
+    InstructionSet::kPortable, InstructionSet::kAvx2, InstructionSet::kAvx512Ifma};
+
+// "portable", "avx2" or "avx512-ifma".
+std::string_view GetInstructionSetName(InstructionSet instruction_set);
+bool IsSupported(InstructionSet instruction_set);
+// The fastest that this processor supports. The environment variable KEYLEASE_INSTRUCTION_SET may
+// name a slower one. All instruction sets give identical results.
+InstructionSet GetDefaultInstructionSet();
+
+// Immutable and thread-safe. It holds 32 bytes per coefficient and prime: 18 MB at `full`.
+class Context {
+ public:
+  // Returns a shared context. The most recently used ones are cached.
+  static std::shared_ptr<const Context> Get(const Parameters& parameters);
+  static absl::StatusOr<std::shared_ptr<const Context>> FromName(std::string_view name);
+  static absl::StatusOr<std::shared_ptr<const Context>> FromProto(const v1::ParameterSet& proto);
+
+  // An uncached context. Requires IsSupported(instruction_set).
+  Context(Parameters parameters, InstructionSet instruction_set);
+  ~Context();
+
+  const Parameters& GetParameters() const { return parameters_; }
+  size_t GetRingDegree() const { return parameters_.GetRingDegree(); }
+  InstructionSet GetInstructionSet() const { return instruction_set_; }
+
+  // The rest is for src/ckks. In a polynomial of `limb_count` data limbs, the limb at
+  // `limb_index` == `limb_count` belongs to the special prime.
+  const LimbKernels& GetKernels(size_t limb_index, size_t limb_count) const {
+    return limb_index == limb_count ? *kernels_.back() : *kernels_[limb_index];
+  }
+  const SlotTransform& GetSlotTransform() const { return *slot_transform_; }
+
+ private:
+  const Parameters parameters_;
+  const InstructionSet instruction_set_;
+  std::vector<std::unique_ptr<const LimbKernels>> kernels_;
+  std::unique_ptr<const SlotTransform> slot_transform_;
+};
+
+}  // namespace keylease::ckks

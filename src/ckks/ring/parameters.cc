@@ -1,0 +1,200 @@
+#include "ckks/ring/parameters.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <map>
+
+#include "base/digest.h"
+#include "base/identifiers.h"
+#include "ckks/errors.h"
+#include "ckks/ring/modulus.h"
+
+namespace keylease::ckks {
+namespace {
+
+constexpr uint64_t kGaloisGenerator = 3;
+constexpr size_t kMaxModelRingDegree = 8192;
+
+struct BuiltInSet {
+  std::string name;
+  size_t ring_degree;
+  // The data primes, then the special prime.
+  std::vector<uint64_t> primes;
+};
+
+absl::Status ValidateShape(size_t ring_degree, size_t prime_count) {
+  if (!std::has_single_bit(ring_degree) || ring_degree < kMinRingDegree ||
+      ring_degree > kMaxRingDegree) {
+    return MakeArgumentError("ring_degree {} is not a power of two from {} to {}", ring_degree,
+                             kMinRingDegree, kMaxRingDegree);
+  }
+  if (prime_count < 2 || prime_count > kMaxLimbCount + 1) {
+    return MakeArgumentError(
+        "the parameters have {} primes, but need 1 to {} data primes and one special prime",
+        prime_count, kMaxLimbCount);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateBitCount(int bit_count) {
+  if (bit_count >= kMinPrimeBits && bit_count <= kMaxPrimeBits) return absl::OkStatus();
+  return MakeArgumentError("a prime has {} bits, but each must have {} to {}", bit_count,
+                           kMinPrimeBits, kMaxPrimeBits);
+}
+
+absl::Status ValidatePrimes(size_t ring_degree, const std::vector<uint64_t>& primes) {
+  for (const uint64_t prime : primes) {
+    KL_RETURN_IF_ERROR(ValidateBitCount(std::bit_width(prime)));
+    if (prime % (2 * ring_degree) != 1 || !Modulus(prime).IsPrime()) {
+      return MakeArgumentError("{} is not a prime congruent to 1 modulo {}, twice ring_degree",
+                               prime, 2 * ring_degree);
+    }
+    if (std::count(primes.begin(), primes.end(), prime) > 1) {
+      return MakeArgumentError("prime {} occurs more than once in the parameters", prime);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Of the primes with one bit size, the last in the list is the largest.
+absl::StatusOr<std::vector<uint64_t>> SelectPrimes(size_t ring_degree,
+                                                   const std::vector<int>& bit_sizes) {
+  std::vector<uint64_t> primes(bit_sizes.size());
+  std::map<int, uint64_t> candidates;
+  for (size_t index = primes.size(); index-- > 0;) {
+    const int bit_count = bit_sizes[index];
+    KL_RETURN_IF_ERROR(ValidateBitCount(bit_count));
+    uint64_t& candidate = candidates.emplace(bit_count, (1ULL << bit_count) + 1).first->second;
+    do {
+      candidate -= 2 * ring_degree;
+      if (candidate >> (bit_count - 1) == 0) {
+        return MakeArgumentError("ring_degree {} has too few primes of {} bits", ring_degree,
+                                 bit_count);
+      }
+    } while (!Modulus(candidate).IsPrime());
+    primes[index] = candidate;
+  }
+  return primes;
+}
+
+BuiltInSet MakeBuiltInSet(std::string name, size_t ring_degree, size_t limb_count,
+                          int first_bit_count, int rescale_bit_count) {
+  std::vector<int> bit_sizes(limb_count + 1, rescale_bit_count);
+  bit_sizes.front() = first_bit_count;
+  bit_sizes.back() = 50;
+  return {std::move(name), ring_degree, SelectPrimes(ring_degree, bit_sizes).value()};
+}
+
+const std::vector<BuiltInSet>& GetBuiltInSets() {
+  static const auto& built_in_sets = *[] {
+    auto* sets = new std::vector{MakeBuiltInSet("small", 8192, 4, 47, 39),
+                                 MakeBuiltInSet("medium", 16384, 8, 50, 45),
+                                 MakeBuiltInSet("full", 32768, 16, 50, 45)};
+    for (size_t degree = kMinRingDegree; degree <= kMaxModelRingDegree; degree *= 2) {
+      sets->push_back(MakeBuiltInSet(fmt::format("model-{}", degree), degree, 16, 50, 45));
+    }
+    return sets;
+  }();
+  return built_in_sets;
+}
+
+const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>& primes) {
+  for (const BuiltInSet& set : GetBuiltInSets()) {
+    if (set.ring_degree == ring_degree && set.primes == primes) return &set;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Parameters::Parameters(size_t ring_degree, std::vector<uint64_t> primes)
+    : ring_degree_(ring_degree), data_primes_(primes), special_prime_(primes.back()) {
+  const BuiltInSet* built_in_set = FindBuiltInSet(ring_degree, primes);
+  name_ = built_in_set != nullptr ? built_in_set->name : "custom";
+  data_primes_.pop_back();
+  static_assert(std::endian::native == std::endian::little, "all formats are little-endian");
+  primes.insert(primes.begin(), ring_degree);
+  digest_ = ComputeDigest(
+      {reinterpret_cast<const char*>(primes.data()), primes.size() * sizeof(uint64_t)});
+}
+
+absl::StatusOr<Parameters> Parameters::FromName(std::string_view name) {
+  for (const BuiltInSet& set : GetBuiltInSets()) {
+    if (set.name == name) return Parameters(set.ring_degree, set.primes);
+  }
+  return MakeArgumentError(
+      "unknown parameter set {}; use small, medium, full, or model-N with N a power of two from {} "
+      "to {}",
+      QuoteText(name), kMinRingDegree, kMaxModelRingDegree);
+}
+
+absl::StatusOr<Parameters> Parameters::FromProto(const v1::ParameterSet& proto) {
+  KL_RETURN_IF_ERROR(ValidateShape(proto.ring_degree(), proto.data_primes_size() + 1));
+  std::vector<uint64_t> primes(proto.data_primes().begin(), proto.data_primes().end());
+  primes.push_back(proto.special_prime());
+  // The primality tests would otherwise cost more than a small job.
+  if (FindBuiltInSet(proto.ring_degree(), primes) == nullptr) {
+    KL_RETURN_IF_ERROR(ValidatePrimes(proto.ring_degree(), primes));
+  }
+  return Parameters(proto.ring_degree(), std::move(primes));
+}
+
+absl::StatusOr<Parameters> Parameters::FromBitSizes(size_t ring_degree,
+                                                    const std::vector<int>& bit_sizes) {
+  KL_RETURN_IF_ERROR(ValidateShape(ring_degree, bit_sizes.size()));
+  KL_ASSIGN_OR_RETURN(std::vector<uint64_t> primes, SelectPrimes(ring_degree, bit_sizes));
+  return Parameters(ring_degree, std::move(primes));
+}
+
+v1::ParameterSet Parameters::ToProto() const {
+  v1::ParameterSet proto;
+  proto.set_name(name_);
+  proto.set_ring_degree(ring_degree_);
+  proto.mutable_data_primes()->Add(data_primes_.begin(), data_primes_.end());
+  proto.set_special_prime(special_prime_);
+  return proto;
+}
+
+bool Parameters::IsSecure() const {
+  static const auto& max_bit_counts = *new std::map<size_t, int>{
+      {2048, 54}, {4096, 109}, {8192, 218}, {16384, 438}, {32768, 881}, {65536, 1747}};
+  const auto limit = max_bit_counts.find(ring_degree_);
+  return limit != max_bit_counts.end() &&
+         GetModulusBits(GetMaxLimbCount()) + std::log2(special_prime_) <= limit->second;
+}
+
+size_t Parameters::GetPackedLimbBytes(size_t limb_index, size_t limb_count) const {
+  return ring_degree_ / 8 * std::bit_width(GetPrime(limb_index, limb_count));
+}
+
+double Parameters::GetModulusBits(size_t limb_count) const {
+  double bit_count = 0;
+  for (size_t index = 0; index < limb_count; ++index) bit_count += std::log2(data_primes_[index]);
+  return bit_count;
+}
+
+absl::Status Parameters::ValidateLimbCount(size_t limb_count) const {
+  if (limb_count >= 1 && limb_count <= GetMaxLimbCount()) return absl::OkStatus();
+  return MakeArgumentError("limb_count {} is outside 1 to {}, the range of parameter set {}",
+                           limb_count, GetMaxLimbCount(), name_);
+}
+
+uint32_t Parameters::GetGaloisElement(int64_t steps) const {
+  // The slot count divides 2^64, so the unsigned remainder is also right for negative steps.
+  const uint64_t exponent = static_cast<uint64_t>(steps) % GetSlotCount();
+  return Modulus(2 * ring_degree_).Exponentiate(kGaloisGenerator, exponent);
+}
+
+absl::StatusOr<int64_t> Parameters::GetRotationSteps(uint32_t galois_element) const {
+  // 3^(2^bit) is 1 + 2^(bit + 2) modulo 2^(bit + 3) for bit > 0, which fixes one bit at a time.
+  int64_t steps = galois_element % 8 == kGaloisGenerator ? 1 : 0;
+  for (size_t bit_value = 2; bit_value < GetSlotCount(); bit_value *= 2) {
+    if ((GetGaloisElement(steps) ^ galois_element) & (4 * bit_value)) steps += bit_value;
+  }
+  if (GetGaloisElement(steps) == galois_element) return steps;
+  return MakeArgumentError("galois_element {} is not a rotation at ring_degree {}", galois_element,
+                           ring_degree_);
+}
+
+}  // namespace keylease::ckks

@@ -1,0 +1,147 @@
+#include "compiler/frontend/reference.h"
+
+#include <fmt/format.h>
+
+#include <complex>
+#include <numeric>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease::compiler {
+namespace {
+
+using Number = std::complex<long double>;
+using Vector = std::vector<Number>;
+
+// `left` and `right` are the first and the last operand.
+Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector& right,
+                       size_t index) {
+  const auto get_second = [&] {
+    return node.operands.size() == 2 ? right[index] : Number(node.constants[index]);
+  };
+  Number sum = 0;
+  switch (node.operation) {
+    case Operation::kAdd:
+      return left[index] + get_second();
+    case Operation::kSubtract:
+      return left[index] - get_second();
+    case Operation::kMultiply:
+      return left[index] * get_second();
+    case Operation::kRotate:
+      return left[(index + node.steps) % left.size()];
+    case Operation::kAffine:
+      return node.constants[index];
+    case Operation::kSum:
+      return std::accumulate(left.begin(), left.end(), sum);
+    case Operation::kRollingSum:
+      return std::accumulate(left.begin() + index, left.begin() + index + node.window, sum);
+    case Operation::kConvolve:
+      for (size_t tap = 0; tap < node.coefficients.size(); ++tap) {
+        sum += left[index + tap * node.dilation] * static_cast<long double>(node.coefficients[tap]);
+      }
+      return sum;
+    case Operation::kPolynomial:
+      for (size_t degree = node.coefficients.size(); degree-- > 0;) {
+        sum = sum * left[index] + Number(node.coefficients[degree]);
+      }
+      return sum;
+    // The compiler accepts these three only for arguments without an imaginary part.
+    case Operation::kSigmoid:
+      return 1 / (1 + std::exp(-left[index].real()));
+    case Operation::kTanh:
+      return std::tanh(left[index].real());
+    case Operation::kExp:
+      return std::exp(left[index].real());
+    case Operation::kConjugate:
+      return std::conj(left[index]);
+    default:
+      return left[index];
+  }
+}
+
+Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) {
+  const Vector& left = values[node.operands.front()];
+  Vector result(node.length);
+  for (size_t index = 0; index < node.length; ++index) {
+    result[index] = EvaluateElement(node, left, values[node.operands.back()], index);
+  }
+  for (const MatrixEntry& entry : node.entries) {
+    result[entry.row] += left[entry.column] * static_cast<long double>(entry.value);
+  }
+  return result;
+}
+
+Vector ReadRecord(const CircuitNode& input, const Records& records, size_t record_index) {
+  const double* columns = records.data() + record_index * input.GetColumnCount();
+  Vector result(input.length);
+  for (size_t index = 0; index < input.length; ++index) {
+    result[index] =
+        input.is_complex ? Number(columns[2 * index], columns[2 * index + 1]) : columns[index];
+  }
+  return result;
+}
+
+void AppendOutputs(const Circuit& circuit, const std::vector<Vector>& values,
+                   std::vector<Records>& outputs) {
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    for (const Number& element : values[circuit.outputs[index]]) {
+      outputs[index].push_back(static_cast<double>(element.real()));
+      if (circuit.nodes[circuit.outputs[index]].is_complex) {
+        outputs[index].push_back(static_cast<double>(element.imag()));
+      }
+    }
+  }
+}
+
+absl::StatusOr<size_t> CountRecords(const Circuit& circuit, const std::vector<Records>& inputs) {
+  if (inputs.size() != circuit.input_count) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("the circuit has {} inputs, but {} were given",
+                                 circuit.input_count, inputs.size()));
+  }
+  const size_t count = std::max<size_t>(1, inputs[0].size() / circuit.nodes[0].GetColumnCount());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const CircuitNode& input = circuit.nodes[index];
+    if (inputs[index].size() == count * input.GetColumnCount()) continue;
+    return MakeError(
+        ErrorCode::kInvalidInput,
+        fmt::format("input {} has {} numbers instead of {} records of {}", QuoteText(input.name),
+                    inputs[index].size(), count, input.GetColumnCount()));
+  }
+  return count;
+}
+
+bool IsBatchSum(const Circuit& circuit, const CircuitNode& node) {
+  return node.is_per_batch && !circuit.nodes[node.operands.front()].is_per_batch;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
+                                                     const std::vector<Records>& inputs) {
+  KL_ASSIGN_OR_RETURN(const size_t record_count, CountRecords(circuit, inputs));
+  std::vector<Records> outputs(circuit.outputs.size());
+  std::vector<Vector> values(circuit.nodes.size());
+  for (size_t record_index = 0; record_index < record_count; ++record_index) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      const CircuitNode& node = circuit.nodes[index];
+      if (index < circuit.input_count) {
+        values[index] = ReadRecord(node, inputs[index], record_index);
+      } else if (IsBatchSum(circuit, node)) {
+        values[index].resize(node.length);
+        const Vector& addend = values[node.operands.front()];
+        std::transform(addend.begin(), addend.end(), values[index].begin(), values[index].begin(),
+                       std::plus());
+      } else if (!node.is_per_batch || record_index + 1 == record_count) {
+        values[index] = EvaluateNode(node, values);
+      }
+    }
+    if (!circuit.IsPerBatch() || record_index + 1 == record_count) {
+      AppendOutputs(circuit, values, outputs);
+    }
+  }
+  return outputs;
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,442 @@
+#include "compiler/passes/lowering.h"
+
+#include <bit>
+#include <map>
+
+#include "base/identifiers.h"
+#include "compiler/analysis/chebyshev.h"
+#include "compiler/frontend/json_fields.h"
+#include "compiler/passes/polynomial_lowering.h"
+
+namespace keylease::compiler {
+namespace {
+
+constexpr size_t kMaxGraphNodeCount = 8192;
+// Ranges and diagonal weights together.
+constexpr size_t kMaxGraphNumberCount = size_t{1} << 23;
+constexpr size_t kMaxApproximationCount = 64;
+constexpr int kMaxToleranceAdjustments = 6;
+constexpr uint64_t kWorkPerRange = 10;
+
+// A sum that is not yet a graph node. Consecutive additions and scalar factors collect in one
+// expression, so that its products share one relinearization and one rescale.
+struct Expression {
+  std::vector<Term> terms;
+  // Empty, or one per position of a period.
+  std::vector<double> constants;
+  double folding_error = 0;
+
+  static Expression FromNode(NodeId id) { return {{{1, id}}}; }
+  bool IsScaledNode() const {
+    return terms.size() == 1 && !terms[0].right && constants.empty() && folding_error == 0;
+  }
+};
+
+void AddConstants(const std::vector<double>& addends, double factor, std::vector<double>& sums) {
+  if (addends.empty()) return;
+  std::vector<double> result(std::max(addends.size(), sums.size()));
+  for (size_t position = 0; position < result.size(); ++position) {
+    result[position] = (sums.empty() ? 0 : sums[position % sums.size()]) +
+                       factor * addends[position % addends.size()];
+  }
+  sums = std::move(result);
+}
+
+void AddExpression(const Expression& addend, double factor, Expression& sum) {
+  for (Term term : addend.terms) {
+    term.coefficient *= factor;
+    sum.terms.push_back(term);
+  }
+  AddConstants(addend.constants, factor, sum.constants);
+  sum.folding_error +=
+      std::abs(factor) * (addend.folding_error + 0x1p-51 * GetMaxMagnitude(addend.constants));
+}
+
+// `values` in the first positions of their period, and zero in the padding.
+std::vector<double> PadConstants(std::vector<double> values) {
+  if (IsUniform(values) && values.front() == 0) return {};
+  values.resize(std::bit_ceil(values.size()));
+  return values;
+}
+
+class Lowering {
+ public:
+  Lowering(const FoldedCircuit& folded, size_t records_per_chunk, double tolerance,
+           ApproximationCache& approximations, WorkBudget& budget)
+      : folded_(folded),
+        circuit_(folded.circuit),
+        tolerance_(tolerance),
+        approximations_(approximations),
+        budget_(budget) {
+    graph_.records_per_chunk = records_per_chunk;
+    graph_.max_chunk_count = (circuit_.max_records + records_per_chunk - 1) / records_per_chunk;
+  }
+
+  absl::StatusOr<Graph> Run() && {
+    for (source_ = 0; source_ < circuit_.nodes.size(); ++source_) {
+      const CircuitNode& node = circuit_.nodes[source_];
+      expressions_.emplace_back();
+      if (source_ >= circuit_.input_count && folded_.use_counts[source_] == 0) continue;
+      const absl::Status status = LowerAndCheck(node);
+      if (!status.ok()) return AddContext(status, "node " + QuoteText(node.name));
+    }
+    for (const size_t output : circuit_.outputs) graph_.outputs.push_back(GetNode(output));
+    return std::move(graph_);
+  }
+
+ private:
+  absl::Status LowerAndCheck(const CircuitNode& node) {
+    KL_ASSIGN_OR_RETURN(expressions_[source_], LowerNode(node));
+    const auto& outputs = circuit_.outputs;
+    if (std::count(outputs.begin(), outputs.end(), source_) > 0 ||
+        (folded_.use_counts[source_] > 1 && !expressions_[source_].IsScaledNode())) {
+      GetNode(source_);
+    }
+    return CheckLimits();
+  }
+
+  absl::Status CheckLimits() {
+    for (; checked_node_count_ < graph_.nodes.size(); ++checked_node_count_) {
+      const GraphNode& node = graph_.nodes[checked_node_count_];
+      number_count_ += node.ranges.size();
+      budget_.Charge(node.EstimatePassWork() + kWorkPerRange * node.ranges.size() *
+                                                   (1 + node.terms.size() + node.diagonals.size()));
+      if (!(node.magnitude + graph_.ideal_errors[checked_node_count_].GetTotal() <= kMaxNumber)) {
+        return MakeCircuitError(
+            "its values may reach {:.3g}, but the limit is {}; narrow the "
+            "inputs' ranges",
+            node.magnitude, kMaxNumber);
+      }
+    }
+    KL_RETURN_IF_ERROR(budget_.Check());
+    if (graph_.nodes.size() <= kMaxGraphNodeCount && number_count_ <= kMaxGraphNumberCount &&
+        approximation_count_ <= kMaxApproximationCount) {
+      return absl::OkStatus();
+    }
+    return MakeCircuitError(
+        "the circuit up to here takes {} operations, {} padded weights and elements, and {} "
+        "approximations, but the limits are {}, {} and {}; split the circuit",
+        graph_.nodes.size(), number_count_, approximation_count_, kMaxGraphNodeCount,
+        kMaxGraphNumberCount, kMaxApproximationCount);
+  }
+
+  NodeId AddNode(GraphNode node) { return graph_.AddNode(std::move(node), source_); }
+
+  NodeId AddUnaryNode(NodeKind kind, NodeId operand, std::vector<Range> ranges = {}) {
+    return AddNode({.kind = kind, .terms = {{1, operand}}, .ranges = std::move(ranges)});
+  }
+
+  size_t GetDepth(const Term& term) const {
+    const size_t depth = graph_.nodes[term.left].depth;
+    return term.right ? std::max(depth, graph_.nodes[*term.right].depth) + 1 : depth;
+  }
+
+  // If the deepest term is not a product, the shallower terms get a rescale of their own. It brings
+  // them to the scale of the deepest term without making the result deeper.
+  void SeparateShallowTerms(std::vector<Term>& terms, size_t source) {
+    size_t linear_depth = 0;
+    size_t product_depth = 0;
+    for (const Term& term : terms) {
+      size_t& depth = term.right ? product_depth : linear_depth;
+      depth = std::max(depth, GetDepth(term));
+    }
+    if (product_depth > linear_depth) return;
+    const auto shallow = std::stable_partition(terms.begin(), terms.end(), [&](const Term& term) {
+      return !term.right && GetDepth(term) == linear_depth;
+    });
+    if (shallow == terms.end()) return;
+    GraphNode node{.terms = {shallow, terms.end()}, .forces_rescale = true};
+    terms.erase(shallow, terms.end());
+    terms.push_back({1, graph_.AddNode(std::move(node), source)});
+  }
+
+  NodeId AddSum(Expression expression, size_t source) {
+    if (expression.IsScaledNode() && expression.terms[0].coefficient == 1) {
+      return expression.terms[0].left;
+    }
+    SeparateShallowTerms(expression.terms, source);
+    GraphNode node{.terms = std::move(expression.terms),
+                   .constants = std::move(expression.constants)};
+    node.added_error.parts[kFloatingPoint] = expression.folding_error;
+    return graph_.AddNode(std::move(node), source);
+  }
+
+  // The graph node of a circuit node.
+  NodeId GetNode(size_t index) {
+    const NodeId id = AddSum(std::move(expressions_[index]), index);
+    expressions_[index] = Expression::FromNode(id);
+    return id;
+  }
+
+  absl::StatusOr<Expression> LowerNode(const CircuitNode& node) {
+    switch (node.operation) {
+      case Operation::kInput:
+        return Expression::FromNode(LowerInput(node));
+      case Operation::kAdd:
+      case Operation::kSubtract:
+        return LowerAddition(node);
+      case Operation::kMultiply:
+        return LowerMultiplication(node);
+      case Operation::kAffine:
+      case Operation::kConvolve:
+        return LowerMatrix(node);
+      default:
+        return LowerUnaryNode(node, GetNode(node.operands[0]));
+    }
+  }
+
+  absl::StatusOr<Expression> LowerUnaryNode(const CircuitNode& node, NodeId operand) {
+    const CircuitNode& argument = circuit_.nodes[node.operands[0]];
+    switch (node.operation) {
+      case Operation::kRotate:
+        // In a padded vector, the elements that wrap around move by another offset than the rest.
+        if (node.steps != 0 && node.length != graph_.nodes[operand].period) {
+          return LowerMatrix(node);
+        }
+        return Expression::FromNode(AddRotation(operand, node.steps));
+      case Operation::kSum:
+        return LowerSum(node, operand, argument.length);
+      case Operation::kSumRecords:
+        return Expression::FromNode(argument.is_per_batch ? operand : LowerBatchSum(operand));
+      case Operation::kRollingSum:
+        return Expression::FromNode(AddWindowSum(operand, node.window));
+      case Operation::kConjugate:
+        return Expression::FromNode(node.is_complex ? AddUnaryNode(NodeKind::kConjugate, operand)
+                                                    : operand);
+      case Operation::kSwitchKey:
+        return Expression::FromNode(AddNode(
+            {.kind = NodeKind::kSwitchKey, .terms = {{1, operand}}, .target = node.target}));
+      default:
+        approximation_count_ += node.operation != Operation::kPolynomial;
+        KL_RETURN_IF_ERROR(CheckLimits());
+        KL_ASSIGN_OR_RETURN(const NodeId result,
+                            LowerFunction(circuit_, source_, operand, tolerance_, approximations_,
+                                          budget_, graph_));
+        return Expression::FromNode(result);
+    }
+  }
+
+  NodeId LowerInput(const CircuitNode& input) {
+    GraphNode node{.kind = NodeKind::kInput, .period = std::bit_ceil(input.length)};
+    node.ranges.resize(node.period);
+    for (size_t index = 0; index < input.length; ++index) {
+      const Interval interval{input.minimum[index], input.maximum[index]};
+      node.ranges[index] = {interval, input.is_complex ? interval : Interval()};
+    }
+    return AddNode(std::move(node));
+  }
+
+  // x + conj(x) and x * conj(x) are real, which range analysis alone would not find.
+  std::optional<Expression> LowerConjugatePair(const CircuitNode& node) {
+    const auto [first, second] = std::minmax(node.operands.front(), node.operands.back());
+    if (node.operation == Operation::kSubtract || first == second ||
+        circuit_.nodes[second].operation != Operation::kConjugate ||
+        circuit_.nodes[second].operands[0] != first) {
+      return std::nullopt;
+    }
+    const NodeId value = GetNode(first);
+    const NodeId conjugate = GetNode(second);
+    const bool is_sum = node.operation == Operation::kAdd;
+    GraphNode result{.terms = {{1, value, conjugate}}};
+    if (is_sum) result.terms = {{1, value}, {1, conjugate}};
+    for (const Range& range : graph_.nodes[value].ranges) {
+      result.ranges.push_back(
+          {is_sum ? range.real * 2 : range.real.Square() + range.imaginary.Square()});
+    }
+    return Expression::FromNode(AddNode(std::move(result)));
+  }
+
+  Expression LowerAddition(const CircuitNode& node) {
+    if (auto pair = LowerConjugatePair(node)) return *std::move(pair);
+    const double sign = node.operation == Operation::kSubtract ? -1 : 1;
+    Expression sum = expressions_[node.operands[0]];
+    AddExpression(node.operands.size() == 2 ? expressions_[node.operands[1]]
+                                            : Expression{.constants = PadConstants(node.constants)},
+                  sign, sum);
+    return sum;
+  }
+
+  absl::StatusOr<Expression> LowerMultiplication(const CircuitNode& node) {
+    if (node.operands.size() == 1) {
+      if (!IsUniform(node.constants)) return LowerMatrix(node);
+      Expression product;
+      AddExpression(expressions_[node.operands[0]], node.constants[0], product);
+      return product;
+    }
+    if (auto pair = LowerConjugatePair(node)) return *std::move(pair);
+    for (const size_t operand : node.operands) {
+      if (!expressions_[operand].IsScaledNode()) GetNode(operand);
+    }
+    const Term& left = expressions_[node.operands[0]].terms[0];
+    const Term& right = expressions_[node.operands[1]].terms[0];
+    return Expression{{{left.coefficient * right.coefficient, left.left, right.left}}};
+  }
+
+  absl::StatusOr<Expression> LowerMatrix(const CircuitNode& node) {
+    const NodeId operand = GetNode(node.operands[0]);
+    const size_t operand_period = graph_.nodes[operand].period;
+    const LinearMap map = *GetLinearMap(node, circuit_.nodes[node.operands[0]].length);
+    const FoldingError& error = folded_.errors[source_];
+    Expression result{{{0, operand}},
+                      PadConstants(map.bias),
+                      error.relative * graph_.nodes[operand].magnitude + error.absolute};
+    // The constants also give the result its period.
+    if (map.entries.empty()) result.constants.resize(std::bit_ceil(node.length));
+    if (map.entries.empty()) return Expression::FromNode(AddSum(std::move(result), source_));
+
+    const DiagonalLayout layout = SelectDiagonalLayout(map, operand_period);
+    const size_t period = std::max(operand_period, std::bit_ceil(node.length));
+    number_count_ += layout.diagonal_count * period;
+    KL_RETURN_IF_ERROR(CheckLimits());
+    std::vector<Diagonal> diagonals(layout.offset_period);
+    for (const MatrixEntry& entry : map.entries) {
+      const size_t offset = (entry.column - entry.row) & (layout.offset_period - 1);
+      Diagonal& diagonal = diagonals[offset];
+      diagonal.offset = offset;
+      diagonal.weights.resize(period);
+      const bool is_extended = layout.offset_period < operand_period;
+      diagonal.weights[is_extended ? (entry.column - offset) & (period - 1) : entry.row] =
+          entry.value;
+    }
+    std::erase_if(diagonals, [](const Diagonal& diagonal) { return diagonal.weights.empty(); });
+    const NodeId product = AddNode(
+        {.kind = NodeKind::kTransform, .terms = {{1, operand}}, .diagonals = std::move(diagonals)});
+    result.terms = {{1, layout.offset_period < operand_period
+                            ? AddPeriodSum(product, layout.offset_period)
+                            : product}};
+    return result;
+  }
+
+  NodeId AddRotation(NodeId operand, size_t steps) {
+    if (steps == 0) return operand;
+    const auto [entry, is_new] = rotations_.try_emplace({operand, steps});
+    if (is_new) {
+      entry->second = AddNode(
+          {.kind = NodeKind::kRotate, .terms = {{1, operand}}, .steps = static_cast<int>(steps)});
+    }
+    return entry->second;
+  }
+
+  // addend + rotate(operand, steps).
+  NodeId AddRotatedSum(NodeId addend, NodeId operand, size_t steps) {
+    return AddNode({.terms = {{1, addend}, {1, AddRotation(operand, steps)}}});
+  }
+
+  // Sums the positions that are congruent modulo `period`, which becomes the result's period.
+  NodeId AddPeriodSum(NodeId sum, size_t period) {
+    for (size_t half = graph_.nodes[sum].period / 2; half >= period; half /= 2) {
+      sum = AddRotatedSum(sum, sum, half);
+      graph_.nodes[sum].period = half;
+      graph_.nodes[sum].ranges.resize(half);
+    }
+    return sum;
+  }
+
+  // Doubles the window, and prepends the partial windows of the set bits. All steps are powers of
+  // two.
+  NodeId AddWindowSum(NodeId block, size_t window) {
+    std::optional<NodeId> sum;
+    for (size_t size = 1;; size *= 2) {
+      if ((window & size) != 0) sum = sum ? AddRotatedSum(block, *sum, size) : block;
+      if (2 * size > window) return *sum;
+      block = AddRotatedSum(block, block, size);
+    }
+  }
+
+  absl::StatusOr<Expression> LowerSum(const CircuitNode& node, NodeId operand, size_t length) {
+    if (length == 1) return Expression::FromNode(operand);
+    double padding_sum = 0;
+    for (size_t position = length; position < graph_.nodes[operand].period; ++position) {
+      const Range& range = graph_.nodes[operand].GetRange(position);
+      // Padding that depends on the inputs takes a mask.
+      if (range.real.GetRadius() != 0 || !range.IsReal()) return LowerMatrix(node);
+      padding_sum += range.real.minimum;
+    }
+    const double rounding_error = 0x1p-48 * graph_.nodes[operand].period * std::abs(padding_sum);
+    return Expression{
+        {{1, AddPeriodSum(operand, 1)}}, PadConstants({-padding_sum}), rounding_error};
+  }
+
+  // Record index 0 of the result holds the sum over all record indices. The others mix positions,
+  // within the largest magnitude of `ranges`.
+  NodeId AddRecordSum(NodeId sum, const std::vector<Range>& ranges) {
+    for (size_t steps = 1; steps < graph_.records_per_chunk; steps *= 2) {
+      const NodeId rotated = AddSlotRotation(sum, static_cast<int64_t>(steps), ranges);
+      sum = AddNode({.terms = {{1, sum}, {1, rotated}}, .ranges = ranges});
+    }
+    return sum;
+  }
+
+  NodeId AddSlotRotation(NodeId operand, int64_t steps, const std::vector<Range>& ranges) {
+    return AddNode({.kind = NodeKind::kRotate,
+                    .terms = {{1, operand}},
+                    .steps = steps,
+                    .crosses_records = true,
+                    .ranges = ranges});
+  }
+
+  NodeId LowerBatchSum(NodeId operand) {
+    std::vector<Range> ranges = graph_.nodes[operand].ranges;
+    for (Range& range : ranges) {
+      const Range largest = range * static_cast<double>(circuit_.max_records);
+      range = {range.real.Join(largest.real), range.imaginary.Join(largest.imaginary)};
+    }
+    const auto capacity = static_cast<int64_t>(graph_.records_per_chunk);
+    if (capacity == 1) return AddUnaryNode(NodeKind::kSumChunks, operand, ranges);
+    const NodeId masked = AddUnaryNode(NodeKind::kMaskRecords, operand);
+    const NodeId sum = AddRecordSum(AddUnaryNode(NodeKind::kSumChunks, masked, ranges), ranges);
+    if (!HasArithmeticUse()) return sum;
+
+    // Later nodes rely on `ranges` in every slot, so copy the sum to all record indices.
+    const NodeId start = AddNode({.terms = {{1, sum}}, .starts_region = true});
+    const NodeId first = AddUnaryNode(NodeKind::kMaskRecords, start);
+    const NodeId copies = AddRecordSum(AddSlotRotation(first, 1 - capacity, ranges), ranges);
+    return AddNode({.terms = {{1, copies}}, .region = Region{start}});
+  }
+
+  bool HasArithmeticUse() const {
+    for (size_t index = source_ + 1; index < circuit_.nodes.size(); ++index) {
+      const CircuitNode& node = circuit_.nodes[index];
+      if (folded_.use_counts[index] > 0 && node.operation != Operation::kSwitchKey &&
+          std::count(node.operands.begin(), node.operands.end(), source_) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const FoldedCircuit& folded_;
+  const Circuit& circuit_;
+  const double tolerance_;
+  ApproximationCache& approximations_;
+  WorkBudget& budget_;
+  Graph graph_;
+  size_t source_ = 0;
+  // Per circuit node.
+  std::vector<Expression> expressions_;
+  std::map<std::pair<NodeId, size_t>, NodeId> rotations_;
+  size_t checked_node_count_ = 0;
+  size_t number_count_ = 0;
+  size_t approximation_count_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
+                                   double approximation_budget, ApproximationCache& approximations,
+                                   WorkBudget& budget) {
+  // A large tolerance would only widen the ranges of later nodes.
+  double tolerance = std::min(approximation_budget, 0.05);
+  for (int adjustment = 0;; ++adjustment) {
+    KL_ASSIGN_OR_RETURN(
+        Graph graph, Lowering(folded, records_per_chunk, tolerance, approximations, budget).Run());
+    double error = 0;
+    for (const NodeId output : graph.outputs) {
+      error = std::max(error, graph.ideal_errors[output].parts[kApproximation]);
+    }
+    if (error <= approximation_budget || adjustment == kMaxToleranceAdjustments) return graph;
+    tolerance *= 0.75 * approximation_budget / error;
+  }
+}
+
+}  // namespace keylease::compiler

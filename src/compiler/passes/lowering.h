@@ -1,0 +1,17 @@
+// Pass 2: turns a circuit into operations on slots.
+#pragma once
+
+#include "absl/status/statusor.h"
+#include "compiler/analysis/approximation.h"
+#include "compiler/passes/folding.h"
+#include "compiler/passes/graph.h"
+
+namespace keylease::compiler {
+
+// Selects the approximations so that they add at most `approximation_budget` to any output, if it
+// can. `records_per_chunk` times any node's padded length must not exceed the slot count.
+absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
+                                   double approximation_budget, ApproximationCache& approximations,
+                                   WorkBudget& budget);
+
+}  // namespace keylease::compiler

@@ -1,0 +1,79 @@
+#include "compiler/passes/packing.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease::compiler {
+namespace {
+
+absl::Status CheckRecord(const v1::PlanInput& input, const double* record, uint64_t record_index) {
+  for (int column = 0; column < input.minimum_size(); ++column) {
+    const double value = record[column];
+    if (value >= input.minimum(column) && value <= input.maximum(column)) continue;
+    return MakeError(
+        ErrorCode::kInputOutOfRange,
+        fmt::format("input {}, record {}, column {}: {} is outside the declared range [{}, {}]",
+                    QuoteText(input.name()), record_index + 1,
+                    column < input.columns_size() ? QuoteText(input.columns(column))
+                                                  : std::to_string(column + 1),
+                    value, input.minimum(column), input.maximum(column)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
+                                                            const v1::PlanInput& input,
+                                                            std::span<const double> records,
+                                                            uint64_t first_record_index) {
+  const size_t column_count = input.minimum_size();
+  const size_t capacity = plan.records_per_chunk();
+  const size_t record_count = records.size() / column_count;
+  if (record_count == 0 || record_count > capacity || records.size() % column_count != 0) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("input {} has {} numbers, but a chunk takes 1 to {} records of {}",
+                                 QuoteText(input.name()), records.size(), capacity, column_count));
+  }
+  std::vector<std::complex<double>> slots(plan.parameters().ring_degree() / 2);
+  for (size_t record_index = 0; record_index < capacity; ++record_index) {
+    const double* record = record_index < record_count ? &records[record_index * column_count]
+                                                       : input.known_answer().data();
+    KL_RETURN_IF_ERROR(CheckRecord(input, record, first_record_index + record_index));
+    for (size_t index = 0; index < input.length(); ++index) {
+      const std::complex<double> element =
+          input.is_complex() ? std::complex(record[2 * index], record[2 * index + 1])
+                             : record[index];
+      slots[index * capacity + record_index] = element * input.packing_factors(index);
+    }
+  }
+  const size_t period_slots = input.period() * capacity;
+  for (size_t slot = period_slots; slot < slots.size(); ++slot) {
+    slots[slot] = slots[slot - period_slots];
+  }
+  return slots;
+}
+
+std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::PlanOutput& output,
+                                               std::span<const std::complex<double>> slots,
+                                               size_t record_index) {
+  std::vector<std::complex<double>> elements(output.length());
+  for (size_t index = 0; index < elements.size(); ++index) {
+    elements[index] = slots[index * plan.records_per_chunk() + record_index];
+  }
+  return elements;
+}
+
+double RoundOutput(const v1::PlanOutput& output, double value) {
+  const double grid = output.rounding_grid();
+  const double multiple = std::round(value / grid);
+  // Dividing by an exact integer gives the double nearest to the decimal. Adding 0 removes the
+  // sign of a negative zero.
+  return (grid < 1 ? multiple / std::round(1 / grid) : multiple * grid) + 0.0;
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,276 @@
+#include "compiler/passes/polynomial_lowering.h"
+
+#include <bit>
+#include <map>
+
+#include "compiler/frontend/json_fields.h"
+#include "compiler/passes/linear_map.h"
+
+namespace keylease::compiler {
+namespace {
+
+// Monomials keep a polynomial sparse, but lose precision where its terms cancel by more than this.
+constexpr double kMaxMonomialCancellation = 32;
+// A product can take its coefficient from its scale if that is at least this share of the result.
+constexpr double kMinDominantShare = 1.0 / 16;
+// With an error of at most this / degree^2 in u, |X_k(u)| <= cosh(k / degree) in either basis.
+constexpr double kMaxArgumentError = 0.5;
+// The range analysis samples a polynomial on fixed grids and once per position.
+constexpr uint64_t kWorkPerSample = 6;
+constexpr uint64_t kFixedSampleCount = 4096;
+constexpr uint64_t kMinSampledDegree = 64;
+
+// A polynomial in u = (x - center) / radius, with |u| <= 1.
+struct NormalizedPolynomial {
+  // Of X_k, which is T_k(u) or u^k.
+  std::vector<double> coefficients;
+  bool is_chebyshev = false;
+  Interval domain;
+  ErrorBound error;
+};
+
+void TrimZeros(std::vector<double>& coefficients) {
+  while (coefficients.size() > 1 && coefficients.back() == 0) coefficients.pop_back();
+}
+
+std::vector<Range> MakeBoundedRanges(double magnitude) { return {{{-magnitude, magnitude}}}; }
+
+// The Paterson-Stockmeyer method, arranged so that degree d takes ceil(log2(d + 1)) rescales. Each
+// node sums all products of one depth before it relinearizes and rescales.
+class PolynomialBuilder {
+ public:
+  PolynomialBuilder(const NormalizedPolynomial& polynomial, NodeId variable, size_t source,
+                    Graph& graph)
+      : polynomial_(polynomial),
+        degree_(polynomial.coefficients.size() - 1),
+        baby_count_(size_t{1} << std::max<size_t>(1, std::bit_width(degree_) / 2)),
+        source_(source),
+        graph_(graph),
+        basis_({{1, variable}}) {}
+
+  // Returns the last node, which is not yet in the graph.
+  GraphNode BuildResult(double magnitude) {
+    std::vector<double> coefficients = polynomial_.coefficients;
+    if (degree_ <= 1) {
+      return {.terms = {{degree_ == 0 ? 0 : coefficients[1], basis_.at(1)}},
+              .constants = {coefficients[0]}};
+    }
+    // A dominant leading term is one product of basis polynomials. That saves a rescale, and a limb
+    // too if the degree is a power of two.
+    GraphNode node;
+    size_t depth = std::bit_width(degree_);
+    if (std::abs(coefficients.back()) >= kMinDominantShare * magnitude) {
+      depth = std::bit_width(degree_ - 1);
+      const size_t high = std::bit_floor(degree_ - 1);
+      const double leading = coefficients.back();
+      coefficients.pop_back();
+      if (polynomial_.is_chebyshev) coefficients[2 * high - degree_] -= leading;
+      node.terms.push_back({polynomial_.is_chebyshev ? 2 * leading : leading, GetBasisNode(high),
+                            GetBasisNode(degree_ - high)});
+    }
+    AddTerms(std::move(coefficients), depth, node);
+    return node;
+  }
+
+ private:
+  NodeId GetBasisNode(size_t degree) {
+    if (const auto found = basis_.find(degree); found != basis_.end()) return found->second;
+    const size_t high = std::bit_floor(degree - 1);
+    const size_t low = degree - high;
+    GraphNode node{.terms = {{1, GetBasisNode(high), GetBasisNode(low)}},
+                   .ranges = MakeBoundedRanges(std::cosh(1.0 * degree / degree_))};
+    if (polynomial_.is_chebyshev) {
+      // T_(a+b) = 2 T_a T_b - T_(a-b).
+      node.terms[0].coefficient = 2;
+      if (high == low) {
+        node.constants = {-1};
+      } else {
+        node.terms.push_back({-1, GetBasisNode(high - low)});
+      }
+    }
+    return basis_[degree] = graph_.AddNode(std::move(node), source_);
+  }
+
+  // Returns the quotient by X_divisor and leaves the remainder in `coefficients`.
+  std::vector<double> Divide(std::vector<double>& coefficients, size_t divisor) const {
+    std::vector<double> quotient(coefficients.begin() + divisor, coefficients.end());
+    coefficients.resize(divisor);
+    for (size_t degree = 1; polynomial_.is_chebyshev && degree < quotient.size(); ++degree) {
+      coefficients[divisor - degree] -= quotient[degree];
+      quotient[degree] *= 2;
+    }
+    return quotient;
+  }
+
+  // Adds a polynomial of degree below 2^depth to `node`, whose result is `depth` rescales after u.
+  void AddTerms(std::vector<double> coefficients, size_t depth, GraphNode& node) {
+    node.forces_rescale = true;
+    const size_t max_linear_degree = std::min(baby_count_, size_t{1} << (depth - 1));
+    for (TrimZeros(coefficients); coefficients.size() > max_linear_degree + 1;
+         TrimZeros(coefficients)) {
+      const size_t divisor = std::bit_floor(coefficients.size() - 1);
+      std::vector<double> quotient = Divide(coefficients, divisor);
+      const NodeId giant = GetBasisNode(divisor);
+      if (quotient.size() == 1) {
+        node.terms.push_back({quotient[0], giant});
+        continue;
+      }
+      const double growth = std::cosh(1.0 * (quotient.size() - 1) / degree_);
+      GraphNode factor{.ranges = MakeBoundedRanges(growth * SumMagnitudes(quotient))};
+      AddTerms(std::move(quotient), depth - 1, factor);
+      node.terms.push_back({1, giant, graph_.AddNode(std::move(factor), source_)});
+    }
+    for (size_t degree = 1; degree < coefficients.size(); ++degree) {
+      if (coefficients[degree] == 0) continue;
+      node.terms.push_back({coefficients[degree], GetBasisNode(degree)});
+    }
+    node.constants = {coefficients[0]};
+  }
+
+  const NormalizedPolynomial& polynomial_;
+  const size_t degree_;
+  const size_t baby_count_;
+  const size_t source_;
+  Graph& graph_;
+  std::map<size_t, NodeId> basis_;
+};
+
+// The interval of the first `length` positions, wide enough that each padding position fits after
+// a shift. `margin` is the distance between the ideal and the exact argument.
+Interval GetDomain(const GraphNode& argument, size_t length, double margin) {
+  Interval hull = argument.GetRange(0).real;
+  double radius = 0;
+  for (size_t position = 0; position < argument.period; ++position) {
+    if (position < length) hull = hull.Join(argument.GetRange(position).real);
+    radius = std::max({radius, hull.GetRadius(), argument.GetRange(position).real.GetRadius()});
+  }
+  // Normalizing a much narrower interval would amplify the noise for no gain.
+  radius = std::max({radius, 0x1p-6 * std::abs(hull.GetCenter()), 0x1p-20});
+  return Interval{hull.GetCenter(), hull.GetCenter()}.Widen((radius + margin) * (1 + 0x1p-30));
+}
+
+NormalizedPolynomial NormalizePolynomial(std::vector<double> coefficients, const Interval& domain,
+                                         double magnitude, bool is_real) {
+  TrimZeros(coefficients);
+  NormalizedPolynomial result{.domain = {-magnitude, magnitude}};
+  double error_scale = 0;
+  for (size_t degree = 0; degree < coefficients.size(); ++degree) {
+    const double coefficient = coefficients[degree];
+    result.coefficients.push_back(coefficient == 0 ? 0 : coefficient * std::pow(magnitude, degree));
+    if (coefficient == 0) continue;
+    error_scale += std::abs(coefficient) * std::pow(domain.GetMagnitude(), degree);
+  }
+  const double monomial_sum = SumMagnitudes(result.coefficients);
+  result.error.parts[kFloatingPoint] = 0x1p-50 * monomial_sum;
+  if (!is_real) return result;
+  ChebyshevSeries series = ConvertMonomials(coefficients, domain.GetCenter(), domain.GetRadius());
+  if (monomial_sum <= kMaxMonomialCancellation * SumMagnitudes(series)) return result;
+  result = {std::move(series), true, domain};
+  result.error.parts[kFloatingPoint] =
+      0x1p-62 * coefficients.size() * error_scale + 0x1p-50 * SumMagnitudes(result.coefficients);
+  return result;
+}
+
+absl::StatusOr<NormalizedPolynomial> SelectPolynomial(const CircuitNode& node,
+                                                      const GraphNode& argument, double margin,
+                                                      double tolerance, bool is_real,
+                                                      ApproximationCache& approximations) {
+  const Interval domain = GetDomain(argument, node.length, margin);
+  if (node.operation == Operation::kPolynomial) {
+    return NormalizePolynomial(node.coefficients, domain,
+                               std::max(argument.magnitude + margin, 0x1p-60), is_real);
+  }
+  if (!is_real) {
+    return MakeCircuitError(
+        "its argument is complex; use the sum or the product of a value and its conjugate");
+  }
+  std::optional<Approximation> approximation =
+      approximations.GetApproximation(node.operation, domain, tolerance);
+  if (!approximation) {
+    return MakeCircuitError(
+        "its argument spans [{:.6g}, {:.6g}], where no polynomial of degree at most {} is within "
+        "{:.3g} in double precision, under any parameter set; narrow the inputs' ranges or raise "
+        "max_error",
+        domain.minimum, domain.maximum, kMaxPolynomialDegree, tolerance);
+  }
+  NormalizedPolynomial result{std::move(approximation->series), true, domain};
+  result.error.parts[kApproximation] = approximation->error;
+  return result;
+}
+
+// The node u. It centers each padding position that would leave the domain.
+GraphNode MakeVariable(const Graph& graph, NodeId argument, size_t length,
+                       const NormalizedPolynomial& polynomial) {
+  const Interval& domain = polynomial.domain;
+  GraphNode node{.terms = {{1 / domain.GetRadius(), argument}}, .starts_region = true};
+  for (size_t position = 0; position < graph.nodes[argument].period; ++position) {
+    const Interval& range = graph.nodes[argument].GetRange(position).real;
+    const bool is_shifted = polynomial.is_chebyshev && position >= length &&
+                            (range.minimum < domain.minimum || range.maximum > domain.maximum);
+    node.constants.push_back(-(is_shifted ? range : domain).GetCenter() / domain.GetRadius());
+  }
+  return node;
+}
+
+// Sets the ranges of the polynomial's values and its sensitivity to an error in `variable`.
+void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& variable,
+                       bool is_real, std::vector<Range>& ranges, Region& region) {
+  const std::vector<double>& coefficients = polynomial.coefficients;
+  region.gain = 0;
+  for (size_t degree = 1; degree < coefficients.size(); ++degree) {
+    region.gain += std::abs(coefficients[degree]) * degree;
+    region.curvature += std::abs(coefficients[degree]) * std::pow(degree, 4) / 4;
+    region.max_error = kMaxArgumentError / (degree * degree);
+  }
+  if (!is_real) {
+    const Interval bounds = Interval().Widen(SumMagnitudes(coefficients));
+    ranges = {{bounds, bounds}};
+    return;
+  }
+  ChebyshevSeries series =
+      polynomial.is_chebyshev ? coefficients : ConvertMonomials(coefficients, 0, 1);
+  region.gain = BoundSeries(DifferentiateSeries(series));
+  const SeriesRange series_range(std::move(series));
+  std::map<std::pair<double, double>, Interval> cache;
+  for (const Range& argument : variable.ranges) {
+    const auto [entry, is_new] = cache.try_emplace({argument.real.minimum, argument.real.maximum});
+    if (is_new) entry->second = series_range.GetRange(argument.real);
+    ranges.push_back({entry->second});
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
+                                     double tolerance, ApproximationCache& approximations,
+                                     WorkBudget& budget, Graph& graph) {
+  const CircuitNode& node = circuit.nodes[source];
+  const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
+  const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
+                                   [](const Range& range) { return range.IsReal(); });
+  KL_ASSIGN_OR_RETURN(
+      NormalizedPolynomial polynomial,
+      SelectPolynomial(node, graph.nodes[argument], graph.ideal_errors[argument].GetTotal(),
+                       tolerance, is_real, approximations));
+  TrimZeros(polynomial.coefficients);
+  if (!(SumMagnitudes(polynomial.coefficients) <= kMaxNumber)) {
+    return MakeCircuitError("its terms exceed {} on [{:.6g}, {:.6g}]; narrow the inputs' ranges",
+                            kMaxNumber, polynomial.domain.minimum, polynomial.domain.maximum);
+  }
+
+  Region region{graph.AddNode(MakeVariable(graph, argument, node.length, polynomial), source)};
+  budget.Charge(kWorkPerSample * (polynomial.coefficients.size() + kMinSampledDegree) *
+                (kFixedSampleCount + graph.nodes[argument].period));
+  std::vector<Range> ranges;
+  AnalyzePolynomial(polynomial, graph.nodes[region.start], is_real, ranges, region);
+  // Within the region, the noisy value of u counts as exact.
+  graph.nodes[region.start].magnitude = 1 + std::min(region.max_error, kMaxArgumentError);
+  GraphNode result = PolynomialBuilder(polynomial, region.start, source, graph)
+                         .BuildResult(SumMagnitudes(polynomial.coefficients));
+  result.ranges = std::move(ranges);
+  result.region = region;
+  result.added_error = polynomial.error;
+  return graph.AddNode(std::move(result), source);
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,162 @@
+#include "compiler/passes/staging.h"
+
+#include <set>
+
+#include "compiler/analysis/cost_model.h"
+#include "plan/plan.h"
+
+namespace keylease::compiler {
+namespace {
+
+constexpr size_t kNone = SIZE_MAX;
+
+// The instructions [begin, end) and what they read.
+struct StageDraft {
+  size_t begin = 0;
+  size_t end = 0;
+  size_t source = 0;
+  bool is_per_batch = false;
+  std::vector<v1::KeySlice> keys;
+  std::set<uint32_t> constants;
+};
+
+// Whether the next instruction belongs to other work than `draft`. An instruction without a key
+// that completes the draft's work stays, so that the values that leave a stage are small.
+bool StartsOtherWork(const Program& program, const StageDraft& draft) {
+  const EmittedInstruction& next = program.instructions[draft.end];
+  if (next.is_per_batch != draft.is_per_batch) return true;
+  if (draft.end >= program.first_output_instruction) {
+    return draft.end == program.first_output_instruction && program.outputs.size() > 1;
+  }
+  if (draft.keys.empty() || next.source == draft.source) return false;
+  // Values are numbered in the order of their instructions.
+  const uint32_t first_result = program.instructions[draft.begin].instruction.results(0);
+  const auto& operands = next.instruction.operands();
+  return !next.keys.empty() || *std::min_element(operands.begin(), operands.end()) < first_result;
+}
+
+// Appends the next instruction to `draft`, unless it must start a new stage.
+bool TryExtend(const Program& program, const ckks::Parameters& parameters, StageDraft& draft) {
+  const EmittedInstruction& next = program.instructions[draft.end];
+  std::vector<v1::KeySlice> keys = draft.keys;
+  plan::MergeKeys(next.keys, keys);
+  if (draft.end > draft.begin &&
+      (StartsOtherWork(program, draft) ||
+       plan::GetKeyBytes(parameters, keys) > program.max_key_bytes ||
+       draft.constants.size() + next.constants.size() > kMaxStageConstantCount)) {
+    return false;
+  }
+  if (draft.keys.empty()) draft.source = next.source;
+  draft.is_per_batch = next.is_per_batch;
+  draft.keys = std::move(keys);
+  draft.constants.insert(next.constants.begin(), next.constants.end());
+  ++draft.end;
+  return true;
+}
+
+class StageWriter {
+ public:
+  StageWriter(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
+              v1::Plan& plan)
+      : circuit_(circuit),
+        program_(std::move(program)),
+        parameters_(parameters),
+        plan_(plan),
+        producer_stages_(plan.values_size(), kNone),
+        last_uses_(plan.values_size()) {
+    for (size_t index = 0; index < program_.instructions.size(); ++index) {
+      for (const uint32_t operand : program_.instructions[index].instruction.operands()) {
+        last_uses_[operand] = index;
+      }
+    }
+    for (const uint32_t output : program_.outputs) last_uses_[output] = kNone;
+    for (size_t input = 0; input < circuit.input_count; ++input) {
+      live_bytes_ += plan.values(input).memory_bytes();
+    }
+  }
+
+  void Run() {
+    for (size_t begin = 0; begin < program_.instructions.size();) {
+      StageDraft draft{begin, begin};
+      while (draft.end < program_.instructions.size() && TryExtend(program_, parameters_, draft)) {
+      }
+      AddStage(draft);
+      begin = draft.end;
+    }
+  }
+
+ private:
+  void AddStage(const StageDraft& draft) {
+    v1::Stage& stage = *plan_.add_stages();
+    stage.set_name(circuit_.nodes[draft.source].name);
+    stage.set_is_per_batch(draft.is_per_batch);
+    stage.mutable_keys()->Add(draft.keys.begin(), draft.keys.end());
+    for (const uint32_t constant : draft.constants) {
+      stage.add_constants(constant);
+      stage.set_constant_bytes(stage.constant_bytes() + plan_.constants(constant).memory_bytes());
+    }
+    AddDataFlow(draft, stage);
+    double cost = 0;
+    for (size_t index = draft.begin; index < draft.end; ++index) {
+      stage.set_workspace_bytes(std::max(stage.workspace_bytes(), TrackMemory(index)));
+      cost += program_.instructions[index].cost;
+      *stage.add_instructions() = std::move(program_.instructions[index].instruction);
+    }
+    const size_t ring_degree = parameters_.GetRingDegree();
+    stage.set_cost_us(ConvertCostToMicroseconds(cost, ring_degree));
+    stage.set_split_cost_us(
+        ConvertCostToMicroseconds(program_.instructions[draft.begin].split_cost, ring_degree));
+  }
+
+  void AddDataFlow(const StageDraft& draft, v1::Stage& stage) {
+    const size_t stage_index = plan_.stages_size() - 1;
+    std::set<uint32_t> inputs;
+    std::set<uint32_t> dependencies;
+    for (size_t index = draft.begin; index < draft.end; ++index) {
+      const v1::Instruction& instruction = program_.instructions[index].instruction;
+      for (const uint32_t operand : instruction.operands()) {
+        if (producer_stages_[operand] == stage_index) continue;
+        inputs.insert(operand);
+        if (producer_stages_[operand] != kNone) dependencies.insert(producer_stages_[operand]);
+      }
+      for (const uint32_t result : instruction.results()) {
+        producer_stages_[result] = stage_index;
+        if (last_uses_[result] >= draft.end) stage.add_output_values(result);
+      }
+    }
+    stage.mutable_input_values()->Add(inputs.begin(), inputs.end());
+    stage.mutable_dependencies()->Add(dependencies.begin(), dependencies.end());
+  }
+
+  // Returns the peak memory during one instruction, and releases the operands that it ends.
+  uint64_t TrackMemory(size_t index) {
+    const EmittedInstruction& emitted = program_.instructions[index];
+    for (const uint32_t result : emitted.instruction.results()) {
+      live_bytes_ += plan_.values(result).memory_bytes();
+    }
+    const uint64_t peak_bytes = live_bytes_ + emitted.scratch_bytes;
+    const auto& operands = emitted.instruction.operands();
+    for (const uint32_t operand : std::set(operands.begin(), operands.end())) {
+      if (last_uses_[operand] == index) live_bytes_ -= plan_.values(operand).memory_bytes();
+    }
+    return peak_bytes;
+  }
+
+  const Circuit& circuit_;
+  Program program_;
+  const ckks::Parameters& parameters_;
+  v1::Plan& plan_;
+  // Per value.
+  std::vector<size_t> producer_stages_;
+  std::vector<size_t> last_uses_;
+  uint64_t live_bytes_ = 0;
+};
+
+}  // namespace
+
+void CutStages(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
+               v1::Plan& plan) {
+  StageWriter(circuit, std::move(program), parameters, plan).Run();
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,14 @@
+// Pass 7: cuts the instructions into stages and states what each one needs.
+#pragma once
+
+#include "compiler/frontend/circuit.h"
+#include "compiler/passes/emission.h"
+
+namespace keylease::compiler {
+
+// Fills `plan.stages`. A stage ends before the key switches of another circuit node, and before its
+// keys exceed `program.max_key_bytes` or its constants kMaxStageConstantCount.
+void CutStages(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
+               v1::Plan& plan);
+
+}  // namespace keylease::compiler

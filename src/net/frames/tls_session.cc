@@ -1,0 +1,178 @@
+#include "net/frames/tls_session.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "net/frames/socket.h"
+
+namespace keylease::net {
+namespace {
+
+// Large enough to amortize a system call, and small enough to stay in the L2 cache.
+constexpr size_t kCiphertextBufferSize = size_t{256} << 10;
+// The plaintext of one record, and a bound on what encryption adds to it.
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kRecordOverhead = 512;
+// The bounds of SO_RCVLOWAT. Fewer bytes than the minimum usually arrive together.
+constexpr size_t kMinLowWatermark = size_t{64} << 10;
+constexpr size_t kMaxLowWatermark = size_t{1} << 20;
+constexpr std::chrono::seconds kReloadInterval{5};
+
+std::string TakeErrorReason() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "no reason";
+}
+
+absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const v1::TlsFiles& files) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const char* identity_path = files.identity().c_str();
+  if (SSL_CTX_load_verify_file(context.get(), files.authority_certificate().c_str()) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context.get(), identity_path) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), identity_path, SSL_FILETYPE_PEM) != 1) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("cannot load the TLS files {} and {}: {}", files.identity(),
+                                 files.authority_certificate(), TakeErrorReason()));
+  }
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  return context;
+}
+
+bool IsTransient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<TlsCredentials>> TlsCredentials::Load(const v1::TlsFiles& files) {
+  auto credentials = std::make_shared<TlsCredentials>();
+  credentials->files_ = files;
+  credentials->load_time_ = std::chrono::steady_clock::now();
+  KL_ASSIGN_OR_RETURN(credentials->context_, LoadContext(files));
+  return credentials;
+}
+
+std::shared_ptr<SSL_CTX> TlsCredentials::GetContext() {
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (now - load_time_ > kReloadInterval) {
+    load_time_ = now;
+    context_ = LoadContext(files_).value_or(context_);
+  }
+  return context_;
+}
+
+TlsSession::TlsSession(TlsCredentials& credentials, FileDescriptor socket,
+                       std::optional<Role> server_role)
+    : socket_(std::move(socket)),
+      network_buffer_(nullptr, BIO_free),
+      ssl_(SSL_new(credentials.GetContext().get()), SSL_free) {
+  BIO* ssl_end = nullptr;
+  BIO* network_end = nullptr;
+  BIO_new_bio_pair(&ssl_end, kCiphertextBufferSize, &network_end, kCiphertextBufferSize);
+  network_buffer_.reset(network_end);
+  SSL_set_bio(ssl_.get(), ssl_end, ssl_end);
+  if (server_role) {
+    BIO_write(ssl_end, kPreface.data(), static_cast<int>(kPreface.size()));
+    SSL_set1_host(ssl_.get(), GetRoleHostName(*server_role).c_str());
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+absl::StatusOr<bool> TlsSession::ContinueHandshake() {
+  const int result = SSL_do_handshake(ssl_.get());
+  if (result == 1) return true;
+  KL_RETURN_IF_ERROR(CheckRetry(result));
+  return false;
+}
+
+std::optional<Identity> TlsSession::GetPeerIdentity() const {
+  const std::unique_ptr<GENERAL_NAMES, void (*)(GENERAL_NAMES*)> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(SSL_get0_peer_certificate(ssl_.get()),
+                                                   NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type != GEN_URI) continue;
+    const ASN1_IA5STRING* uri = name->d.uniformResourceIdentifier;
+    return ParseIdentityUri({reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)),
+                             static_cast<size_t>(ASN1_STRING_length(uri))});
+  }
+  return std::nullopt;
+}
+
+size_t TlsSession::GetPlaintextCapacity() const {
+  // Only whole records count, so OpenSSL never holds a partial write.
+  const size_t free_size = BIO_ctrl_get_write_guarantee(SSL_get_wbio(ssl_.get()));
+  return free_size / (kRecordSize + kRecordOverhead) * kRecordSize;
+}
+
+absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kUnavailable, "TLS encryption failed: " + TakeErrorReason());
+}
+
+absl::StatusOr<size_t> TlsSession::Decrypt(std::span<char> plaintext) {
+  size_t size = 0;
+  if (SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return size;
+  KL_RETURN_IF_ERROR(CheckRetry(0));
+  return 0;
+}
+
+absl::Status TlsSession::SendCiphertext() {
+  while (HasUnsentCiphertext()) {
+    char* data = nullptr;
+    const int size = BIO_nread0(network_buffer_.get(), &data);
+    const ssize_t sent_size = send(socket_.Get(), data, size, MSG_NOSIGNAL);
+    if (sent_size < 0) {
+      return IsTransient(errno) ? absl::OkStatus() : MakeSocketError("send", errno);
+    }
+    BIO_nread(network_buffer_.get(), &data, static_cast<int>(sent_size));
+    if (sent_size < size) break;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TlsSession::ReceiveCiphertext() {
+  char* data = nullptr;
+  const int capacity = BIO_nwrite0(network_buffer_.get(), &data);
+  if (capacity <= 0) return absl::OkStatus();
+  const ssize_t size = recv(socket_.Get(), data, capacity, 0);
+  is_receive_incomplete_ = size == capacity;
+  if (size == 0) return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
+  if (size < 0) return IsTransient(errno) ? absl::OkStatus() : MakeSocketError("receive", errno);
+  BIO_nwrite(network_buffer_.get(), &data, static_cast<int>(size));
+  return absl::OkStatus();
+}
+
+void TlsSession::ExpectPlaintext(size_t plaintext_size) {
+  // OpenSSL may hold most of the next record already.
+  const size_t unreceived_size = plaintext_size - std::min(plaintext_size, kRecordSize);
+  const int low_watermark = static_cast<int>(
+      unreceived_size < kMinLowWatermark ? 1 : std::min(unreceived_size, kMaxLowWatermark));
+  if (std::exchange(receive_low_watermark_, low_watermark) == low_watermark) return;
+  setsockopt(socket_.Get(), SOL_SOCKET, SO_RCVLOWAT, &low_watermark, sizeof(low_watermark));
+}
+
+bool TlsSession::HasUnsentCiphertext() const { return BIO_ctrl_pending(network_buffer_.get()) > 0; }
+
+absl::Status TlsSession::CheckRetry(int result) const {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable, "TLS failed: " + TakeErrorReason());
+}
+
+}  // namespace keylease::net

@@ -1,0 +1,214 @@
+#include "net/grpc/rpc.h"
+
+#include <fmt/format.h>
+#include <grpc/grpc.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/resource_quota.h>
+#include <grpcpp/security/tls_certificate_provider.h>
+#include <grpcpp/security/tls_credentials_options.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <mutex>
+
+#include "base/file_io.h"
+#include "base/logging.h"
+#include "base/status.h"
+
+namespace keylease {
+namespace {
+
+constexpr unsigned kCertificateReloadSeconds = 5;
+constexpr int kKeepaliveIntervalMs = 10'000;
+constexpr int kKeepaliveTimeoutMs = 10'000;
+
+template <typename Options>
+void UseProvider(
+    Options& options,
+    const std::shared_ptr<grpc::experimental::CertificateProviderInterface>& provider) {
+  options.set_certificate_provider(provider);
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+}
+
+// All channels share one completion queue for callbacks. gRPC 1.51 frees it with the last channel,
+// and aborts if that happens in a callback, as when a call's context outlives its stub. So one
+// channel, which has no credentials and fails its call without any I/O, uses the queue for good.
+void RetainCallbackQueue() {
+  struct RetainedCall {
+    grpc::GenericStub stub{grpc::CreateChannel("", nullptr)};
+    grpc::ClientContext context;
+    grpc::ByteBuffer request{nullptr, 0};
+    grpc::ByteBuffer response;
+  };
+  static auto* const kCall = new RetainedCall;
+  kCall->stub.UnaryCall(&kCall->context, "/", {}, &kCall->request, &kCall->response,
+                        [](const grpc::Status& /*status*/) {});
+}
+
+// gRPC's threads outlive main, and may still be in a handshake or closing a channel. By default
+// OpenSSL frees its state under them at exit. Only its first initialization can prevent that.
+[[gnu::constructor]] void DisableOpenSslCleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+void InitializeGrpc() {
+  // The default resolver waits 3 s for an unreachable DNS server even if /etc/hosts has the name.
+  setenv("GRPC_DNS_RESOLVER", "native", 0);
+  // gRPC's own messages would be unstructured lines in a log, or noise on a user's terminal.
+  gpr_set_log_function([](gpr_log_func_args* entry) {
+    const bool is_assertion = std::string_view(entry->message).starts_with("assertion failed");
+    LogEvent(is_assertion ? LogLevel::kError : LogLevel::kWarning, "grpc_message",
+             {{"file", entry->file}, {"line", entry->line}, {"message", entry->message}});
+  });
+  // This reference is never released: gRPC's shutdown waits up to 10 s for its backup poller after
+  // any write that blocked, which would delay the destruction of the last channel.
+  grpc_init();
+  RetainCallbackQueue();
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
+  static std::once_flag initialization;
+  std::call_once(initialization, InitializeGrpc);
+  // gRPC would only log an unreadable file and then fail every handshake.
+  KL_RETURN_IF_ERROR(ReadFile(files.authority_certificate()).status());
+  KL_RETURN_IF_ERROR(ReadFile(files.identity()).status());
+  const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      files.identity(), files.identity(), files.authority_certificate(), kCertificateReloadSeconds);
+
+  grpc::experimental::TlsChannelCredentialsOptions channel_options;
+  UseProvider(channel_options, provider);
+  // The handshake verifies the role's host name; the check per call would compare the address.
+  channel_options.set_check_call_host(false);
+  grpc::experimental::TlsServerCredentialsOptions server_options(provider);
+  UseProvider(server_options, provider);
+  server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+
+  TlsContext context;
+  context.channel_credentials_ = grpc::experimental::TlsCredentials(channel_options);
+  context.server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
+  return context;
+}
+
+std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& address,
+                                                         Role server_role) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(GetRoleHostName(server_role));
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  // A replaced machine keeps its host name and may get another IP address.
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 2000);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  // Despite its name, this is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  return grpc::CreateCustomChannel(address, channel_credentials_, arguments);
+}
+
+absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
+    const std::string& address, const std::vector<grpc::Service*>& services,
+    const ServerOptions& options) const {
+  grpc::ServerBuilder builder;
+  int port = 0;
+  if (options.acceptor == nullptr) {
+    builder.AddListeningPort(address, server_credentials_, &port);
+  } else {
+    *options.acceptor = builder.experimental().AddExternalConnectionAcceptor(
+        grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+        server_credentials_);
+  }
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  // gRPC would decompress a message before it checks its size.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  if (options.max_buffered_bytes != 0) {
+    builder.SetResourceQuota(grpc::ResourceQuota().Resize(options.max_buffered_bytes));
+  }
+  if (options.idle_timeout.count() != 0) {
+    builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS,
+                               static_cast<int>(options.idle_timeout.count()));
+  }
+  // A second process on the same port must fail instead of sharing its connections.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3 * kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (!server || (options.acceptor == nullptr && port == 0)) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("cannot listen on {}: the address is in use or not local", address));
+  }
+  return server;
+}
+
+absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
+                                   std::initializer_list<Role> allowed_roles) {
+  for (const grpc::string_ref& name :
+       context.auth_context()->FindPropertyValues(GRPC_X509_SAN_PROPERTY_NAME)) {
+    std::optional<Identity> identity = ParseIdentityUri({name.data(), name.size()});
+    if (!identity) continue;
+    if (std::find(allowed_roles.begin(), allowed_roles.end(), identity->role) !=
+        allowed_roles.end()) {
+      return *std::move(identity);
+    }
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("a certificate of role {} cannot call this method",
+                                 GetRoleName(identity->role)));
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "the certificate has no Keylease identity");
+}
+
+void StopServer(grpc::Server& server) { server.Shutdown(std::chrono::system_clock::now()); }
+
+void SetTimeout(grpc::ClientContext& context, std::chrono::milliseconds timeout) {
+  // A monotonic deadline is unaffected by a step of the wall clock.
+  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                    gpr_time_from_millis(timeout.count(), GPR_TIMESPAN)));
+}
+
+grpc::Status ToGrpcStatus(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  v1::Error error = ToErrorProto(status);
+  // Trailers are limited to 8 KB, and the message is percent-encoded there.
+  const std::string message = error.message().substr(0, 2000);
+  error.clear_message();
+  return {static_cast<grpc::StatusCode>(status.code()), message, error.SerializeAsString()};
+}
+
+absl::Status FromGrpcStatus(const grpc::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  v1::Error error;
+  if (error.ParseFromString(status.error_details()) && !error.code().empty()) {
+    error.set_message(status.error_message());
+    return FromErrorProto(error);
+  }
+  // A server at its ServerOptions::max_buffered_bytes resets streams. Only the text tells that from
+  // a message that is too large. OVERLOADED would say that the call had no effect.
+  if (status.error_code() == grpc::StatusCode::RESOURCE_EXHAUSTED &&
+      status.error_message().find("RST_STREAM") != std::string::npos) {
+    return MakeError(ErrorCode::kUnavailable, "the server's receive buffers are full");
+  }
+  switch (status.error_code()) {
+    case grpc::StatusCode::CANCELLED:
+    case grpc::StatusCode::UNKNOWN:
+    case grpc::StatusCode::INTERNAL:
+      return MakeError(ErrorCode::kUnavailable, status.error_message());
+    default:
+      return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+  }
+}
+
+}  // namespace keylease

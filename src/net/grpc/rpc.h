@@ -1,0 +1,68 @@
+// gRPC channels and servers with mutual TLS, caller identity and status conversion.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <chrono>
+#include <initializer_list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/node.pb.h"
+#include "net/identity.h"
+
+namespace keylease {
+
+// The largest gRPC message on any link.
+inline constexpr int kMaxMessageBytes = 128 << 20;
+
+using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
+
+struct ServerOptions {
+  // If set, the server does not listen, and serves the sockets that are passed to `*acceptor`.
+  std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr;
+  // Unless zero, bounds the received bytes that no handler has taken yet. Above it, gRPC cancels
+  // calls, which FromGrpcStatus reports as UNAVAILABLE.
+  size_t max_buffered_bytes = 0;
+  // Unless zero, a connection without a call for one to two such periods is closed. Its channel
+  // connects again at the next call.
+  std::chrono::milliseconds idle_timeout{0};
+};
+
+// One process's certificate and the authority that it trusts. The files are read again every few
+// seconds, so new connections use a renewed certificate. Thread-safe and cheap to copy.
+class TlsContext {
+ public:
+  static absl::StatusOr<TlsContext> Load(const v1::TlsFiles& files);
+
+  // Returns a channel with its own TCP connection, made at first use. The server must present a
+  // certificate of `server_role`.
+  std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const;
+
+  // Starts a server that requires a client certificate. Each handler must call Authorize.
+  // `services` must outlive the server.
+  absl::StatusOr<std::unique_ptr<grpc::Server>> StartServer(
+      const std::string& address, const std::vector<grpc::Service*>& services,
+      const ServerOptions& options = {}) const;
+
+ private:
+  std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
+  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
+};
+
+// Returns the caller's identity, or PERMISSION_DENIED if its role is not in `allowed_roles`.
+absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
+                                   std::initializer_list<Role> allowed_roles);
+
+// Cancels the server's calls and waits for their handlers.
+void StopServer(grpc::Server& server);
+
+void SetTimeout(grpc::ClientContext& context, std::chrono::milliseconds timeout);
+
+// These keep the Keylease error code and the retry hint. A transport failure becomes UNAVAILABLE.
+grpc::Status ToGrpcStatus(const absl::Status& status);
+absl::Status FromGrpcStatus(const grpc::Status& status);
+
+}  // namespace keylease

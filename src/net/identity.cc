@@ -1,0 +1,61 @@
+#include "net/identity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "absl/algorithm/container.h"
+#include "absl/strings/str_split.h"
+#include "base/status.h"
+
+namespace keylease {
+namespace {
+
+// Indexed by Role.
+constexpr auto kRoleNames = std::to_array<std::string_view>(
+    {"gateway", "coordinator", "worker", "store", "metadata", "operator", "tenant"});
+constexpr std::string_view kUriPrefix = "keylease://";
+
+}  // namespace
+
+std::string_view GetRoleName(Role role) { return kRoleNames[static_cast<size_t>(role)]; }
+
+std::optional<Role> ParseRole(std::string_view name) {
+  const auto* match = std::find(kRoleNames.begin(), kRoleNames.end(), name);
+  if (match == kRoleNames.end()) return std::nullopt;
+  return static_cast<Role>(match - kRoleNames.begin());
+}
+
+std::string GetRoleHostName(Role role) {
+  return fmt::format("{}.keylease.internal", GetRoleName(role));
+}
+
+std::string FormatIdentityUri(const Identity& identity) {
+  return fmt::format("{}{}/{}/{}", kUriPrefix, GetRoleName(identity.role), identity.name,
+                     identity.serial);
+}
+
+std::optional<Identity> ParseIdentityUri(std::string_view uri) {
+  if (!uri.starts_with(kUriPrefix)) return std::nullopt;
+  uri.remove_prefix(kUriPrefix.size());
+  const std::vector<std::string> fields =
+      absl::StrSplit(absl::string_view(uri.data(), uri.size()), '/');
+  if (fields.size() != 3) return std::nullopt;
+  const std::optional<Role> role = ParseRole(fields[0]);
+  if (!role) return std::nullopt;
+  return Identity{*role, fields[1], fields[2]};
+}
+
+absl::Status CheckNotRevoked(
+    std::string_view tenant, std::string_view serial,
+    const google::protobuf::RepeatedPtrField<std::string>& revoked_serials) {
+  if (!absl::c_linear_search(revoked_serials, serial)) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      fmt::format("certificate {} of tenant {} is revoked; ask an operator for a new one", serial,
+                  tenant));
+}
+
+}  // namespace keylease

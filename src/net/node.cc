@@ -1,0 +1,97 @@
+#include "net/node.h"
+
+#include <unistd.h>
+
+#include <ctime>
+#include <map>
+
+#include "base/status.h"
+#include "keylease/v1/node.grpc.pb.h"
+
+namespace keylease {
+namespace {
+
+class StatusService final : public v1::NodeService::CallbackService {
+ public:
+  StatusService(v1::NodeDescription description, const Node& node)
+      : description_(std::move(description)), node_(node) {}
+
+  grpc::ServerUnaryReactor* GetNodeStatus(grpc::CallbackServerContext* context,
+                                          const v1::GetNodeStatusRequest* /*request*/,
+                                          v1::NodeStatus* response) override {
+    const absl::Status status = Authorize(*context, {Role::kOperator}).status();
+    if (status.ok()) {
+      response->set_name(description_.name());
+      response->set_role(description_.role());
+      response->set_pid(getpid());
+      response->set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+      node_.FillStatus(*response);
+    }
+    grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
+    reactor->Finish(ToGrpcStatus(status));
+    return reactor;
+  }
+
+ private:
+  const v1::NodeDescription description_;
+  const Node& node_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(const v1::NodeConfig& config,
+                                                              const TlsContext& tls,
+                                                              const Node& node,
+                                                              std::vector<grpc::Service*> services,
+                                                              const ServerOptions& options) {
+  auto server = std::make_unique<NodeServer>();
+  server->status_service_ = std::make_unique<StatusService>(config.node(), node);
+  services.push_back(server->status_service_.get());
+  KL_ASSIGN_OR_RETURN(
+      server->server_,
+      tls.StartServer(GetBindAddress(config, config.node().address()), services, options));
+  return server;
+}
+
+NodeServer::~NodeServer() {
+  if (server_) StopServer(*server_);
+}
+
+std::string GetBindAddress(const v1::NodeConfig& config, const std::string& address) {
+  const std::string& listen_address = config.listen_address();
+  if (listen_address.empty()) return address;
+  return listen_address.substr(0, listen_address.rfind(':') + 1) +
+         address.substr(address.rfind(':') + 1);
+}
+
+std::vector<v1::NodeDescription> GetPeers(const v1::NodeConfig& config, Role role) {
+  std::vector<v1::NodeDescription> peers;
+  for (const v1::NodeDescription& peer : config.peers()) {
+    if (peer.role() == GetRoleName(role)) peers.push_back(peer);
+  }
+  return peers;
+}
+
+std::vector<std::string> GetCoordinatorAddresses(const v1::NodeConfig& config,
+                                                 const std::string& cell) {
+  std::vector<std::string> addresses;
+  for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
+    if (peer.cell() == cell) addresses.push_back(peer.address());
+  }
+  return addresses;
+}
+
+std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {
+  std::map<uint32_t, v1::StoreGroup> groups_by_index;
+  for (const v1::NodeDescription& peer : GetPeers(config, Role::kStore)) {
+    v1::StoreGroup& group = groups_by_index[peer.store_group()];
+    group.set_index(peer.store_group());
+    group.add_addresses(peer.address());
+  }
+  std::vector<v1::StoreGroup> groups;
+  groups.reserve(groups_by_index.size());
+  for (auto& entry : groups_by_index) groups.push_back(std::move(entry.second));
+  return groups;
+}
+
+}  // namespace keylease

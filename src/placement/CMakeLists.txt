@@ -1,1 +1,0 @@
-keylease_add_library(placement keylease_compiler absl::node_hash_map)

@@ -1,0 +1,410 @@
+#include "plan/executor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/status.h"
+#include "plan/plan.h"
+
+namespace keylease::plan {
+namespace {
+
+using ckks::Basis;
+using ckks::Ciphertext;
+using ckks::Plaintext;
+using v1::Instruction;
+
+Basis GetBasis(bool has_special_prime) { return has_special_prime ? Basis::kQP : Basis::kQ; }
+
+ckks::DigitWidth GetDigitWidth(const Instruction& instruction) {
+  return instruction.allows_two_prime_digits() ? ckks::DigitWidth::kTwoPrimes
+                                               : ckks::DigitWidth::kOnePrime;
+}
+
+// Whether `next` only adds terms of the same input to the sums of `previous`.
+bool IsContinuation(const Instruction& previous, const Instruction& next) {
+  return previous.has_sum_rotations() && next.has_sum_rotations() &&
+         previous.operands(0) == next.operands(0) &&
+         std::equal(previous.results().begin(), previous.results().end(),
+                    next.operands().begin() + 1, next.operands().end());
+}
+
+// The keys and constants of one SumRotations call, which its terms point to.
+struct RotationOperands {
+  std::map<uint32_t, ckks::BoundKey> keys;
+  std::vector<std::shared_ptr<const Plaintext>> plaintexts;
+  std::vector<ckks::RotationTerm> terms;
+  // From an index into the instruction's results to an index into the call's sums.
+  std::map<uint32_t, size_t> sum_indices;
+};
+
+// The values of one chunk.
+class Execution {
+ public:
+  Execution(const ckks::Evaluator& evaluator, const v1::Plan& plan, const ValueMap& inputs,
+            uint32_t record_count, ExecutionResources& resources)
+      : evaluator_(evaluator),
+        plan_(plan),
+        inputs_(inputs),
+        record_count_(record_count),
+        resources_(resources),
+        remaining_uses_(plan.values_size()) {}
+
+  static absl::StatusOr<std::vector<ValueMap>> Run(std::span<Execution> chunks,
+                                                   std::span<const uint32_t> stages) {
+    std::vector<const Instruction*> instructions;
+    for (Execution& chunk : chunks) {
+      KL_ASSIGN_OR_RETURN(instructions, chunk.Prepare(stages));
+    }
+    for (size_t begin = 0, end = 0; begin < instructions.size(); begin = end) {
+      for (end = begin + 1; end < instructions.size(); ++end) {
+        if (!IsContinuation(*instructions[end - 1], *instructions[end])) break;
+      }
+      KL_RETURN_IF_ERROR(chunks.front().resources_.CheckCancellation());
+      const auto group = std::span(instructions).subspan(begin, end - begin);
+      KL_RETURN_IF_ERROR(ExecuteGroup(chunks, group));
+      for (Execution& chunk : chunks) chunk.ReleaseOperands(group);
+    }
+    std::vector<ValueMap> results;
+    for (Execution& chunk : chunks) results.push_back(std::move(chunk.values_));
+    return results;
+  }
+
+ private:
+  // An instruction and its continuations.
+  using Group = std::span<const Instruction* const>;
+
+  static absl::Status ExecuteGroup(std::span<Execution> chunks, Group group) {
+    const Instruction& instruction = *group.front();
+    if (instruction.has_sum_rotations()) return SumRotations(chunks, group);
+    if (instruction.key_switch().role() == v1::KEY_ROLE_ROTATION)
+      return Rotate(chunks, instruction);
+    for (Execution& chunk : chunks) KL_RETURN_IF_ERROR(chunk.Execute(instruction));
+    return absl::OkStatus();
+  }
+
+  void ReleaseOperands(Group group) {
+    for (const Instruction* instruction : group) {
+      for (const uint32_t operand : instruction->operands()) {
+        if (--remaining_uses_[operand] == 0) values_.erase(operand);
+      }
+    }
+  }
+
+  // Checks the arguments, and counts the uses of each value. A use outside `stages` never ends.
+  absl::StatusOr<std::vector<const Instruction*>> Prepare(std::span<const uint32_t> stages) {
+    if (stages.empty() || stages.back() >= static_cast<uint32_t>(plan_.stages_size()) ||
+        std::adjacent_find(stages.begin(), stages.end(), std::greater_equal()) != stages.end() ||
+        plan_.stages(stages.front()).is_per_batch() != plan_.stages(stages.back()).is_per_batch() ||
+        record_count_ == 0 || record_count_ > plan_.records_per_chunk()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("cannot run stages [{}] of {} together on {} records",
+                                   fmt::join(stages, ", "), plan_.stages_size(), record_count_));
+    }
+    if (plan_.stages(stages.front()).is_per_batch()) record_count_ = 1;
+    std::vector<const Instruction*> instructions;
+    std::set<uint32_t> produced;
+    for (int index = 0; index < plan_.stages_size(); ++index) {
+      const v1::Stage& stage = plan_.stages(index);
+      if (!std::binary_search(stages.begin(), stages.end(), static_cast<uint32_t>(index))) {
+        for (const uint32_t value : stage.input_values()) ++remaining_uses_[value];
+        continue;
+      }
+      for (const uint32_t value : stage.input_values()) {
+        if (!produced.contains(value)) KL_RETURN_IF_ERROR(CheckInput(value));
+      }
+      produced.insert(stage.output_values().begin(), stage.output_values().end());
+      for (const Instruction& instruction : stage.instructions()) {
+        instructions.push_back(&instruction);
+        for (const uint32_t operand : instruction.operands()) ++remaining_uses_[operand];
+      }
+    }
+    for (const v1::PlanOutput& output : plan_.outputs()) ++remaining_uses_[output.value_index()];
+    return instructions;
+  }
+
+  absl::Status CheckInput(uint32_t index) const {
+    const v1::PlanValue& expected = plan_.values(index);
+    const auto found = inputs_.find(index);
+    if (found != inputs_.end() && found->second.polynomials.size() == expected.polynomial_count() &&
+        found->second.GetLimbCount() == expected.limb_count() &&
+        found->second.GetBasis() == GetBasis(expected.has_special_prime()) &&
+        found->second.scale == expected.scale()) {
+      return absl::OkStatus();
+    }
+    return MakeError(
+        ErrorCode::kPlanMismatch,
+        fmt::format("value {} is missing, or lacks the plan's shape of {} polynomials "
+                    "on {} limbs at scale {}",
+                    index, expected.polynomial_count(), expected.limb_count(), expected.scale()));
+  }
+
+  const Ciphertext& GetValue(uint32_t index) const {
+    const auto found = values_.find(index);
+    return found != values_.end() ? found->second : inputs_.at(index);
+  }
+
+  // Returns a value on `limb_count` limbs to be modified: itself at its last use, or else a copy.
+  absl::StatusOr<Ciphertext> TakeValue(uint32_t index, size_t limb_count) {
+    const auto found = values_.find(index);
+    if (found == values_.end() || remaining_uses_[index] > 1) {
+      return GetValue(index).Clone(limb_count);
+    }
+    KL_RETURN_IF_ERROR(evaluator_.DropLimbsInPlace(found->second, limb_count));
+    return std::move(found->second);
+  }
+
+  // Returns a value on `limb_count` limbs to be read. Uses `storage` only if it must drop limbs.
+  const Ciphertext& ViewValue(uint32_t index, size_t limb_count, Ciphertext& storage) const {
+    const Ciphertext& value = GetValue(index);
+    if (value.GetLimbCount() == limb_count) return value;
+    storage = value.Clone(limb_count);
+    return storage;
+  }
+
+  void StoreValue(uint32_t index, Ciphertext value) {
+    value.scale = plan_.values(index).scale();
+    values_.insert_or_assign(index, std::move(value));
+  }
+
+  absl::Status Execute(const Instruction& instruction) {
+    KL_ASSIGN_OR_RETURN(Ciphertext result,
+                        Compute(instruction, plan_.values(instruction.results(0))));
+    StoreValue(instruction.results(0), std::move(result));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<Ciphertext> Compute(const Instruction& instruction, const v1::PlanValue& shape) {
+    if (instruction.has_combine()) return Combine(instruction, shape);
+    if (instruction.has_key_switch()) return SwitchKey(instruction);
+    if (instruction.has_mask_records()) return MaskRecords(instruction, shape.limb_count());
+    if (!instruction.has_rescale() && !instruction.has_mod_down()) {
+      return MakeError(ErrorCode::kFailedPrecondition, "the plan has an unknown instruction");
+    }
+    KL_ASSIGN_OR_RETURN(
+        Ciphertext result,
+        TakeValue(instruction.operands(0), shape.limb_count() + instruction.has_rescale()));
+    if (instruction.has_rescale()) {
+      KL_RETURN_IF_ERROR(evaluator_.RescaleInPlace(result));
+    } else {
+      evaluator_.ModDownInPlace(result);
+    }
+    return result;
+  }
+
+  absl::StatusOr<Ciphertext> ComputeTerm(const Instruction& instruction,
+                                         const Instruction::Combine::Term& term,
+                                         size_t limb_count) {
+    const uint32_t left = instruction.operands(term.left());
+    if (!term.has_right()) return TakeValue(left, limb_count);
+    Ciphertext storage;
+    return evaluator_.Multiply(ViewValue(left, limb_count, storage),
+                               GetValue(instruction.operands(term.right())));
+  }
+
+  absl::Status AddTerm(const Instruction& instruction, const Instruction::Combine::Term& term,
+                       Ciphertext& sum) {
+    Ciphertext product;
+    if (term.has_right()) {
+      KL_ASSIGN_OR_RETURN(product, ComputeTerm(instruction, term, sum.GetLimbCount()));
+    }
+    const Ciphertext& addend =
+        term.has_right() ? product : GetValue(instruction.operands(term.left()));
+    // The plan's multipliers already match the scales.
+    sum.scale = addend.scale;
+    return evaluator_.AddMultipleInPlace(sum, addend, term.multiplier(), 1);
+  }
+
+  absl::StatusOr<Ciphertext> Combine(const Instruction& instruction, const v1::PlanValue& shape) {
+    const Instruction::Combine& combine = instruction.combine();
+    KL_ASSIGN_OR_RETURN(Ciphertext sum,
+                        ComputeTerm(instruction, combine.terms(0), shape.limb_count()));
+    if (combine.terms(0).multiplier() != 1) {
+      KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(sum, combine.terms(0).multiplier(), 1));
+    }
+    for (int index = 1; index < combine.terms_size(); ++index) {
+      KL_RETURN_IF_ERROR(AddTerm(instruction, combine.terms(index), sum));
+    }
+    sum.scale = shape.scale();
+    if (combine.scalar() != 0)
+      KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, combine.scalar()));
+    if (combine.has_constant()) {
+      KL_ASSIGN_OR_RETURN(const auto plaintext,
+                          resources_.GetConstant(plan_.constants(combine.constant())));
+      KL_RETURN_IF_ERROR(evaluator_.AddPlaintextInPlace(sum, *plaintext));
+    }
+    return sum;
+  }
+
+  // Checks the bound slice too, so that no provider can substitute another step.
+  absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) {
+    KL_ASSIGN_OR_RETURN(ckks::BoundKey key, resources_.GetKey(slice));
+    if (ckks::IsSameKey(key.GetSlice(), slice)) return key;
+    return MakeError(ErrorCode::kKeyMismatch, fmt::format("the plan needs the {}, but got the {}",
+                                                          ckks::DescribeKeySlice(slice),
+                                                          ckks::DescribeKeySlice(key.GetSlice())));
+  }
+
+  absl::StatusOr<Ciphertext> SwitchKey(const Instruction& instruction) {
+    const v1::KeySlice& slice = instruction.key_switch();
+    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(slice));
+    Ciphertext storage;
+    const Ciphertext& input = ViewValue(instruction.operands(0), slice.limb_count(), storage);
+    switch (slice.role()) {
+      case v1::KEY_ROLE_RELINEARIZATION:
+        return evaluator_.Relinearize(input, key, GetDigitWidth(instruction));
+      case v1::KEY_ROLE_CONJUGATION:
+        return evaluator_.Conjugate(input, key);
+      default:
+        return evaluator_.SwitchKey(input, key);
+    }
+  }
+
+  absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, size_t limb_count) const {
+    std::vector<double> mask(plan_.records_per_chunk());
+    std::fill_n(mask.begin(), record_count_, 1.0);
+    KL_ASSIGN_OR_RETURN(const Plaintext plaintext,
+                        ckks::EncodePeriodic(evaluator_.GetContext(), mask,
+                                             {instruction.mask_records().scale(), limb_count}));
+    Ciphertext storage;
+    return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), limb_count, storage),
+                                        plaintext);
+  }
+
+  absl::Status AddRotationTerm(const Instruction::SumRotations::Term& term, size_t limb_count,
+                               RotationOperands& operands) {
+    const uint32_t element = term.galois_element();
+    if (element != 0 && !operands.keys.contains(element)) {
+      KL_ASSIGN_OR_RETURN(ckks::BoundKey key,
+                          GetKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count)));
+      operands.keys.emplace(element, std::move(key));
+    }
+    KL_ASSIGN_OR_RETURN(operands.plaintexts.emplace_back(),
+                        resources_.GetConstant(plan_.constants(term.constant())));
+    const auto sum = operands.sum_indices.emplace(term.sum_index(), operands.sum_indices.size());
+    operands.terms.push_back({element == 0 ? nullptr : &operands.keys.at(element),
+                              operands.plaintexts.back().get(), sum.first->second});
+    return absl::OkStatus();
+  }
+
+  // Returns each chunk's sums of `terms` over the first operand of `instruction`.
+  static absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumTerms(
+      std::span<Execution> chunks, const Instruction& instruction, size_t limb_count,
+      std::span<const ckks::RotationTerm> terms) {
+    std::vector<Ciphertext> storage(chunks.size());
+    std::vector<const Ciphertext*> inputs(chunks.size());
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      inputs[index] = &chunks[index].ViewValue(instruction.operands(0), limb_count, storage[index]);
+    }
+    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms, GetDigitWidth(instruction));
+  }
+
+  static absl::Status Rotate(std::span<Execution> chunks, const Instruction& instruction) {
+    const v1::KeySlice& slice = instruction.key_switch();
+    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, chunks.front().GetKey(slice));
+    const ckks::RotationTerm term{.key = &key};
+    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, instruction, slice.limb_count(), {&term, 1}));
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      chunks[index].StoreValue(instruction.results(0), std::move(sums[index].front()));
+    }
+    return absl::OkStatus();
+  }
+
+  // Runs the group on one decomposition per chunk.
+  static absl::Status SumRotations(std::span<Execution> chunks, Group group) {
+    Execution& first = chunks.front();
+    const size_t limb_count = first.plan_.values(group.back()->results(0)).limb_count();
+    RotationOperands operands;
+    for (const Instruction* instruction : group) {
+      for (const auto& term : instruction->sum_rotations().terms()) {
+        KL_RETURN_IF_ERROR(first.AddRotationTerm(term, limb_count, operands));
+      }
+    }
+    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, *group.front(), limb_count, operands.terms));
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      KL_RETURN_IF_ERROR(chunks[index].StoreSums(group, operands, std::move(sums[index])));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StoreSums(Group group, const RotationOperands& operands,
+                         std::vector<Ciphertext> sums) {
+    const auto& addends = group.front()->operands();
+    const auto& results = group.back()->results();
+    const size_t limb_count = plan_.values(results[0]).limb_count();
+    for (int index = 0; index < results.size(); ++index) {
+      Ciphertext result;
+      if (const auto sum = operands.sum_indices.find(index); sum == operands.sum_indices.end()) {
+        KL_ASSIGN_OR_RETURN(result, TakeValue(addends[index + 1], limb_count));
+      } else {
+        result = std::move(sums[sum->second]);
+        result.scale = plan_.values(results[index]).scale();
+        if (index + 1 < addends.size()) {
+          KL_RETURN_IF_ERROR(evaluator_.AddInPlace(result, GetValue(addends[index + 1])));
+        }
+      }
+      StoreValue(results[index], std::move(result));
+    }
+    return absl::OkStatus();
+  }
+
+  const ckks::Evaluator& evaluator_;
+  const v1::Plan& plan_;
+  const ValueMap& inputs_;
+  uint32_t record_count_;
+  ExecutionResources& resources_;
+  std::vector<uint32_t> remaining_uses_;
+  ValueMap values_;
+};
+
+}  // namespace
+
+absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
+                                         const v1::PlanConstant& constant) {
+  std::vector<double> period;
+  for (const double value : constant.values()) {
+    period.insert(period.end(), constant.repeat_count(), value);
+  }
+  return ckks::EncodePeriodic(
+      context, period,
+      {constant.scale(), constant.limb_count(), GetBasis(constant.has_special_prime())});
+}
+
+absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,
+                                       std::span<const uint32_t> stages, const ValueMap& inputs,
+                                       uint32_t chunk_record_count, ExecutionResources& resources) {
+  const ChunkInputs chunk{&inputs, chunk_record_count};
+  KL_ASSIGN_OR_RETURN(std::vector<ValueMap> results,
+                      ExecuteStagesOnChunks(evaluator, plan, stages, {&chunk, 1}, resources));
+  return std::move(results.front());
+}
+
+absl::StatusOr<std::vector<ValueMap>> ExecuteStagesOnChunks(const ckks::Evaluator& evaluator,
+                                                            const v1::Plan& plan,
+                                                            std::span<const uint32_t> stages,
+                                                            std::span<const ChunkInputs> chunks,
+                                                            ExecutionResources& resources) {
+  std::vector<Execution> executions;
+  executions.reserve(chunks.size());
+  for (const ChunkInputs& chunk : chunks) {
+    executions.emplace_back(evaluator, plan, *chunk.values, chunk.record_count, resources);
+  }
+  return Execution::Run(executions, stages);
+}
+
+absl::Status AccumulateBatchValues(const ckks::Evaluator& evaluator, const v1::Plan& plan,
+                                   ValueMap& values, ValueMap& sums) {
+  for (auto next = values.begin(); next != values.end();) {
+    const auto value = next++;
+    if (!plan.values(value->first).is_summed_over_batch()) continue;
+    const auto insertion = sums.insert(values.extract(value));
+    if (!insertion.inserted) {
+      KL_RETURN_IF_ERROR(evaluator.AddInPlace(insertion.position->second, insertion.node.mapped()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::plan

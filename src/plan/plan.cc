@@ -1,0 +1,222 @@
+#include "plan/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "ckks/evaluator/ciphertext.h"
+#include "ckks/keys/resident_key.h"
+
+namespace keylease::plan {
+namespace {
+
+uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+// Whether packing and unpacking stay within the slots and the plan's arrays.
+bool HasValidLayout(const v1::Plan& plan) {
+  const uint64_t slot_count = plan.parameters().ring_degree() / 2;
+  if (!std::has_single_bit(plan.records_per_chunk()) || plan.chunks_per_part() == 0) return false;
+  const auto fits = [&](const auto& port, uint64_t period) {
+    const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
+    return port.length() > 0 && port.length() <= period &&
+           period * plan.records_per_chunk() <= slot_count && port.minimum_size() == column_count &&
+           port.maximum_size() == column_count &&
+           port.value_index() < static_cast<uint32_t>(plan.values_size());
+  };
+  const auto is_valid_input = [&](const v1::PlanInput& input) {
+    return fits(input, input.period()) && input.known_answer_size() == input.minimum_size() &&
+           static_cast<uint32_t>(input.packing_factors_size()) == input.length();
+  };
+  const auto is_valid_output = [&](const v1::PlanOutput& output) {
+    return fits(output, output.length()) && output.rounding_grid() > 0 &&
+           output.known_answer_size() == (plan.is_per_batch() ? 0 : output.minimum_size());
+  };
+  return !plan.stages().empty() && !plan.inputs().empty() && !plan.outputs().empty() &&
+         std::all_of(plan.inputs().begin(), plan.inputs().end(), is_valid_input) &&
+         std::all_of(plan.outputs().begin(), plan.outputs().end(), is_valid_output);
+}
+
+absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedValue& value) {
+  const v1::GenerationIdentity& expected = header.identity();
+  const v1::GenerationIdentity& actual = value.identity();
+  if (!IsSameGeneration(actual, expected) || !value.target_secret_key_id().empty()) {
+    return MakeError(
+        ErrorCode::kMixedGenerations,
+        fmt::format("it was encrypted under {}, but the job has {}; encrypt all inputs again",
+                    DescribeGeneration(actual), DescribeGeneration(expected)));
+  }
+  if (value.plan_digest() == header.plan_digest()) return absl::OkStatus();
+  return MakeError(ErrorCode::kPlanMismatch,
+                   fmt::format("it was encrypted for plan {}, but the job has plan {}; encrypt all "
+                               "inputs again",
+                               EncodeHex(value.plan_digest().substr(0, 8)),
+                               EncodeHex(header.plan_digest().substr(0, 8))));
+}
+
+absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::PlanInput& input,
+                              const v1::EncryptedValue& value, int chunk_count) {
+  if (value.ciphertexts_size() != chunk_count) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("it has {} ciphertexts, but the job's record count needs {}",
+                                 value.ciphertexts_size(), chunk_count));
+  }
+  for (const std::string& bytes : value.ciphertexts()) {
+    KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
+    if (header.shape.limb_count != input.limb_count() || header.scale != input.scale() ||
+        header.shape.polynomial_count != 2 || header.shape.basis != ckks::Basis::kQ) {
+      return MakeError(ErrorCode::kPlanMismatch,
+                       fmt::format("a ciphertext has {} polynomials on {} limbs at scale {}, but "
+                                   "the plan needs 2 on {} limbs at scale {}, over Q",
+                                   header.shape.polynomial_count, header.shape.limb_count,
+                                   header.scale, input.limb_count(), input.scale()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, ParseVersioned<v1::Plan, kPlanVersion>("plan", bytes));
+  if (HasValidLayout(plan)) return plan;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("the plan of circuit {} has an inconsistent slot layout",
+                               QuoteText(plan.circuit_name())));
+}
+
+double GetCostMicroseconds(const v1::Plan& plan) {
+  double cost_us = 0;
+  for (const v1::Stage& stage : plan.stages()) cost_us += stage.cost_us();
+  return cost_us;
+}
+
+std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan) {
+  std::vector<v1::KeySlice> keys;
+  for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::KeySlice& slice : stage.keys()) MergeKey(slice, keys);
+  }
+  return keys;
+}
+
+std::vector<v1::KeySlice> GetManifestKeys(const v1::Manifest& manifest) {
+  std::vector<v1::KeySlice> keys;
+  for (const v1::ManifestEntry& entry : manifest.keys()) MergeKey(entry.slice(), keys);
+  return keys;
+}
+
+v1::KeySlice MakeKeySlice(v1::KeyRole role, uint32_t galois_element, size_t limb_count) {
+  v1::KeySlice slice;
+  slice.set_role(role);
+  slice.set_galois_element(galois_element);
+  slice.set_limb_count(limb_count);
+  return slice;
+}
+
+void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys) {
+  for (v1::KeySlice& key : keys) {
+    if (!ckks::IsSameKey(key, slice)) continue;
+    key.set_limb_count(std::max(key.limb_count(), slice.limb_count()));
+    return;
+  }
+  keys.push_back(slice);
+}
+
+void MergeKeys(std::span<const v1::KeySlice> slices, std::vector<v1::KeySlice>& keys) {
+  for (const v1::KeySlice& slice : slices) MergeKey(slice, keys);
+}
+
+bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice) {
+  return std::any_of(keys.begin(), keys.end(), [&](const v1::KeySlice& key) {
+    return ckks::IsSameKey(key, slice) && key.limb_count() >= slice.limb_count();
+  });
+}
+
+uint64_t GetKeyBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> keys) {
+  uint64_t byte_count = 0;
+  for (const v1::KeySlice& key : keys) {
+    byte_count += ckks::GetResidentKeyBytes(parameters, key.limb_count());
+  }
+  return byte_count;
+}
+
+absl::Status CheckKeysCoverPlan(const v1::Plan& plan, const v1::Manifest& manifest) {
+  const v1::ParameterSet& expected = plan.parameters();
+  const v1::ParameterSet& actual = manifest.parameters();
+  if (expected.ring_degree() != actual.ring_degree() ||
+      expected.special_prime() != actual.special_prime() ||
+      !std::equal(expected.data_primes().begin(), expected.data_primes().end(),
+                  actual.data_primes().begin(), actual.data_primes().end())) {
+    return MakeError(ErrorCode::kPlanMismatch,
+                     fmt::format("the plan has parameters {}, but the keys have parameters {}",
+                                 QuoteText(expected.name()), QuoteText(actual.name())));
+  }
+  for (const v1::KeySlice& slice : GetRequiredKeys(plan)) {
+    KL_RETURN_IF_ERROR(ckks::FindKey(manifest, slice).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateRecordCount(const v1::Plan& plan, uint64_t record_count) {
+  if (record_count == 0) return MakeError(ErrorCode::kInvalidInput, "the batch has no record");
+  if (record_count <= plan.max_records()) return absl::OkStatus();
+  return MakeError(ErrorCode::kLimitExceeded,
+                   fmt::format("the batch has {} records, but max_records of circuit {} is {}; "
+                               "split the batch",
+                               record_count, QuoteText(plan.circuit_name()), plan.max_records()));
+}
+
+uint64_t GetChunkCount(const v1::Plan& plan, uint64_t record_count) {
+  return DivideRoundingUp(record_count, plan.records_per_chunk());
+}
+
+uint32_t GetPartCount(const v1::Plan& plan, uint64_t record_count) {
+  return DivideRoundingUp(GetChunkCount(plan, record_count), plan.chunks_per_part());
+}
+
+uint32_t GetResultPartCount(const v1::Plan& plan, uint64_t record_count) {
+  return plan.is_per_batch() ? 1 : GetPartCount(plan, record_count);
+}
+
+uint32_t GetPartChunkCount(const v1::Plan& plan, uint64_t record_count, uint32_t part_index) {
+  const uint64_t first_chunk = uint64_t{part_index} * plan.chunks_per_part();
+  return std::min<uint64_t>(plan.chunks_per_part(),
+                            GetChunkCount(plan, record_count) - first_chunk);
+}
+
+uint32_t GetChunkRecordCount(const v1::Plan& plan, uint64_t record_count, uint64_t chunk_index) {
+  return std::min<uint64_t>(plan.records_per_chunk(),
+                            record_count - chunk_index * plan.records_per_chunk());
+}
+
+absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan& plan,
+                             const v1::JobHeader& header, const v1::JobPart& part) {
+  KL_RETURN_IF_ERROR(CheckFormatVersion("job part", part.format_version(), kJobPartVersion));
+  KL_RETURN_IF_ERROR(ValidateRecordCount(plan, header.record_count()));
+  const uint32_t part_count = GetPartCount(plan, header.record_count());
+  if (part.part_index() >= part_count || part.values_size() != plan.inputs_size()) {
+    return MakeError(
+        ErrorCode::kInvalidInput,
+        fmt::format("part index {} has {} inputs, but the job has {} parts of {}",
+                    part.part_index(), part.values_size(), part_count, plan.inputs_size()));
+  }
+  const uint32_t chunk_count = GetPartChunkCount(plan, header.record_count(), part.part_index());
+  for (const v1::PlanInput& input : plan.inputs()) {
+    const auto value = std::find_if(part.values().begin(), part.values().end(),
+                                    [&](const auto& item) { return item.name() == input.name(); });
+    absl::Status status = value == part.values().end()
+                              ? MakeError(ErrorCode::kInvalidInput, "it is missing from the job")
+                              : CheckValueOrigin(header, *value);
+    if (status.ok()) status = CheckCiphertexts(parameters, input, *value, chunk_count);
+    if (!status.ok()) return AddContext(status, "input " + QuoteText(input.name()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::plan

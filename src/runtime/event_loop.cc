@@ -1,0 +1,78 @@
+#include "runtime/event_loop.h"
+
+#include <utility>
+
+namespace keylease {
+namespace {
+
+// A lone request causes smaller batches, so it is never delayed.
+constexpr size_t kLoadedBatchSize = 3;
+
+}  // namespace
+
+EventLoop::~EventLoop() { Stop(); }
+
+void EventLoop::Start() {
+  thread_ = std::thread([this] { Run(); });
+}
+
+void EventLoop::Post(Task task) {
+  const std::lock_guard lock(mutex_);
+  if (stopped_) return;
+  tasks_.push_back(std::move(task));
+  if (tasks_.size() == 1) changed_.notify_one();
+}
+
+void EventLoop::PostAt(Clock::time_point time, Task task) {
+  const std::lock_guard lock(mutex_);
+  if (stopped_) return;
+  const auto timer = timers_.emplace(time, std::move(task));
+  if (timer == timers_.begin()) changed_.notify_one();
+}
+
+void EventLoop::PostPeriodically(Clock::duration interval, Task task) {
+  PostAfter(interval, [this, interval, task = std::move(task)]() mutable {
+    task();
+    PostPeriodically(interval, std::move(task));
+  });
+}
+
+void EventLoop::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+    changed_.notify_one();
+  }
+  if (thread_.joinable()) thread_.join();
+  // The functions may own this loop.
+  tasks_.clear();
+  timers_.clear();
+}
+
+void EventLoop::Run() {
+  std::vector<Task> batch;
+  std::unique_lock lock(mutex_);
+  while (!stopped_) {
+    const Clock::time_point start = Clock::now();
+    batch.swap(tasks_);
+    while (!timers_.empty() && timers_.begin()->first <= start) {
+      batch.push_back(std::move(timers_.extract(timers_.begin()).mapped()));
+    }
+    if (batch.empty()) {
+      const Clock::time_point wake_time =
+          timers_.empty() ? start + std::chrono::hours(1) : timers_.begin()->first;
+      changed_.wait_until(lock, wake_time);
+      continue;
+    }
+    lock.unlock();
+    for (const Task& task : batch) task();
+    const bool is_loaded = batch.size() >= kLoadedBatchSize;
+    batch.clear();
+    if (after_batch_) after_batch_();
+    busy_time_ += Clock::now() - start;
+    if (is_loaded) std::this_thread::sleep_until(start + loaded_batch_interval_);
+    lock.lock();
+  }
+}
+
+}  // namespace keylease

@@ -1,0 +1,63 @@
+// Corrects the scheduler's cost constants with what the workers report.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "scheduler/decaying_sum.h"
+#include "scheduler/tuning.h"
+
+namespace keylease::scheduler {
+
+// Machines and networks differ by a factor of five or more, and so does one machine between its
+// first use of a page and later ones. Each estimate starts at a prior and is shared by the pool.
+class CostEstimator {
+ public:
+  explicit CostEstimator(const Tuning& tuning) : tuning_(tuning) {}
+
+  // A task with resident keys took `measured_s` for what its plan estimates as `planned_s`.
+  void RecordCompute(double planned_s, double measured_s) {
+    planned_s_ += kSampleWeight * (planned_s - planned_s_);
+    measured_s_ += kSampleWeight * (measured_s - measured_s_);
+  }
+  double GetComputeFactor() const { return planned_s_ > 0 ? measured_s_ / planned_s_ : 1; }
+
+  // A task with resident keys spent `delay_s` in messages and input reads.
+  void RecordDispatchDelay(double delay_s) {
+    delay_s_ += kSampleWeight * (std::clamp(delay_s, 0.0, kMaxDelaySeconds) - delay_s_);
+  }
+  // The compute time to keep outstanding per thread, so that those delays leave no core idle.
+  double GetLookaheadSeconds() const { return tuning_.lookahead_s + kDelayMargin * delay_s_; }
+
+  // In the period up to `now`, workers spent `transfer_s` with transfers pending.
+  void RecordTransferTime(double transfer_s, TimePoint now) {
+    transfer_s_.Add(transfer_s, now);
+    transferred_bytes_.Add(std::exchange(new_bytes_, 0), now);
+    const double prior_bytes = kPriorTransferSeconds / tuning_.fetch_s_per_gb * 1e9;
+    fetch_s_per_byte_ = (transfer_s_.GetSum(now) + kPriorTransferSeconds) /
+                        (transferred_bytes_.GetSum(now) + prior_bytes);
+  }
+  void RecordTransferredBytes(uint64_t key_bytes) { new_bytes_ += key_bytes; }
+  // The workers with transfers pending, on average over the last seconds.
+  double GetMeanReceiverCount(TimePoint now) const { return transfer_s_.GetRate(now); }
+  double GetFetchSeconds(uint64_t key_bytes) const { return key_bytes * fetch_s_per_byte_; }
+
+ private:
+  static constexpr double kSampleWeight = 0.02;
+  static constexpr double kMaxDelaySeconds = 0.25;
+  static constexpr double kDelayMargin = 3;
+  static constexpr double kTransferDecaySeconds = 5;
+  static constexpr double kPriorTransferSeconds = 0.5;
+
+  const Tuning& tuning_;
+  double planned_s_ = 0;
+  double measured_s_ = 0;
+  double delay_s_ = 0;
+  DecayingSum transfer_s_{kTransferDecaySeconds};
+  DecayingSum transferred_bytes_{kTransferDecaySeconds};
+  uint64_t new_bytes_ = 0;
+  double fetch_s_per_byte_ = tuning_.fetch_s_per_gb / 1e9;
+};
+
+}  // namespace keylease::scheduler

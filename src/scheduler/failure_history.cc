@@ -1,0 +1,92 @@
+#include "scheduler/failure_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr uint32_t kSuspectCrashCount = 2;
+constexpr uint32_t kMaxCrashCount = 4;
+constexpr uint32_t kMaxPossiblyWorkerLocalErrorCount = 4;
+constexpr uint32_t kMaxRestartCount = 1000;
+constexpr std::chrono::milliseconds kFirstRetryDelay(10);
+constexpr uint32_t kMaxDoublingCount = 7;
+constexpr std::chrono::milliseconds kHedgeAgeUnit(250);
+// One attempt in this many after transient errors goes to another worker.
+constexpr uint32_t kIsolationPeriod = 3;
+
+enum class ErrorClass { kTransient, kPossiblyWorkerLocal, kPermanent };
+
+ErrorClass ClassifyError(const absl::Status& status) {
+  switch (GetErrorCode(status)) {
+    case ErrorCode::kOverloaded:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kDeadlineExceeded:
+    case ErrorCode::kCancelled:
+    case ErrorCode::kDiskFull:
+    case ErrorCode::kIoError:
+      return ErrorClass::kTransient;
+    // These may come from the job's data, or from one worker's damaged copy or smaller budget.
+    case ErrorCode::kKeyMismatch:
+    case ErrorCode::kDataLoss:
+    case ErrorCode::kNotFound:
+    case ErrorCode::kExceedsBudget:
+    case ErrorCode::kFailedPrecondition:
+    case ErrorCode::kInternal:
+      return ErrorClass::kPossiblyWorkerLocal;
+    default:
+      return ErrorClass::kPermanent;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Duration> FailureHistory::RecordError(const absl::Status& error, bool lost_inputs,
+                                                     uint64_t worker_id) {
+  const ErrorClass error_class = lost_inputs ? ErrorClass::kTransient : ClassifyError(error);
+  ++(error_class == ErrorClass::kTransient ? transient_error_count_
+                                           : possibly_worker_local_error_count_);
+  if (error_class == ErrorClass::kPermanent ||
+      possibly_worker_local_error_count_ >= kMaxPossiblyWorkerLocalErrorCount) {
+    return error;
+  }
+  last_failed_worker_id_ = worker_id;
+  const uint32_t earlier_count = transient_error_count_ + possibly_worker_local_error_count_ - 1;
+  return Duration(kFirstRetryDelay * (1 << std::min(earlier_count, kMaxDoublingCount)));
+}
+
+absl::Status FailureHistory::RecordCrash(const std::string& worker_name) {
+  if (++crash_count_ < kMaxCrashCount) return absl::OkStatus();
+  return MakeError(ErrorCode::kAttemptsExhausted,
+                   fmt::format("{} workers stopped while they ran one part of the job, most "
+                               "recently {}; report this to the operator",
+                               crash_count_, worker_name));
+}
+
+absl::Status FailureHistory::RecordRestart() {
+  if (++restart_count_ < kMaxRestartCount) return absl::OkStatus();
+  return MakeError(ErrorCode::kAttemptsExhausted,
+                   fmt::format("one part of the job failed {} times; check the cluster's status "
+                               "and submit the job again",
+                               restart_count_));
+}
+
+bool FailureHistory::TryHedge(Duration task_age) {
+  const int factor = (1 << 2 * std::min(hedge_count_, kMaxDoublingCount)) - 1;
+  if (task_age < kHedgeAgeUnit * factor) return false;
+  ++hedge_count_;
+  return true;
+}
+
+bool FailureHistory::IsSuspect() const { return crash_count_ >= kSuspectCrashCount; }
+
+bool FailureHistory::NeedsIsolation() const {
+  return IsSuspect() || possibly_worker_local_error_count_ > 0 ||
+         transient_error_count_ % kIsolationPeriod == kIsolationPeriod - 1;
+}
+
+}  // namespace keylease::scheduler

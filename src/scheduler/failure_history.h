@@ -1,0 +1,47 @@
+// Decides whether, when and where a part of a job runs again.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "scheduler/time_point.h"
+
+namespace keylease::scheduler {
+
+// Each Record function that returns a status returns the error with which the job is to fail.
+class FailureHistory {
+ public:
+  // A task failed on the worker `worker_id`. Returns the delay before the next attempt. Errors of
+  // the infrastructure are retried for minutes, errors that may come from one worker a few times,
+  // and errors in the job's data never.
+  absl::StatusOr<Duration> RecordError(const absl::Status& error, bool lost_inputs,
+                                       uint64_t worker_id);
+  // The worker `worker_name` was lost while it computed the part.
+  absl::Status RecordCrash(const std::string& worker_name);
+  // That worker has returned without a restart.
+  void RetractCrash() { --crash_count_; }
+  // The part starts again, for any reason.
+  absl::Status RecordRestart();
+
+  // Returns whether a task of this age may be hedged, and counts it if so. The age grows with each
+  // hedge, so that a part which is merely slower than estimated still finishes.
+  bool TryHedge(Duration task_age);
+
+  // Whether it may be what crashes workers. Two such parts never share a worker, so one that merely
+  // ran beside a crashing part does not reach the limit.
+  bool IsSuspect() const;
+  // Whether the next attempt should avoid the worker that placement prefers.
+  bool NeedsIsolation() const;
+  uint64_t GetLastFailedWorkerId() const { return last_failed_worker_id_; }
+
+ private:
+  uint32_t restart_count_ = 0;
+  uint32_t crash_count_ = 0;
+  uint32_t hedge_count_ = 0;
+  uint32_t transient_error_count_ = 0;
+  uint32_t possibly_worker_local_error_count_ = 0;
+  uint64_t last_failed_worker_id_ = 0;
+};
+
+}  // namespace keylease::scheduler

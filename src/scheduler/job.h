@@ -1,0 +1,68 @@
+// The progress of an open job.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scheduler/failure_history.h"
+#include "scheduler/model.h"
+#include "scheduler/scheduler.h"
+
+namespace keylease::scheduler {
+
+// One stage group of one part.
+struct GroupRun {
+  enum class State { kWaiting, kQueued, kRunning, kDone };
+
+  State state = State::kWaiting;
+  // The task that runs or ran it.
+  uint64_t task_id = 0;
+};
+
+// The unit of recovery: if anything of a part is lost, the whole part runs again.
+struct Part {
+  // The stage groups that it runs: [first_group, end_group).
+  uint32_t first_group = 0;
+  uint32_t end_group = 0;
+  // Indexed by group.
+  std::vector<GroupRun> runs;
+  uint32_t chunk_count = 1;
+  uint64_t rank = 0;
+  // Charged to the tenant's fair_queue and not yet returned.
+  std::optional<double> open_work_s;
+  // Whether all its groups are done.
+  bool is_finished = false;
+  // Set while it waits for a retry.
+  bool is_delayed = false;
+  // Its tasks that run, store a result or keep values.
+  std::vector<uint64_t> task_ids;
+  FailureHistory failures;
+};
+
+struct Job {
+  const std::string& GetTenant() const { return record->header().identity().tenant(); }
+  uint32_t GetInputPartCount() const { return record->inputs_size(); }
+  // The per-batch groups form one more part, after those of the input.
+  bool HasBatchPart() const { return parts.size() > GetInputPartCount(); }
+
+  ReadyTask DescribeReadyTask(uint32_t part_index, uint32_t group_index) const {
+    return {parts[part_index].rank, number, part_index, group_index, start_time};
+  }
+
+  // Increases with the time of submission.
+  uint64_t number = 0;
+  std::shared_ptr<const v1::JobRecord> record;
+  // Null until a worker is attached and the scheduler has advanced.
+  BoundPlan* plan = nullptr;
+  std::vector<Part> parts;
+  uint32_t finished_part_count = 0;
+  TimePoint start_time;
+  bool is_running = false;
+  // False from Scheduler::StartJobEarly until AddJob.
+  bool is_accepted = true;
+  JobCompletion completion;
+};
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,476 @@
+#include "scheduler/job_runner.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "plan/plan.h"
+#include "scheduler/task_builder.h"
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr size_t kMaxTraceCount = 32;
+// A working set's compute time is an average over about this many tasks.
+constexpr uint32_t kMaxSampleCount = 10;
+
+// Adds the task's trace to its job and its worker.
+void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
+  Job& job = *attempt.job;
+  attempt.worker->compute_us += reported_trace.compute_us();
+  ++attempt.worker->finished_task_count;
+  if (job.completion.traces.size() >= kMaxTraceCount) return;
+  v1::TaskTrace& trace = job.completion.traces.emplace_back(reported_trace);
+  trace.set_worker(attempt.worker->name);
+  trace.set_part_index(attempt.part_index < job.GetInputPartCount() ? attempt.part_index : 0);
+  trace.set_dispatch_us(ToSeconds(attempt.dispatch_time - job.start_time) * 1e6);
+  trace.clear_stages();
+  for (const uint32_t group : attempt.groups) {
+    const std::vector<uint32_t>& stages = job.plan->groups[group].stages;
+    trace.mutable_stages()->Add(stages.begin(), stages.end());
+  }
+}
+
+}  // namespace
+
+JobRunner::JobRunner(Pool& pool, FairQueue& fair_queue, const Tuning& tuning, uint64_t epoch)
+    : pool_(pool), fair_queue_(fair_queue), tuning_(tuning), epoch_(epoch) {}
+
+Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record) {
+  const v1::JobHeader& header = record->header();
+  Job*& job = jobs_by_id_[{header.identity().tenant(), header.job_id()}];
+  if (job != nullptr) return nullptr;
+  job = &jobs_[next_job_number_];
+  job->number = next_job_number_++;
+  job->completion = {.tenant = header.identity().tenant(), .job_id = header.job_id()};
+  job->record = std::move(record);
+  fair_queue_.OpenJob(job->GetTenant());
+  return job;
+}
+
+Job* JobRunner::FindJob(const std::string& tenant, const std::string& job_id) const {
+  const auto found = jobs_by_id_.find(std::pair(tenant, job_id));
+  return found == jobs_by_id_.end() ? nullptr : found->second;
+}
+
+Job* JobRunner::FindJob(uint64_t job_number) {
+  const auto found = jobs_.find(job_number);
+  return found == jobs_.end() ? nullptr : &found->second;
+}
+
+void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
+  job.plan = &plan;
+  job.start_time = now;
+  ++plan.open_job_count;
+  const uint32_t chunk_group_count =
+      std::count_if(plan.groups.begin(), plan.groups.end(),
+                    [](const StageGroup& group) { return !group.is_per_batch; });
+  const uint64_t record_count = job.record->header().record_count();
+  for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) {
+    AddPart(job, 0, chunk_group_count, plan::GetPartChunkCount(*plan.source, record_count, index),
+            now);
+  }
+  if (chunk_group_count < plan.groups.size()) {
+    AddPart(job, chunk_group_count, plan.groups.size(), 1, now);
+  }
+  job.completion.results.resize(job.HasBatchPart() ? 1 : job.GetInputPartCount());
+  for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) QueueReadyGroups(job, index);
+}
+
+void JobRunner::AcceptJob(Job& job) {
+  job.is_accepted = true;
+  for (const Part& part : job.parts) {
+    for (const uint64_t task_id : part.task_ids) {
+      const Attempt& attempt = attempts_.at(task_id);
+      if (attempt.writes_result) pool_.GetCommand(*attempt.worker).add_accepted_task_ids(task_id);
+    }
+  }
+}
+
+JobCompletion JobRunner::CloseJob(Job& job) {
+  for (uint32_t index = 0; index < job.parts.size(); ++index) {
+    StopPart(job, index, /*keeps_result_writer=*/false);
+    ReturnWork(job, job.parts[index], /*was_served=*/false);
+  }
+  if (job.plan != nullptr) --job.plan->open_job_count;
+  fair_queue_.CloseJob(job.GetTenant());
+  JobCompletion completion = std::move(job.completion);
+  jobs_by_id_.erase(std::pair(completion.tenant, completion.job_id));
+  const bool has_all_results = !job.parts.empty() && job.finished_part_count == job.parts.size();
+  if (!has_all_results) {
+    for (const v1::ObjectReference& result : std::exchange(completion.results, {})) {
+      completion.has_losing_attempts |= !result.name().empty();
+    }
+  }
+  jobs_.erase(jobs_.find(job.number));
+  return completion;
+}
+
+void JobRunner::CompleteJob(Job& job, absl::Status status) {
+  job.completion.status = std::move(status);
+  const bool is_accepted = job.is_accepted;
+  JobCompletion completion = CloseJob(job);
+  if (is_accepted) completions_.push_back(std::move(completion));
+}
+
+void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
+  Job& job = jobs_.at(ready.job_number);
+  Part& part = job.parts[ready.part_index];
+  WorkingSet& working_set = *job.plan->working_sets[ready.group_index];
+  Unqueue(job, ready);
+  const uint64_t task_id = pool_.AllocateOperationId();
+  Attempt& attempt = attempts_.emplace_hint(attempts_.end(), task_id, Attempt())->second;
+  attempt = {.job = &job,
+             .part_index = ready.part_index,
+             .groups = ExtendGroups(job, ready, worker),
+             .worker = &worker,
+             .dispatch_time = now,
+             .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
+  for (const uint32_t group : attempt.groups) {
+    part.runs[group] = {GroupRun::State::kRunning, task_id};
+    attempt.compute_s += job.plan->working_sets[group]->chunk_s * part.chunk_count;
+  }
+  part.task_ids.push_back(task_id);
+  job.is_running = true;
+
+  v1::Task& task = *pool_.GetCommand(worker).add_tasks();
+  task.set_task_id(task_id);
+  task.set_waits_for_all_keys(!tuning_.fetch_overlap);
+  DescribeTask(
+      job, ready.part_index, attempt.groups, epoch_,
+      [this](uint64_t id) -> const std::string& { return attempts_.at(id).worker->address; }, task);
+  attempt.writes_result = !task.result_name().empty();
+  if (attempt.is_load) {
+    pool_.BeginLoad(task_id, worker, working_set, *task.mutable_key_sources());
+  } else {
+    ++worker.running_task_count;
+    worker.running_s += attempt.compute_s;
+    worker.running_tasks[{part.rank, task_id}] = {&working_set, attempt.compute_s};
+  }
+  ++worker.open_task_count;
+  worker.open_s += attempt.compute_s;
+  ++worker.attempt_count;
+  ++dispatched_task_count_;
+}
+
+bool JobRunner::FailedOnWorker(const ReadyTask& ready, const Worker& worker) const {
+  return jobs_.at(ready.job_number).parts[ready.part_index].failures.GetLastFailedWorkerId() ==
+         worker.id;
+}
+
+std::set<uint64_t> JobRunner::ListWorkersWithSuspects() const {
+  std::set<uint64_t> worker_ids;
+  for (const auto& [task_id, attempt] : attempts_) {
+    if (attempt.state != Attempt::State::kKeepingValues &&
+        attempt.job->parts[attempt.part_index].failures.IsSuspect()) {
+      worker_ids.insert(attempt.worker->id);
+    }
+  }
+  return worker_ids;
+}
+
+void JobRunner::HandleComputed(const Worker& worker, uint64_t task_id) {
+  const auto found = attempts_.find(task_id);
+  if (found != attempts_.end() && found->second.worker == &worker) {
+    EndCompute(task_id, found->second);
+  }
+}
+
+void JobRunner::HandleResult(Worker& worker, const v1::TaskResult& result) {
+  const auto found = attempts_.find(result.task_id());
+  if (found == attempts_.end() || found->second.worker != &worker ||
+      found->second.state == Attempt::State::kKeepingValues) {
+    return;
+  }
+  EndCompute(result.task_id(), found->second);
+  RecordTrace(found->second, result.trace());
+  if (result.trace().error().code().empty()) {
+    UpdateEstimates(found->second, result.trace());
+    HandleSuccess(result.task_id(), result);
+  } else {
+    HandleFailure(result.task_id(), result);
+  }
+}
+
+void JobRunner::HandleWorkerLoss(const Worker& worker) {
+  std::set<PartId> lost_parts;
+  std::vector<uint64_t> task_ids;
+  WorkerLoss& loss = worker_losses_[worker.name];
+  loss = {.incarnation = worker.incarnation};
+  for (const auto& [task_id, attempt] : attempts_) {
+    if (attempt.worker != &worker) continue;
+    const PartId part_id(attempt.job->number, attempt.part_index);
+    task_ids.push_back(task_id);
+    if (!attempt.is_superseded) lost_parts.insert(part_id);
+    if (attempt.state == Attempt::State::kComputing) loss.parts.insert(part_id);
+  }
+  for (const uint64_t task_id : task_ids) EraseAttempt(task_id, /*is_finished=*/false);
+  for (const auto& [job_number, part_index] : loss.parts) {
+    Job* job = FindJob(job_number);
+    if (job == nullptr) continue;
+    const absl::Status status = job->parts[part_index].failures.RecordCrash(worker.name);
+    if (!status.ok()) CompleteJob(*job, status);
+  }
+  for (const auto& [job_number, part_index] : lost_parts) {
+    if (Job* job = FindJob(job_number)) {
+      ++retried_task_count_;
+      RestartPart(*job, part_index, Duration::zero());
+    }
+  }
+}
+
+void JobRunner::HandleWorkerReturn(const Worker& worker) {
+  const auto loss = worker_losses_.extract(worker.name);
+  if (loss.empty() || loss.mapped().incarnation != worker.incarnation) return;
+  for (const auto& [job_number, part_index] : loss.mapped().parts) {
+    if (Job* job = FindJob(job_number)) job->parts[part_index].failures.RetractCrash();
+  }
+}
+
+void JobRunner::Hedge(uint64_t task_id) {
+  const auto found = attempts_.find(task_id);
+  if (found == attempts_.end() || found->second.is_superseded) return;
+  Job& job = *found->second.job;
+  const uint32_t part_index = found->second.part_index;
+  if (!job.parts[part_index].failures.TryHedge(now_ - found->second.dispatch_time)) return;
+  ++hedged_task_count_;
+  RestartPart(job, part_index, Duration::zero());
+}
+
+TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
+  now_ = now;
+  for (const auto& [delay, part_id] : std::exchange(new_delays_, {})) {
+    delayed_parts_.emplace(now + delay, part_id);
+  }
+  while (!delayed_parts_.empty() && delayed_parts_.begin()->first <= now) {
+    const auto [job_number, part_index] = delayed_parts_.extract(delayed_parts_.begin()).mapped();
+    if (Job* job = FindJob(job_number)) {
+      job->parts[part_index].is_delayed = false;
+      QueueReadyGroups(*job, part_index);
+    }
+  }
+  return delayed_parts_.empty() ? TimePoint::max() : delayed_parts_.begin()->first;
+}
+
+void JobRunner::AddCounters(v1::PoolSnapshot& snapshot) const {
+  snapshot.set_dispatched_task_count(dispatched_task_count_);
+  snapshot.set_retried_task_count(retried_task_count_);
+  snapshot.set_hedged_task_count(hedged_task_count_);
+}
+
+void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
+                        TimePoint now) {
+  Part& part = job.parts.emplace_back(Part{.first_group = first_group,
+                                           .end_group = end_group,
+                                           .runs = std::vector<GroupRun>(end_group),
+                                           .chunk_count = chunk_count});
+  for (uint32_t group = first_group; group < end_group; ++group) {
+    WorkingSet& working_set = *job.plan->working_sets[group];
+    if (working_set.sample_count == 0) {
+      working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.GetCosts().GetComputeFactor();
+    }
+    const double work_s = working_set.chunk_s * chunk_count;
+    working_set.demand.AddTask(work_s, now);
+    part.open_work_s = part.open_work_s.value_or(0) + work_s;
+  }
+  part.rank =
+      fair_queue_.AddWork(job.GetTenant(), part.open_work_s.value_or(0), pool_.GetThreadCount());
+}
+
+void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
+  Part& part = job.parts[part_index];
+  if (part.is_delayed || part.is_finished) return;
+  for (uint32_t group = part.first_group; group < part.end_group; ++group) {
+    if (part.runs[group].state != GroupRun::State::kWaiting || !AreInputsReady(job, part, group)) {
+      continue;
+    }
+    part.runs[group].state = GroupRun::State::kQueued;
+    const ReadyTask ready = job.DescribeReadyTask(part_index, group);
+    if (part.failures.NeedsIsolation()) {
+      isolated_tasks_.insert(ready);
+    } else {
+      pool_.Enqueue(*job.plan->working_sets[group], ready);
+    }
+  }
+}
+
+void JobRunner::Unqueue(const Job& job, const ReadyTask& ready) {
+  if (isolated_tasks_.erase(ready) == 0) {
+    pool_.Dequeue(*job.plan->working_sets[ready.group_index], ready);
+  }
+}
+
+void JobRunner::EndCompute(uint64_t task_id, Attempt& attempt) {
+  if (attempt.state != Attempt::State::kComputing) return;
+  attempt.state = Attempt::State::kStoring;
+  attempt.compute_end_time = now_;
+  Worker& worker = *attempt.worker;
+  if (attempt.is_load) {
+    pool_.EndLoad(task_id);
+  } else {
+    worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
+    worker.running_tasks.erase({attempt.job->parts[attempt.part_index].rank, task_id});
+  }
+  worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
+  pool_.NotifyWorkerFreed(worker);
+}
+
+void JobRunner::EraseAttempt(uint64_t task_id, bool is_finished) {
+  const auto found = attempts_.find(task_id);
+  Attempt& attempt = found->second;
+  if (attempt.state == Attempt::State::kKeepingValues) {
+    pool_.GetCommand(*attempt.worker).add_released_task_ids(task_id);
+  } else if (!is_finished) {
+    pool_.GetCommand(*attempt.worker).add_cancelled_task_ids(task_id);
+    attempt.job->completion.has_losing_attempts |= attempt.writes_result;
+  }
+  EndCompute(task_id, attempt);
+  std::erase(attempt.job->parts[attempt.part_index].task_ids, task_id);
+  --attempt.worker->attempt_count;
+  attempts_.erase(found);
+}
+
+void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
+  Attempt& attempt = attempts_.at(task_id);
+  Job& job = *attempt.job;
+  const uint32_t part_index = attempt.part_index;
+  Part& part = job.parts[part_index];
+  if (attempt.writes_result) {
+    job.completion.results[job.HasBatchPart() ? 0 : part_index] = result.result();
+    EraseAttempt(task_id, /*is_finished=*/true);
+    StopPart(job, part_index, /*keeps_result_writer=*/false);
+    FinishPart(job, part);
+    // A superseded per-batch task can deliver the result while a lost part runs again.
+    if (job.HasBatchPart()) job.finished_part_count = job.parts.size();
+    if (job.finished_part_count == job.parts.size()) CompleteJob(job, absl::OkStatus());
+    return;
+  }
+  attempt.state = Attempt::State::kKeepingValues;
+  for (const uint32_t group : attempt.groups) part.runs[group].state = GroupRun::State::kDone;
+  ReleaseConsumedValues(job, part);
+  if (std::all_of(part.runs.begin() + part.first_group, part.runs.end(),
+                  [](const GroupRun& run) { return run.state == GroupRun::State::kDone; })) {
+    FinishPart(job, part);
+    QueueReadyGroups(job, job.parts.size() - 1);
+  } else {
+    QueueReadyGroups(job, part_index);
+  }
+}
+
+void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
+  const Attempt attempt = attempts_.at(task_id);
+  Job& job = *attempt.job;
+  Part& part = job.parts[attempt.part_index];
+  job.completion.has_losing_attempts |= attempt.writes_result;
+  EraseAttempt(task_id, /*is_finished=*/true);
+  if (attempt.is_superseded) return;
+  const absl::StatusOr<Duration> delay =
+      part.failures.RecordError(FromErrorProto(result.trace().error()),
+                                !result.missing_task_ids().empty(), attempt.worker->id);
+  if (!delay.ok()) return CompleteJob(job, delay.status());
+  ++retried_task_count_;
+  const uint64_t job_number = job.number;
+  RestartPart(job, attempt.part_index, *delay);
+  // A per-batch task also reads the values of other parts.
+  for (const uint64_t missing_id : result.missing_task_ids()) {
+    const auto source = attempts_.find(missing_id);
+    if (source != attempts_.end() && source->second.job->number == job_number) {
+      RestartPart(*source->second.job, source->second.part_index, Duration::zero());
+    }
+  }
+}
+
+void JobRunner::UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& trace) {
+  // A load shares its core with transfers, and encodes constants.
+  if (attempt.is_load || attempt.compute_s <= 0) return;
+  const Job& job = *attempt.job;
+  const double measured_s = trace.compute_us() / 1e6;
+  double planned_s = 0;
+  double estimated_s = 0;
+  for (const uint32_t group : attempt.groups) {
+    planned_s += job.plan->groups[group].chunk_s * job.parts[attempt.part_index].chunk_count;
+    estimated_s +=
+        job.plan->working_sets[group]->chunk_s * job.parts[attempt.part_index].chunk_count;
+  }
+  // The limits keep one preempted or mismeasured task from distorting the estimate.
+  const double ratio = std::clamp(measured_s / estimated_s, 0.1, 8.0);
+  for (const uint32_t group : attempt.groups) {
+    WorkingSet& working_set = *job.plan->working_sets[group];
+    working_set.sample_count = std::min(working_set.sample_count + 1, kMaxSampleCount);
+    working_set.chunk_s *= 1 + (ratio - 1) / working_set.sample_count;
+  }
+  pool_.GetCosts().RecordCompute(planned_s, ratio * estimated_s);
+  // The remainder also has the time of other tasks in the same batch. A command and a report
+  // together take no longer than the read of an input.
+  const double remainder_s = ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -
+                             measured_s - trace.queue_us() / 1e6;
+  pool_.GetCosts().RecordDispatchDelay(std::min(remainder_s, 2 * trace.fetch_us() / 1e6));
+}
+
+void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
+  std::set<uint64_t> needed_ids;
+  for (uint32_t group = part.first_group; group < job.plan->groups.size(); ++group) {
+    if (group < part.end_group && part.runs[group].state == GroupRun::State::kDone) continue;
+    for (const GroupInput& input : job.plan->groups[group].inputs) {
+      if (input.producer_group < part.end_group) {
+        needed_ids.insert(part.runs[input.producer_group].task_id);
+      }
+    }
+  }
+  for (const uint64_t task_id : std::vector(part.task_ids)) {
+    if (attempts_.at(task_id).state == Attempt::State::kKeepingValues &&
+        !needed_ids.contains(task_id)) {
+      EraseAttempt(task_id, /*is_finished=*/true);
+    }
+  }
+}
+
+void JobRunner::FinishPart(Job& job, Part& part) {
+  part.is_finished = true;
+  ++job.finished_part_count;
+  ReturnWork(job, part, /*was_served=*/true);
+}
+
+void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
+  if (const std::optional<double> work_s = std::exchange(part.open_work_s, std::nullopt)) {
+    fair_queue_.RemoveWork(job.GetTenant(), part.rank, *work_s, was_served, pool_.GetThreadCount());
+  }
+}
+
+void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {
+  Part& part = job.parts[part_index];
+  for (const uint64_t task_id : std::vector(part.task_ids)) {
+    Attempt& attempt = attempts_.at(task_id);
+    // Only the first superseded task stays, since it has had the most time.
+    if (keeps_result_writer && attempt.writes_result) {
+      attempt.is_superseded = true;
+      keeps_result_writer = false;
+    } else {
+      EraseAttempt(task_id, /*is_finished=*/false);
+    }
+  }
+  for (uint32_t group = part.first_group; group < part.end_group; ++group) {
+    if (part.runs[group].state == GroupRun::State::kQueued) {
+      Unqueue(job, job.DescribeReadyTask(part_index, group));
+    }
+    part.runs[group] = {};
+  }
+}
+
+void JobRunner::RestartPart(Job& job, uint32_t part_index, Duration delay) {
+  Part& part = job.parts[part_index];
+  if (const absl::Status status = part.failures.RecordRestart(); !status.ok()) {
+    return CompleteJob(job, status);
+  }
+  StopPart(job, part_index, /*keeps_result_writer=*/true);
+  if (std::exchange(part.is_finished, false)) {
+    --job.finished_part_count;
+    StopPart(job, job.parts.size() - 1, /*keeps_result_writer=*/true);
+  }
+  if (delay > Duration::zero()) {
+    part.is_delayed = true;
+    new_delays_.emplace_back(delay, PartId(job.number, part_index));
+  }
+  QueueReadyGroups(job, part_index);
+}
+
+}  // namespace keylease::scheduler

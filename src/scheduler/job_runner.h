@@ -1,0 +1,131 @@
+// Carries open jobs through their tasks to a completion.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "absl/container/node_hash_map.h"
+#include "scheduler/fair_queue.h"
+#include "scheduler/job.h"
+#include "scheduler/pool.h"
+
+namespace keylease::scheduler {
+
+// A task that has been sent to a worker.
+struct Attempt {
+  enum class State { kComputing, kStoring, kKeepingValues };
+
+  Job* job = nullptr;
+  uint32_t part_index = 0;
+  std::vector<uint32_t> groups;
+  Worker* worker = nullptr;
+  State state = State::kComputing;
+  TimePoint dispatch_time;
+  TimePoint compute_end_time;
+  double compute_s = 0;
+  // Whether the worker lacked keys, so that it counts as a load and not as a running task.
+  bool is_load = false;
+  bool writes_result = false;
+  // Whether its part has started again. It continues only because its result may still be first.
+  bool is_superseded = false;
+};
+
+// Tracks which stage groups are ready, running and done, and recovers from failures. It puts ready
+// groups into their working sets' queues; the caller decides where and when they run.
+class JobRunner {
+ public:
+  JobRunner(Pool& pool, FairQueue& fair_queue, const Tuning& tuning, uint64_t epoch);
+
+  // Returns nullptr if the job is open already.
+  Job* OpenJob(std::shared_ptr<const v1::JobRecord> record);
+  Job* FindJob(const std::string& tenant, const std::string& job_id) const;
+  Job* FindJob(uint64_t job_number);
+  // Ranks the job's parts and queues their first groups.
+  void StartJob(Job& job, BoundPlan& plan, TimePoint now);
+  // Lets the tasks of a job that started early store their results.
+  void AcceptJob(Job& job);
+  // Cancels the job's tasks and forgets it.
+  JobCompletion CloseJob(Job& job);
+  // As CloseJob, and adds an accepted job's completion to TakeCompletions.
+  void CompleteJob(Job& job, absl::Status status);
+  std::vector<JobCompletion> TakeCompletions() { return std::exchange(completions_, {}); }
+
+  // `ready` must be in a working set's queue or in `isolated_tasks`.
+  void Dispatch(ReadyTask ready, Worker& worker, TimePoint now);
+  // Ready tasks that have failed repeatedly. They bypass the policy, so that they get another
+  // worker and do not take other such tasks down with them.
+  const std::set<ReadyTask>& GetIsolatedTasks() const { return isolated_tasks_; }
+  // Whether the isolated task `ready` should avoid `worker`.
+  bool FailedOnWorker(const ReadyTask& ready, const Worker& worker) const;
+  // The workers that run a part which is suspected of crashing workers.
+  std::set<uint64_t> ListWorkersWithSuspects() const;
+
+  void HandleComputed(const Worker& worker, uint64_t task_id);
+  void HandleResult(Worker& worker, const v1::TaskResult& result);
+  // Restarts the parts that depend on `worker`, which is about to be removed.
+  void HandleWorkerLoss(const Worker& worker);
+  // Takes back the crashes that were counted for a worker that had only been disconnected.
+  void HandleWorkerReturn(const Worker& worker);
+  // Restarts the part of the task, and lets the task continue if it could deliver the result.
+  void Hedge(uint64_t task_id);
+
+  // Queues the parts whose retry delay is over, and returns the time of the next one.
+  TimePoint ResumeDelayedParts(TimePoint now);
+
+  // By task id.
+  const std::map<uint64_t, Attempt>& GetAttempts() const { return attempts_; }
+  void AddCounters(v1::PoolSnapshot& snapshot) const;
+
+ private:
+  // A job number and a part index.
+  using PartId = std::pair<uint64_t, uint32_t>;
+
+  struct WorkerLoss {
+    uint64_t incarnation = 0;
+    std::set<PartId> parts;
+  };
+
+  void AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
+               TimePoint now);
+  void QueueReadyGroups(Job& job, uint32_t part_index);
+  void Unqueue(const Job& job, const ReadyTask& ready);
+  void EndCompute(uint64_t task_id, Attempt& attempt);
+  // Tells the worker to drop the task, unless it has nothing of it.
+  void EraseAttempt(uint64_t task_id, bool is_finished);
+  void HandleSuccess(uint64_t task_id, const v1::TaskResult& result);
+  void HandleFailure(uint64_t task_id, const v1::TaskResult& result);
+  void UpdateEstimates(const Attempt& attempt, const v1::TaskTrace& trace);
+  void ReleaseConsumedValues(Job& job, Part& part);
+  void FinishPart(Job& job, Part& part);
+  void ReturnWork(const Job& job, Part& part, bool was_served);
+  // Returns the part to its initial state without queueing it.
+  void StopPart(Job& job, uint32_t part_index, bool keeps_result_writer);
+  void RestartPart(Job& job, uint32_t part_index, Duration delay);
+
+  Pool& pool_;
+  FairQueue& fair_queue_;
+  const Tuning& tuning_;
+  const uint64_t epoch_;
+  absl::node_hash_map<uint64_t, Job> jobs_;
+  absl::flat_hash_map<std::pair<std::string, std::string>, Job*> jobs_by_id_;
+  uint64_t next_job_number_ = 1;
+  std::map<uint64_t, Attempt> attempts_;
+  std::set<ReadyTask> isolated_tasks_;
+  // Of the last ResumeDelayedParts. Under load it is a close bound on the time of an event.
+  TimePoint now_;
+  // Events carry no time, so a delay starts at the next ResumeDelayedParts.
+  std::vector<std::pair<Duration, PartId>> new_delays_;
+  std::multimap<TimePoint, PartId> delayed_parts_;
+  // By worker name.
+  std::map<std::string, WorkerLoss> worker_losses_;
+  std::vector<JobCompletion> completions_;
+  uint64_t dispatched_task_count_ = 0;
+  uint64_t retried_task_count_ = 0;
+  uint64_t hedged_task_count_ = 0;
+};
+
+}  // namespace keylease::scheduler

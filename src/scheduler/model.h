@@ -1,0 +1,186 @@
+// The scheduler's model of keys, working sets and workers. Pool maintains the links between them.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "keylease/v1/worker.pb.h"
+#include "scheduler/decaying_sum.h"
+#include "scheduler/demand_estimate.h"
+#include "scheduler/key_depths.h"
+#include "scheduler/stage_groups.h"
+
+namespace keylease::scheduler {
+
+// A worker runs up to this many waiting tasks of one working set in one pass over the keys.
+inline constexpr uint32_t kMaxBatchTaskCount = 4;
+
+struct BoundPlan;
+struct Worker;
+struct WorkingSet;
+
+// A key that a worker holds or a working set needs.
+struct Key {
+  struct User {
+    WorkingSet* working_set;
+    uint32_t limb_count;
+  };
+
+  std::string digest;
+  std::string tenant;
+  // The workers that hold a prefix of it.
+  std::vector<Worker*> holders;
+  std::vector<User> users;
+};
+
+struct KeyNeed {
+  Key* key = nullptr;
+  v1::KeySlice slice;
+};
+
+struct StageConstants {
+  uint64_t id = 0;
+  uint64_t bytes = 0;
+};
+
+// One group of one part of a job, whose inputs are ready. The lowest rank goes first.
+struct ReadyTask {
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
+  auto operator<=>(const ReadyTask&) const = default;
+
+  uint64_t rank = 0;
+  uint64_t job_number = 0;
+  uint32_t part_index = 0;
+  uint32_t group_index = 0;
+  TimePoint job_start_time;
+};
+
+// The key slices that one stage group leases under one manifest, and the tasks that wait for them.
+struct WorkingSet {
+  static constexpr double kDelayDecaySeconds = 10;
+
+  // Increases with the time of creation.
+  uint64_t id = 0;
+  BoundPlan* plan = nullptr;
+  uint32_t group_index = 0;
+  v1::LeaseMode lease_mode = v1::LEASE_MODE_SLICES;
+  std::vector<KeyNeed> needs;
+  uint64_t key_bytes = 0;
+  // `key_bytes`, or the largest slice if the keys are streamed.
+  uint64_t min_budget_bytes = 0;
+  std::vector<StageConstants> constants;
+
+  // Compute time for one chunk: the corrected estimate at first, then a moving average.
+  double chunk_s = 0;
+  uint32_t sample_count = 0;
+  DemandEstimate demand;
+  // Core-seconds that workers without these keys idled while tasks waited for them.
+  double wasted_s = 0;
+  TimePoint waste_time;
+  // The time that its tasks have queued on busy holders while much of the pool was idle.
+  DecayingSum delay_s{kDelayDecaySeconds};
+
+  absl::btree_set<ReadyTask> queue;
+  // The workers that hold every slice. Not maintained if `needs` is empty.
+  std::vector<Worker*> holders;
+  // The workers that are on their way to being holders.
+  std::vector<Worker*> loaders;
+  // The other workers that hold some of its bytes.
+  std::vector<Worker*> partial_holders;
+};
+
+// A plan together with the manifest whose keys it uses.
+struct BoundPlan {
+  v1::GenerationIdentity identity;
+  v1::ObjectReference plan_reference;
+  v1::ObjectReference manifest_reference;
+  std::shared_ptr<const v1::Plan> source;
+  const KeySizes* key_sizes = nullptr;
+  std::vector<StageGroup> groups;
+  // One per group.
+  std::vector<std::unique_ptr<WorkingSet>> working_sets;
+  uint32_t open_job_count = 0;
+  TimePoint last_use_time;
+};
+
+// How much of a working set one worker has.
+struct Copy {
+  bool IsComplete() const { return resident_bytes == working_set->key_bytes; }
+
+  WorkingSet* working_set = nullptr;
+  uint64_t resident_bytes = 0;
+  // Tasks and prefetches that were sent to complete it and have not finished.
+  uint32_t load_count = 0;
+};
+
+struct ResidentKey {
+  uint32_t limb_count = 0;
+  uint64_t bytes = 0;
+};
+
+struct RunningTask {
+  // Of its first group.
+  const WorkingSet* working_set = nullptr;
+  double compute_s = 0;
+};
+
+struct Worker {
+  // Whether it may be given new work.
+  bool IsAvailable() const { return !is_draining && !is_stalled; }
+  bool IsIdle() const { return running_task_count < thread_count && load_count == 0; }
+  uint32_t GetResidentLimbCount(const Key* key) const {
+    const auto found = keys.find(key);
+    return found == keys.end() ? 0 : found->second.limb_count;
+  }
+  // Estimated time until a new task would start.
+  double GetBacklogSeconds() const { return (open_s + loading_s) / thread_count; }
+
+  // Increases with the time of attachment.
+  uint64_t id = 0;
+  std::string name;
+  std::string address;
+  uint64_t incarnation = 0;
+  uint64_t key_budget_bytes = 0;
+  uint64_t workspace_budget_bytes = 0;
+  uint64_t max_task_workspace_bytes = 0;
+  uint32_t thread_count = 1;
+  bool is_draining = false;
+  // Set while it is suspected of being paused, hung or cut off from the stores.
+  bool is_stalled = false;
+
+  absl::flat_hash_map<Key*, ResidentKey> keys;
+  absl::flat_hash_set<uint64_t> constant_ids;
+  // By working set id. Has every set of which the worker holds or loads anything.
+  absl::btree_map<uint64_t, Copy> copies;
+  // Changes whenever `copies` does.
+  uint64_t copies_version = 0;
+
+  // Tasks that have not finished computing and whose keys were resident, and their compute time.
+  uint32_t running_task_count = 0;
+  double running_s = 0;
+  // Those tasks, by rank and task id.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, RunningTask> running_tasks;
+  // Tasks and prefetches that wait for keys, and the time of their transfers.
+  uint32_t load_count = 0;
+  double loading_s = 0;
+  // Loads by other workers that were directed to this one.
+  uint32_t upload_count = 0;
+  // Tasks that have not finished computing, with or without their keys, and their compute time.
+  uint32_t open_task_count = 0;
+  double open_s = 0;
+  // The same, plus the tasks that store a result or keep values.
+  uint32_t attempt_count = 0;
+
+  v1::WorkerUsage usage;
+  uint64_t finished_task_count = 0;
+  uint64_t compute_us = 0;
+};
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,115 @@
+#include "scheduler/policies/copy_placer.h"
+
+#include <algorithm>
+#include <span>
+
+#include "absl/container/flat_hash_set.h"
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr uint32_t kMaxLoadsPerThread = 3;
+// The cost of placing a copy on a worker whose copies already demand all of its cores.
+constexpr double kFullUtilizationCostFactor = 3;
+// A transfer and the worker's backlog delay each other, and the tasks that arrive meanwhile.
+constexpr double kBacklogCostFactor = 3;
+// Workers whose evictions are evaluated for one placement.
+constexpr size_t kMaxCandidateCount = 24;
+constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
+
+// Whether the keys fit beside those that transfers and earlier tasks need on `worker`. Without this
+// test a task that cannot lease blocks those behind it, and an overloaded pool evicts each copy
+// before it has served its queue. Later tasks do not count, so the earliest one is admitted soon.
+bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
+  const uint64_t rank = working_set.queue.empty() ? UINT64_MAX : working_set.queue.begin()->rank;
+  absl::flat_hash_set<const WorkingSet*> running_sets;
+  for (const auto& [position, task] : worker.running_tasks) {
+    if (position.first < rank) running_sets.insert(task.working_set);
+  }
+  uint64_t needed_bytes = 0;
+  for (const auto& [id, copy] : worker.copies) {
+    const WorkingSet& other = *copy.working_set;
+    const bool has_earlier_queue = copy.IsComplete() && other.holders.size() == 1 &&
+                                   !other.queue.empty() && other.queue.begin()->rank < rank;
+    if (copy.load_count > 0 || has_earlier_queue || running_sets.contains(&other)) {
+      needed_bytes += other.min_budget_bytes;
+    }
+  }
+  return needed_bytes == 0 ||
+         needed_bytes + working_set.min_budget_bytes <= worker.key_budget_bytes;
+}
+
+}  // namespace
+
+Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now) {
+  const double whole_fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
+  Placement best;
+  for (Placement candidate : ListCandidates(working_set)) {
+    if (candidate.cost_s >= best.cost_s) break;
+    const Worker& worker = *candidate.worker;
+    if (!HasSpaceFor(worker, working_set)) continue;
+    candidate.cost_s +=
+        kFullUtilizationCostFactor * whole_fetch_s * GetForecast(worker, now).GetUtilization();
+    if (tuning_.eviction_cost) {
+      candidate.cost_s += tuning_.eviction_horizon_s * GetLossRate(worker, working_set, now);
+    }
+    if (candidate.cost_s < best.cost_s) best = candidate;
+  }
+  return best;
+}
+
+double CopyPlacer::GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now) {
+  return GetForecast(worker, now).GetLossRate(Pool::GetMissingBytes(worker, working_set));
+}
+
+void CopyPlacer::DemoteVictims(const Worker& worker, const WorkingSet& working_set, TimePoint now) {
+  if (!tuning_.eviction_cost || working_set.lease_mode == v1::LEASE_MODE_STREAMED) return;
+  const uint64_t missing_bytes = Pool::GetMissingBytes(worker, working_set);
+  for (std::string& digest : GetForecast(worker, now).ListVictims(missing_bytes, working_set)) {
+    pool_.GetCommand(worker).add_demoted_key_digests(std::move(digest));
+  }
+}
+
+// Returns the workers with the least transfer time and delay, cheapest first. Ties are broken from
+// a rotating start, so that a large pool is sampled evenly.
+std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set) {
+  const std::vector<Worker*>& workers = pool_.GetWorkers();
+  std::vector<std::pair<double, size_t>> costs;
+  scan_offset_ += kMaxCandidateCount;
+  for (size_t position = 0; position < workers.size(); ++position) {
+    const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
+    if (!pool_.CanRun(worker, working_set) ||
+        worker.load_count >= kMaxLoadsPerThread * worker.thread_count) {
+      continue;
+    }
+    const auto copy = worker.copies.find(working_set.id);
+    const bool has_copy = copy != worker.copies.end();
+    if (has_copy && (copy->second.IsComplete() || copy->second.load_count > 0)) continue;
+    const uint64_t missing_bytes =
+        working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
+    costs.emplace_back(
+        pool_.GetFetchSeconds(missing_bytes) + kBacklogCostFactor * worker.GetBacklogSeconds(),
+        position);
+  }
+  const size_t count = std::min(costs.size(), kMaxCandidateCount);
+  std::partial_sort(costs.begin(), costs.begin() + count, costs.end());
+  std::vector<Placement> candidates;
+  for (const auto& [cost_s, position] : std::span(costs).first(count)) {
+    candidates.push_back({workers[(scan_offset_ + position) % workers.size()], cost_s});
+  }
+  return candidates;
+}
+
+const EvictionForecast& CopyPlacer::GetForecast(const Worker& worker, TimePoint now) {
+  if (membership_version_ != pool_.GetMembershipVersion()) {
+    membership_version_ = pool_.GetMembershipVersion();
+    forecasts_.clear();
+  }
+  CachedForecast& cached = forecasts_[worker.id];
+  if (cached.copies_version != worker.copies_version || cached.expiry_time <= now) {
+    cached = {EvictionForecast(pool_, worker, now), worker.copies_version, now + kForecastLifetime};
+  }
+  return cached.forecast;
+}
+
+}  // namespace keylease::scheduler

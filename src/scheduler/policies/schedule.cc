@@ -1,0 +1,338 @@
+// The default policy. A task waits until a worker that holds its keys is about to need work. Keys
+// move if no worker holds them, if waiting for the holders has wasted more core time than another
+// copy costs, or if the pool has idle cores to shorten the tail with. Every cost is in
+// core-seconds.
+#include <algorithm>
+#include <cmath>
+
+#include "scheduler/policies/copy_placer.h"
+#include "scheduler/policies/policy.h"
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr uint32_t kMinTasksPerThread = 2;
+constexpr uint32_t kMaxTasksPerThread = 32;
+constexpr double kEncodeSecondsPerByte = 4e-9;
+// The cost of handing a job to another worker between two groups, relative to the first group.
+constexpr double kHandoverFraction = 0.25;
+// A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
+constexpr double kMaxLagSeconds = 0.25;
+constexpr size_t kMaxNewCopiesPerTick = 8;
+// The fraction of the pool that must be idle for transfers that only shorten latency.
+constexpr double kMinSpareFraction = 0.6;
+// Such a transfer may evict keys with at most this many uses per second.
+constexpr double kMaxSpareVictimRate = 0.02;
+// Above this fraction of workers receiving keys, the replication threshold rises by this factor
+// times the excess.
+constexpr double kThrashingReceiverFraction = 0.33;
+constexpr double kThrashingThresholdFactor = 60;
+// Waste decays over many transfer times, or it could never pay for a slow transfer.
+constexpr double kMinWasteDecaySeconds = 2;
+constexpr double kWasteDecayTransferCount = 30;
+// A task is sent past running ones whose rank is greater by this much: those of a tenant with a
+// backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
+constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
+
+class SchedulePolicy final : public Policy {
+ public:
+  SchedulePolicy(Pool& pool, const Tuning& tuning)
+      : pool_(pool), tuning_(tuning), placer_(pool, tuning) {}
+
+  Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
+    Worker* worker = ChooseHolder(working_set);
+    if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
+    if (worker != nullptr) MaybeAddSpareCopy(*worker, working_set, now);
+    if (worker == nullptr && CountCopies(working_set) == 0) {
+      worker = placer_.ChooseLoader(working_set, now).worker;
+      if (worker != nullptr) placer_.DemoteVictims(*worker, working_set, now);
+    } else if (worker == nullptr && !tuning_.late_binding) {
+      worker = FindLeastLoadedWorker(pool_, working_set.loaders, working_set);
+    }
+    if (worker != nullptr) RecordDispatch(*working_set.queue.begin());
+    return worker;
+  }
+
+  // A transfer that starts early saves latency only, so it uses spare capacity only.
+  void PrefetchStages(WorkingSet& working_set, TimePoint now) override {
+    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED || CountCopies(working_set) > 0 ||
+        !working_set.queue.empty() || !has_spare_capacity_ || pool_.AreStoresBusy()) {
+      return;
+    }
+    AddCopyOnSpareWorker(working_set, now);
+  }
+
+  bool PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
+    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED) return true;
+    const double miss_rate =
+        working_set.demand.GetTaskRate(now) * pool_.GetFetchSeconds(working_set.key_bytes);
+    while (CountCopies(working_set) < copy_count) {
+      Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+      if (worker == nullptr || placer_.GetLossRate(*worker, working_set, now) > miss_rate) break;
+      // The tasks on a busy worker would hardly advance until the transfer ended.
+      if (!worker->IsIdle()) return false;
+      AddCopy(*worker, working_set, now);
+    }
+    return true;
+  }
+
+  void Rebalance(double elapsed_s, TimePoint now) override {
+    has_spare_capacity_ =
+        !pool_.AreStoresBusy() && CountIdleThreads() >= kMinSpareFraction * pool_.GetThreadCount();
+    if (!tuning_.replication || pool_.GetBacklog().empty()) return;
+    const std::vector<uint64_t> thread_ranks = ListThreadRanks();
+    const double threshold = GetReplicationThreshold(now);
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
+      const ReadyTask& first = *working_set->queue.begin();
+      // A thread that runs another tenant's backlog is as available as an idle one.
+      const double available_thread_count =
+          thread_ranks.end() - std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
+                                                first.rank + kMinPreemptedRankGap);
+      const double wasted_thread_count =
+          std::min(CountUnservedTasks(*working_set),
+                   std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
+      if (wasted_thread_count <= 0) continue;
+      AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
+      for (size_t count = 0;
+           count < kMaxNewCopiesPerTick && TryReplicate(*working_set, threshold, now);) {
+        ++count;
+      }
+    }
+  }
+
+ private:
+  struct PrecedingWork {
+    uint32_t task_count = 0;
+    double compute_s = 0;
+  };
+
+  struct Batch {
+    uint64_t worker_id = 0;
+    uint32_t task_count = 0;
+  };
+
+  uint32_t CountIdleThreads() const {
+    uint32_t thread_count = 0;
+    for (const Worker* worker : pool_.GetWorkers()) {
+      if (worker->IsAvailable() && worker->IsIdle()) {
+        thread_count += worker->thread_count - worker->running_task_count;
+      }
+    }
+    return thread_count;
+  }
+
+  // Returns the rank that each thread runs, in ascending order, and UINT64_MAX for an idle thread.
+  // Omits the workers that receive keys.
+  std::vector<uint64_t> ListThreadRanks() const {
+    std::vector<uint64_t> ranks;
+    for (const Worker* worker : pool_.GetWorkers()) {
+      if (!worker->IsAvailable() || worker->load_count > 0) continue;
+      auto task = worker->running_tasks.begin();
+      for (uint32_t index = 0; index < worker->thread_count; ++index) {
+        ranks.push_back(task == worker->running_tasks.end() ? UINT64_MAX : (task++)->first.first);
+      }
+    }
+    std::sort(ranks.begin(), ranks.end());
+    return ranks;
+  }
+
+  // A working set without keys is held everywhere.
+  const std::vector<Worker*>& GetHolders(const WorkingSet& working_set) const {
+    return working_set.needs.empty() ? pool_.GetWorkers() : working_set.holders;
+  }
+
+  // Streamed keys do not stay, so a worker that loads them is no copy.
+  size_t CountCopies(const WorkingSet& working_set) const {
+    const auto count_available = [&](const std::vector<Worker*>& workers) {
+      return std::count_if(workers.begin(), workers.end(),
+                           [](const Worker* worker) { return worker->IsAvailable(); });
+    };
+    const bool is_streamed = working_set.lease_mode == v1::LEASE_MODE_STREAMED;
+    return count_available(GetHolders(working_set)) +
+           (is_streamed ? 0 : count_available(working_set.loaders));
+  }
+
+  // A worker runs the lowest rank first and switches between stages, so only these delay a task.
+  static PrecedingWork GetPrecedingWork(const Worker& worker, uint64_t rank) {
+    PrecedingWork work;
+    for (const auto& [position, task] : worker.running_tasks) {
+      if (position.first > rank + kMinPreemptedRankGap) break;
+      ++work.task_count;
+      work.compute_s += task.compute_s;
+    }
+    return work;
+  }
+
+  bool NeedsWork(const Worker& worker, const PrecedingWork& work) const {
+    if (!tuning_.late_binding) return HasQueueSpace(worker);
+    if (worker.running_task_count >= kMaxTasksPerThread * worker.thread_count) return false;
+    return work.task_count < kMinTasksPerThread * worker.thread_count ||
+           work.compute_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count;
+  }
+
+  Worker* ChooseHolder(const WorkingSet& working_set) const {
+    const std::vector<std::unique_ptr<WorkingSet>>& sets = working_set.plan->working_sets;
+    const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
+                                     ? sets[working_set.group_index + 1].get()
+                                     : nullptr;
+    // The jobs that wait for a transfer set the tail latency, so a worker that receives keys takes
+    // only the tasks that no other can.
+    const std::vector<Worker*>& holders = GetHolders(working_set);
+    const bool skips_loaders = std::any_of(
+        holders.begin(), holders.end(),
+        [](const Worker* worker) { return worker->IsAvailable() && worker->load_count == 0; });
+    Placement best;
+    for (Worker* worker : holders) {
+      if (!worker->IsAvailable() || (skips_loaders && worker->load_count > 0)) continue;
+      const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
+      if (!NeedsWork(*worker, work)) continue;
+      double cost_s =
+          work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
+      if (cost_s >= best.cost_s) continue;
+      cost_s += GetEncodeSeconds(*worker, working_set);
+      if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
+        cost_s += kHandoverFraction * working_set.chunk_s;
+      }
+      if (cost_s < best.cost_s) best = {worker, cost_s};
+    }
+    return best.worker;
+  }
+
+  // Returns the worker that has just been given the previous task of the queue, unless `holder` has
+  // an idle thread.
+  Worker* ExtendBatch(const WorkingSet& working_set, Worker* holder, TimePoint now) {
+    if (std::exchange(batch_time_, now) != now) batches_.clear();
+    Batch& batch = batches_[working_set.id];
+    const std::vector<Worker*>& holders = working_set.holders;
+    const auto previous = std::find_if(holders.begin(), holders.end(), [&](const Worker* worker) {
+      return worker->id == batch.worker_id && worker->IsAvailable();
+    });
+    if (previous != holders.end() && batch.task_count < kMaxBatchTaskCount &&
+        (holder == nullptr || !holder->IsIdle())) {
+      ++batch.task_count;
+      return *previous;
+    }
+    batch = holder == nullptr ? Batch() : Batch{holder->id, 1};
+    return holder;
+  }
+
+  double GetEncodeSeconds(const Worker& worker, const WorkingSet& working_set) const {
+    if (!tuning_.constant_cost) return 0;
+    uint64_t missing_bytes = 0;
+    for (const StageConstants& constants : working_set.constants) {
+      if (!worker.constant_ids.contains(constants.id)) missing_bytes += constants.bytes;
+    }
+    return missing_bytes * kEncodeSecondsPerByte;
+  }
+
+  void AddCopy(Worker& worker, WorkingSet& working_set, TimePoint now) {
+    placer_.DemoteVictims(worker, working_set, now);
+    pool_.StartPrefetch(worker, working_set, mean_rank_);
+  }
+
+  // Returns the queued tasks that the copies, including those in transfer, would not have served by
+  // the time a further copy was half loaded. Without a copy in transfer, all count.
+  double CountUnservedTasks(const WorkingSet& working_set) const {
+    double task_count = working_set.queue.size();
+    if (working_set.loaders.empty()) return task_count;
+    const double task_s = working_set.demand.GetMeanTaskSeconds();
+    const double tasks_per_thread =
+        std::max(1.0, pool_.GetFetchSeconds(working_set.key_bytes) / task_s);
+    for (const Worker* loader : working_set.loaders) {
+      task_count -= tasks_per_thread * loader->thread_count;
+    }
+    return task_count;
+  }
+
+  void AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const {
+    const double decay_s =
+        std::max(kMinWasteDecaySeconds,
+                 kWasteDecayTransferCount * pool_.GetFetchSeconds(working_set.key_bytes));
+    working_set.wasted_s *= std::exp(-ToSeconds(now - working_set.waste_time) / decay_s);
+    working_set.wasted_s += wasted_s;
+    working_set.waste_time = now;
+  }
+
+  // A task that queues on `holder` wastes no capacity that a mostly idle pool would miss, but it
+  // does lengthen the tail. A copy that takes idle time and free memory only is then worth more.
+  void MaybeAddSpareCopy(const Worker& holder, WorkingSet& working_set, TimePoint now) {
+    if (!tuning_.replication || !has_spare_capacity_ || holder.IsIdle() ||
+        working_set.needs.empty() || !working_set.loaders.empty() ||
+        working_set.chunk_s < tuning_.lookahead_s) {
+      return;
+    }
+    const double fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
+    working_set.delay_s.Add(std::min(working_set.chunk_s, holder.GetBacklogSeconds()), now);
+    if (working_set.delay_s.GetSum(now) < tuning_.spare_copy_threshold * fetch_s) return;
+    working_set.delay_s.Add(-working_set.delay_s.GetSum(now), now);
+    AddCopyOnSpareWorker(working_set, now);
+  }
+
+  // Does nothing unless the best worker is idle and would evict only keys that are hardly used.
+  void AddCopyOnSpareWorker(WorkingSet& working_set, TimePoint now) {
+    Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+    if (worker != nullptr && worker->IsIdle() &&
+        placer_.GetLossRate(*worker, working_set, now) <=
+            kMaxSpareVictimRate * pool_.GetFetchSeconds(working_set.key_bytes)) {
+      AddCopy(*worker, working_set, now);
+    }
+  }
+
+  // Under overload a copy evicts keys that are needed again, and those transfers lengthen the
+  // queues that ask for copies. So a copy must save more once much of the pool receives keys.
+  double GetReplicationThreshold(TimePoint now) const {
+    const double receiving_fraction =
+        pool_.GetCosts().GetMeanReceiverCount(now) / pool_.GetWorkers().size();
+    return tuning_.replication_threshold *
+           (1 + kThrashingThresholdFactor *
+                    std::max(0.0, receiving_fraction - kThrashingReceiverFraction));
+  }
+
+  // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
+  bool TryReplicate(WorkingSet& working_set, double threshold, TimePoint now) {
+    const double budget_s = working_set.wasted_s / threshold;
+    if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
+        CountUnservedTasks(working_set) <= 0) {
+      return false;
+    }
+    const Placement placement = placer_.ChooseLoader(working_set, now);
+    if (placement.cost_s > budget_s) return false;
+    working_set.wasted_s -= placement.cost_s * threshold;
+    AddCopy(*placement.worker, working_set, now);
+    return true;
+  }
+
+  void RecordDispatch(const ReadyTask& task) {
+    constexpr double kSampleWeight = 0.05;
+    mean_rank_ += kSampleWeight * (task.rank - mean_rank_);
+    mean_start_s_ +=
+        kSampleWeight * (ToSeconds(task.job_start_time.time_since_epoch()) - mean_start_s_);
+  }
+
+  // Whether the rest of the pool is serving tasks that are much younger and of lower priority.
+  bool IsLagging(const ReadyTask& task) const {
+    return task.rank < mean_rank_ &&
+           ToSeconds(task.job_start_time.time_since_epoch()) + kMaxLagSeconds < mean_start_s_;
+  }
+
+  Pool& pool_;
+  const Tuning& tuning_;
+  CopyPlacer placer_;
+  // As of the last tick.
+  bool has_spare_capacity_ = true;
+  // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
+  absl::flat_hash_map<uint64_t, Batch> batches_;
+  TimePoint batch_time_;
+  // Moving averages over the dispatched tasks.
+  double mean_rank_ = 0;
+  double mean_start_s_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Policy> CreateSchedulePolicy(Pool& pool, const Tuning& tuning) {
+  return std::make_unique<SchedulePolicy>(pool, tuning);
+}
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,140 @@
+// The attached workers, the keys that they hold and the commands that wait to be sent to them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/node_hash_map.h"
+#include "scheduler/cost_estimator.h"
+#include "scheduler/model.h"
+#include "scheduler/scheduler.h"
+#include "scheduler/tuning.h"
+
+namespace keylease::scheduler {
+
+// Identifies the encoded constants of a stage.
+uint64_t GetConstantId(const std::string& plan_digest, uint32_t stage);
+
+// What has changed since the last dispatch, by id.
+struct PoolChanges {
+  // Working sets that have a new task or a new holder.
+  absl::btree_map<uint64_t, WorkingSet*> working_sets;
+  // Workers that have less work.
+  absl::btree_map<uint64_t, Worker*> workers;
+};
+
+// Keeps Key::holders, WorkingSet::holders, WorkingSet::loaders and Worker::copies consistent with
+// the workers' reports. A report costs time in proportion to the working sets that use its keys,
+// and not to the size of the pool.
+class Pool {
+ public:
+  using KeySources = google::protobuf::RepeatedPtrField<v1::KeySource>;
+
+  Pool(const Tuning& tuning, uint64_t epoch);
+
+  Worker& AddWorker(const v1::WorkerHello& hello);
+  // Requires that no task refers to `worker` any more.
+  void RemoveWorker(Worker& worker);
+  // Returns nullptr for an unknown name.
+  Worker* FindWorker(const std::string& name) const;
+  // In the order of attachment.
+  const std::vector<Worker*>& GetWorkers() const { return workers_; }
+  uint32_t GetThreadCount() const { return thread_count_; }
+  uint64_t GetMaxKeyBudgetBytes() const { return max_key_budget_bytes_; }
+  uint64_t GetMaxTaskWorkspaceBytes() const { return max_task_workspace_bytes_; }
+  // Changes whenever a worker is added or removed.
+  uint64_t GetMembershipVersion() const { return membership_version_; }
+
+  // Applies everything in `report` that does not concern tasks.
+  void ApplyReport(Worker& worker, const v1::WorkerReport& report);
+
+  // Returns the key with this digest. It lives while a worker or a working set refers to it.
+  Key& InternKey(const std::string& digest, const std::string& tenant);
+  // Assigns the id. `working_set.needs` must be final.
+  void AddWorkingSet(WorkingSet& working_set);
+  // Requires an empty queue and no tasks.
+  void RemoveWorkingSet(WorkingSet& working_set);
+
+  void Enqueue(WorkingSet& working_set, const ReadyTask& task);
+  void Dequeue(WorkingSet& working_set, const ReadyTask& task);
+  // The working sets with a queue, by id.
+  const absl::btree_map<uint64_t, WorkingSet*>& GetBacklog() const { return backlog_; }
+  // Those of them that need no keys, and so are in no worker's `copies`.
+  const absl::btree_map<uint64_t, WorkingSet*>& GetKeylessBacklog() const {
+    return keyless_backlog_;
+  }
+
+  // Whether `worker` is available and its budget suffices, or is the largest there is.
+  bool CanRun(const Worker& worker, const WorkingSet& working_set) const;
+  static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
+  double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
+  CostEstimator& GetCosts() { return costs_; }
+  // Adds the `elapsed_s` before `now` to the estimate of transfer time.
+  void MeasureTransfers(double elapsed_s, TimePoint now);
+
+  // Returns an identifier for a task or a prefetch.
+  uint64_t AllocateOperationId() { return next_operation_id_++; }
+  // Records that an operation will fetch what `worker` lacks of `working_set`, and chooses peers.
+  void BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_set,
+                 KeySources& sources);
+  bool AreStoresBusy() const;
+  bool HasLoads() const { return !loads_.empty(); }
+  size_t CountLoads(const v1::GenerationIdentity& identity) const;
+  // Does nothing if the operation has no load.
+  void EndLoad(uint64_t operation_id);
+  void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);
+  uint64_t GetPrefetchCount() const { return prefetch_count_; }
+
+  void NotifyWorkerFreed(Worker& worker) { changes_.workers[worker.id] = &worker; }
+  PoolChanges TakeChanges() { return std::exchange(changes_, {}); }
+
+  v1::WorkerCommand& GetCommand(const Worker& worker);
+  std::vector<AddressedCommand> TakeCommands();
+
+ private:
+  struct Load {
+    Worker* worker = nullptr;
+    WorkingSet* working_set = nullptr;
+    double fetch_s = 0;
+    bool reads_store = false;
+    std::vector<Worker*> peers;
+  };
+
+  void ApplyResidency(Worker& worker,
+                      const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys,
+                      const google::protobuf::RepeatedPtrField<v1::ConstantResidency>& constants);
+  void SetResidentKey(Worker& worker, Key& key, ResidentKey resident);
+  void UpdateCopy(Worker& worker, WorkingSet& working_set, int64_t added_bytes,
+                  int added_load_count);
+  void EraseKeyIfUnused(Key& key);
+  Worker* ChoosePeer(const Worker& worker, const KeyNeed& need) const;
+  void UpdateTotals();
+
+  const Tuning& tuning_;
+  CostEstimator costs_;
+  std::map<std::string, std::unique_ptr<Worker>> workers_by_name_;
+  std::vector<Worker*> workers_;
+  absl::node_hash_map<std::string, Key> keys_;
+  absl::btree_map<uint64_t, WorkingSet*> backlog_;
+  absl::btree_map<uint64_t, WorkingSet*> keyless_backlog_;
+  // By operation id.
+  absl::btree_map<uint64_t, Load> loads_;
+  uint32_t store_load_count_ = 0;
+  PoolChanges changes_;
+  // By worker id.
+  std::map<uint64_t, AddressedCommand> commands_;
+  uint32_t thread_count_ = 0;
+  uint64_t max_key_budget_bytes_ = 0;
+  uint64_t max_task_workspace_bytes_ = 0;
+  uint64_t membership_version_ = 0;
+  uint64_t next_working_set_id_ = 1;
+  uint64_t next_operation_id_;
+  uint64_t prefetch_count_ = 0;
+};
+
+}  // namespace keylease::scheduler

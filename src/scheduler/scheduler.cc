@@ -1,0 +1,395 @@
+#include "scheduler/scheduler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <queue>
+
+#include "absl/strings/str_split.h"
+#include "base/byte_size.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "plan/plan.h"
+#include "scheduler/early_jobs.h"
+#include "scheduler/generation_prefetch_queue.h"
+#include "scheduler/job_runner.h"
+#include "scheduler/plan_registry.h"
+#include "scheduler/policies/policy.h"
+#include "scheduler/snapshot.h"
+#include "scheduler/stall_detector.h"
+
+namespace keylease::scheduler {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kTickInterval(10);
+constexpr milliseconds kStallCheckInterval(50);
+constexpr std::chrono::minutes kPlanLifetime(10);
+constexpr milliseconds kAttachPause(100);
+constexpr milliseconds kMaxAttachPeriod(1000);
+
+struct PolicyDescription {
+  std::string_view name;
+  std::unique_ptr<Policy> (*create)(Pool&, const Tuning&);
+  v1::LeaseMode lease_mode;
+};
+
+constexpr std::array<PolicyDescription, 5> kPolicies = {{
+    {"schedule", CreateSchedulePolicy, v1::LEASE_MODE_SLICES},
+    {"bounded-hash", CreateBoundedHashPolicy, v1::LEASE_MODE_WHOLE_KEYS},
+    {"bounded-hash-slices", CreateBoundedHashPolicy, v1::LEASE_MODE_SLICES},
+    {"pinned", CreatePinnedPolicy, v1::LEASE_MODE_WHOLE_KEYS},
+    {"least-loaded", CreateLeastLoadedPolicy, v1::LEASE_MODE_WHOLE_KEYSET},
+}};
+
+const PolicyDescription* FindPolicy(std::string_view name) {
+  for (const PolicyDescription& policy : kPolicies) {
+    if (policy.name == name) return &policy;
+  }
+  return nullptr;
+}
+
+// After a failover the workers attach one by one. Placing keys on the first would duplicate what
+// the others hold, so tasks wait until the attachments pause, but no longer than a limit.
+struct AttachPeriod {
+  bool CheckEnded(TimePoint now) {
+    if (std::exchange(has_new_worker, false)) {
+      start_time = std::min(start_time, now);
+      end_time = std::min(now + kAttachPause, start_time + kMaxAttachPeriod);
+    }
+    has_ended |= now >= end_time;
+    return has_ended;
+  }
+
+  bool has_new_worker = false;
+  bool has_ended = false;
+  TimePoint start_time = TimePoint::max();
+  TimePoint end_time;
+};
+
+class CellScheduler final : public Scheduler {
+ public:
+  CellScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
+      : policy_name_(description.name),
+        tuning_(tuning),
+        pool_(tuning_, epoch),
+        plans_(pool_, tuning_, description.lease_mode),
+        fair_queue_(tuning_),
+        runner_(pool_, fair_queue_, tuning_, epoch),
+        stall_detector_(pool_, tuning_),
+        policy_(description.create(pool_, tuning_)) {}
+
+  void AttachWorker(const v1::WorkerHello& hello) override {
+    DetachWorker(hello.name());
+    runner_.HandleWorkerReturn(pool_.AddWorker(hello));
+    attach_period_.has_new_worker = true;
+  }
+
+  void DetachWorker(const std::string& name) override {
+    Worker* worker = pool_.FindWorker(name);
+    if (worker == nullptr) return;
+    runner_.HandleWorkerLoss(*worker);
+    stall_detector_.ForgetWorker(*worker);
+    pool_.RemoveWorker(*worker);
+    if (pool_.GetWorkers().empty()) attach_period_ = {};
+  }
+
+  void SetWorkerDraining(const std::string& name, bool is_draining) override {
+    if (Worker* worker = pool_.FindWorker(name)) worker->is_draining = is_draining;
+  }
+
+  void HandleReport(const std::string& name, const v1::WorkerReport& report) override {
+    Worker* worker = pool_.FindWorker(name);
+    if (worker == nullptr) return;
+    pool_.ApplyReport(*worker, report);
+    stall_detector_.RecordReport(*worker, report);
+    for (const uint64_t task_id : report.computed_task_ids())
+      runner_.HandleComputed(*worker, task_id);
+    for (const v1::TaskResult& result : report.results()) runner_.HandleResult(*worker, result);
+  }
+
+  void SetTenant(const std::string& name, const TenantOptions& options) override {
+    fair_queue_.SetTenant(name, options);
+  }
+
+  absl::Status CheckAdmission(const std::string& tenant, const v1::Plan& plan,
+                              uint64_t record_count) const override {
+    KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, record_count));
+    KL_RETURN_IF_ERROR(CheckLargestSliceFits(plan));
+    KL_RETURN_IF_ERROR(CheckWorkspaceFits(plan));
+    return fair_queue_.CheckAdmission(tenant, pool_.GetThreadCount());
+  }
+
+  void AddJob(JobSubmission submission) override {
+    early_jobs_.HandleAcceptance(*submission.record);
+    OpenJob(std::move(submission));
+  }
+
+  bool CanStartJobEarly() const override {
+    return tuning_.early_start && fair_queue_.CountOpenJobs() < pool_.GetThreadCount();
+  }
+
+  void StartJobEarly(JobSubmission submission) override {
+    if (Job* job = OpenJob(std::move(submission))) early_jobs_.AddJob(*job);
+  }
+
+  std::optional<JobCompletion> RemoveJob(const std::string& tenant,
+                                         const std::string& job_id) override {
+    Job* job = runner_.FindJob(tenant, job_id);
+    if (job == nullptr) return std::nullopt;
+    return runner_.CloseJob(*job);
+  }
+
+  bool IsJobRunning(const std::string& tenant, const std::string& job_id) const override {
+    const Job* job = runner_.FindJob(tenant, job_id);
+    return job != nullptr && job->is_running;
+  }
+
+  std::vector<v1::TaskTrace> GetJobTraces(const std::string& tenant,
+                                          const std::string& job_id) const override {
+    const Job* job = runner_.FindJob(tenant, job_id);
+    return job == nullptr ? std::vector<v1::TaskTrace>() : job->completion.traces;
+  }
+
+  void PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                          const v1::ObjectReference& reference) override {
+    if (tuning_.prefetch) prefetch_queue_.AddGeneration(std::move(manifest), reference);
+  }
+
+  bool IsLoadingKeys(const v1::GenerationIdentity& identity) const override {
+    return (prefetch_queue_.Contains(identity) && !pool_.GetWorkers().empty()) ||
+           pool_.CountLoads(identity) > 0;
+  }
+
+  void DropGeneration(const std::string& tenant, uint64_t generation) override {
+    early_jobs_.DropTenantJobs(tenant);
+    prefetch_queue_.RemoveGenerations(tenant, generation);
+    plans_.RemoveGenerations(tenant, generation);
+  }
+
+  SchedulerOutput Advance(TimePoint now) override {
+    TimePoint wake_time = runner_.ResumeDelayedParts(now);
+    if (!pool_.GetWorkers().empty() && attach_period_.CheckEnded(now)) {
+      const bool is_tick = now >= tick_time_ + kTickInterval;
+      if (is_tick) RunPeriodicChecks(now);
+      StartNewWork(now);
+      DispatchIsolatedTasks(now);
+      DispatchTasks(is_tick, now);
+      if (is_tick) {
+        const double elapsed_s = ToSeconds(std::min<Duration>(now - tick_time_, 2 * kTickInterval));
+        pool_.MeasureTransfers(elapsed_s, now);
+        policy_->Rebalance(elapsed_s, now);
+        tick_time_ = now;
+      }
+    }
+    if (!pool_.GetWorkers().empty() && HasPendingWork()) {
+      wake_time =
+          std::min(wake_time, (attach_period_.has_ended ? tick_time_ : now) + kTickInterval);
+    }
+    return {pool_.TakeCommands(), runner_.TakeCompletions(), wake_time};
+  }
+
+  v1::PoolSnapshot GetSnapshot() const override {
+    v1::PoolSnapshot snapshot = DescribePool(pool_, fair_queue_);
+    snapshot.set_policy(policy_name_);
+    runner_.AddCounters(snapshot);
+    return snapshot;
+  }
+
+ private:
+  // Returns nullptr if the job is open already.
+  Job* OpenJob(JobSubmission submission) {
+    Job* job = runner_.OpenJob(submission.record);
+    if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
+    return job;
+  }
+
+  absl::Status CheckLargestSliceFits(const v1::Plan& plan) const {
+    if (pool_.GetWorkers().empty()) return absl::OkStatus();
+    uint32_t limb_count = 0;
+    for (const v1::Stage& stage : plan.stages()) {
+      for (const v1::KeySlice& key : stage.keys())
+        limb_count = std::max(limb_count, key.limb_count());
+    }
+    KL_ASSIGN_OR_RETURN(const KeySizes* sizes,
+                        plans_.GetKeySizes(plan.parameters(), tuning_.key_storage));
+    const uint64_t slice_bytes = sizes->GetSliceBytes(limb_count);
+    if (slice_bytes <= pool_.GetMaxKeyBudgetBytes()) return absl::OkStatus();
+    return MakeError(
+        ErrorCode::kExceedsBudget,
+        fmt::format("circuit {} reads a key slice of {} ({} limbs), and the largest key budget of "
+                    "a worker is {}; use a smaller parameter set or ask for larger workers",
+                    QuoteText(plan.circuit_name()), FormatByteSize(slice_bytes), limb_count,
+                    FormatByteSize(pool_.GetMaxKeyBudgetBytes())));
+  }
+
+  absl::Status CheckWorkspaceFits(const v1::Plan& plan) const {
+    const uint64_t budget_bytes = pool_.GetMaxTaskWorkspaceBytes();
+    for (const v1::Stage& stage : plan.stages()) {
+      if (budget_bytes == 0 || stage.workspace_bytes() <= budget_bytes) continue;
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("node {} of circuit {} needs {} of workspace, and a worker has at most {}; "
+                      "use a smaller parameter set or ask for larger workers",
+                      QuoteText(stage.name()), QuoteText(plan.circuit_name()),
+                      FormatByteSize(stage.workspace_bytes()), FormatByteSize(budget_bytes)));
+    }
+    return absl::OkStatus();
+  }
+
+  bool HasPendingWork() const {
+    return !pool_.GetBacklog().empty() || pool_.HasLoads() || !runner_.GetAttempts().empty() ||
+           !runner_.GetIsolatedTasks().empty() || !new_jobs_.empty() || !prefetch_queue_.IsEmpty();
+  }
+
+  void RunPeriodicChecks(TimePoint now) {
+    if (now >= stall_check_time_ + kStallCheckInterval) {
+      stall_check_time_ = now;
+      early_jobs_.DropOverdueJobs(now);
+      for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
+        runner_.Hedge(task_id);
+      }
+    }
+    if (now >= plan_expiry_time_) {
+      plan_expiry_time_ = now + kPlanLifetime;
+      plans_.RemovePlansUnusedSince(now - kPlanLifetime);
+    }
+  }
+
+  void StartNewWork(TimePoint now) {
+    prefetch_queue_.StartPrefetches(now);
+    for (const auto& [job_number, submission] : std::exchange(new_jobs_, {})) {
+      if (runner_.FindJob(job_number) == nullptr) continue;
+      Job& job = *runner_.FindJob(job_number);
+      const absl::StatusOr<BoundPlan*> plan = plans_.BindPlan(
+          {submission.plan, job.record->plan(), *submission.manifest, job.record->manifest()}, now);
+      if (!plan.ok()) {
+        runner_.CompleteJob(job, plan.status());
+        continue;
+      }
+      runner_.StartJob(job, **plan, now);
+      if (tuning_.prefetch && (*plan)->groups.size() > 1) started_plans_.push_back(*plan);
+    }
+  }
+
+  void DispatchIsolatedTasks(TimePoint now) {
+    if (runner_.GetIsolatedTasks().empty()) return;
+    std::set<uint64_t> excluded_ids = runner_.ListWorkersWithSuspects();
+    for (const ReadyTask& ready : std::set(runner_.GetIsolatedTasks())) {
+      const WorkingSet& working_set =
+          *runner_.FindJob(ready.job_number)->plan->working_sets[ready.group_index];
+      const auto get_cost = [&](const Worker& worker) {
+        return std::pair(runner_.FailedOnWorker(ready, worker),
+                         worker.GetBacklogSeconds() +
+                             pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, working_set)));
+      };
+      Worker* best_worker = nullptr;
+      for (Worker* worker : pool_.GetWorkers()) {
+        if (pool_.CanRun(*worker, working_set) && !excluded_ids.contains(worker->id) &&
+            (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker))) {
+          best_worker = worker;
+        }
+      }
+      if (best_worker == nullptr) return;
+      excluded_ids.insert(best_worker->id);
+      runner_.Dispatch(ready, *best_worker, now);
+    }
+  }
+
+  // Between ticks, only the queues that an event may have unblocked are examined.
+  absl::btree_map<uint64_t, WorkingSet*> ListUnblockedSets(bool is_tick) {
+    PoolChanges changes = pool_.TakeChanges();
+    if (is_tick) return pool_.GetBacklog();
+    if (changes.workers.empty()) return std::move(changes.working_sets);
+    for (const auto& worker : changes.workers) {
+      for (const auto& [id, copy] : worker.second->copies) {
+        if (!copy.working_set->queue.empty()) changes.working_sets[id] = copy.working_set;
+      }
+    }
+    changes.working_sets.insert(pool_.GetKeylessBacklog().begin(), pool_.GetKeylessBacklog().end());
+    return std::move(changes.working_sets);
+  }
+
+  void DispatchTasks(bool is_tick, TimePoint now) {
+    using Head = std::pair<ReadyTask, WorkingSet*>;
+    std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
+    for (const auto& [id, working_set] : ListUnblockedSets(is_tick)) {
+      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
+    }
+    while (!heads.empty()) {
+      const auto [ready, working_set] = heads.top();
+      heads.pop();
+      Worker* worker = policy_->ChooseWorker(*working_set, now);
+      if (worker == nullptr) continue;
+      runner_.Dispatch(ready, *worker, now);
+      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
+    }
+    for (BoundPlan* plan : std::exchange(started_plans_, {})) {
+      for (const auto& working_set : plan->working_sets) {
+        policy_->PrefetchStages(*working_set, now);
+      }
+    }
+  }
+
+  const std::string policy_name_;
+  const Tuning tuning_;
+  Pool pool_;
+  PlanRegistry plans_;
+  FairQueue fair_queue_;
+  JobRunner runner_;
+  EarlyJobs early_jobs_{runner_};
+  StallDetector stall_detector_;
+  const std::unique_ptr<Policy> policy_;
+  GenerationPrefetchQueue prefetch_queue_{pool_, plans_, *policy_};
+
+  // Jobs that wait for the next Advance, by number. They may have been closed.
+  std::map<uint64_t, JobSubmission> new_jobs_;
+  // The plans of the jobs that this Advance started, whose later groups are to be prefetched.
+  std::vector<BoundPlan*> started_plans_;
+
+  AttachPeriod attach_period_;
+  TimePoint tick_time_;
+  TimePoint stall_check_time_;
+  TimePoint plan_expiry_time_;
+};
+
+}  // namespace
+
+SchedulerOptions ParsePolicyLabel(const std::string& label) {
+  const std::vector<std::string> fields = absl::StrSplit(label, ':');
+  SchedulerOptions options{.policy = fields[0]};
+  for (const std::string& field : std::span(fields).subspan(1)) {
+    const std::pair<std::string, std::string> entry =
+        absl::StrSplit(field, absl::MaxSplits('=', 1));
+    options.tuning[entry.first] = entry.second;
+  }
+  return options;
+}
+
+std::vector<std::string> ListPolicyNames() {
+  std::vector<std::string> names;
+  names.reserve(kPolicies.size());
+  for (const PolicyDescription& policy : kPolicies) names.emplace_back(policy.name);
+  return names;
+}
+
+bool UsesWholeKeys(std::string_view policy) {
+  const PolicyDescription* description = FindPolicy(policy);
+  return description != nullptr && description->lease_mode != v1::LEASE_MODE_SLICES;
+}
+
+absl::StatusOr<std::unique_ptr<Scheduler>> Scheduler::Create(const SchedulerOptions& options) {
+  const PolicyDescription* description = FindPolicy(options.policy);
+  if (description == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("policy {} is not one of {}", QuoteText(options.policy),
+                                 fmt::join(ListPolicyNames(), ", ")));
+  }
+  Tuning tuning = GetDefaultTuning(description->name);
+  KL_RETURN_IF_ERROR(ApplyTuningOverrides(options.tuning, tuning));
+  return std::make_unique<CellScheduler>(*description, tuning, options.epoch);
+}
+
+}  // namespace keylease::scheduler

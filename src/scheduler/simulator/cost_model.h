@@ -1,0 +1,36 @@
+// What the simulator charges for each activity.
+#pragma once
+
+namespace keylease::scheduler {
+
+// journal/simulator.md says how the defaults were measured and how well they predict a cluster.
+struct CostModel {
+  // Adds a network to the delays, which are those of one machine by default.
+  void AddRoundTrip(double round_trip_s) {
+    message_delay_s += round_trip_s / 2;
+    read_delay_s += 3 * round_trip_s;
+    write_delay_s += 3 * round_trip_s;
+    job_delay_s += 12 * round_trip_s;
+  }
+  // Measured compute time over the plans' estimate.
+  double compute_factor = 1.5;
+  // Core time on a worker.
+  double task_overhead_s = 500e-6;
+  double ciphertext_s_per_wire_byte = 3e-9;
+  double encode_s_per_byte = 4e-9;
+  double key_receive_s_per_resident_byte = 0.8e-9;
+  double key_send_s_per_resident_byte = 0.4e-9;
+  // Resident key bytes that all stores together deliver per second.
+  double store_key_bytes_per_s = 8e9;
+  // Delays that use no worker core.
+  double message_delay_s = 300e-6;
+  double read_delay_s = 1e-3;
+  double write_delay_s = 4e-3;
+  // Upload, acceptance, the commit of the outcome and download.
+  double job_delay_s = 15e-3;
+  // Until the coordinator detaches a worker that has crashed, and one that is paused.
+  double crash_detection_s = 0.05;
+  double pause_detection_s = 3;
+};
+
+}  // namespace keylease::scheduler

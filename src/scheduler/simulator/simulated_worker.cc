@@ -1,0 +1,407 @@
+#include "scheduler/simulator/simulated_worker.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "plan/plan.h"
+
+namespace keylease::scheduler {
+namespace {
+
+// The share of the workspace budget that caches constants.
+constexpr double kConstantBudgetFraction = 0.5;
+// After this time the stores deliver what a crashed or paused peer has not.
+constexpr double kPeerTimeoutSeconds = 5;
+
+double GetChunkCount(const v1::Task& task, const v1::Plan& plan) {
+  return plan.stages(task.stages(0)).is_per_batch()
+             ? 1
+             : plan::GetPartChunkCount(plan, task.header().record_count(), task.part_index());
+}
+
+}  // namespace
+
+SimulatedWorker::SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHello hello,
+                                 ReportSink sink)
+    : environment_(environment),
+      hello_(std::move(hello)),
+      sink_(std::move(sink)),
+      cpu_(environment.events, hello_.thread_count()),
+      key_cache_(hello_.key_budget_bytes()),
+      constant_cache_(hello_.workspace_budget_bytes() * kConstantBudgetFraction) {}
+
+v1::WorkerHello SimulatedWorker::Attach() {
+  while (!operations_.empty()) EndOperation(operations_.begin()->first);
+  kept_values_.clear();
+  report_.reset();
+  for (const auto& [digest, key] : keys_) {
+    if (key.limb_count > 0) SetLimbCount(digest, key.limb_count);
+  }
+  v1::WorkerHello hello = hello_;
+  hello.mutable_keys()->Swap(GetReport().mutable_keys());
+  return hello;
+}
+
+void SimulatedWorker::HandleCommand(const v1::WorkerCommand& command) {
+  key_cache_.SetEvictionPolicy(command.eviction_policy());
+  constant_cache_.SetEvictionPolicy(command.eviction_policy());
+  for (const std::string& digest : command.demoted_key_digests()) key_cache_.Demote(digest);
+  for (const v1::Task& task : command.tasks()) {
+    const OperationPointer operation = AddOperation(task);
+    ChooseKeys(*operation);
+    waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
+  }
+  AdmitOperations();
+  for (const v1::Prefetch& prefetch : command.prefetches()) AddPrefetch(prefetch);
+  for (const uint64_t id : command.cancelled_task_ids()) {
+    EndOperation(id);
+    kept_values_.erase(id);
+  }
+  for (const uint64_t id : command.released_task_ids()) kept_values_.erase(id);
+  AdmitOperations();
+}
+
+void SimulatedWorker::DropGeneration(const std::string& tenant, uint64_t generation) {
+  for (const auto& [digest, key] : keys_) {
+    if (key.identity.tenant() == tenant && key.identity.generation() <= generation) {
+      SetLimbCount(digest, std::min(key.limb_count, key_cache_.Trim(digest, 0)));
+    }
+  }
+}
+
+void SimulatedWorker::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  cpu_.SetPaused(is_paused);
+  SendReport();
+}
+
+SimulatedWorker::OperationPointer SimulatedWorker::AddOperation(v1::Task task) {
+  const SimulatedProgram& program =
+      environment_.programs.at(task.plan().digest() + task.manifest().digest());
+  const uint64_t id = task.task_id();
+  return operations_[id] = std::make_shared<Operation>(Operation{std::move(task), &program});
+}
+
+void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
+  v1::Task task;
+  task.set_task_id(prefetch.prefetch_id());
+  task.set_rank(prefetch.rank());
+  task.set_waits_for_all_keys(true);
+  *task.mutable_header()->mutable_identity() = prefetch.identity();
+  *task.mutable_plan() = prefetch.plan();
+  *task.mutable_manifest() = prefetch.manifest();
+  *task.mutable_stages() = prefetch.stages();
+  *task.mutable_key_sources() = prefetch.key_sources();
+  const OperationPointer operation = AddOperation(std::move(task));
+  operation->is_prefetch = true;
+  operation->has_inputs = true;
+  ChooseKeys(*operation);
+  if (waiting_.empty() && TryLease(operation)) return;
+  GetReport().add_finished_prefetch_ids(prefetch.prefetch_id());
+  EndOperation(prefetch.prefetch_id());
+}
+
+void SimulatedWorker::ChooseKeys(Operation& operation) const {
+  const v1::Task& task = operation.task;
+  const bool is_streamed = task.lease_mode() == v1::LEASE_MODE_STREAMED;
+  operation.keys.clear();
+  if (task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+    for (const auto& [label, key] : operation.program->manifest_keys) {
+      operation.keys[key.digest] = key.manifest_limb_count;
+    }
+  }
+  const int end_stage = is_streamed ? operation.next_stage + 1 : task.stages_size();
+  for (int position = operation.next_stage; position < end_stage; ++position) {
+    for (const auto& key : operation.program->stage_keys[task.stages(position)]) {
+      uint32_t& limb_count = operation.keys[key.digest];
+      limb_count = std::max(limb_count, task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYS
+                                            ? key.manifest_limb_count
+                                            : key.limb_count);
+    }
+  }
+}
+
+void SimulatedWorker::AdmitOperations() {
+  while (!waiting_.empty()) {
+    auto first = waiting_.extract(waiting_.begin());
+    if (!TryLease(first.mapped())) {
+      waiting_.insert(std::move(first));
+      return;
+    }
+  }
+}
+
+bool SimulatedWorker::TryLease(const OperationPointer& operation) {
+  std::vector<LeaseCache::Request> requests;
+  requests.reserve(operation->keys.size());
+  for (const auto& [digest, limb_count] : operation->keys) {
+    requests.push_back({digest, operation->program->sizes.GetPrefixBytes(limb_count),
+                        operation->program->are_keys_expandable});
+  }
+  const TimePoint now = environment_.events.GetTime();
+  const std::optional<LeaseCache::Reservation> reservation =
+      key_cache_.Reserve(requests, 0, LeaseCache::Purpose::kUse, now);
+  if (!reservation) return false;
+  operation->lease = reservation->lease_id;
+  ApplyEvictions(reservation->evictions);
+  if (!operation->is_prefetch && operation->task.lease_mode() != v1::LEASE_MODE_STREAMED) {
+    if (const auto evictions = key_cache_.ExpandLease(reservation->lease_id, now)) {
+      ApplyEvictions(*evictions);
+    }
+  }
+  operation->has_all_keys = HasAllKeys(*operation);
+  if (!operation->has_all_keys) StartTransfers(*operation);
+  operation->has_inputs ? Continue(operation) : ReadInputs(operation);
+  return true;
+}
+
+void SimulatedWorker::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions) {
+  for (const LeaseCache::Eviction& eviction : evictions) {
+    if (eviction.depth < keys_[eviction.id].limb_count) SetLimbCount(eviction.id, eviction.depth);
+  }
+}
+
+void SimulatedWorker::StartTransfers(const Operation& operation) {
+  for (const uint32_t stage : operation.task.stages()) {
+    for (const auto& key : operation.program->stage_keys[stage]) {
+      const auto leased = operation.keys.find(key.digest);
+      if (leased != operation.keys.end()) StartTransfer(operation, key.digest, leased->second);
+    }
+  }
+  if (operation.task.lease_mode() != v1::LEASE_MODE_WHOLE_KEYSET) return;
+  for (const auto& [digest, limb_count] : operation.keys)
+    StartTransfer(operation, digest, limb_count);
+}
+
+void SimulatedWorker::StartTransfer(const Operation& operation, const std::string& digest,
+                                    uint32_t limb_count) {
+  KeyState& key = keys_[digest];
+  if (key.is_in_transfer || key.limb_count >= limb_count) return;
+  key.identity = operation.task.header().identity();
+  key.sizes = &operation.program->sizes;
+  key.is_in_transfer = true;
+  const CostModel& costs = environment_.costs;
+  const KeySizes& packed = operation.program->packed_sizes;
+  const uint64_t bytes = packed.GetSliceBytes(limb_count) - packed.GetSliceBytes(key.limb_count);
+  auto finish = [this, digest, limb_count] {
+    keys_[digest].is_in_transfer = false;
+    SetLimbCount(digest, std::min(limb_count, key_cache_.GetDepth(digest)));
+    for (const auto& [id, waiter] : std::map(operations_)) {
+      if (!waiter->lease || !waiter->keys.contains(digest)) continue;
+      StartTransfer(*waiter, digest, waiter->keys.at(digest));
+      Continue(waiter);
+    }
+  };
+  auto receive = [this, finish, rank = operation.task.rank(),
+                  duration_s = bytes * costs.key_receive_s_per_resident_byte] {
+    cpu_.AddWork(SimulatedCpu::kTransfer, rank, duration_s, finish);
+  };
+  EventQueue& events = environment_.events;
+  if (SimulatedWorker* peer = FindPeer(operation.task, digest, limb_count)) {
+    environment_.peer_key_bytes += bytes;
+    const auto receive_once = [receive, is_received = std::make_shared<bool>()] {
+      if (!std::exchange(*is_received, true)) receive();
+    };
+    peer->cpu_.AddWork(SimulatedCpu::kTransfer, 0, bytes * costs.key_send_s_per_resident_byte,
+                       receive_once);
+    events.AddAfter(kPeerTimeoutSeconds, receive_once);
+    return;
+  }
+  environment_.store_key_bytes += bytes;
+  environment_.store_idle_time = std::max(environment_.store_idle_time, events.GetTime()) +
+                                 FromSeconds(bytes / costs.store_key_bytes_per_s);
+  events.AddAt(environment_.store_idle_time + FromSeconds(costs.read_delay_s), receive);
+}
+
+SimulatedWorker* SimulatedWorker::FindPeer(const v1::Task& task, const std::string& digest,
+                                           uint32_t limb_count) {
+  for (const v1::KeySource& source : task.key_sources()) {
+    const auto peer = environment_.workers.find(source.address());
+    if (peer != environment_.workers.end() && peer->second->HasKey(digest, limb_count) &&
+        std::count(source.key_digests().begin(), source.key_digests().end(), digest) > 0) {
+      return peer->second;
+    }
+  }
+  return nullptr;
+}
+
+void SimulatedWorker::SetLimbCount(const std::string& digest, uint32_t limb_count) {
+  KeyState& key = keys_[digest];
+  key.limb_count = limb_count;
+  v1::KeyResidency& residency = *GetReport().add_keys();
+  residency.set_key_digest(digest);
+  residency.set_limb_count(limb_count);
+  residency.set_tenant(key.identity.tenant());
+  if (limb_count > 0) residency.set_resident_bytes(key.sizes->GetSliceBytes(limb_count));
+}
+
+bool SimulatedWorker::HasKey(const std::string& digest, uint32_t limb_count) const {
+  const auto found = keys_.find(digest);
+  return found != keys_.end() && found->second.limb_count >= limb_count;
+}
+
+void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
+  const v1::Task& task = operation->task;
+  const v1::Plan& plan = *operation->program->plan;
+  const CostModel& costs = environment_.costs;
+  const double chunk_count = GetChunkCount(task, plan);
+  v1::TaskResult failure;
+  double read_bytes = task.input().size();
+  for (const v1::IntermediateSource& source : task.intermediates()) {
+    const auto peer = environment_.workers.find(source.address());
+    double source_bytes = 0;
+    for (const uint32_t value : source.values()) {
+      if (peer == environment_.workers.end() ||
+          !peer->second->kept_values_.contains(source.task_id()) ||
+          !peer->second->kept_values_.at(source.task_id()).contains(value)) {
+        failure.add_missing_task_ids(source.task_id());
+      }
+      source_bytes += plan.values(value).wire_bytes() * chunk_count;
+    }
+    if (!failure.missing_task_ids().empty() || peer->second == this) continue;
+    read_bytes += source_bytes;
+    environment_.intermediate_bytes += source_bytes;
+    peer->second->cpu_.AddWork(SimulatedCpu::kTransfer, 0,
+                               source_bytes * costs.ciphertext_s_per_wire_byte, [] {});
+  }
+  environment_.events.AddAfter(costs.read_delay_s, [=, this]() mutable {
+    if (!IsOpen(*operation)) return;
+    operation->ready_time = environment_.events.GetTime();
+    if (!failure.missing_task_ids().empty()) {
+      failure.set_task_id(operation->task.task_id());
+      *failure.mutable_trace()->mutable_error() =
+          ToErrorProto(MakeError(ErrorCode::kUnavailable, "an intermediate value is missing"));
+      *GetReport().add_results() = failure;
+      EndOperation(failure.task_id());
+      return AdmitOperations();
+    }
+    cpu_.AddWork(SimulatedCpu::kCompute, operation->task.rank(),
+                 costs.task_overhead_s + read_bytes * costs.ciphertext_s_per_wire_byte,
+                 [this, operation] {
+                   operation->has_inputs = true;
+                   Continue(operation);
+                 });
+  });
+}
+
+bool SimulatedWorker::HasAllKeys(const Operation& operation) const {
+  return std::all_of(operation.keys.begin(), operation.keys.end(),
+                     [this](const auto& key) { return HasKey(key.first, key.second); });
+}
+
+bool SimulatedWorker::AreKeysReady(const Operation& operation) const {
+  const v1::Task& task = operation.task;
+  if (operation.has_all_keys) return true;
+  if (task.waits_for_all_keys() || task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+    return HasAllKeys(operation);
+  }
+  const auto& keys = operation.program->stage_keys[task.stages(operation.next_stage)];
+  return std::all_of(keys.begin(), keys.end(), [&](const SimulatedProgram::StageKey& key) {
+    return HasKey(key.digest, operation.keys.at(key.digest));
+  });
+}
+
+void SimulatedWorker::Continue(const OperationPointer& operation) {
+  if (!IsOpen(*operation) || !operation->lease || !operation->has_inputs ||
+      operation->is_computing || !AreKeysReady(*operation)) {
+    return;
+  }
+  const v1::Task& task = operation->task;
+  const v1::Plan& plan = *operation->program->plan;
+  const uint32_t stage = task.stages(operation->next_stage);
+  double duration_s = EncodeConstants(*operation, stage);
+  if (!operation->is_prefetch) {
+    duration_s += plan.stages(stage).cost_us() / 1e6 * environment_.costs.compute_factor *
+                  GetChunkCount(task, plan);
+  }
+  operation->compute_s += duration_s;
+  operation->is_computing = true;
+  cpu_.AddWork(SimulatedCpu::kCompute, task.rank(), duration_s, [this, operation] {
+    const v1::Task& task = operation->task;
+    operation->is_computing = false;
+    if (!IsOpen(*operation)) return;
+    if (++operation->next_stage == task.stages_size()) return FinishCompute(operation);
+    if (task.lease_mode() != v1::LEASE_MODE_STREAMED) return Continue(operation);
+    ReleaseLease(*operation);
+    ChooseKeys(*operation);
+    waiting_.emplace(std::pair(0, task.task_id()), operation);
+    AdmitOperations();
+  });
+}
+
+double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t stage_index) {
+  const uint64_t bytes = operation.program->plan->stages(stage_index).constant_bytes();
+  if (bytes == 0) return 0;
+  const std::string& plan_digest = operation.task.plan().digest();
+  const auto report_residency = [this](const std::string& id, uint64_t resident_bytes) {
+    v1::ConstantResidency& residency = *GetReport().add_constants();
+    const size_t separator = id.find('/');
+    residency.set_stage(std::stoul(id.substr(0, separator)));
+    residency.set_plan_digest(id.substr(separator + 1));
+    residency.set_resident_bytes(resident_bytes);
+  };
+  const LeaseCache::Request request{std::to_string(stage_index) + "/" + plan_digest, {&bytes, 1}};
+  const bool is_cached = constant_cache_.GetDepth(request.id) > 0;
+  if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
+                                                       environment_.events.GetTime())) {
+    constant_cache_.Release(reservation->lease_id);
+    for (const auto& eviction : reservation->evictions) report_residency(eviction.id, 0);
+    if (!is_cached) report_residency(request.id, bytes);
+  }
+  return is_cached ? 0 : bytes * environment_.costs.encode_s_per_byte;
+}
+
+void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
+  const v1::Task& task = operation->task;
+  v1::TaskResult result;
+  result.set_task_id(task.task_id());
+  result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
+  result.mutable_trace()->set_fetch_us(environment_.costs.read_delay_s * 1e6);
+  result.mutable_trace()->set_queue_us(
+      std::max(0.0, ToSeconds(environment_.events.GetTime() - operation->ready_time) -
+                        operation->compute_s) *
+      1e6);
+  if (operation->is_prefetch) {
+    GetReport().add_finished_prefetch_ids(task.task_id());
+  } else if (task.result_name().empty()) {
+    kept_values_[task.task_id()].insert(task.kept_values().begin(), task.kept_values().end());
+    *GetReport().add_results() = result;
+  } else {
+    result.mutable_result()->set_name(task.result_name());
+    GetReport().add_computed_task_ids(task.task_id());
+    environment_.events.AddAfter(environment_.costs.write_delay_s,
+                                 [this, result] { *GetReport().add_results() = result; });
+  }
+  EndOperation(task.task_id());
+  AdmitOperations();
+}
+
+void SimulatedWorker::ReleaseLease(Operation& operation) {
+  if (operation.lease) key_cache_.Release(*std::exchange(operation.lease, std::nullopt));
+}
+
+void SimulatedWorker::EndOperation(uint64_t id) {
+  const auto operation = operations_.extract(id);
+  if (operation.empty()) return;
+  ReleaseLease(*operation.mapped());
+  waiting_.erase({operation.mapped()->task.rank(), id});
+  waiting_.erase({0, id});
+}
+
+bool SimulatedWorker::IsOpen(const Operation& operation) const {
+  return operations_.contains(operation.task.task_id());
+}
+
+v1::WorkerReport& SimulatedWorker::GetReport() {
+  if (!report_) {
+    report_.emplace();
+    environment_.events.AddAfter(environment_.costs.message_delay_s, [this] { SendReport(); });
+  }
+  return *report_;
+}
+
+void SimulatedWorker::SendReport() {
+  if (report_ && !is_paused_) sink_(*std::exchange(report_, std::nullopt));
+}
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,141 @@
+// A worker that leases memory with the real LeaseCache, and spends time instead of computing.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "scheduler/key_depths.h"
+#include "scheduler/lease_cache.h"
+#include "scheduler/simulator/cost_model.h"
+#include "scheduler/simulator/simulated_cpu.h"
+
+namespace keylease::scheduler {
+
+class SimulatedWorker;
+
+// A plan under one manifest, prepared once for all workers.
+struct SimulatedProgram {
+  struct StageKey {
+    std::string digest;
+    uint32_t limb_count = 0;
+    uint32_t manifest_limb_count = 0;
+  };
+
+  std::shared_ptr<const v1::Plan> plan;
+  bool are_keys_expandable = false;
+  KeySizes sizes;
+  // Transfers are counted in these, whatever the workers' storage.
+  KeySizes packed_sizes;
+  std::vector<std::vector<StageKey>> stage_keys;
+  std::map<KeyLabel, StageKey> manifest_keys;
+};
+
+// What the workers of one simulation share.
+struct SimulatedEnvironment {
+  EventQueue events;
+  CostModel costs;
+  // By plan digest followed by manifest digest.
+  absl::node_hash_map<std::string, SimulatedProgram> programs;
+  // The running workers, by address.
+  absl::flat_hash_map<std::string, SimulatedWorker*> workers;
+  // When the stores will have delivered the keys requested so far.
+  TimePoint store_idle_time;
+  uint64_t store_key_bytes = 0;
+  uint64_t peer_key_bytes = 0;
+  uint64_t intermediate_bytes = 0;
+};
+
+class SimulatedWorker {
+ public:
+  using ReportSink = std::function<void(const v1::WorkerReport&)>;
+
+  // `hello` gives the name, address, budgets and thread count.
+  SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHello hello, ReportSink sink);
+
+  // Cancels all tasks, as an attachment does, and describes the cache.
+  v1::WorkerHello Attach();
+  void HandleCommand(const v1::WorkerCommand& command);
+  // Drops the unleased keys of the tenant's generations up to and including `generation`.
+  void DropGeneration(const std::string& tenant, uint64_t generation);
+  // A paused worker computes and reports nothing.
+  void SetPaused(bool is_paused);
+
+  const SimulatedCpu& GetCpu() const { return cpu_; }
+  const LeaseCache& GetKeyCache() const { return key_cache_; }
+  // Tasks and prefetches in progress, and finished tasks whose values are kept.
+  size_t CountOperations() const { return operations_.size() + kept_values_.size(); }
+
+ private:
+  struct KeyState {
+    v1::GenerationIdentity identity;
+    const KeySizes* sizes = nullptr;
+    uint32_t limb_count = 0;
+    bool is_in_transfer = false;
+  };
+
+  // A task, or a prefetch in the form of a task without a header.
+  struct Operation {
+    v1::Task task;
+    const SimulatedProgram* program = nullptr;
+    bool is_prefetch = false;
+    // The limb counts that the current lease covers, by digest.
+    std::map<std::string, uint32_t> keys;
+    std::optional<LeaseCache::LeaseId> lease;
+    bool has_all_keys = false;
+    bool has_inputs = false;
+    bool is_computing = false;
+    int next_stage = 0;
+    double compute_s = 0;
+    // From the arrival of its inputs.
+    TimePoint ready_time;
+  };
+
+  using OperationPointer = std::shared_ptr<Operation>;
+
+  OperationPointer AddOperation(v1::Task task);
+  void AddPrefetch(const v1::Prefetch& prefetch);
+  void ChooseKeys(Operation& operation) const;
+  void AdmitOperations();
+  bool TryLease(const OperationPointer& operation);
+  void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
+  void StartTransfers(const Operation& operation);
+  void StartTransfer(const Operation& operation, const std::string& digest, uint32_t limb_count);
+  SimulatedWorker* FindPeer(const v1::Task& task, const std::string& digest, uint32_t limb_count);
+  void SetLimbCount(const std::string& digest, uint32_t limb_count);
+  bool HasKey(const std::string& digest, uint32_t limb_count) const;
+  void ReadInputs(const OperationPointer& operation);
+  bool HasAllKeys(const Operation& operation) const;
+  bool AreKeysReady(const Operation& operation) const;
+  void Continue(const OperationPointer& operation);
+  double EncodeConstants(const Operation& operation, uint32_t stage_index);
+  void FinishCompute(const OperationPointer& operation);
+  void ReleaseLease(Operation& operation);
+  void EndOperation(uint64_t id);
+  bool IsOpen(const Operation& operation) const;
+  v1::WorkerReport& GetReport();
+  void SendReport();
+
+  SimulatedEnvironment& environment_;
+  const v1::WorkerHello hello_;
+  const ReportSink sink_;
+  SimulatedCpu cpu_;
+  LeaseCache key_cache_;
+  LeaseCache constant_cache_;
+  absl::node_hash_map<std::string, KeyState> keys_;
+  // By id.
+  std::map<uint64_t, OperationPointer> operations_;
+  // Operations without a lease, by rank and id.
+  std::map<std::pair<uint64_t, uint64_t>, OperationPointer> waiting_;
+  std::map<uint64_t, std::set<uint32_t>> kept_values_;
+  bool is_paused_ = false;
+  std::optional<v1::WorkerReport> report_;
+};
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,351 @@
+#include "scheduler/simulator/simulator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/status.h"
+#include "plan/plan.h"
+#include "scheduler/simulator/simulated_worker.h"
+#include "scheduler/tuning.h"
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr double kFaultSeconds = 10;
+// The workers attach at time zero, and event times count from here.
+constexpr double kStartSeconds = 1;
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+v1::ObjectReference MakeReference(const std::string& digest) {
+  v1::ObjectReference reference;
+  reference.set_digest(digest);
+  return reference;
+}
+
+absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> plan,
+                                             const v1::Manifest& manifest,
+                                             ckks::KeyStorage storage) {
+  KL_RETURN_IF_ERROR(plan::CheckKeysCoverPlan(*plan, manifest));
+  SimulatedProgram program{.plan = std::move(plan),
+                           .are_keys_expandable = storage == ckks::KeyStorage::kAuto};
+  KL_ASSIGN_OR_RETURN(program.sizes, KeySizes::FromParameters(manifest.parameters(), storage));
+  KL_ASSIGN_OR_RETURN(program.packed_sizes,
+                      KeySizes::FromParameters(manifest.parameters(), ckks::KeyStorage::kPacked));
+  for (const auto& [label, entry] : IndexManifest(manifest)) {
+    program.manifest_keys[label] = {entry->key_digest(), 0, entry->slice().limb_count()};
+  }
+  for (const v1::Stage& stage : program.plan->stages()) {
+    auto& keys = program.stage_keys.emplace_back();
+    for (const v1::KeySlice& slice : stage.keys()) {
+      keys.emplace_back(program.manifest_keys.at(GetKeyLabel(slice))).limb_count =
+          slice.limb_count();
+    }
+  }
+  return program;
+}
+
+class Simulation {
+ public:
+  Simulation(const std::vector<SimulatedTenant>& tenants, const std::vector<SimulatedEvent>& events,
+             const SimulationOptions& options, Scheduler& scheduler)
+      : tenants_(tenants),
+        events_(events),
+        options_(options),
+        scheduler_(scheduler),
+        environment_{.costs = options.costs},
+        clock_(environment_.events),
+        tenant_states_(tenants.size()),
+        job_generations_(events.size()) {}
+
+  absl::StatusOr<SimulationResult> Run() {
+    tuning_ = GetDefaultTuning(options_.scheduler.policy);
+    KL_RETURN_IF_ERROR(ApplyTuningOverrides(options_.scheduler.tuning, tuning_));
+    for (uint32_t index = 0; index < options_.worker_count; ++index) {
+      StartWorker(fmt::format("worker-{}", index));
+    }
+    for (size_t index = 0; index < tenants_.size(); ++index) {
+      scheduler_.SetTenant(tenants_[index].name, tenants_[index].options);
+      KL_RETURN_IF_ERROR(AddGeneration(index));
+    }
+    for (const SimulatedEvent& event : events_) {
+      result_.latencies_s.push_back(event.kind == SimulatedEvent::Kind::kJob ? kInfinity : 0);
+    }
+    clock_.AddAfter(kStartSeconds + options_.warmup_s, [this] { AddTotals(-1); });
+    bool is_hopeless = false;
+    for (size_t index = 0; index < events_.size() && !is_hopeless; ++index) {
+      clock_.RunUntil(TimePoint(FromSeconds(kStartSeconds + events_[index].time_s)));
+      KL_RETURN_IF_ERROR(ApplyEvent(index));
+      is_hopeless = HasTooManyLateJobs(index);
+    }
+    const double end_s = clock_.GetSeconds() + (is_hopeless ? 0 : options_.drain_s);
+    for (bool is_drained = false; !is_drained && clock_.GetSeconds() < end_s;) {
+      is_drained = open_job_count_ == 0;
+      clock_.RunUntil(clock_.GetTime() + std::chrono::seconds(1));
+    }
+    if (GetSeconds() >= options_.warmup_s) AddTotals(1);
+    for (const auto& worker : environment_.workers) {
+      result_.remaining_operation_count += worker.second->CountOperations();
+    }
+    result_.pool = scheduler_.GetSnapshot();
+    return std::move(result_);
+  }
+
+ private:
+  struct Generation {
+    std::shared_ptr<const v1::Manifest> manifest;
+    v1::ObjectReference reference;
+    uint64_t open_job_count = 0;
+  };
+
+  struct TenantState {
+    std::deque<Generation> generations;
+    size_t current_index = 0;
+    size_t dropped_generation_count = 0;
+  };
+
+  double GetSeconds() const { return clock_.GetSeconds() - kStartSeconds; }
+
+  static std::string GetPlanDigest(const SimulatedTenant& tenant, size_t plan_index) {
+    return fmt::format("{}/p{}", tenant.name, plan_index);
+  }
+
+  absl::Status ApplyEvent(size_t index) {
+    const SimulatedEvent& event = events_[index];
+    RequestAdvance();
+    switch (event.kind) {
+      case SimulatedEvent::Kind::kJob:
+        SubmitJob(index);
+        break;
+      case SimulatedEvent::Kind::kNewGeneration:
+        return AddGeneration(event.tenant_index);
+      case SimulatedEvent::Kind::kKillWorker:
+      case SimulatedEvent::Kind::kPauseWorker:
+        InjectFault(event.kind == SimulatedEvent::Kind::kKillWorker);
+        break;
+    }
+    return absl::OkStatus();
+  }
+
+  void StartWorker(const std::string& name) {
+    v1::WorkerHello hello;
+    hello.set_name(name);
+    hello.set_address(name);
+    hello.set_incarnation(workers_.size());
+    hello.set_key_budget_bytes(options_.key_budget_bytes);
+    hello.set_workspace_budget_bytes(options_.key_budget_bytes / 3);
+    hello.set_thread_count(options_.thread_count);
+    AttachWorker(name, workers_.emplace_back(environment_, hello,
+                                             [this, name](const v1::WorkerReport& report) {
+                                               scheduler_.HandleReport(name, report);
+                                               RequestAdvance();
+                                             }));
+  }
+
+  void AttachWorker(const std::string& name, SimulatedWorker& worker) {
+    environment_.workers[name] = &worker;
+    scheduler_.AttachWorker(worker.Attach());
+    RequestAdvance();
+  }
+
+  void InjectFault(bool is_crash) {
+    const v1::PoolSnapshot pool = scheduler_.GetSnapshot();
+    const v1::WorkerSnapshot* busiest = nullptr;
+    for (const v1::WorkerSnapshot& worker : pool.workers()) {
+      if (environment_.workers.contains(worker.name()) &&
+          (busiest == nullptr || worker.task_count() > busiest->task_count())) {
+        busiest = &worker;
+      }
+    }
+    if (busiest == nullptr) return;
+    const std::string name = busiest->name();
+    SimulatedWorker* worker = environment_.workers.extract(name).mapped();
+    worker->SetPaused(true);
+    const CostModel& costs = options_.costs;
+    clock_.AddAfter(is_crash ? costs.crash_detection_s : costs.pause_detection_s, [this, name] {
+      scheduler_.DetachWorker(name);
+      RequestAdvance();
+    });
+    clock_.AddAfter(kFaultSeconds, [this, name, worker, is_crash] {
+      if (is_crash) return StartWorker(name);
+      AttachWorker(name, *worker);
+      worker->SetPaused(false);
+    });
+  }
+
+  absl::Status AddGeneration(size_t tenant_index) {
+    const SimulatedTenant& tenant = tenants_[tenant_index];
+    std::deque<Generation>& generations = tenant_states_[tenant_index].generations;
+    const uint64_t number = generations.size() + 1;
+    const Generation& generation = generations.emplace_back(
+        Generation{std::make_shared<v1::Manifest>(MakeSimulatedManifest(tenant, number)),
+                   MakeReference(fmt::format("/g{}", number))});
+    for (size_t index = 0; index < tenant.plans.size(); ++index) {
+      KL_ASSIGN_OR_RETURN(
+          environment_.programs[GetPlanDigest(tenant, index) + generation.reference.digest()],
+          MakeProgram(tenant.plans[index], *generation.manifest, tuning_.key_storage));
+    }
+    scheduler_.PrefetchGeneration(generation.manifest, generation.reference);
+    if (number > 1)
+      AdmitGenerationWhenLoaded(tenant_index, GetSeconds() + ToSeconds(kGenerationPrefetchTimeout));
+    return absl::OkStatus();
+  }
+
+  void AdmitGenerationWhenLoaded(size_t tenant_index, double deadline_s) {
+    clock_.AddAfter(options_.costs.job_delay_s, [this, tenant_index, deadline_s] {
+      TenantState& state = tenant_states_[tenant_index];
+      const v1::Manifest& next = *state.generations[state.current_index + 1].manifest;
+      if (GetSeconds() < deadline_s && scheduler_.IsLoadingKeys(next.identity())) {
+        return AdmitGenerationWhenLoaded(tenant_index, deadline_s);
+      }
+      ++state.current_index;
+      DropFinishedGenerations(tenant_index);
+    });
+  }
+
+  void DropFinishedGenerations(size_t tenant_index) {
+    TenantState& state = tenant_states_[tenant_index];
+    const std::string& name = tenants_[tenant_index].name;
+    while (state.dropped_generation_count < state.current_index &&
+           state.generations[state.dropped_generation_count].open_job_count == 0) {
+      scheduler_.DropGeneration(name, ++state.dropped_generation_count);
+      for (SimulatedWorker& worker : workers_) {
+        worker.DropGeneration(name, state.dropped_generation_count);
+      }
+    }
+  }
+
+  void SubmitJob(size_t index) {
+    const SimulatedEvent& event = events_[index];
+    const SimulatedTenant& tenant = tenants_[event.tenant_index];
+    const std::shared_ptr<const v1::Plan>& plan = tenant.plans[event.plan_index];
+    if (!scheduler_.CheckAdmission(tenant.name, *plan, event.record_count).ok()) {
+      ++result_.refused_job_count;
+      return;
+    }
+    TenantState& state = tenant_states_[event.tenant_index];
+    Generation& generation = state.generations[state.current_index];
+    const auto record = std::make_shared<v1::JobRecord>();
+    record->mutable_header()->set_job_id(std::to_string(index));
+    *record->mutable_header()->mutable_identity() = generation.manifest->identity();
+    record->mutable_header()->set_record_count(event.record_count);
+    *record->mutable_plan() = MakeReference(GetPlanDigest(tenant, event.plan_index));
+    *record->mutable_manifest() = generation.reference;
+    uint64_t chunk_bytes = 0;
+    for (const v1::PlanInput& input : plan->inputs()) {
+      chunk_bytes += plan->values(input.value_index()).wire_bytes();
+    }
+    for (uint32_t part = 0; part < plan::GetPartCount(*plan, event.record_count); ++part) {
+      record->add_inputs()->set_size(chunk_bytes *
+                                     plan::GetPartChunkCount(*plan, event.record_count, part));
+    }
+    job_generations_[index] = &generation;
+    ++generation.open_job_count;
+    ++open_job_count_;
+    scheduler_.AddJob({record, plan, generation.manifest});
+  }
+
+  void CompleteJob(const JobCompletion& completion) {
+    const size_t index = std::stoul(completion.job_id);
+    if (completion.status.ok()) {
+      result_.latencies_s[index] =
+          GetSeconds() - events_[index].time_s + options_.costs.job_delay_s;
+    } else {
+      ++result_.failed_job_count;
+    }
+    --open_job_count_;
+    --job_generations_[index]->open_job_count;
+    DropFinishedGenerations(events_[index].tenant_index);
+  }
+
+  bool HasTooManyLateJobs(size_t last_index) {
+    for (; events_[checked_event_count_].time_s + options_.late_s < events_[last_index].time_s;
+         ++checked_event_count_) {
+      if (events_[checked_event_count_].time_s >= options_.warmup_s &&
+          result_.latencies_s[checked_event_count_] > options_.late_s) {
+        ++late_job_count_;
+      }
+    }
+    return late_job_count_ > options_.max_late_job_count;
+  }
+
+  void RequestAdvance() {
+    if (std::exchange(is_advance_requested_, true)) return;
+    clock_.AddAfter(0, [this] { Advance(); });
+  }
+
+  void Advance() {
+    is_advance_requested_ = false;
+    SchedulerOutput output = scheduler_.Advance(clock_.GetTime());
+    for (AddressedCommand& command : output.commands) {
+      clock_.AddAfter(options_.costs.message_delay_s, [this, command = std::move(command)] {
+        const auto worker = environment_.workers.find(command.worker);
+        if (worker != environment_.workers.end()) worker->second->HandleCommand(command.command);
+      });
+    }
+    for (const JobCompletion& completion : output.completions) CompleteJob(completion);
+    if (wake_time_ <= clock_.GetTime()) wake_time_ = TimePoint::max();
+    if (output.wake_time < wake_time_) {
+      wake_time_ = output.wake_time;
+      clock_.AddAt(wake_time_, [this] { RequestAdvance(); });
+    }
+  }
+
+  // `sign` is -1 at the end of the warm-up and 1 at the end of the simulation.
+  void AddTotals(int sign) {
+    result_.store_key_bytes += sign * environment_.store_key_bytes;
+    result_.peer_key_bytes += sign * environment_.peer_key_bytes;
+    result_.intermediate_bytes += sign * environment_.intermediate_bytes;
+    for (const SimulatedWorker& worker : workers_) {
+      result_.compute_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kCompute);
+      result_.transfer_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kTransfer);
+      result_.peak_key_bytes =
+          std::max(result_.peak_key_bytes, worker.GetKeyCache().GetPeakBytes());
+    }
+  }
+
+  const std::vector<SimulatedTenant>& tenants_;
+  const std::vector<SimulatedEvent>& events_;
+  const SimulationOptions& options_;
+  Scheduler& scheduler_;
+  Tuning tuning_;
+  SimulatedEnvironment environment_;
+  EventQueue& clock_;
+  // Crashed workers stay, because pending events refer to them.
+  std::deque<SimulatedWorker> workers_;
+  std::vector<TenantState> tenant_states_;
+  // By event index.
+  std::vector<Generation*> job_generations_;
+  uint64_t open_job_count_ = 0;
+  size_t checked_event_count_ = 0;
+  size_t late_job_count_ = 0;
+  bool is_advance_requested_ = false;
+  TimePoint wake_time_ = TimePoint::max();
+  SimulationResult result_;
+};
+
+}  // namespace
+
+absl::StatusOr<SimulationResult> Simulate(const std::vector<SimulatedTenant>& tenants,
+                                          const std::vector<SimulatedEvent>& events,
+                                          const SimulationOptions& options) {
+  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Scheduler> scheduler,
+                      Scheduler::Create(options.scheduler));
+  return Simulation(tenants, events, options, *scheduler).Run();
+}
+
+v1::Manifest MakeSimulatedManifest(const SimulatedTenant& tenant, uint64_t generation) {
+  v1::Manifest manifest;
+  manifest.mutable_identity()->set_tenant(tenant.name);
+  manifest.mutable_identity()->set_generation(generation);
+  if (!tenant.plans.empty()) *manifest.mutable_parameters() = tenant.plans.front()->parameters();
+  for (const v1::KeySlice& slice : tenant.keys) {
+    v1::ManifestEntry& entry = *manifest.add_keys();
+    *entry.mutable_slice() = slice;
+    entry.set_key_digest(fmt::format("{}/{}/{}", manifest.keys_size(), generation, tenant.name));
+  }
+  return manifest;
+}
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,75 @@
+// Runs the real scheduler against simulated workers, in simulated time.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "scheduler/scheduler.h"
+#include "scheduler/simulator/cost_model.h"
+
+namespace keylease::scheduler {
+
+struct SimulatedTenant {
+  std::string name;
+  std::vector<std::shared_ptr<const v1::Plan>> plans;
+  // The keys of each of its generations. They must cover the plans.
+  std::vector<v1::KeySlice> keys;
+  TenantOptions options;
+};
+
+struct SimulatedEvent {
+  // A fault hits the worker with the most tasks, and ends after 10 s. A new generation is
+  // prefetched and then admitted, and the old one is dropped when its jobs have finished.
+  enum class Kind { kJob, kNewGeneration, kKillWorker, kPauseWorker };
+
+  double time_s = 0;
+  Kind kind = Kind::kJob;
+  uint32_t tenant_index = 0;
+  uint32_t plan_index = 0;
+  uint64_t record_count = 1;
+};
+
+struct SimulationOptions {
+  SchedulerOptions scheduler;
+  uint32_t worker_count = 1;
+  uint32_t thread_count = 1;
+  uint64_t key_budget_bytes = 0;
+  CostModel costs;
+  // Totals are counted from this time.
+  double warmup_s = 0;
+  // How long the simulation continues after the last event while jobs are open.
+  double drain_s = 60;
+  // It stops early once this many jobs have been refused, or have been open for `late_s`.
+  size_t max_late_job_count = std::numeric_limits<size_t>::max();
+  double late_s = 1;
+};
+
+struct SimulationResult {
+  // One per event. Infinite for a job that did not succeed, and zero for other events.
+  std::vector<double> latencies_s;
+  uint64_t refused_job_count = 0;
+  uint64_t failed_job_count = 0;
+  // Totals after the warm-up. Key bytes are packed sizes.
+  uint64_t store_key_bytes = 0;
+  uint64_t peer_key_bytes = 0;
+  uint64_t intermediate_bytes = 0;
+  double compute_core_s = 0;
+  double transfer_core_s = 0;
+  uint64_t peak_key_bytes = 0;
+  // Tasks, prefetches and kept values that the running workers still had at the end.
+  size_t remaining_operation_count = 0;
+  v1::PoolSnapshot pool;
+};
+
+// `events` must be in order of time. The result depends on the arguments only.
+absl::StatusOr<SimulationResult> Simulate(const std::vector<SimulatedTenant>& tenants,
+                                          const std::vector<SimulatedEvent>& events,
+                                          const SimulationOptions& options);
+
+// Returns a manifest with `tenant.keys`, and digests that identify them without any key material.
+v1::Manifest MakeSimulatedManifest(const SimulatedTenant& tenant, uint64_t generation);
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,104 @@
+#include "scheduler/stall_detector.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace keylease::scheduler {
+namespace {
+
+// Work is late once it has taken this multiple of its estimate.
+constexpr double kLatenessFactor = 3;
+// Storing a result waits for two disks, whose delays say nothing about the worker.
+constexpr double kStoreDelayFactor = 4;
+// A task this many times later than a stall would need is hedged even on a worker that progresses.
+constexpr double kHungTaskFactor = 40;
+constexpr uint32_t kMaxConsecutiveErrorCount = 3;
+constexpr auto kProbation = std::chrono::seconds(3);
+constexpr size_t kWorkersPerStalledWorker = 8;
+
+}  // namespace
+
+void StallDetector::RecordReport(Worker& worker, const v1::WorkerReport& report) {
+  History& history = histories_[worker.id];
+  for (const v1::TaskResult& result : report.results()) {
+    const absl::Status status = FromErrorProto(result.trace().error());
+    if (status.ok()) {
+      history.consecutive_error_count = 0;
+    } else if (IsRetryable(status) && result.missing_task_ids().empty()) {
+      ++history.consecutive_error_count;
+    }
+  }
+  history.has_new_progress |= !report.results().empty() || !report.computed_task_ids().empty() ||
+                              !report.keys().empty() || !report.finished_prefetch_ids().empty();
+}
+
+std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Attempt>& attempts,
+                                                   TimePoint now) {
+  UpdateHistories(now);
+  std::vector<uint64_t> late_task_ids;
+  if (!tuning_.hedging) return late_task_ids;
+  // Any of a worker's tasks may be the one that occupies it, so the longest sets the limit.
+  absl::flat_hash_map<const Worker*, double> longest_s;
+  for (const auto& [task_id, attempt] : attempts) {
+    if (attempt.state != Attempt::State::kComputing) continue;
+    double& worker_longest_s = longest_s[attempt.worker];
+    worker_longest_s = std::max(worker_longest_s, attempt.compute_s);
+  }
+  for (const auto& [task_id, attempt] : attempts) {
+    if (attempt.state == Attempt::State::kKeepingValues) continue;
+    Worker& worker = *attempt.worker;
+    const double delay_factor = attempt.state == Attempt::State::kStoring ? kStoreDelayFactor : 1;
+    const double batch_s = std::min(worker.open_s, kMaxBatchTaskCount * longest_s[&worker]);
+    const double limit_s =
+        tuning_.hedge_delay_s * delay_factor + kLatenessFactor * (batch_s + worker.loading_s);
+    const TimePoint progress_time = histories_[worker.id].progress_time;
+    if (ToSeconds(now - std::max(attempt.dispatch_time, progress_time)) > limit_s) {
+      TryStall(worker, now);
+    } else if (tuning_.late_binding &&
+               ToSeconds(now - attempt.dispatch_time) > kHungTaskFactor * limit_s) {
+      late_task_ids.push_back(task_id);
+    }
+  }
+  if (stalled_worker_count_ == 0) return late_task_ids;
+  for (const auto& [task_id, attempt] : attempts) {
+    if (attempt.worker->is_stalled) late_task_ids.push_back(task_id);
+  }
+  return late_task_ids;
+}
+
+void StallDetector::UpdateHistories(TimePoint now) {
+  stalled_worker_count_ = 0;
+  std::vector<Worker*> failing_workers;
+  for (Worker* worker : pool_.GetWorkers()) {
+    History& history = histories_[worker->id];
+    const bool has_progress = std::exchange(history.has_new_progress, false);
+    const bool is_failing = history.consecutive_error_count >= kMaxConsecutiveErrorCount;
+    if (has_progress) history.progress_time = now;
+    if (worker->is_stalled &&
+        ((has_progress && !is_failing) || now - history.stall_time > kProbation)) {
+      worker->is_stalled = false;
+      history = {.has_new_progress = false, .progress_time = now};
+      pool_.NotifyWorkerFreed(*worker);
+    } else if (is_failing) {
+      failing_workers.push_back(worker);
+    }
+    stalled_worker_count_ += worker->is_stalled ? 1 : 0;
+  }
+  for (Worker* worker : failing_workers) TryStall(*worker, now);
+}
+
+void StallDetector::TryStall(Worker& worker, TimePoint now) {
+  const std::vector<Worker*>& workers = pool_.GetWorkers();
+  const size_t max_count = std::max<size_t>(1, workers.size() / kWorkersPerStalledWorker);
+  if (worker.is_stalled || stalled_worker_count_ >= max_count) return;
+  const bool has_substitute = std::any_of(workers.begin(), workers.end(), [&](const Worker* other) {
+    return other != &worker && other->IsAvailable();
+  });
+  if (!has_substitute) return;
+  worker.is_stalled = true;
+  histories_[worker.id].stall_time = now;
+  ++stalled_worker_count_;
+}
+
+}  // namespace keylease::scheduler

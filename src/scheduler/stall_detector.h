@@ -1,0 +1,45 @@
+// Finds workers that have stopped making progress, and the tasks to hedge.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "scheduler/job_runner.h"
+#include "scheduler/pool.h"
+
+namespace keylease::scheduler {
+
+// A worker stalls if it has work but reports no progress for several times as long as that work
+// should take, or if its tasks keep failing. It then gets no new work until it makes progress or a
+// probation ends. Only a small part of the pool can be stalled at once: if more workers stop, the
+// cause is shared, such as a slow store, and moving their keys would add to it.
+class StallDetector {
+ public:
+  StallDetector(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
+
+  void RecordReport(Worker& worker, const v1::WorkerReport& report);
+  void ForgetWorker(const Worker& worker) { histories_.erase(worker.id); }
+
+  // Updates Worker::is_stalled and returns the ids of the tasks to hedge.
+  std::vector<uint64_t> FindLateTasks(const std::map<uint64_t, Attempt>& attempts, TimePoint now);
+
+ private:
+  struct History {
+    bool has_new_progress = true;
+    TimePoint progress_time;
+    TimePoint stall_time;
+    uint32_t consecutive_error_count = 0;
+  };
+
+  void UpdateHistories(TimePoint now);
+  void TryStall(Worker& worker, TimePoint now);
+
+  Pool& pool_;
+  const Tuning& tuning_;
+  // By worker id.
+  absl::flat_hash_map<uint64_t, History> histories_;
+  size_t stalled_worker_count_ = 0;
+};
+
+}  // namespace keylease::scheduler

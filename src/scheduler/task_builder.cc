@@ -1,0 +1,111 @@
+#include "scheduler/task_builder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/object_names.h"
+#include "scheduler/pool.h"
+
+namespace keylease::scheduler {
+namespace {
+
+bool ContainsGroup(const std::vector<uint32_t>& groups, uint32_t group_index) {
+  return std::find(groups.begin(), groups.end(), group_index) != groups.end();
+}
+
+void AddIntermediates(const Job& job, const Part& part, const std::vector<uint32_t>& groups,
+                      const TaskLocator& locate_task, v1::Task& task) {
+  std::map<uint64_t, std::set<uint32_t>> values_by_task;
+  for (const uint32_t group_index : groups) {
+    for (const GroupInput& input : job.plan->groups[group_index].inputs) {
+      if (ContainsGroup(groups, input.producer_group)) continue;
+      if (input.producer_group >= part.first_group) {
+        values_by_task[part.runs[input.producer_group].task_id].insert(input.value);
+        continue;
+      }
+      for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) {
+        values_by_task[job.parts[index].runs[input.producer_group].task_id].insert(input.value);
+      }
+    }
+  }
+  for (const auto& [task_id, values] : values_by_task) {
+    v1::IntermediateSource& source = *task.add_intermediates();
+    source.set_task_id(task_id);
+    source.set_address(locate_task(task_id));
+    source.mutable_values()->Add(values.begin(), values.end());
+  }
+}
+
+void AddKeptValues(const BoundPlan& plan, const std::vector<uint32_t>& groups, v1::Task& task) {
+  std::set<uint32_t> values;
+  for (uint32_t consumer = groups.front() + 1; consumer < plan.groups.size(); ++consumer) {
+    if (ContainsGroup(groups, consumer)) continue;
+    for (const GroupInput& input : plan.groups[consumer].inputs) {
+      if (ContainsGroup(groups, input.producer_group)) values.insert(input.value);
+    }
+  }
+  task.mutable_kept_values()->Add(values.begin(), values.end());
+}
+
+}  // namespace
+
+bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
+                    const std::vector<uint32_t>& planned_groups) {
+  const StageGroup& group = job.plan->groups[group_index];
+  if (group.is_per_batch && job.finished_part_count < job.GetInputPartCount()) return false;
+  return std::all_of(group.inputs.begin(), group.inputs.end(), [&](const GroupInput& input) {
+    return input.producer_group < part.first_group ||
+           part.runs[input.producer_group].state == GroupRun::State::kDone ||
+           ContainsGroup(planned_groups, input.producer_group);
+  });
+}
+
+std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {
+  const Part& part = job.parts[ready.part_index];
+  std::vector<uint32_t> groups = {ready.group_index};
+  uint64_t key_bytes = job.plan->working_sets[ready.group_index]->key_bytes;
+  for (uint32_t index = ready.group_index + 1; index < part.end_group; ++index) {
+    const WorkingSet& working_set = *job.plan->working_sets[index];
+    if (part.runs[index].state == GroupRun::State::kWaiting &&
+        key_bytes + working_set.key_bytes <= worker.key_budget_bytes &&
+        Pool::GetMissingBytes(worker, working_set) == 0 &&
+        AreInputsReady(job, part, index, groups)) {
+      groups.push_back(index);
+      key_bytes += working_set.key_bytes;
+    }
+  }
+  return groups;
+}
+
+void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_t>& groups,
+                  uint64_t epoch, const TaskLocator& locate_task, v1::Task& task) {
+  const BoundPlan& plan = *job.plan;
+  const Part& part = job.parts[part_index];
+  const uint32_t input_index = part_index < job.GetInputPartCount() ? part_index : 0;
+  const v1::ObjectReference& input = job.record->inputs(input_index);
+  *task.mutable_header() = job.record->header();
+  *task.mutable_plan() = plan.plan_reference;
+  *task.mutable_manifest() = plan.manifest_reference;
+  task.set_part_index(input_index);
+  task.set_lease_mode(plan.working_sets[groups.front()]->lease_mode);
+  task.set_rank(part.rank);
+  task.set_awaits_acceptance(!job.is_accepted);
+  for (const uint32_t group_index : groups) {
+    const StageGroup& group = plan.groups[group_index];
+    task.mutable_stages()->Add(group.stages.begin(), group.stages.end());
+    if (group.reads_input) *task.mutable_input() = input;
+  }
+  AddIntermediates(job, part, groups, locate_task, task);
+  AddKeptValues(plan, groups, task);
+  if (groups.back() + 1 == plan.groups.size()) {
+    task.set_result_name(fmt::format("{}{}-{}-{}",
+                                     GetResultPrefix(job.GetTenant(), task.header().job_id()),
+                                     input_index, epoch, task.task_id()));
+    task.set_result_group(input.group());
+  }
+}
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,107 @@
+// The scheduler's switches and constants.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "absl/status/status.h"
+#include "ckks/keys/resident_key.h"
+#include "keylease/v1/worker.pb.h"
+
+namespace keylease::scheduler {
+
+// Where a worker is told to fetch a key that a peer holds too.
+enum class KeySourceChoice {
+  kPeer,         // From the least loaded peer.
+  kLeastLoaded,  // From a peer that is idle, or from any peer while the stores are busy.
+  kStore,
+};
+
+// How a job runs whose keys together exceed a worker's budget.
+enum class OversizedJobMode {
+  kSplit,   // Its stages go to several workers, where their keys stay.
+  kStream,  // One worker leases and releases its keys in schedule order.
+};
+
+// The defaults are those of the `schedule` policy. A member's name is its name in
+// SchedulerOptions::tuning, and a Boolean is "on" or "off". journal/placement-switches.md has the
+// measured effect of each switch.
+struct Tuning {
+  // Tasks wait in the scheduler until a worker with their keys is about to need work.
+  bool late_binding = true;
+  // Placement counts the later cost of what a transfer would evict, and names the victims.
+  bool eviction_cost = true;
+  // Placement counts the time to encode constants that a worker lacks.
+  bool constant_cost = true;
+  // A working set gets more copies while its tasks wait and other workers are idle.
+  bool replication = true;
+  // Keys of a tenant's next generation are loaded in advance, and those of a job's later stages
+  // while cores and memory are spare.
+  bool prefetch = true;
+  // The stages of a job with many keys are placed separately.
+  bool stage_splitting = true;
+  // Long stages that do not depend on each other are placed separately.
+  bool parallel_stages = true;
+  // A stage computes while the keys of later stages are still arriving.
+  bool fetch_overlap = true;
+  // Waiting tasks of one working set go to a worker together, which then reads each key once.
+  bool batching = true;
+  // A tenant's backlog delays only its own tasks.
+  bool fair_queueing = true;
+  // A short task overtakes a long one that arrived shortly before it.
+  bool short_tasks_first = true;
+  // The tasks of a worker that stops making progress also run elsewhere.
+  bool hedging = true;
+  // While cores are idle, a job computes at the same time as its input is stored.
+  bool early_start = true;
+  // "reuse-trim", "reuse" or "lru".
+  v1::EvictionPolicy eviction = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
+  // "least-loaded", "peer" or "store".
+  KeySourceChoice key_source = KeySourceChoice::kLeastLoaded;
+  // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
+  OversizedJobMode oversized = OversizedJobMode::kSplit;
+
+  // "worker.key_storage", which decides how many keys fit a budget. Under kAuto the scheduler
+  // counts seeded keys, because a worker evicts their expansions first.
+  ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
+
+  // The first estimate of the time to receive, verify and expand 10^9 resident key bytes.
+  double fetch_s_per_gb = 2;
+  // Compute time that late binding keeps outstanding per thread, in addition to what hides the
+  // measured delays of commands, reports and input reads.
+  double lookahead_s = 0.015;
+  // With stage splitting, the fewest key bytes that end a stage group, as a fraction of the key
+  // budget.
+  double group_budget_fraction = 0.15;
+  // The period over which the misses that an eviction causes are counted.
+  double eviction_horizon_s = 3;
+  // A copy is added once waiting has wasted this multiple of its cost in idle core time.
+  double replication_threshold = 2;
+  // In a pool with idle cores and free memory, a copy is added once its tasks have queued for this
+  // multiple of its transfer time.
+  double spare_copy_threshold = 0.4;
+  // The least time without progress after which a worker's tasks are hedged.
+  double hedge_delay_s = 0.25;
+  // Admission limit on open work, in seconds of the whole pool.
+  double max_backlog_s = 60;
+
+  // `bounded-hash`: a worker is full at this multiple of the mean backlog...
+  double hash_load_factor = 1.6;
+  // ...but never below this backlog.
+  double hash_min_backlog_s = 0.15;
+  // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
+  // has at least this many.
+  double pinned_worker_factor = 1;
+};
+
+// An empty `policy` means "schedule". The other policies are baselines, which know nothing of
+// schedules and hold keys in a fixed form, but share fair queueing, hedging and peer transfers.
+Tuning GetDefaultTuning(std::string_view policy);
+
+// Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with
+// "worker." belong to the workers, and all but "worker.key_storage" are skipped.
+absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
+                                  Tuning& tuning);
+
+}  // namespace keylease::scheduler

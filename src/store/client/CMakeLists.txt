@@ -1,0 +1,1 @@
+keylease_add_library(store_client keylease_net)

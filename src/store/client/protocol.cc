@@ -1,0 +1,112 @@
+#include "store/client/protocol.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/identifiers.h"
+
+namespace keylease::store {
+namespace {
+
+Reply ParseReply(absl::StatusOr<net::Frame> frame) {
+  if (!frame.ok()) return {frame.status()};
+  Reply reply{.payload = std::move(frame->payload)};
+  if (!reply.response.ParseFromString(frame->header) ||
+      reply.response.incarnations_size() != kReplicaCount) {
+    return {MakeError(ErrorCode::kUnavailable, "a store sent a malformed response")};
+  }
+  reply.status = FromErrorProto(reply.response.error());
+  return reply;
+}
+
+}  // namespace
+
+absl::Status SendRequest(net::FrameChannel& channel, const v1::StoreRequest& request,
+                         SharedBytes payload, std::function<void(Reply)> done) {
+  return channel.Call(
+      request.SerializeAsString(), std::move(payload), request.read().length(),
+      [done = std::move(done)](absl::StatusOr<net::Frame> frame) {
+        done(ParseReply(std::move(frame)));
+      },
+      request.is_deferrable() ? kMaxDeferral : Clock::duration());
+}
+
+absl::Status ValidateObjectName(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxNameSize && name.front() != '\xff') {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("object name {} must have 1 to {} bytes and not start with 0xFF",
+                               QuoteText(name), kMaxNameSize));
+}
+
+absl::Status ValidateObjectSize(std::string_view name, size_t size) {
+  if (size <= kMaxObjectSize) return absl::OkStatus();
+  return MakeObjectError(ErrorCode::kLimitExceeded, name,
+                         fmt::format("has {} bytes; the limit is {}", size, kMaxObjectSize));
+}
+
+absl::Status ValidateListLimit(size_t limit) {
+  if (limit > 0 && limit <= kMaxListLimit) return absl::OkStatus();
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("limit is {}, but must be 1 to {}", limit, kMaxListLimit));
+}
+
+absl::Status ValidateRange(const v1::NameRange& range) {
+  const size_t max_bound_size = kMaxNameSize + 1;
+  if (range.begin().size() <= max_bound_size && range.end().size() <= max_bound_size) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("the bounds of a name range have {} and {} bytes; the limit is {}",
+                               range.begin().size(), range.end().size(), max_bound_size));
+}
+
+absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t offset,
+                               uint64_t length) {
+  if (offset <= size && length <= size - offset) return absl::OkStatus();
+  return MakeObjectError(
+      ErrorCode::kInvalidArgument, name,
+      fmt::format("has {} bytes, but offset is {} and length is {}", size, offset, length));
+}
+
+StreamedPayload StreamBytes(SharedBytes bytes, uint64_t offset, uint64_t length) {
+  return {length, [bytes = std::move(bytes), offset](size_t piece_offset, std::span<char> piece) {
+            bytes->copy(piece.data(), piece.size(), offset + piece_offset);
+          }};
+}
+
+v1::ObjectReference MakeReference(uint32_t group, const v1::StoredObject& object) {
+  v1::ObjectReference reference;
+  reference.set_group(group);
+  reference.set_name(object.name());
+  reference.set_size(object.size());
+  reference.set_digest(object.digest());
+  return reference;
+}
+
+v1::NameRange MakeRange(std::string begin, std::string end) {
+  v1::NameRange range;
+  range.set_begin(std::move(begin));
+  range.set_end(std::move(end));
+  return range;
+}
+
+v1::NameRange MakeRange(std::string_view name) {
+  return MakeRange(std::string(name), GetNameSuccessor(name));
+}
+
+absl::Status MakeObjectError(ErrorCode code, std::string_view name, std::string_view predicate) {
+  return MakeError(code, fmt::format("object {} {}", QuoteText(name), predicate));
+}
+
+absl::Status MakeDeletedError(std::string_view name) {
+  return MakeObjectError(ErrorCode::kDeleted, name, "was deleted");
+}
+
+absl::Status MakeNotFoundError(std::string_view name) {
+  return MakeObjectError(ErrorCode::kNotFound, name, "does not exist");
+}
+
+}  // namespace keylease::store

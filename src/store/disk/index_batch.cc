@@ -1,0 +1,153 @@
+#include "store/disk/index_batch.h"
+
+#include <algorithm>
+
+#include "store/client/protocol.h"
+
+namespace keylease::store {
+
+IndexBatch::IndexBatch(ObjectIndex& index)
+    : index_(index), stored_tombstones_(index.CreateIterator(ObjectIndex::kTombstones)) {}
+
+absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entry,
+                                   ConflictPolicy policy) {
+  const v1::NameRange range = MakeRange(name);
+  KL_ASSIGN_OR_RETURN(const bool is_deleted, index_.IsCovered(*stored_tombstones_, range));
+  if (is_deleted || IsCoveredByNewTombstone(range)) return MakeDeletedError(name);
+
+  KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> existing, FindEntry(name));
+  if (existing && existing->digest() == entry.digest()) {
+    if (entry.segment() == 0 && entry.inline_content().empty()) return absl::OkStatus();
+  } else if (existing && policy == ConflictPolicy::kKeepExisting) {
+    return MakeObjectError(ErrorCode::kAlreadyExists, name, "exists with other content");
+  } else {
+    *log_entry_.add_objects() = DescribeObject(name, entry);
+  }
+  if (existing) ReleaseExtent(*existing);
+  if (entry.segment() != 0) {
+    batch_.Put(index_.tables_[ObjectIndex::kExtents], GetExtentKey(entry),
+               ObjectIndex::EncodeNumber(entry.size()));
+  }
+  changed_objects_[name] = std::move(entry);
+  return absl::OkStatus();
+}
+
+absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
+  if (range.begin() >= range.end() || IsCoveredByNewTombstone(range)) return absl::OkStatus();
+  // Only the gaps between tombstones hold objects, so a growing range costs what it adds.
+  std::string merged_begin = range.begin();
+  std::string gap_begin = range.begin();
+  rocksdb::Iterator& stored = *stored_tombstones_;
+  for (stored.Seek(range.begin()); stored.Valid() && stored.value().compare(range.end()) <= 0;
+       stored.Next()) {
+    const std::string stored_begin = stored.value().ToString();
+    if (stored_begin <= range.begin() && stored.key().compare(range.end()) >= 0) {
+      return absl::OkStatus();
+    }
+    KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, stored_begin));
+    batch_.Delete(index_.tables_[ObjectIndex::kTombstones], stored.key());
+    merged_begin = std::min(merged_begin, stored_begin);
+    gap_begin = stored.key().ToString();
+  }
+  KL_RETURN_IF_ERROR(index_.CheckStatus(stored.status()));
+  KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, range.end()));
+  DeleteNewObjects(range.begin(), range.end());
+  AddTombstone(std::move(merged_begin), std::max(gap_begin, range.end()));
+  *log_entry_.add_tombstones() = range;
+  return absl::OkStatus();
+}
+
+void IndexBatch::SetPeerCursor(size_t slot, const v1::LogPosition& position) {
+  batch_.Put(index_.tables_[ObjectIndex::kCursors], ObjectIndex::EncodeNumber(slot),
+             position.SerializeAsString());
+}
+
+absl::Status IndexBatch::Commit() {
+  KL_RETURN_IF_ERROR(index_.GetFailure());
+  rocksdb::ColumnFamilyHandle* objects = index_.tables_[ObjectIndex::kObjects];
+  for (const auto& [name, entry] : changed_objects_) {
+    entry ? batch_.Put(objects, name, entry->SerializeAsString()) : batch_.Delete(objects, name);
+  }
+  for (const auto& [end, begin] : new_tombstones_) {
+    batch_.Put(index_.tables_[ObjectIndex::kTombstones], end, begin);
+  }
+  uint64_t last_sequence = index_.GetLogHead().sequence();
+  // Only cursors can be lost without harm.
+  const bool must_sync = log_entry_.ByteSizeLong() > 0 || !changed_objects_.empty();
+  if (log_entry_.ByteSizeLong() > 0) {
+    log_entry_.set_incarnation(index_.incarnation_);
+    batch_.Put(index_.tables_[ObjectIndex::kLog], ObjectIndex::EncodeNumber(++last_sequence),
+               log_entry_.SerializeAsString());
+  }
+  if (batch_.Count() == 0) return absl::OkStatus();
+
+  rocksdb::WriteOptions options;
+  options.sync = must_sync;
+  options.memtable_insert_hint_per_batch = true;
+  KL_RETURN_IF_ERROR(index_.CheckStatus(index_.database_->Write(options, &batch_)));
+  index_.recent_changes_.AddChanges(log_entry_);
+  const std::lock_guard lock(index_.mutex_);
+  index_.last_sequence_ = last_sequence;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::optional<v1::ObjectEntry>> IndexBatch::FindEntry(
+    const std::string& name) const {
+  const auto changed = changed_objects_.find(name);
+  if (changed != changed_objects_.end()) return changed->second;
+  return index_.FindEntry(name);
+}
+
+bool IndexBatch::IsCoveredByNewTombstone(const v1::NameRange& range) const {
+  const auto tombstone = new_tombstones_.lower_bound(range.end());
+  return tombstone != new_tombstones_.end() && tombstone->second <= range.begin();
+}
+
+absl::Status IndexBatch::DeleteStoredObjects(const std::string& begin, const std::string& end) {
+  if (begin >= end) return absl::OkStatus();
+  const auto delete_object = [this](std::string name, const v1::ObjectEntry& entry) {
+    // A name that the batch has changed has released its stored extent already.
+    if (changed_objects_.try_emplace(std::move(name)).second) ReleaseExtent(entry);
+  };
+  if (end == GetNameSuccessor(begin)) {
+    KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> entry, index_.FindEntry(begin));
+    if (entry) delete_object(begin, *entry);
+    return absl::OkStatus();
+  }
+  const rocksdb::Slice upper_bound(end);
+  const auto objects = index_.CreateIterator(ObjectIndex::kObjects, &upper_bound);
+  for (objects->Seek(begin); objects->Valid(); objects->Next()) {
+    KL_ASSIGN_OR_RETURN(const auto entry, index_.ParseValue<v1::ObjectEntry>(objects->value()));
+    delete_object(objects->key().ToString(), entry);
+  }
+  return index_.CheckStatus(objects->status());
+}
+
+void IndexBatch::DeleteNewObjects(const std::string& begin, const std::string& end) {
+  for (auto changed = changed_objects_.lower_bound(begin);
+       changed != changed_objects_.end() && changed->first < end; ++changed) {
+    if (changed->second) ReleaseExtent(*std::exchange(changed->second, std::nullopt));
+  }
+}
+
+void IndexBatch::AddTombstone(std::string begin, std::string end) {
+  for (auto touched = new_tombstones_.lower_bound(begin);
+       touched != new_tombstones_.end() && touched->second <= end;
+       touched = new_tombstones_.erase(touched)) {
+    begin = std::min(begin, touched->second);
+    end = std::max(end, touched->first);
+  }
+  new_tombstones_.emplace(std::move(end), std::move(begin));
+}
+
+void IndexBatch::ReleaseExtent(const v1::ObjectEntry& entry) {
+  if (entry.segment() == 0) return;
+  batch_.Delete(index_.tables_[ObjectIndex::kExtents], GetExtentKey(entry));
+  released_extents_.push_back({entry.segment(), entry.offset(), entry.size()});
+}
+
+std::string IndexBatch::GetExtentKey(const v1::ObjectEntry& entry) {
+  return ObjectIndex::EncodeNumber(entry.segment()) + ObjectIndex::EncodeNumber(entry.offset());
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,1 @@
+keylease_add_library(store keylease_store_disk)

@@ -1,0 +1,1 @@
+keylease_add_test(net keylease_net)

@@ -1,1 +1,0 @@
-keylease_add_test(placement keylease_placement)

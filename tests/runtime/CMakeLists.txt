@@ -1,0 +1,1 @@
+keylease_add_test(runtime keylease_runtime)

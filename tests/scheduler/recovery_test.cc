@@ -1,0 +1,157 @@
+// Retries, lost intermediates, hedging and the limits on attempts.
+
+#include "tests/scheduler/scheduler_fixture.h"
+
+namespace keylease::scheduler {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class RecoveryTest : public SchedulerFixture {
+ protected:
+  // Advances in small steps until tasks are sent or a job completes.
+  std::vector<SentTask> WaitForTasks() {
+    std::vector<SentTask> tasks;
+    for (int step = 0; step < 1000 && tasks.empty() && completions_.empty(); ++step) {
+      tasks = AdvanceBy(0.01);
+    }
+    return tasks;
+  }
+
+  SentTask StartSmallJob() {
+    AttachWorker("a", 100, small_, 0, 1);
+    AttachWorker("b", 100, small_, 0, 1);
+    AddJob(small_, "job");
+    return TakeOnlyTask();
+  }
+
+  ErrorCode GetOnlyCompletionCode() {
+    EXPECT_THAT(completions_, SizeIs(1));
+    return GetErrorCode(completions_.at(0).status);
+  }
+
+  const SimulatedTenant small_ = MakeTestTenant("small", {MakeTestPlan({{}})});
+};
+
+TEST_F(RecoveryTest, RunsTheTaskOfALostWorkerElsewhere) {
+  scheduler_->DetachWorker(StartSmallJob().worker);
+  ReportSuccess(TakeOnlyTask());
+  AdvanceBy(0);
+  ASSERT_THAT(completions_, SizeIs(1));
+  EXPECT_TRUE(completions_[0].status.ok());
+  EXPECT_TRUE(completions_[0].has_losing_attempts);
+}
+
+TEST_F(RecoveryTest, RecomputesALostIntermediate) {
+  const SimulatedTenant tenant =
+      MakeTestTenant("batch", {MakeTestPlan({{}, {.is_per_batch = true}})});
+  AttachWorker("a", 100, tenant, 0, 2);
+  AddJob(tenant, "job", 2);
+  const std::vector<SentTask> parts = AdvanceBy(0.12);
+  for (const SentTask& sent : parts) ReportSuccess(sent);
+  ReportError(TakeOnlyTask(), ErrorCode::kNotFound, parts.at(1).task.task_id());
+  const SentTask repeated = TakeOnlyTask();
+  EXPECT_EQ(repeated.task.part_index(), 1);
+  ReportSuccess(repeated);
+  const v1::Task last = TakeOnlyTask().task;
+  ASSERT_THAT(last.intermediates(), SizeIs(2));
+  EXPECT_EQ(last.intermediates(0).task_id(), parts[0].task.task_id());
+  EXPECT_EQ(last.intermediates(1).task_id(), repeated.task.task_id());
+}
+
+TEST_F(RecoveryTest, OutlastsALongStoreOutage) {
+  SentTask sent = StartSmallJob();
+  for (int count = 0; count < 100; ++count) {
+    ReportError(sent, ErrorCode::kUnavailable);
+    sent = WaitForTasks().at(0);
+  }
+  ReportSuccess(sent);
+  AdvanceBy(0);
+  EXPECT_TRUE(completions_.at(0).status.ok());
+}
+
+TEST_F(RecoveryTest, FailsAtOnceIfTheInputIsInvalid) {
+  ReportError(StartSmallJob(), ErrorCode::kInvalidInput);
+  EXPECT_THAT(AdvanceBy(1), IsEmpty());
+  EXPECT_EQ(GetOnlyCompletionCode(), ErrorCode::kInvalidInput);
+}
+
+TEST_F(RecoveryTest, TriesAnotherWorkerBeforeReportingAKeyMismatch) {
+  std::vector<std::string> workers;
+  for (std::vector<SentTask> tasks = {StartSmallJob()}; !tasks.empty(); tasks = WaitForTasks()) {
+    workers.push_back(tasks[0].worker);
+    ReportError(tasks[0], ErrorCode::kKeyMismatch);
+  }
+  EXPECT_THAT(workers, ElementsAre("a", "b", "a", "b"));
+  EXPECT_EQ(GetOnlyCompletionCode(), ErrorCode::kKeyMismatch);
+}
+
+TEST_F(RecoveryTest, AJobThatCrashesWorkersFailsAlone) {
+  AttachWorker("only", 100, small_, 0, 1);
+  AddJob(small_, "poison");
+  AddJob(small_, "bystander");
+  for (int round = 0; round < 20 && completions_.size() < 2; ++round) {
+    const std::vector<SentTask> tasks = AdvanceBy(0.12);
+    if (std::any_of(tasks.begin(), tasks.end(),
+                    [](const SentTask& sent) { return sent.task.header().job_id() == "poison"; })) {
+      ++incarnation_;
+      AttachWorker("only", 100, small_, 0, 1);
+    } else {
+      for (const SentTask& sent : tasks) ReportSuccess(sent);
+    }
+  }
+  ASSERT_THAT(completions_, SizeIs(2));
+  EXPECT_EQ(completions_[0].job_id, "poison");
+  EXPECT_TRUE(HasErrorCode(completions_[0].status, ErrorCode::kAttemptsExhausted));
+  EXPECT_TRUE(completions_[1].status.ok());
+}
+
+TEST_F(RecoveryTest, DisconnectionsDoNotCountAsCrashes) {
+  AddJob(small_, "job");
+  for (int count = 0; count < 20; ++count) {
+    AttachWorker("flapping");
+    TakeOnlyTask();
+  }
+  EXPECT_THAT(completions_, IsEmpty());
+}
+
+TEST_F(RecoveryTest, TheFirstResultOfAHedgedTaskWins) {
+  for (const bool original_wins : {false, true}) {
+    CreateScheduler({});
+    completions_.clear();
+    const SentTask original = StartSmallJob();
+    const SentTask hedge = WaitForTasks().at(0);
+    EXPECT_NE(hedge.worker, original.worker);
+    const SentTask& winner = original_wins ? original : hedge;
+    const SentTask& loser = original_wins ? hedge : original;
+    ReportSuccess(winner);
+    ReportSuccess(loser);
+    AdvanceBy(0);
+    ASSERT_THAT(completions_, SizeIs(1));
+    EXPECT_EQ(completions_[0].results.at(0).name(), winner.task.result_name());
+    EXPECT_TRUE(completions_[0].has_losing_attempts);
+    EXPECT_THAT(commands_[loser.worker].cancelled_task_ids(), Contains(loser.task.task_id()));
+  }
+}
+
+TEST_F(RecoveryTest, ATaskThatIsFarSlowerThanItsEstimateStillFinishes) {
+  const SimulatedTenant tenant = MakeTestTenant(
+      "batch", {MakeTestPlan({{.cost_s = 0.01}, {.cost_s = 0, .is_per_batch = true}})});
+  const SimulationOptions options{.worker_count = 2,
+                                  .key_budget_bytes = GetWholeKeyBytes(10),
+                                  .costs = {.compute_factor = 1000},
+                                  .drain_s = 600};
+  EXPECT_LT(Simulate({tenant}, {SimulatedEvent()}, options).value().latencies_s[0], 60);
+}
+
+TEST_F(RecoveryTest, DoesNotHedgeWhenSwitchedOff) {
+  CreateScheduler({.tuning = {{"hedging", "off"}}});
+  StartSmallJob();
+  EXPECT_THAT(AdvanceBy(60), IsEmpty());
+}
+
+}  // namespace
+}  // namespace keylease::scheduler

@@ -1,0 +1,293 @@
+// The policies' behaviour under load, in simulated time.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "tests/scheduler/test_plans.h"
+
+namespace keylease::scheduler {
+namespace {
+
+using Kind = SimulatedEvent::Kind;
+using Events = std::vector<SimulatedEvent>;
+
+std::vector<SimulatedTenant> MakeTenants(size_t count, const std::vector<TestStage>& stages) {
+  std::vector<SimulatedTenant> tenants;
+  const auto plan = MakeTestPlan(stages);
+  while (tenants.size() < count) {
+    tenants.push_back(MakeTestTenant(fmt::format("tenant-{}", tenants.size()), {plan}));
+  }
+  return tenants;
+}
+
+// Tenant i submits in proportion to 1 / (i + 1).
+Events MakeZipfJobs(size_t tenant_count, double jobs_per_s, double duration_s) {
+  std::vector<double> weights;
+  while (weights.size() < tenant_count) weights.push_back(1.0 / (weights.size() + 1));
+  std::mt19937 generator(1);
+  std::discrete_distribution<uint32_t> tenants(weights.begin(), weights.end());
+  Events events;
+  while (events.size() < jobs_per_s * duration_s) {
+    events.push_back({.time_s = events.size() / jobs_per_s, .tenant_index = tenants(generator)});
+  }
+  return events;
+}
+
+void InsertEvent(const SimulatedEvent& event, Events& events) {
+  events.insert(std::partition_point(
+                    events.begin(), events.end(),
+                    [&](const SimulatedEvent& other) { return other.time_s <= event.time_s; }),
+                event);
+}
+
+// Keys are packed, as `budget_key_count` counts them, unless `scheduler` selects a storage.
+SimulationOptions MakeOptions(uint32_t worker_count, double budget_key_count,
+                              SchedulerOptions scheduler = {}) {
+  scheduler.tuning.try_emplace("worker.key_storage", "packed");
+  return {.scheduler = std::move(scheduler),
+          .worker_count = worker_count,
+          .key_budget_bytes = GetWholeKeyBytes(budget_key_count),
+          .costs = {.compute_factor = 1,
+                    .key_receive_s_per_resident_byte = 2e-9,
+                    .key_send_s_per_resident_byte = 1e-9}};
+}
+
+SchedulerOptions WithTuning(const std::string& name, const std::string& value) {
+  return {.tuning = {{name, value}}};
+}
+
+double GetMaxLatency(const SimulationResult& result, size_t first_index = 0) {
+  return *std::max_element(result.latencies_s.begin() + first_index, result.latencies_s.end());
+}
+
+uint64_t GetKeyBytes(const SimulationResult& result) {
+  return result.store_key_bytes + result.peer_key_bytes;
+}
+
+TEST(SimulationTest, IsDeterministic) {
+  const auto simulate = [] {
+    return Simulate(MakeTenants(20, {{.key_count = 4}, {.key_count = 4}}), MakeZipfJobs(20, 300, 3),
+                    MakeOptions(6, 20));
+  };
+  EXPECT_EQ(simulate().value().latencies_s, simulate().value().latencies_s);
+}
+
+TEST(SimulationTest, ScheduleMovesFewerKeyBytesThanEveryBaseline) {
+  const auto tenants = MakeTenants(24, {{.key_count = 8, .limb_count = 12}});
+  const Events events = MakeZipfJobs(24, 150, 20);
+  const auto count_key_bytes = [&](const std::string& policy) {
+    return GetKeyBytes(Simulate(tenants, events, MakeOptions(8, 16, {.policy = policy})).value());
+  };
+  for (const std::string& policy : ListPolicyNames()) {
+    if (policy != "schedule") {
+      EXPECT_LT(2 * count_key_bytes("schedule"), count_key_bytes(policy)) << policy;
+    }
+  }
+}
+
+TEST(SimulationTest, CopiesFollowDemand) {
+  const auto tenants = MakeTenants(1, {{.key_count = 4, .cost_s = 0.01}});
+  const auto count_copies = [&](double jobs_per_s, const SchedulerOptions& scheduler = {}) {
+    return GetKeyBytes(
+               Simulate(tenants, MakeZipfJobs(1, jobs_per_s, 3), MakeOptions(16, 100, scheduler))
+                   .value()) /
+           GetWholeKeyBytes(4);
+  };
+  EXPECT_EQ(count_copies(20), 1);
+  EXPECT_THAT(count_copies(400), ::testing::AllOf(::testing::Ge(5), ::testing::Le(12)));
+  EXPECT_EQ(count_copies(400, WithTuning("replication", "off")), 1);
+}
+
+TEST(SimulationTest, AnIdlePoolGetsCopiesForBursts) {
+  const auto tenants = MakeTenants(1, {{.key_count = 16, .cost_s = 0.1}});
+  Events events;
+  for (int burst = 0; burst < 10; ++burst) events.insert(events.end(), 2, {.time_s = 2.0 * burst});
+  const auto get_last_latency = [&](const SchedulerOptions& scheduler) {
+    return GetMaxLatency(Simulate(tenants, events, MakeOptions(8, 100, scheduler)).value(), 18);
+  };
+  EXPECT_LT(get_last_latency({}), 0.15);
+  EXPECT_GT(get_last_latency(WithTuning("spare_copy_threshold", "1000")), 0.2);
+}
+
+TEST(SimulationTest, CopiesDoNotEvictEachOtherUnderOverload) {
+  const auto tenants = MakeTenants(30, {{.key_count = 8, .cost_s = 0.04}});
+  const SimulationResult result =
+      Simulate(tenants, MakeZipfJobs(30, 200, 30), MakeOptions(10, 17)).value();
+  EXPECT_LT(result.transfer_core_s / result.compute_core_s, 0.4);
+}
+
+TEST(SimulationTest, SplittingAnOversizedJobKeepsItsKeysResidentAndStreamingDoesNot) {
+  const auto tenants = MakeTenants(1, std::vector<TestStage>(12));
+  const auto simulate = [&](const std::string& mode) {
+    SimulationResult result =
+        Simulate(tenants, MakeZipfJobs(1, 1, 10), MakeOptions(4, 5, WithTuning("oversized", mode)))
+            .value();
+    EXPECT_LT(GetMaxLatency(result), 1);
+    return GetKeyBytes(result);
+  };
+  EXPECT_EQ(simulate("split"), GetWholeKeyBytes(12));
+  EXPECT_GT(simulate("stream"), GetWholeKeyBytes(60));
+}
+
+TEST(SimulationTest, IndependentStagesRunInParallel) {
+  const auto tenants =
+      MakeTenants(1, {{.cost_s = 1}, {.cost_s = 1, .reads_input = true}, {.dependencies = {0, 1}}});
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, Events(1), MakeOptions(2, 100)).value()), 1.5);
+}
+
+TEST(SimulationTest, SharesThePoolByWeight) {
+  std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.cost_s = 0.01}});
+  tenants[1].options.weight = 3;
+  const Events events = {{.record_count = 1000}, {.tenant_index = 1, .record_count = 1000}};
+  const SimulationResult result = Simulate(tenants, events, MakeOptions(1, 100)).value();
+  // The second has three quarters of the core, so it finishes at two thirds of the total time.
+  EXPECT_NEAR(result.latencies_s[1] / result.latencies_s[0], 2.0 / 3, 0.05);
+}
+
+TEST(SimulationTest, ANoisyTenantDelaysOnlyItself) {
+  const auto tenants = MakeTenants(2, {{.cost_s = 0.01}});
+  Events events(2000);
+  while (events.size() < 2020) events.push_back({.time_s = 2, .tenant_index = 1});
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, MakeOptions(2, 100)).value(), 2000), 0.5);
+  const SimulationOptions unfair = MakeOptions(2, 100, WithTuning("fair_queueing", "off"));
+  EXPECT_GT(GetMaxLatency(Simulate(tenants, events, unfair).value(), 2000), 5);
+}
+
+TEST(SimulationTest, AnotherTenantGetsCopiesWhileABacklogOccupiesEveryWorker) {
+  const auto tenants = MakeTenants(2, {{.key_count = 4, .cost_s = 0.02}});
+  constexpr size_t kBacklogJobCount = 4000;
+  Events events(kBacklogJobCount);
+  // The second tenant needs three of the eight workers.
+  for (size_t index = 0; index < 600; ++index) {
+    events.push_back({.time_s = 2 + index / 150.0, .tenant_index = 1});
+  }
+  const SimulationResult result = Simulate(tenants, events, MakeOptions(8, 100)).value();
+  EXPECT_LT(GetMaxLatency(result, kBacklogJobCount), 0.6);
+}
+
+TEST(SimulationTest, AddsCopiesEvenIfATransferTakesSeconds) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40, .cost_s = 0.1}});
+  SimulationOptions options = MakeOptions(2, 100);
+  options.costs.key_receive_s_per_resident_byte = 1.5 / GetWholeKeyBytes(40);
+  const SimulationResult result = Simulate(tenants, MakeZipfJobs(1, 14, 60), options).value();
+  EXPECT_LT(result.latencies_s.back(), 1);
+}
+
+TEST(SimulationTest, APrefetchedGenerationDelaysNoJob) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40}});
+  Events events = MakeZipfJobs(1, 20, 6);
+  InsertEvent({.time_s = 3, .kind = Kind::kNewGeneration}, events);
+  const auto get_max_latency = [&](const std::string& prefetch) {
+    const SimulationOptions options = MakeOptions(4, 100, WithTuning("prefetch", prefetch));
+    return GetMaxLatency(Simulate(tenants, events, options).value(), events.size() / 3);
+  };
+  EXPECT_LT(5 * get_max_latency("on"), get_max_latency("off"));
+}
+
+TEST(SimulationTest, PrefetchingAGenerationLeavesWorkersToTheCurrentOne) {
+  const auto tenants = MakeTenants(1, {{.key_count = 40, .cost_s = 0.1}});
+  Events events = MakeZipfJobs(1, 22, 90);
+  InsertEvent({.time_s = 70, .kind = Kind::kNewGeneration}, events);
+  SimulationOptions options = MakeOptions(4, 100);
+  options.costs.key_receive_s_per_resident_byte = 2.0 / GetWholeKeyBytes(40);
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value(), events.size() * 3 / 4), 0.5);
+}
+
+TEST(SimulationTest, SeededStorageKeepsTwiceTheKeysResident) {
+  const auto tenants = MakeTenants(8, {{.key_count = 4}});
+  const auto count_key_bytes = [&](const std::string& storage) {
+    const SimulationOptions options =
+        MakeOptions(2, 8.5, WithTuning("worker.key_storage", storage));
+    return GetKeyBytes(Simulate(tenants, MakeZipfJobs(8, 10, 20), options).value());
+  };
+  EXPECT_LE(count_key_bytes("seeded"), GetWholeKeyBytes(36));
+  EXPECT_LE(count_key_bytes("auto"), GetWholeKeyBytes(36));
+  EXPECT_GT(count_key_bytes("packed"), GetWholeKeyBytes(100));
+}
+
+TEST(SimulationTest, ByDefaultOnlyScheduleAdaptsItsStorageToTheBudget) {
+  const auto tenants = MakeTenants(1, std::vector<TestStage>(4));
+  const auto simulate = [&](const std::string& policy, double budget_key_count) {
+    SimulationOptions options = MakeOptions(1, budget_key_count);
+    options.scheduler = {.policy = policy};
+    return Simulate(tenants, MakeZipfJobs(1, 10, 2), options).value();
+  };
+  EXPECT_EQ(simulate("schedule", 4).peak_key_bytes, GetWholeKeyBytes(4));
+  EXPECT_EQ(simulate("schedule", 3).peak_key_bytes, GetWholeKeyBytes(2));
+  EXPECT_EQ(GetKeyBytes(simulate("schedule", 2)), GetWholeKeyBytes(4));
+  EXPECT_GT(GetKeyBytes(simulate("bounded-hash-slices", 2)), GetWholeKeyBytes(20));
+}
+
+TEST(SimulationTest, AShortJobOvertakesALongOne) {
+  std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.key_count = 0}});
+  tenants[0].plans = {MakeTestPlan(std::vector<TestStage>(100, {.key_count = 0, .cost_s = 0.01}))};
+  const Events events = {{}, {.time_s = 0.1, .tenant_index = 1}};
+  EXPECT_LT(Simulate(tenants, events, MakeOptions(1, 100)).value().latencies_s[1], 0.1);
+}
+
+TEST(SimulationTest, HedgingHidesAPausedWorker) {
+  const auto tenants = MakeTenants(8, {{}});
+  Events events = MakeZipfJobs(8, 500, 6);
+  InsertEvent({.time_s = 2, .kind = Kind::kPauseWorker}, events);
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, MakeOptions(8, 100)).value()), 0.6);
+  const SimulationOptions unhedged = MakeOptions(8, 100, WithTuning("hedging", "off"));
+  EXPECT_GT(GetMaxLatency(Simulate(tenants, events, unhedged).value()), 2);
+}
+
+size_t GenerateBelow(size_t end) { return *rc::gen::resize(100, rc::gen::inRange<size_t>(0, end)); }
+
+// Every stage feeds the last one, directly or through others.
+std::vector<TestStage> GenerateStages() {
+  std::vector<TestStage> stages(GenerateBelow(6) + 1);
+  const size_t first_batch_stage = GenerateBelow(2 * stages.size()) + 1;
+  for (uint32_t index = 0; index < stages.size(); ++index) {
+    stages[index] = {.key_count = static_cast<uint32_t>(GenerateBelow(3)),
+                     .limb_count = static_cast<uint32_t>(kTestLimbCount - GenerateBelow(8)),
+                     .cost_s = 0.001 + 0.01 * GenerateBelow(3),
+                     .reads_input = index < first_batch_stage && GenerateBelow(3) == 0,
+                     .is_per_batch = index >= first_batch_stage};
+    if (index + 1 == stages.size() || index == first_batch_stage) {
+      for (uint32_t earlier = 0; earlier < index; ++earlier) {
+        stages[index].dependencies.push_back(earlier);
+      }
+    }
+  }
+  return stages;
+}
+
+RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) {
+  std::vector<SimulatedTenant> tenants;
+  for (const std::string name : {"a", "b", "c"}) {
+    tenants.push_back(MakeTestTenant(name, {MakeTestPlan(GenerateStages())}));
+  }
+  Events events = MakeZipfJobs(tenants.size(), 40, 1);
+  for (SimulatedEvent& event : events) event.record_count = GenerateBelow(3) + 1;
+  for (const Kind kind : {Kind::kKillWorker, Kind::kPauseWorker, Kind::kNewGeneration}) {
+    InsertEvent({.time_s = GenerateBelow(100) / 100.0, .kind = kind}, events);
+  }
+  SimulationOptions options = MakeOptions(GenerateBelow(6) + 1, GenerateBelow(20) + 2,
+                                          {.policy = ListPolicyNames()[GenerateBelow(8) % 5]});
+  options.thread_count = GenerateBelow(2) + 1;
+  options.drain_s = 600;
+  if (GenerateBelow(2) == 0) {
+    options.scheduler.tuning["worker.key_storage"] = "auto";
+    options.key_budget_bytes /= 2;
+  }
+  for (const std::string name : {"eviction_cost", "replication", "prefetch", "stage_splitting",
+                                 "fetch_overlap", "late_binding", "hedging"}) {
+    if (GenerateBelow(4) == 0) options.scheduler.tuning[name] = "off";
+  }
+  const SimulationResult result = Simulate(tenants, events, options).value();
+  RC_ASSERT(std::isfinite(GetMaxLatency(result)));
+  RC_ASSERT(result.peak_key_bytes <= options.key_budget_bytes);
+  RC_ASSERT(result.remaining_operation_count == 0U);
+  RC_ASSERT(result.pool.tenants().empty());
+}
+
+}  // namespace
+}  // namespace keylease::scheduler

@@ -111,6 +111,7 @@ absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Va
                     {form == Form::kCompact ? scratch.GetData() : limb, transform_size});
     if (form == Form::kCompact) std::copy_n(scratch.GetData(), limb_size, limb);
   }
+  plaintext.checksum = plaintext.polynomial.ComputeChecksum();
   return plaintext;
 }
 

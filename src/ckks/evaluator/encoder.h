@@ -15,11 +15,15 @@ namespace keylease::ckks {
 inline constexpr double kEncoderRelativeError = 0x1p-46;
 
 struct Plaintext {
+  // Whether the residues still have the checksum that the encoder took. It reads them once.
+  bool IsIntact() const { return polynomial.ComputeChecksum() == checksum; }
+
   // If its limb size is below N, the plaintext is compact. Real slots make a limb symmetric, so it
   // holds the first half only, and periodic slots make runs of equal residues, of which it holds
   // one each. Only the evaluator reads compact plaintexts.
   Polynomial polynomial;
   double scale = 0;
+  Checksum checksum;
 };
 
 struct EncodingOptions {

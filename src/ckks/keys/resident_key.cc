@@ -1,5 +1,7 @@
 #include "ckks/keys/resident_key.h"
 
+#include <algorithm>
+
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "ckks/errors.h"
@@ -11,8 +13,15 @@
 namespace keylease::ckks {
 
 struct KeySegment {
+  Checksum ComputeChecksum() const {
+    Checksum result;
+    for (const Block& half : halves) result.Update(half);
+    return result;
+  }
+
   // Two per entry. A seeded segment omits the second, and an expansion omits the first.
   std::vector<Block> halves;
+  Checksum checksum;
 };
 
 namespace {
@@ -41,6 +50,7 @@ KeySegment ExpandSegment(const Context& context, std::string_view seed, size_t s
     expander.ExpandLimb(entry.digit_index, entry.limb_index, segment_number,
                         half.GetData<uint8_t>());
   }
+  segment.checksum = segment.ComputeChecksum();
   return segment;
 }
 
@@ -73,7 +83,14 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
       header, segment_number,
       ComputeSegmentDigest(context.GetInstructionSet(), header.format_version(), all_bytes)));
   if (!is_canonical) return MakeKeyResidueError(header, segment_number);
+  segment.checksum = segment.ComputeChecksum();
   return segment;
+}
+
+bool AreIntact(const std::vector<std::shared_ptr<const KeySegment>>& segments) {
+  return std::all_of(segments.begin(), segments.end(), [](const auto& segment) {
+    return segment->ComputeChecksum() == segment->checksum;
+  });
 }
 
 }  // namespace
@@ -103,6 +120,8 @@ size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count, KeyS
   return GetWireKeyBytes(parameters, limb_count,
                          OmitsUniformHalf(storage) ? encoding : KeyEncoding::kBothHalves);
 }
+
+bool BoundKey::IsIntact() const { return AreIntact(segments_) && AreIntact(expansions_); }
 
 std::array<const uint8_t*, 2> BoundKey::GetLimbs(size_t digit_index, size_t limb_index,
                                                  size_t limb_count) const {
@@ -157,6 +176,14 @@ size_t ResidentKey::GetResidentBytes() const {
   const std::lock_guard lock(mutex_);
   return GetResidentKeyBytes(context_->GetParameters(), segments_.size(), storage_) +
          GetResidentKeyBytes(context_->GetParameters(), expansions_.size(), KeyStorage::kSeeded);
+}
+
+bool ResidentKey::IsIntact() const {
+  std::unique_lock lock(mutex_);
+  std::vector<std::shared_ptr<const KeySegment>> segments = segments_;
+  segments.insert(segments.end(), expansions_.begin(), expansions_.end());
+  lock.unlock();
+  return AreIntact(segments);
 }
 
 size_t ResidentKey::GetSegmentBytes(size_t limb_count) const {

@@ -51,6 +51,8 @@ class BoundKey {
  public:
   // The slice that was requested, not the depth of the key.
   const v1::KeySlice& GetSlice() const { return slice_; }
+  // As ResidentKey::IsIntact, for the memory that the evaluator reads through this key.
+  bool IsIntact() const;
 
   // The rest is for src/ckks.
   const v1::KeyHeader& GetHeader() const { return *header_; }
@@ -94,6 +96,9 @@ class ResidentKey {
   // The number of resident segments.
   size_t GetLimbCount() const;
   size_t GetResidentBytes() const;
+  // Whether each resident segment and cached expansion still has the checksum that was taken when
+  // it was built. It reads them once and holds no lock meanwhile, but keeps them allocated.
+  bool IsIntact() const;
   // The wire size of the segment for `limb_count` limbs.
   size_t GetSegmentBytes(size_t limb_count) const;
 

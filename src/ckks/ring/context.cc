@@ -1,10 +1,10 @@
 #include "ckks/ring/context.h"
 
-#include <algorithm>
-#include <bit>
+#include <atomic>
 #include <cstdlib>
-#include <list>
+#include <map>
 #include <mutex>
+#include <optional>
 
 #include "ckks/errors.h"
 #include "ckks/evaluator/slot_transform.h"
@@ -13,7 +13,26 @@
 namespace keylease::ckks {
 namespace {
 
-constexpr size_t kMaxCachedContexts = 8;
+std::atomic<size_t> live_context_bytes = 0;
+
+struct SharedContext {
+  std::once_flag is_built;
+  std::optional<Context> context;
+};
+
+std::shared_ptr<SharedContext> FindOrAddSharedContext(const Parameters& parameters) {
+  static std::mutex& mutex = *new std::mutex;
+  static auto& contexts_by_digest = *new std::map<std::string, std::weak_ptr<SharedContext>>;
+  static auto& built_in_contexts = *new std::vector<std::shared_ptr<SharedContext>>;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<SharedContext> shared = contexts_by_digest[parameters.GetDigest()].lock();
+  if (shared != nullptr) return shared;
+  shared = std::make_shared<SharedContext>();
+  contexts_by_digest[parameters.GetDigest()] = shared;
+  std::erase_if(contexts_by_digest, [](const auto& entry) { return entry.second.expired(); });
+  if (parameters.IsBuiltIn()) built_in_contexts.push_back(shared);
+  return shared;
+}
 
 const LimbKernels* CreateKernels([[maybe_unused]] InstructionSet instruction_set, uint64_t prime,
                                  size_t ring_degree) {
@@ -58,21 +77,18 @@ InstructionSet GetDefaultInstructionSet() {
   return fastest;
 }
 
+size_t GetContextBytes(const Parameters& parameters) {
+  const size_t degree = parameters.GetRingDegree();
+  return (parameters.GetMaxLimbCount() + 1) * GetKernelTableBytes(degree) + degree * sizeof(double);
+}
+
+size_t GetLiveContextBytes() { return live_context_bytes; }
+
 std::shared_ptr<const Context> Context::Get(const Parameters& parameters) {
-  static std::mutex& mutex = *new std::mutex;
-  // The most recently used is first.
-  static auto& cache = *new std::list<std::shared_ptr<const Context>>;
-  const std::lock_guard lock(mutex);
-  const auto cached = std::find_if(cache.begin(), cache.end(), [&](const auto& context) {
-    return context->GetParameters() == parameters;
-  });
-  if (cached != cache.end()) {
-    cache.splice(cache.begin(), cache, cached);
-  } else {
-    cache.push_front(std::make_shared<Context>(parameters, GetDefaultInstructionSet()));
-    if (cache.size() > kMaxCachedContexts) cache.pop_back();
-  }
-  return cache.front();
+  const std::shared_ptr<SharedContext> shared = FindOrAddSharedContext(parameters);
+  std::call_once(shared->is_built,
+                 [&] { shared->context.emplace(parameters, GetDefaultInstructionSet()); });
+  return {shared, &*shared->context};
 }
 
 absl::StatusOr<std::shared_ptr<const Context>> Context::FromName(std::string_view name) {
@@ -96,8 +112,9 @@ Context::Context(Parameters parameters, InstructionSet instruction_set)
   for (const uint64_t prime : primes) {
     kernels_.emplace_back(CreateKernels(instruction_set, prime, GetRingDegree()));
   }
+  live_context_bytes += GetContextBytes(parameters_);
 }
 
-Context::~Context() = default;
+Context::~Context() { live_context_bytes -= GetContextBytes(parameters_); }
 
 }  // namespace keylease::ckks

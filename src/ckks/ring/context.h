@@ -24,10 +24,17 @@ bool IsSupported(InstructionSet instruction_set);
 // name a slower one. All instruction sets give identical results.
 InstructionSet GetDefaultInstructionSet();
 
-// Immutable and thread-safe. It holds 32 bytes per coefficient and prime: 18 MB at `full`.
+// The memory of the context of `parameters`: 18 MB at `full`.
+size_t GetContextBytes(const Parameters& parameters);
+// The memory of all contexts in the process.
+size_t GetLiveContextBytes();
+
+// Immutable and thread-safe.
 class Context {
  public:
-  // Returns a shared context. The most recently used ones are cached.
+  // Returns the shared context, and builds it if there is none. Building delays only the callers
+  // with the same parameters. The contexts of the few built-in sets are never freed; any other is
+  // freed with its last pointer.
   static std::shared_ptr<const Context> Get(const Parameters& parameters);
   static absl::StatusOr<std::shared_ptr<const Context>> FromName(std::string_view name);
   static absl::StatusOr<std::shared_ptr<const Context>> FromProto(const v1::ParameterSet& proto);

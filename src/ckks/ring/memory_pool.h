@@ -51,6 +51,7 @@ class Block {
   Element* GetData() const {
     return static_cast<Element*>(data_);
   }
+  size_t GetByteCount() const { return byte_count_; }
 
  private:
   void* data_ = nullptr;

@@ -14,6 +14,7 @@ namespace keylease::ckks {
 namespace {
 
 constexpr uint64_t kGaloisGenerator = 3;
+constexpr char kCustomName[] = "custom";
 constexpr size_t kMaxModelRingDegree = 8192;
 
 struct BuiltInSet {
@@ -111,7 +112,7 @@ const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>
 Parameters::Parameters(size_t ring_degree, std::vector<uint64_t> primes)
     : ring_degree_(ring_degree), data_primes_(primes), special_prime_(primes.back()) {
   const BuiltInSet* built_in_set = FindBuiltInSet(ring_degree, primes);
-  name_ = built_in_set != nullptr ? built_in_set->name : "custom";
+  name_ = built_in_set != nullptr ? built_in_set->name : kCustomName;
   data_primes_.pop_back();
   static_assert(std::endian::native == std::endian::little, "all formats are little-endian");
   primes.insert(primes.begin(), ring_degree);
@@ -155,6 +156,8 @@ v1::ParameterSet Parameters::ToProto() const {
   proto.set_special_prime(special_prime_);
   return proto;
 }
+
+bool Parameters::IsBuiltIn() const { return name_ != kCustomName; }
 
 bool Parameters::IsSecure() const {
   static const auto& max_bit_counts = *new std::map<size_t, int>{

@@ -40,6 +40,8 @@ class Parameters {
   v1::ParameterSet ToProto() const;
 
   const std::string& GetName() const { return name_; }
+  // Whether FromName knows the set.
+  bool IsBuiltIn() const;
   size_t GetRingDegree() const { return ring_degree_; }
   size_t GetSlotCount() const { return ring_degree_ / 2; }
   // The number of data primes.

@@ -62,6 +62,12 @@ Polynomial Polynomial::Clone(size_t max_limb_count) const {
   return copy;
 }
 
+Checksum Polynomial::ComputeChecksum() const {
+  Checksum checksum;
+  for (const Block& limb : limbs_) checksum.Update(limb);
+  return checksum;
+}
+
 void Polynomial::Truncate(size_t limb_count, Basis basis) {
   CheckPrecondition(Covers(limb_count, basis), "Truncate only removes limbs");
   limbs_.erase(limbs_.begin() + limb_count, limbs_.end() - (basis == Basis::kQP ? 1 : 0));

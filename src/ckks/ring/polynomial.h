@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ckks/ring/checksum.h"
 #include "ckks/ring/context.h"
 #include "ckks/ring/memory_pool.h"
 
@@ -47,6 +48,8 @@ class Polynomial {
   bool Covers(size_t limb_count, Basis basis) const {
     return GetLimbCount() >= limb_count && (basis == Basis::kQ || basis_ == Basis::kQP);
   }
+
+  Checksum ComputeChecksum() const;
 
   // Frees the limbs outside the given shape. Requires Covers(limb_count, basis).
   void Truncate(size_t limb_count, Basis basis);

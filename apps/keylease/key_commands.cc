@@ -20,6 +20,7 @@ struct KeyOptions : SessionOptions {
   std::string parameters;
   std::optional<std::string> steps;
   bool immediate = false;
+  bool leave_seal = false;
   std::string target;
 };
 
@@ -46,7 +47,9 @@ absl::StatusOr<std::vector<int64_t>> ParseSteps(const std::string& list) {
 
 absl::StatusOr<client::KeyOptions> MakeKeyOptions(const KeyOptions& options, const Session& session,
                                                   const ckks::Parameters& parameters) {
-  client::KeyOptions key_options{.immediate = options.immediate, .progress = session.progress};
+  client::KeyOptions key_options{.immediate = options.immediate,
+                                 .leave_seal = options.leave_seal,
+                                 .progress = session.progress};
   if (options.steps) {
     KL_ASSIGN_OR_RETURN(const std::vector<int64_t> steps, ParseSteps(*options.steps));
     key_options.slices = client::ListWholeKeys(parameters, steps);
@@ -133,8 +136,11 @@ void RegisterKeyCommands(CommandRegistry& registry) {
         RunGenerate);
     AddParametersOption(app, options.parameters)->required();
     AddStepsOption(app, options);
-    app.add_flag("--immediate", options.immediate,
-                 "Fail the previous generation's jobs instead of letting them finish");
+    app.add_flag(
+        "--immediate", options.immediate,
+        "After a compromise: fail the previous generation's jobs and withdraw all targets");
+    app.add_flag("--leave-seal", options.leave_seal,
+                 "Create a secret in the home although the current one is in SEAL");
     AddSessionOptions(app, options);
   }
   {

@@ -103,7 +103,9 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const std::string& circuit_name,
   lock.unlock();
   std::optional<BoundPlan> cached_plan = FindPlan(last_digest);
   if (cached_plan) request.set_cached_plan_digest(last_digest);
+  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
+  KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
   lock.lock();
   plan_digests_by_circuit_[{circuit_name, objective}] = plan.digest;
   return plan;

@@ -7,9 +7,11 @@
 #include <mutex>
 #include <utility>
 
+#include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/key_generator.h"
 #include "client/parallel.h"
+#include "client/upload_window.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -17,7 +19,7 @@ namespace {
 
 using Calls = GatewayPool::Calls;
 
-constexpr size_t kUploadMessageBytes = 1 << 20;
+constexpr size_t kUploadMessageBytes = 256 << 10;
 // Each holds a whole key in memory.
 constexpr size_t kMaxConcurrentKeys = 16;
 
@@ -62,7 +64,7 @@ absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
     std::vector<compiler::Circuit>& circuits) {
   std::vector<std::string> errors;
   for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
-    const absl::Status status = compiler::Compile(circuit, parameters).status();
+    absl::Status status = compiler::Compile(circuit, parameters).status();
     if (status.ok()) {
       circuits.push_back(std::move(circuit));
       continue;
@@ -73,11 +75,67 @@ absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
   return errors;
 }
 
+std::vector<std::string> ListTargets(const compiler::Circuit& circuit) {
+  std::vector<std::string> targets;
+  for (const compiler::CircuitNode& node : circuit.nodes) {
+    if (!node.target.empty()) targets.push_back(node.target);
+  }
+  return targets;
+}
+
+// Removes the circuits that switch to a withdrawn target, and returns the reasons.
+std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
+                                                 std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  std::erase_if(circuits, [&](const compiler::Circuit& circuit) {
+    for (const std::string& target : ListTargets(circuit)) {
+      if (!keyring.IsTargetWithdrawn(target)) continue;
+      errors.push_back(fmt::format(
+          "circuit {}: an immediate regeneration has withdrawn target {}, whose holder could "
+          "recover the new secret; add a target with another name, register the circuit with it, "
+          "and run `keylease keys extend`",
+          QuoteText(circuit.name), QuoteText(target)));
+      return true;
+    }
+    return false;
+  });
+  return errors;
+}
+
+absl::Status CheckSecurity(const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
+                           const KeyOptions& options) {
+  if (parameters.IsSecure()) return absl::OkStatus();
+  const bool has_consent =
+      options.allow_insecure_parameters || parameters.GetName().starts_with("model-");
+  if (has_consent && tenant.allow_insecure_parameters()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kInsecureParameters,
+      fmt::format("parameters {} at N = {} are below 128-bit security, and {}; use small, medium "
+                  "or full",
+                  parameters.GetName(), parameters.GetRingDegree(),
+                  has_consent ? "this cluster does not allow that"
+                              : "allow_insecure_parameters is not set"));
+}
+
 }  // namespace
 
 absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameters,
                                                const KeyOptions& options) const {
-  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters));
+  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters, options));
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse previous, GetTenant());
+  if (!options.leave_seal) KL_RETURN_IF_ERROR(CheckSecretIsNotInSeal(previous.manifest()));
+  if (options.immediate && previous.has_manifest()) {
+    // A switch key reveals the new secret to whoever has taken a target with the old one.
+    std::vector<std::string> targets;
+    for (const v1::ManifestEntry& key : previous.manifest().keys()) {
+      if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
+    }
+    KL_ASSIGN_OR_RETURN(const auto circuits, GetCircuits(previous));
+    for (const compiler::Circuit& circuit : circuits) {
+      std::ranges::move(ListTargets(circuit), std::back_inserter(targets));
+    }
+    KL_RETURN_IF_ERROR(keyring_.WithdrawTargets(std::move(targets)));
+  }
   KL_ASSIGN_OR_RETURN(const KeySelection selection,
                       options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
                                      : SelectKeys(parameters));
@@ -105,7 +163,9 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
 }
 
 absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
+  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
+  KL_RETURN_IF_ERROR(CheckGenerationIsNewest(manifest.identity(), newest_acknowledged));
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   const std::vector<v1::KeySlice> existing_keys = plan::GetManifestKeys(manifest);
   KL_ASSIGN_OR_RETURN(const KeySelection selection,
@@ -136,18 +196,12 @@ absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
 absl::StatusOr<KeySelection> KeyService::SelectKeys(
     const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys) const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
-  std::vector<compiler::Circuit> circuits;
-  for (const std::string& name : tenant.circuit_names()) {
-    v1::GetCircuitRequest request;
-    request.set_circuit_name(name);
-    KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
-    KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
-  }
-  KeySelection selection;
+  KL_ASSIGN_OR_RETURN(std::vector<compiler::Circuit> circuits, GetCircuits(tenant));
+  KeySelection selection{.skipped_circuit_errors = RemoveWithdrawnCircuits(keyring_, circuits)};
   auto slices = compiler::SelectKeys(circuits, parameters, existing_keys);
   if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
-    KL_ASSIGN_OR_RETURN(selection.skipped_circuit_errors,
-                        RemoveInvalidCircuits(tenant, parameters, circuits));
+    KL_ASSIGN_OR_RETURN(auto errors, RemoveInvalidCircuits(tenant, parameters, circuits));
+    std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
     if (circuits.empty() && !tenant.has_manifest()) return slices.status();
     slices = compiler::SelectKeys(circuits, parameters, existing_keys);
   }
@@ -156,17 +210,14 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
 }
 
 absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
-    const ckks::Parameters& parameters) const {
+    const ckks::Parameters& parameters, const KeyOptions& options) const {
+  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
-  if (!parameters.IsSecure() && !tenant.allow_insecure_parameters()) {
-    return MakeError(ErrorCode::kInsecureParameters,
-                     fmt::format("parameters {} are insecure, and this cluster does not allow "
-                                 "that; use small, medium or full",
-                                 parameters.GetName()));
-  }
+  KL_RETURN_IF_ERROR(CheckSecurity(tenant, parameters, options));
   v1::GenerationIdentity identity;
   identity.set_tenant(tenant.tenant());
-  identity.set_generation(tenant.manifest().identity().generation() + 1);
+  identity.set_generation(std::max(tenant.manifest().identity().generation(), newest_acknowledged) +
+                          1);
   identity.set_parameters_digest(parameters.GetDigest());
   return identity;
 }
@@ -176,6 +227,7 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
                                               const std::vector<v1::KeySlice>& slices,
                                               const KeyFactory& make_key,
                                               const KeyOptions& options) const {
+  const bool is_extension = !keyring_.GetHistory().IsPending(identity.secret_key_id());
   v1::BeginKeyUploadRequest begin;
   v1::CommitKeysRequest commit;
   *begin.mutable_identity() = *commit.mutable_identity() = identity;
@@ -192,12 +244,17 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   KeyReport report{.uploaded_key_count = missing_slices.size()};
   std::vector<std::string> key_digests(missing_slices.size());
   std::mutex report_mutex;
+  UploadWindow window;
   const size_t thread_count =
       std::min(kMaxConcurrentKeys, thread_count_ == 0 ? GetAvailableCpuCount() : thread_count_);
   KL_RETURN_IF_ERROR(RunInParallel(missing_slices.size(), thread_count, [&](size_t index) {
     const absl::StatusOr<ckks::SerializedKey> key = make_key(missing_slices[index]);
     KL_RETURN_IF_ERROR(key.status());
-    KL_RETURN_IF_ERROR(UploadKey(commit, *key));
+    window.BeginUpload();
+    const auto start = std::chrono::steady_clock::now();
+    const absl::Status status = UploadKey(commit, *key);
+    window.EndUpload(std::chrono::steady_clock::now() - start);
+    KL_RETURN_IF_ERROR(status);
     key_digests[index] = key->entry.key_digest();
     const std::lock_guard lock(report_mutex);
     report.uploaded_byte_count += key->bytes.size();
@@ -206,12 +263,46 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
     return ReportProgress(options.progress, progress);
   }));
   commit.mutable_key_digests()->Add(key_digests.begin(), key_digests.end());
+  const GenerationHistory& history = keyring_.GetHistory();
+  KL_RETURN_IF_ERROR(history.ClearPending(identity.secret_key_id()));
   KL_ASSIGN_OR_RETURN(report.manifest, Commit(commit, options.progress));
+  if (!is_extension) KL_RETURN_IF_ERROR(history.MarkAcknowledged(identity.generation()));
   return report;
 }
 
 absl::StatusOr<v1::GetTenantResponse> KeyService::GetTenant() const {
   return gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest());
+}
+
+absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
+    const v1::GetTenantResponse& tenant) const {
+  std::vector<compiler::Circuit> circuits;
+  for (const std::string& name : tenant.circuit_names()) {
+    v1::GetCircuitRequest request;
+    request.set_circuit_name(name);
+    KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
+    KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
+  }
+  return circuits;
+}
+
+absl::Status KeyService::CheckSecretIsNotInSeal(const v1::Manifest& manifest) const {
+  if (!manifest.has_identity()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  // Only keys from SEAL are stored without a seed.
+  const auto is_from_seal = [&](const v1::ManifestEntry& key) {
+    return ckks::GetKeyEncoding(parameters, key) == ckks::KeyEncoding::kBothHalves;
+  };
+  std::error_code ignored;
+  if (!std::filesystem::exists(keyring_.GetSealFingerprintPath(manifest.identity()), ignored) &&
+      std::ranges::none_of(manifest.keys(), is_from_seal)) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("the secret of {} is in SEAL, and this would replace it by a secret "
+                               "in a file, which SEAL clients cannot use; import new SEAL keys "
+                               "instead, or pass --leave-seal",
+                               DescribeGeneration(manifest.identity())));
 }
 
 absl::StatusOr<KeyFactory> KeyService::MakeKeyFactory(

@@ -19,8 +19,14 @@ struct KeyOptions {
   // The keys to upload, as from ListWholeKeys. Without a value, those that the registered circuits
   // need.
   std::optional<std::vector<v1::KeySlice>> slices;
-  // For a new generation: fails the previous one's jobs instead of draining them.
+  // For a new generation after a compromise: fails the previous one's jobs instead of draining
+  // them, and withdraws every switch_key target.
   bool immediate = false;
+  // Accepts custom parameters below 128-bit security, if the cluster does too. The model-N sets
+  // need no such consent, because they are insecure by definition.
+  bool allow_insecure_parameters = false;
+  // Permits a secret in the keyring although the current generation's is in SEAL.
+  bool leave_seal = false;
   ProgressCallback progress;
 };
 
@@ -36,7 +42,7 @@ struct KeyReport {
 
 struct KeySelection {
   std::vector<v1::KeySlice> slices;
-  // Why each circuit that got no keys does not compile.
+  // For each circuit that got no keys, the reason.
   std::vector<std::string> skipped_circuit_errors;
 };
 
@@ -63,21 +69,27 @@ class KeyService {
   // Fails with MISSING_KEY before the first generation.
   absl::StatusOr<v1::Manifest> GetManifest() const;
   // The keys that the registered circuits need besides `existing_keys`. Skips a circuit that does
-  // not compile, so that it cannot block the others or a key rotation. Fails with INVALID_CIRCUIT
-  // if the current parameters serve such a circuit, or if a first generation would serve none.
+  // not compile or that switches to a withdrawn target, so that it cannot block the others or a
+  // key rotation. Fails with INVALID_CIRCUIT if a circuit compiles only under the current
+  // parameters, or if a first generation would serve none.
   absl::StatusOr<KeySelection> SelectKeys(const ckks::Parameters& parameters,
                                           std::span<const v1::KeySlice> existing_keys = {}) const;
 
   // The steps of Generate and Extend, for keys from another source. The identity lacks its
   // `secret_key_id`. Install extends the generation of `identity` if that is the current one.
-  absl::StatusOr<v1::GenerationIdentity> GetNextIdentity(const ckks::Parameters& parameters) const;
+  absl::StatusOr<v1::GenerationIdentity> GetNextIdentity(const ckks::Parameters& parameters,
+                                                         const KeyOptions& options = {}) const;
   absl::StatusOr<KeyReport> Install(const v1::GenerationIdentity& identity,
                                     const ckks::Parameters& parameters,
                                     const std::vector<v1::KeySlice>& slices,
                                     const KeyFactory& make_key, const KeyOptions& options) const;
+  const Keyring& GetKeyring() const { return keyring_; }
 
  private:
   absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
+  absl::StatusOr<std::vector<compiler::Circuit>> GetCircuits(
+      const v1::GetTenantResponse& tenant) const;
+  absl::Status CheckSecretIsNotInSeal(const v1::Manifest& manifest) const;
   absl::StatusOr<KeyFactory> MakeKeyFactory(const v1::GenerationIdentity& identity,
                                             const ckks::Parameters& parameters,
                                             const SecretSeed& seed,

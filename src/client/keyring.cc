@@ -11,6 +11,9 @@
 #include <optional>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
@@ -25,6 +28,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr mode_t kDirectoryMode = 0700;
+constexpr std::string_view kTargetPrefix = "target-";
 constexpr std::string_view kMagic = "KLSECRET";
 constexpr size_t kIdOffset = kMagic.size() + sizeof(uint32_t);
 constexpr size_t kSeedOffset = kIdOffset + kSecretKeyIdSize;
@@ -85,14 +89,27 @@ std::string GetGenerationPrefix(uint64_t generation) {
   return fmt::format("generation-{}-", generation);
 }
 
-std::optional<PendingSecret> FindResumableSecret(const fs::path& directory, uint64_t generation,
+// The names, without `extension`, of the files in `directory` that have it.
+std::vector<std::string> ListStems(const fs::path& directory, std::string_view extension) {
+  std::vector<std::string> stems;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    if (entry.path().extension() == extension) stems.push_back(entry.path().stem());
+  }
+  return stems;
+}
+
+std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
+                                                 const GenerationHistory& history,
+                                                 uint64_t generation,
                                                  std::string_view parameters_digest) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
     if (!entry.path().filename().string().starts_with(GetGenerationPrefix(generation))) continue;
     absl::StatusOr<FileLock> lock = LockFile(entry.path(), LOCK_NB);
     const absl::StatusOr<SecretFile> secret = ReadSecretFile(entry.path());
-    if (lock.ok() && secret.ok() && secret->parameters_digest == parameters_digest) {
+    if (lock.ok() && secret.ok() && secret->parameters_digest == parameters_digest &&
+        history.IsPending(secret->seed.secret_key_id)) {
       return PendingSecret{.seed = secret->seed, .is_resumed = true, .lock = *std::move(lock)};
     }
   }
@@ -108,7 +125,7 @@ absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
   // Held until the secret is locked, so that no other process takes it for an interrupted one.
   KL_ASSIGN_OR_RETURN(const FileLock directory_lock, LockFile(directory_));
   if (allow_resume) {
-    if (auto resumed = FindResumableSecret(directory_, generation, parameters_digest)) {
+    if (auto resumed = FindResumableSecret(directory_, history_, generation, parameters_digest)) {
       // Its creator may have stopped between the rename and the synchronization.
       KL_RETURN_IF_ERROR(SyncDirectory(directory_));
       return *std::move(resumed);
@@ -117,6 +134,7 @@ absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
   PendingSecret pending{.seed = SecretSeed::Generate()};
   const fs::path path = GetGenerationPath(generation, pending.seed.secret_key_id);
   KL_RETURN_IF_ERROR(WriteSecretFile(path, {pending.seed, std::string(parameters_digest)}));
+  KL_RETURN_IF_ERROR(history_.MarkPending(pending.seed.secret_key_id));
   KL_ASSIGN_OR_RETURN(pending.lock, LockFile(path));
   return pending;
 }
@@ -153,6 +171,8 @@ absl::StatusOr<SecretSeed> Keyring::AddTarget(std::string_view name) const {
                      fmt::format("target {} already exists and was kept", QuoteText(name)));
   }
   KL_RETURN_IF_ERROR(status);
+  std::error_code ignored;
+  fs::remove(GetWithdrawalPath(name), ignored);
   return secret.seed;
 }
 
@@ -171,13 +191,54 @@ absl::StatusOr<SecretSeed> Keyring::LoadTarget(std::string_view name) const {
   return secret->seed;
 }
 
+absl::Status Keyring::WithdrawTargets(std::vector<std::string> names) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
+  for (const std::string& stem : ListStems(directory_, ".key")) {
+    if (stem.starts_with(kTargetPrefix)) names.push_back(stem.substr(kTargetPrefix.size()));
+  }
+  for (const std::string& name : names) {
+    KL_RETURN_IF_ERROR(ValidateName("target name", name));
+    KL_RETURN_IF_ERROR(WriteFileAtomically(GetWithdrawalPath(name), "", kPrivateFileMode));
+  }
+  return absl::OkStatus();
+}
+
+bool Keyring::IsTargetWithdrawn(std::string_view name) const {
+  std::error_code ignored;
+  return fs::exists(GetWithdrawalPath(name), ignored);
+}
+
+fs::path Keyring::GetSealFingerprintPath(const v1::GenerationIdentity& identity) const {
+  return seal_directory_ / fmt::format("{}{}.fingerprint",
+                                       GetGenerationPrefix(identity.generation()),
+                                       EncodeHex(identity.secret_key_id()));
+}
+
+std::vector<v1::GenerationIdentity> Keyring::ListSealGenerations() const {
+  std::vector<v1::GenerationIdentity> identities;
+  for (const std::string& stem : ListStems(seal_directory_, ".fingerprint")) {
+    const std::vector<std::string> fields = absl::StrSplit(stem, '-');
+    uint64_t generation = 0;
+    if (fields.size() != 3 || !absl::SimpleAtoi(fields[1], &generation)) continue;
+    v1::GenerationIdentity identity;
+    identity.set_generation(generation);
+    identity.set_secret_key_id(absl::HexStringToBytes(fields[2]));
+    if (GetSealFingerprintPath(identity).stem() == stem) identities.push_back(std::move(identity));
+  }
+  return identities;
+}
+
 fs::path Keyring::GetGenerationPath(uint64_t generation, std::string_view secret_key_id) const {
   return directory_ / (GetGenerationPrefix(generation) + EncodeHex(secret_key_id) + ".key");
 }
 
 absl::StatusOr<fs::path> Keyring::GetTargetPath(std::string_view name) const {
   KL_RETURN_IF_ERROR(ValidateName("target name", name));
-  return directory_ / fmt::format("target-{}.key", name);
+  return directory_ / fmt::format("{}{}.key", kTargetPrefix, name);
+}
+
+fs::path Keyring::GetWithdrawalPath(std::string_view name) const {
+  return directory_ / fmt::format("{}{}.withdrawn", kTargetPrefix, name);
 }
 
 }  // namespace keylease::client

@@ -6,8 +6,10 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
+#include "client/generation_history.h"
 #include "client/secret_seed.h"
 #include "keylease/v1/keys.pb.h"
 
@@ -29,10 +31,15 @@ struct PendingSecret {
 class Keyring {
  public:
   explicit Keyring(const std::filesystem::path& home_directory)
-      : directory_(home_directory / "secrets") {}
+      : directory_(home_directory / "secrets"),
+        seal_directory_(home_directory / "seal"),
+        history_(home_directory) {}
 
-  // Creates a secret for a generation that the service does not have yet. With `allow_resume` it
-  // returns instead an existing one of the same generation and parameters that no upload is using.
+  const GenerationHistory& GetHistory() const { return history_; }
+
+  // Creates a pending secret for a generation that the service does not have yet. With
+  // `allow_resume` it returns instead a pending one of the same generation and parameters that no
+  // upload is using.
   absl::StatusOr<PendingSecret> BeginGeneration(uint64_t generation,
                                                 std::string_view parameters_digest,
                                                 bool allow_resume) const;
@@ -43,13 +50,25 @@ class Keyring {
   absl::StatusOr<SecretSeed> AddTarget(std::string_view name) const;
   // Fails with MISSING_KEY if there is no target of that name.
   absl::StatusOr<SecretSeed> LoadTarget(std::string_view name) const;
+  // Records that no further key may switch to any present target, or to those in `names`. The
+  // targets still decrypt their results. AddTarget ends this for a name whose file is gone.
+  absl::Status WithdrawTargets(std::vector<std::string> names) const;
+  bool IsTargetWithdrawn(std::string_view name) const;
+
+  // The file that identifies a secret that stays in SEAL. See seal/seal_generation.h.
+  std::filesystem::path GetSealFingerprintPath(const v1::GenerationIdentity& identity) const;
+  // The generation and secret key identifier of each such file.
+  std::vector<v1::GenerationIdentity> ListSealGenerations() const;
 
  private:
   std::filesystem::path GetGenerationPath(uint64_t generation,
                                           std::string_view secret_key_id) const;
   absl::StatusOr<std::filesystem::path> GetTargetPath(std::string_view name) const;
+  std::filesystem::path GetWithdrawalPath(std::string_view name) const;
 
   std::filesystem::path directory_;
+  std::filesystem::path seal_directory_;
+  GenerationHistory history_;
 };
 
 }  // namespace keylease::client

@@ -13,16 +13,11 @@
 namespace keylease::client {
 namespace {
 
-std::filesystem::path GetFingerprintPath(const Client& client,
-                                         const v1::GenerationIdentity& identity) {
-  return client.GetHomeDirectory() / "seal" /
-         fmt::format("generation-{}-{}.fingerprint", identity.generation(),
-                     EncodeHex(identity.secret_key_id()));
-}
+const Keyring& GetKeyring(const Client& client) { return client.GetKeyService().GetKeyring(); }
 
 absl::Status CheckGenerationSecret(const Client& client, const v1::GenerationIdentity& identity,
                                    const SealCipher& cipher) {
-  const std::filesystem::path path = GetFingerprintPath(client, identity);
+  const std::filesystem::path path = GetKeyring(client).GetSealFingerprintPath(identity);
   const absl::StatusOr<std::string> fingerprint = ReadFile(path);
   if (HasErrorCode(fingerprint.status(), ErrorCode::kNotFound)) {
     return MakeError(ErrorCode::kMissingKey,
@@ -43,16 +38,33 @@ absl::StatusOr<v1::Manifest> GetExtendedManifest(Client& client,
                                DescribeGeneration(manifest.identity())));
 }
 
+// A generation with a retired secret would protect nothing, and would reset its noise budget.
+absl::Status CheckSecretIsNew(const Client& client, const SealCipher& cipher) {
+  for (const v1::GenerationIdentity& identity : GetKeyring(client).ListSealGenerations()) {
+    if (GetKeyring(client).GetHistory().IsPending(identity.secret_key_id()) ||
+        !CheckGenerationSecret(client, identity, cipher).ok()) {
+      continue;
+    }
+    return MakeError(ErrorCode::kKeyMismatch,
+                     fmt::format("the SEAL decryptor holds the secret key of {}; create a new "
+                                 "secret key for a new generation, or extend the current one",
+                                 DescribeGeneration(identity)));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<v1::GenerationIdentity> ChooseIdentity(Client& client,
                                                       const ckks::Parameters& parameters,
-                                                      const SealCipher& cipher, bool extend) {
-  if (extend) {
+                                                      const SealCipher& cipher,
+                                                      const SealImportOptions& options) {
+  if (options.extend) {
     KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetExtendedManifest(client, parameters));
     KL_RETURN_IF_ERROR(CheckGenerationSecret(client, manifest.identity(), cipher));
     return manifest.identity();
   }
   KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity,
-                      client.GetKeyService().GetNextIdentity(parameters));
+                      client.GetKeyService().GetNextIdentity(parameters, options.key_options));
+  KL_RETURN_IF_ERROR(CheckSecretIsNew(client, cipher));
   identity.set_secret_key_id(GenerateRandomBytes(kSecretKeyIdSize));
   return identity;
 }
@@ -61,7 +73,8 @@ absl::Status SaveFingerprint(const Client& client, const v1::GenerationIdentity&
                              const SealCipher& cipher) {
   KL_ASSIGN_OR_RETURN(const std::string fingerprint, cipher.CreateFingerprint());
   KL_RETURN_IF_ERROR(cipher.CheckFingerprint(fingerprint));
-  const std::filesystem::path path = GetFingerprintPath(client, identity);
+  const std::filesystem::path path = GetKeyring(client).GetSealFingerprintPath(identity);
+  KL_RETURN_IF_ERROR(GetKeyring(client).GetHistory().MarkPending(identity.secret_key_id()));
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
   return WriteFileAtomically(path, fingerprint);
 }
@@ -105,7 +118,7 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
   const std::shared_ptr<const ckks::Context> context = ckks::Context::Get(parameters);
   const SealCipher cipher(context, std::move(callbacks));
   KL_ASSIGN_OR_RETURN(const v1::GenerationIdentity identity,
-                      ChooseIdentity(client, parameters, cipher, options.extend));
+                      ChooseIdentity(client, parameters, cipher, options));
   KL_ASSIGN_OR_RETURN(const std::vector<v1::KeySlice> slices,
                       options.key_options.slices
                           ? *options.key_options.slices

@@ -1,0 +1,87 @@
+#include "client/generation_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/numbers.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/status.h"
+
+namespace keylease::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kAcknowledgedPrefix = "acknowledged-";
+
+std::string GetPendingName(std::string_view secret_key_id) {
+  return "pending-" + EncodeHex(secret_key_id);
+}
+
+// The generations that have an acknowledgment marker.
+std::vector<uint64_t> ListAcknowledged(const fs::path& directory) {
+  std::vector<uint64_t> generations;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    const std::string name = entry.path().filename();
+    uint64_t generation = 0;
+    if (name.starts_with(kAcknowledgedPrefix) &&
+        absl::SimpleAtoi(name.substr(kAcknowledgedPrefix.size()), &generation)) {
+      generations.push_back(generation);
+    }
+  }
+  return generations;
+}
+
+}  // namespace
+
+absl::Status GenerationHistory::MarkPending(std::string_view secret_key_id) const {
+  return CreateMarker(GetPendingName(secret_key_id));
+}
+
+absl::Status GenerationHistory::ClearPending(std::string_view secret_key_id) const {
+  const fs::path path = directory_ / GetPendingName(secret_key_id);
+  std::error_code error;
+  if (fs::remove(path, error)) return SyncDirectory(directory_);
+  return error ? MakeFileError("remove", path, error.value()) : absl::OkStatus();
+}
+
+bool GenerationHistory::IsPending(std::string_view secret_key_id) const {
+  std::error_code ignored;
+  return fs::exists(directory_ / GetPendingName(secret_key_id), ignored);
+}
+
+absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation) const {
+  KL_RETURN_IF_ERROR(CreateMarker(fmt::format("{}{}", kAcknowledgedPrefix, generation)));
+  std::error_code ignored;
+  for (const uint64_t other : ListAcknowledged(directory_)) {
+    if (other < generation) {
+      fs::remove(directory_ / fmt::format("{}{}", kAcknowledgedPrefix, other), ignored);
+    }
+  }
+  return absl::OkStatus();
+}
+
+uint64_t GenerationHistory::GetNewestAcknowledged() const {
+  const std::vector<uint64_t> generations = ListAcknowledged(directory_);
+  return generations.empty() ? 0 : std::ranges::max(generations);
+}
+
+absl::Status GenerationHistory::CreateMarker(const std::string& name) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_));
+  return WriteFileAtomically(directory_ / name, "");
+}
+
+absl::Status CheckGenerationIsNewest(const v1::GenerationIdentity& current,
+                                     uint64_t newest_acknowledged) {
+  if (current.generation() >= newest_acknowledged) return absl::OkStatus();
+  return MakeError(ErrorCode::kStaleGeneration,
+                   fmt::format("the service is at generation {}, but it has acknowledged "
+                               "generation {}, so its metadata was restored from an older copy; "
+                               "run `keylease keys generate`",
+                               current.generation(), newest_acknowledged));
+}
+
+}  // namespace keylease::client

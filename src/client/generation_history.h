@@ -1,0 +1,44 @@
+// What a tenant's home has seen of its generations, as empty files in TENANT_DIR/generations/.
+//
+// These files are not in secrets/, because they describe one cluster, and a tenant may keep its
+// secrets for another.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "absl/status/status.h"
+#include "keylease/v1/keys.pb.h"
+
+namespace keylease::client {
+
+// Safe for concurrent threads and processes. Each change is synchronized before it returns.
+class GenerationHistory {
+ public:
+  explicit GenerationHistory(const std::filesystem::path& home_directory)
+      : directory_(home_directory / "generations") {}
+
+  // A secret is pending from its creation until just before its first commit is sent. So a pending
+  // secret has never been a generation, and only its upload may be resumed.
+  absl::Status MarkPending(std::string_view secret_key_id) const;
+  absl::Status ClearPending(std::string_view secret_key_id) const;
+  bool IsPending(std::string_view secret_key_id) const;
+
+  absl::Status MarkAcknowledged(uint64_t generation) const;
+  // Zero if this home has not seen an acknowledgment.
+  uint64_t GetNewestAcknowledged() const;
+
+ private:
+  absl::Status CreateMarker(const std::string& name) const;
+
+  std::filesystem::path directory_;
+};
+
+// Fails with STALE_GENERATION if the service's `current` generation is older than
+// `newest_acknowledged`, as after a restore. Read `newest_acknowledged` before `current`.
+absl::Status CheckGenerationIsNewest(const v1::GenerationIdentity& current,
+                                     uint64_t newest_acknowledged);
+
+}  // namespace keylease::client

@@ -1,0 +1,139 @@
+// Which secrets may become a generation, and who can recover them.
+#include <gtest/gtest.h>
+
+#include "client/seal/seal_format.h"
+#include "client/seal/seal_generation.h"
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+std::string MakeSwitchCircuit(const std::string& target) {
+  return R"({"name": "share", "max_error": 0.01,
+    "inputs": [{"name": "x", "length": 1, "min": -1, "max": 1}],
+    "nodes": [{"name": "y", "op": "switch_key", "inputs": ["x"], "target": ")" +
+         target + R"("}], "outputs": ["y"]})";
+}
+
+std::vector<std::string> ListTargets(const v1::Manifest& manifest) {
+  std::vector<std::string> targets;
+  for (const v1::ManifestEntry& key : manifest.keys()) {
+    if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
+  }
+  return targets;
+}
+
+// A new secret behind SEAL's serialization.
+client::SealCallbacks MakeSealCallbacks(const ckks::Parameters& parameters) {
+  const auto context = ckks::Context::Get(parameters);
+  const auto secret = std::make_shared<client::SecretKey>(context);
+  return {.encrypt = [=](const client::Slots& slots, size_t limb_count,
+                         double scale) -> absl::StatusOr<std::string> {
+            KL_ASSIGN_OR_RETURN(const auto bytes, secret->Encrypt(slots, limb_count, scale));
+            KL_ASSIGN_OR_RETURN(const auto ciphertext, ckks::ParseCiphertext(*context, bytes));
+            return client::ExportSealCiphertext(parameters, ciphertext,
+                                                client::kDefaultSealMinorVersion);
+          },
+          .decrypt = [=](std::string_view bytes) -> absl::StatusOr<client::Slots> {
+            KL_ASSIGN_OR_RETURN(const auto ciphertext,
+                                client::ImportSealCiphertext(parameters, bytes));
+            return secret->Decrypt(ciphertext);
+          }};
+}
+
+class SecretLifecycleTest : public testing::Test {
+ protected:
+  absl::Status ImportSealSecret(const client::SealCallbacks& secret) const {
+    return client::ImportSealGeneration(*client_, parameters_, {}, secret, {}).status();
+  }
+
+  const TestCluster cluster_;
+  const ckks::Parameters parameters_ = ckks::Parameters::FromName("model-256").value();
+  const fs::path home_ = cluster_.CreateTenant("north");
+  const std::unique_ptr<client::Client> client_ = client::Client::Open(home_).value();
+  const client::KeyService& keys_ = client_->GetKeyService();
+};
+
+TEST_F(SecretLifecycleTest, SecretsThatAreKeptForAnotherClusterAreNotInstalledAgain) {
+  const v1::Manifest retired = keys_.Generate(parameters_).value().manifest;
+  keys_.Generate(parameters_).value();
+  const fs::path new_home = cluster_.CreateTenant("south");
+  fs::copy(home_ / "secrets", new_home / "secrets");
+  const auto report = client::Client::Open(new_home).value()->GetKeyService().Generate(parameters_);
+  EXPECT_NE(report.value().manifest.identity().secret_key_id(), retired.identity().secret_key_id());
+}
+
+TEST_F(SecretLifecycleTest, CustomInsecureParametersNeedTheTenantsConsent) {
+  const auto insecure = ckks::Parameters::FromBitSizes(4096, std::vector(8, 60)).value();
+  EXPECT_THAT(keys_.Generate(insecure).status(), HasCode(ErrorCode::kInsecureParameters));
+  EXPECT_THAT(client::ImportSealGeneration(*client_, insecure, {}, MakeSealCallbacks(insecure), {})
+                  .status(),
+              HasCode(ErrorCode::kInsecureParameters));
+  EXPECT_EQ(keys_.Generate(insecure, {.allow_insecure_parameters = true}).status(),
+            absl::OkStatus());
+}
+
+TEST_F(SecretLifecycleTest, AnImmediateRegenerationSwitchesToNoEarlierTarget) {
+  ThrowIfError(keys_.AddTarget("partner"));
+  client_->RegisterCircuit(MakeSwitchCircuit("partner")).value();
+  keys_.Generate(parameters_).value();
+  EXPECT_THAT(ListTargets(keys_.Generate(parameters_).value().manifest), Contains("partner"));
+
+  const client::KeyReport report = keys_.Generate(parameters_, {.immediate = true}).value();
+  EXPECT_THAT(ListTargets(report.manifest), Not(Contains("partner")));
+  EXPECT_THAT(report.skipped_circuit_errors, ElementsAre(HasSubstr("withdrawn")));
+  EXPECT_THAT(ListTargets(keys_.Extend().value().manifest), Not(Contains("partner")));
+  EXPECT_THAT(ListTargets(keys_.Generate(parameters_).value().manifest), Not(Contains("partner")));
+
+  ThrowIfError(keys_.AddTarget("partner-2"));
+  client_->RegisterCircuit(MakeSwitchCircuit("partner-2")).value();
+  EXPECT_THAT(ListTargets(keys_.Extend().value().manifest), ElementsAre("partner-2"));
+}
+
+TEST_F(SecretLifecycleTest, AnImmediateRegenerationNeedsNoTargetFile) {
+  ThrowIfError(keys_.AddTarget("partner"));
+  client_->RegisterCircuit(MakeSwitchCircuit("partner")).value();
+  keys_.Generate(parameters_).value();
+  fs::remove(home_ / "secrets/target-partner.key");
+  EXPECT_THAT(keys_.Generate(parameters_).status(), HasCode(ErrorCode::kMissingKey));
+  EXPECT_EQ(keys_.Generate(parameters_, {.immediate = true}).status(), absl::OkStatus());
+  ThrowIfError(keys_.AddTarget("partner"));
+  EXPECT_THAT(ListTargets(keys_.Extend().value().manifest), ElementsAre("partner"));
+}
+
+TEST_F(SecretLifecycleTest, ASealSecretIsOneGenerationOnly) {
+  const client::SealCallbacks first = MakeSealCallbacks(parameters_);
+  ThrowIfError(ImportSealSecret(first));
+  EXPECT_THAT(ImportSealSecret(first), HasCode(ErrorCode::kKeyMismatch));
+  ThrowIfError(ImportSealSecret(MakeSealCallbacks(parameters_)));
+  EXPECT_THAT(ImportSealSecret(first), HasCode(ErrorCode::kKeyMismatch));
+}
+
+TEST_F(SecretLifecycleTest, ASealGenerationIsReplacedByAFileOnlyOnRequest) {
+  ThrowIfError(ImportSealSecret(MakeSealCallbacks(parameters_)));
+  for (const bool immediate : {false, true}) {
+    EXPECT_THAT(keys_.Generate(parameters_, {.immediate = immediate}).status(),
+                HasCode(ErrorCode::kFailedPrecondition));
+  }
+  EXPECT_FALSE(fs::exists(home_ / "secrets"));
+  EXPECT_EQ(keys_.Generate(parameters_, {.leave_seal = true}).status(), absl::OkStatus());
+}
+
+TEST_F(SecretLifecycleTest, AGenerationOlderThanAnAcknowledgedOneIsRefused) {
+  client_->RegisterCircuit(kRiskCircuit).value();
+  keys_.Generate(parameters_).value();
+  EXPECT_EQ(keys_.GetKeyring().GetHistory().GetNewestAcknowledged(), 1);
+  ThrowIfError(keys_.GetKeyring().GetHistory().MarkAcknowledged(3));
+  EXPECT_THAT(client_->GetPlan("risk").status(), HasCode(ErrorCode::kStaleGeneration));
+  EXPECT_THAT(keys_.Extend().status(), HasCode(ErrorCode::kStaleGeneration));
+  EXPECT_EQ(keys_.GetNextIdentity(parameters_).value().generation(), 4);
+}
+
+}  // namespace
+}  // namespace keylease::test

@@ -1,0 +1,135 @@
+#include "plan/noise_budget.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease::plan {
+namespace {
+
+constexpr double kMaxGridShareOfMaxError = 0.01;
+// Leaves most of a small remainder to the noise.
+constexpr double kMaxGridShareOfRemainder = 0.125;
+// Covers the floating-point error of adding the noise and of rounding, relative to `max_error`.
+constexpr double kRelativeMargin = 0x1p-20;
+constexpr double kMaxSafeOutputCount = 0x1p62;
+constexpr double kStatisticalSecurityBits = 30;
+// The standard normal density at kMaxAddedNoiseStddevs, rounded up.
+constexpr double kDensityAtTruncation = 1.5e-6;
+// The least ratio of a stored bound on random noise to the deviation of that noise's real part.
+constexpr double kMinBoundToStddevRatio = 32 * std::numbers::sqrt2;
+
+constexpr std::string_view kAddedNoiseSource = "added noise";
+constexpr std::string_view kRoundingSource = "output rounding";
+
+// For a plan that states no deviation. Its bound adds the sources linearly, so this is too large.
+double EstimateNoiseStddev(const v1::PlanOutput& output) {
+  double bound = output.unrounded_error_bound();
+  for (const v1::ErrorContribution& contribution : output.error_contributions()) {
+    if (contribution.source() == "approximation") bound -= contribution.bound();
+  }
+  return bound / kMinBoundToStddevRatio;
+}
+
+void SetContribution(std::string_view source, double bound, v1::PlanOutput& output) {
+  auto& contributions = *output.mutable_error_contributions();
+  const auto found = std::find_if(contributions.begin(), contributions.end(),
+                                  [&](const auto& entry) { return entry.source() == source; });
+  v1::ErrorContribution& contribution =
+      found == contributions.end() ? *contributions.Add() : *found;
+  contribution.set_source(std::string(source));
+  contribution.set_bound(bound);
+}
+
+void AddSpending(const v1::Plan& plan, const v1::PlanOutput& output, uint64_t row_count,
+                 NoiseSpending& spending) {
+  const uint64_t output_count = row_count * output.minimum_size();
+  spending.output_count += output_count;
+  spending.budget_fraction += output_count / std::max(1.0, GetSafeOutputCount(plan, output));
+  if (plan.max_published_outputs() == 0) return;
+  spending.published_fraction =
+      static_cast<double>(spending.output_count) / plan.max_published_outputs();
+}
+
+}  // namespace
+
+AddedNoise SelectAddedNoise(double max_error, double unrounded_error_bound) {
+  const double remainder = max_error * (1 - kRelativeMargin) - unrounded_error_bound;
+  if (!(remainder > 0 && std::isfinite(remainder))) return {};
+  const double max_grid =
+      std::min(kMaxGridShareOfMaxError * max_error, kMaxGridShareOfRemainder * remainder);
+  const double grid = std::pow(10.0, std::floor(std::log10(max_grid)));
+  return {(remainder - grid / 2) / kMaxAddedNoiseStddevs, grid};
+}
+
+double ComputeSafeOutputCount(uint32_t ring_degree, double added_noise_stddev,
+                              double decryption_noise_stddev) {
+  if (!(added_noise_stddev > 0)) return 0;
+  const double ratio = added_noise_stddev / decryption_noise_stddev;
+  return std::floor(std::min(ring_degree * ratio * ratio, kMaxSafeOutputCount));
+}
+
+double GetSafeOutputCount(const v1::Plan& plan, const v1::PlanOutput& output) {
+  return ComputeSafeOutputCount(plan.parameters().ring_degree(), output.added_noise_stddev(),
+                                output.decryption_noise_stddev());
+}
+
+double GetSafeOutputCount(const v1::Plan& plan) {
+  double count = kMaxSafeOutputCount;
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    count = std::min(count, GetSafeOutputCount(plan, output));
+  }
+  return count;
+}
+
+// The first term is that of Li, Micciancio, Schultz and Sorrell for Gaussian flooding. The second
+// bounds the chance that any output falls where only one of two shifted truncations has mass.
+double GetFloodingFactor(uint64_t max_published_outputs) {
+  const double weight = max_published_outputs * std::exp2(kStatisticalSecurityBits);
+  return std::max(std::sqrt(12 * weight), kDensityAtTruncation * weight);
+}
+
+absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
+  plan.set_max_error(max_error);
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) {
+    const AddedNoise noise = SelectAddedNoise(max_error, output.unrounded_error_bound());
+    if (noise.rounding_grid == 0) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          fmt::format("output {} has the error bound {}, which is not below max_error {}",
+                      QuoteText(output.name()), output.unrounded_error_bound(), max_error));
+    }
+    if (output.decryption_noise_stddev() == 0) {
+      output.set_decryption_noise_stddev(EstimateNoiseStddev(output));
+    }
+    output.set_added_noise_stddev(noise.stddev);
+    output.set_rounding_grid(noise.rounding_grid);
+    output.set_error_bound(max_error);
+    SetContribution(kRoundingSource, noise.rounding_grid / 2 + kRelativeMargin * max_error, output);
+    SetContribution(kAddedNoiseSource, kMaxAddedNoiseStddevs * noise.stddev, output);
+  }
+  plan.set_error_bound(max_error);
+  return absl::OkStatus();
+}
+
+std::vector<NoiseSpending> GetNoiseSpending(const v1::Plan& plan, uint64_t record_count) {
+  const uint64_t row_count = plan.is_per_batch() ? 1 : record_count;
+  std::vector<NoiseSpending> spendings(1);
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    AddSpending(plan, output, row_count, spendings.front());
+    if (output.switch_target().empty()) continue;
+    auto target = std::find_if(spendings.begin(), spendings.end(), [&](const auto& spending) {
+      return spending.switch_target == output.switch_target();
+    });
+    if (target == spendings.end()) target = spendings.insert(target, {output.switch_target()});
+    AddSpending(plan, output, row_count, *target);
+  }
+  return spendings;
+}
+
+}  // namespace keylease::plan

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <random>
 
 #include "base/status.h"
@@ -60,13 +61,17 @@ absl::Status CheckVariation(const v1::Plan& plan, const Batches& batches) {
 
 }  // namespace
 
+uint32_t GetFullRecordCount(const compiler::Circuit& circuit, size_t slot_count) {
+  const size_t length = std::ranges::max(circuit.nodes, {}, &compiler::CircuitNode::length).length;
+  return std::max<size_t>(1, slot_count / std::bit_ceil(length));
+}
+
 absl::StatusOr<BatchPool> BatchPool::Create(client::Client& client,
                                             const compiler::Circuit& circuit,
                                             const client::BoundPlan& plan,
                                             const std::set<uint32_t>& record_counts,
-                                            uint64_t seed) {
+                                            uint32_t full_count, uint64_t seed) {
   std::mt19937_64 random(seed);
-  const uint32_t full_count = plan.plan->records_per_chunk();
   std::uniform_int_distribution<uint32_t> draw_count(1, full_count);
   BatchPool pool;
   for (const uint32_t record_count : record_counts) {

@@ -19,14 +19,20 @@ struct PooledBatch {
   size_t byte_count = 0;
 };
 
+// The largest batch of a scenario: as many records as `slot_count` slots hold if the circuit's
+// longest value is padded to a power of two. It does not follow a plan's packing, because a smaller
+// ring would then do less work per job.
+uint32_t GetFullRecordCount(const compiler::Circuit& circuit, size_t slot_count);
+
 // Immutable.
 class BatchPool {
  public:
-  // Makes one batch for each of `record_counts`. A count of zero makes several, of one record to a
-  // full ciphertext, and fails unless their expected outputs vary by 100 times the error bound.
+  // Makes one batch for each of `record_counts`. A count of zero makes several, of one record to
+  // `full_count`, and fails unless their expected outputs vary by 100 times the error bound.
   static absl::StatusOr<BatchPool> Create(client::Client& client, const compiler::Circuit& circuit,
                                           const client::BoundPlan& plan,
-                                          const std::set<uint32_t>& record_counts, uint64_t seed);
+                                          const std::set<uint32_t>& record_counts,
+                                          uint32_t full_count, uint64_t seed);
 
   // `record_count` must have been given to Create. `selector` is any number.
   const std::shared_ptr<const PooledBatch>& GetBatch(uint32_t record_count, size_t selector) const;

@@ -108,7 +108,9 @@ absl::Status BenchTenant::EncryptBatches() {
     KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, client_->GetPlan(circuit.name, objective));
     KL_ASSIGN_OR_RETURN(
         pools.emplace_back(),
-        BatchPool::Create(*client_, circuit, plan, spec_.record_counts[index], spec_.seed + index));
+        BatchPool::Create(*client_, circuit, plan, spec_.record_counts[index],
+                          GetFullRecordCount(circuit, spec_.parameters.GetSlotCount()),
+                          spec_.seed + index));
   }
   const std::lock_guard lock(mutex_);
   pools_ = std::move(pools);

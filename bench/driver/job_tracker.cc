@@ -36,6 +36,12 @@ TaskTotals SumTasks(const v1::JobRecord& job) {
   return totals;
 }
 
+JobSizes SumSizes(const PooledBatch& batch, const v1::JobRecord& job) {
+  JobSizes sizes{job.header().record_count(), batch.byte_count};
+  for (const v1::ObjectReference& result : job.results()) sizes.result_byte_count += result.size();
+  return sizes;
+}
+
 uint64_t GetGeneration(const PooledBatch& pooled) {
   return pooled.batch.GetHeader().identity().generation();
 }
@@ -168,6 +174,7 @@ void JobTracker::HandleOutcome(JobHandle job, const absl::StatusOr<client::JobRe
     return CloseJob(job, is_refused ? JobOutcome::kRefused : JobOutcome::kFailed, result.status());
   }
   job->sample.tasks = SumTasks(result->job);
+  job->sample.sizes = SumSizes(*job->batch, result->job);
   const absl::StatusOr<client::MeasuredError> error =
       tenants_[job->event.tenant_index]->MeasureError(*job->batch, *result);
   absl::Status status = error.status();

@@ -34,6 +34,13 @@ struct TaskTotals {
   float store_s = 0;
 };
 
+// What a verified job carried. The byte counts are those of its parts, without their framing.
+struct JobSizes {
+  uint64_t record_count = 0;
+  uint64_t input_byte_count = 0;
+  uint64_t result_byte_count = 0;
+};
+
 struct JobSample {
   uint32_t tenant_index = 0;
   uint32_t circuit_index = 0;
@@ -46,6 +53,7 @@ struct JobSample {
   // The largest error as a fraction of its bound.
   float bound_fraction = 0;
   TaskTotals tasks;
+  JobSizes sizes;
 
   double GetLatency() const {
     return outcome == JobOutcome::kVerified ? finish_s - arrival_s : kInfinity;

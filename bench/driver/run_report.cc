@@ -67,6 +67,16 @@ Json DescribeTaskMeans(const Jobs& verified) {
           {"store_s", compute_mean(&TaskTotals::store_s)}};
 }
 
+Json DescribeSizeMeans(const Jobs& verified) {
+  const auto compute_mean = [&](auto field) {
+    return Sum(CollectValues(verified, [&](const JobSample& job) { return job.sizes.*field; })) /
+           std::max<size_t>(1, verified.size());
+  };
+  return {{"records_per_job", compute_mean(&JobSizes::record_count)},
+          {"input_bytes_per_job", compute_mean(&JobSizes::input_byte_count)},
+          {"result_bytes_per_job", compute_mean(&JobSizes::result_byte_count)}};
+}
+
 Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
   std::map<std::string, Jobs> jobs_by_circuit;
   for (const JobSample* job : jobs) {
@@ -74,10 +84,12 @@ Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
   }
   Json circuits = Json::object();
   for (const auto& [name, selected] : jobs_by_circuit) {
+    const Jobs verified = SelectOutcome(selected, JobOutcome::kVerified);
     circuits[name] = {{"job_count", selected.size()},
                       {"p50_s", ComputeLatency(selected, 0.5)},
                       {"p99_s", ComputeLatency(selected, 0.99)},
-                      {"mean", DescribeTaskMeans(SelectOutcome(selected, JobOutcome::kVerified))}};
+                      {"mean", DescribeTaskMeans(verified)}};
+    circuits[name].update(DescribeSizeMeans(verified));
   }
   return circuits;
 }
@@ -190,6 +202,7 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
        ComputePercentile(
            CollectValues(all, [](const JobSample& job) { return job.submit_s - job.arrival_s; }),
            0.99)}};
+  report.update(DescribeSizeMeans(measured_verified));
   AddResourceUse(record, verified, target, report);
   report["errors"] = Json::object();
   for (const auto& [code, summary] : record.errors_by_code) {

@@ -14,7 +14,8 @@
 namespace keylease::bench {
 namespace {
 
-constexpr uint32_t kRecordFormatVersion = 1;
+// Version 2 adds JobSample::sizes.
+constexpr uint32_t kRecordFormatVersion = 2;
 
 // Each type is stored as an array of its members, because a record has up to millions of jobs.
 auto TieMembers(Shard& shard) { return std::tie(shard.index, shard.count); }
@@ -22,9 +23,12 @@ auto TieMembers(TaskTotals& totals) {
   return std::tie(totals.task_count, totals.service_s, totals.dispatch_s, totals.queue_s,
                   totals.fetch_s, totals.compute_s, totals.store_s);
 }
+auto TieMembers(JobSizes& sizes) {
+  return std::tie(sizes.record_count, sizes.input_byte_count, sizes.result_byte_count);
+}
 auto TieMembers(JobSample& job) {
   return std::tie(job.tenant_index, job.circuit_index, job.arrival_s, job.submit_s, job.finish_s,
-                  job.outcome, job.resubmission_count, job.bound_fraction, job.tasks);
+                  job.outcome, job.resubmission_count, job.bound_fraction, job.tasks, job.sizes);
 }
 auto TieMembers(ClusterSample& sample) {
   return std::tie(sample.time_s, sample.fetched_key_bytes, sample.cpu_seconds_by_role,
@@ -156,9 +160,13 @@ absl::StatusOr<ShardRecord> ReadShardRecord(const std::filesystem::path& path) {
   KL_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
   std::string problem = "it has no sample, or a job of an unknown circuit";
   try {
-    const Json json = Json::from_cbor(bytes);
+    Json json = Json::from_cbor(bytes);
     KL_RETURN_IF_ERROR(
         CheckFormatVersion("run record", json.at("format_version"), kRecordFormatVersion));
+    if (json.at("format_version") == 1) {
+      // The positions of ShardRecord::record and RunRecord::jobs.
+      for (Json& job : json.at("shard").at(3).at(1)) job.emplace_back(JobSizes());
+    }
     auto record = json.at("shard").get<ShardRecord>();
     if (record.setup.is_object() && IsConsistent(record.record)) return record;
   } catch (const Json::exception& error) {

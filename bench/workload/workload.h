@@ -32,7 +32,7 @@ struct Event {
   Role role = Role::kWorker;
   // For kJob and kRotateKeys.
   uint32_t tenant_index = 0;
-  // For kJob. A `record_count` of zero stands for any count from one record to a full ciphertext.
+  // For kJob. A `record_count` of zero stands for any count from one record to a full batch.
   uint32_t circuit_index = 0;
   uint32_t record_count = 0;
   // For kRotateKeys, as in v1::ScenarioEvent.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/file_io.h"
+#include "bench/driver/batch_pool.h"
 #include "bench/driver/keyset.h"
 #include "bench/workload/scenario.h"
 #include "plan/plan.h"
@@ -119,6 +120,21 @@ TEST(KeysetTest, ConventionalKeysetHas61WholeKeysThatServeEveryCircuit) {
         {.available_keys = keys, .objective = compiler::Objective::kConventional});
     EXPECT_TRUE(plan.ok()) << plan.status();
   }
+}
+
+TEST(BatchPoolTest, FullBatchesAreThoseOfOneCiphertextPerPaddedVector) {
+  const ckks::Parameters full = ckks::Parameters::FromName("full").value();
+  std::map<std::string, std::set<uint32_t>> counts;
+  for (const WorkloadTenant& tenant : GenerateTenants(LoadScenario("full-size").value(), 1)) {
+    for (const WorkloadCircuit& circuit : tenant.circuits) {
+      counts[circuit.name].insert(
+          GetFullRecordCount(compiler::ParseCircuit(circuit.json).value(), full.GetSlotCount()));
+    }
+  }
+  EXPECT_THAT(counts["risk_score"], testing::ElementsAre(256, 512));
+  EXPECT_THAT(counts["matrix_product"], testing::ElementsAre(128, 256));
+  EXPECT_THAT(counts["rolling_sum"], testing::ElementsAre(64));
+  EXPECT_THAT(counts["deep_network"], testing::ElementsAre(64));
 }
 
 TEST(KeysetTest, BudgetFollowsTheScenario) {

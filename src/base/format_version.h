@@ -37,8 +37,10 @@ inline constexpr uint32_t kClientConfigVersion = 1;
 
 inline constexpr uint32_t kSecretFileVersion = 1;
 
-inline constexpr uint32_t kBatchFileVersion = 1;
+inline constexpr uint32_t kBatchFileVersion = 2;
 inline constexpr uint32_t kIdentifierFileVersion = 1;
+inline constexpr uint32_t kLabelFileVersion = 2;
+inline constexpr uint32_t kHomeSeedVersion = 1;
 
 // `kind`, such as "job record", is for the error message.
 inline absl::Status CheckFormatVersion(std::string_view kind, uint32_t version,

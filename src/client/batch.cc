@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/digest.h"
 #include "base/format_version.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
@@ -51,10 +52,57 @@ absl::StatusOr<std::string> MergePart(const std::vector<MemoryBatch>& batches, s
   return merged.SerializeAsString();
 }
 
+// The earliest creation time, so that the submission window starts with the oldest input, then a
+// hash of all identifiers. The order of `batches` does not matter.
+std::string DeriveMergedJobId(const std::vector<MemoryBatch>& batches) {
+  std::multiset<std::string> job_ids;
+  for (const MemoryBatch& batch : batches) job_ids.insert(batch.GetHeader().job_id());
+  const std::string job_id = FormatJobIdPrefix(GetJobCreationTime(*job_ids.begin())) +
+                             EncodeHex(ComputeDigest(fmt::format("{}", fmt::join(job_ids, ""))));
+  return job_id.substr(0, kJobIdSize);
+}
+
+absl::Status CheckSameLabels(const v1::LabelBinding& expected, const v1::LabelBinding& actual) {
+  if (actual.hmac() == expected.hmac()) return absl::OkStatus();
+  return MakeError(ErrorCode::kInvalidInput,
+                   actual.key_id() == expected.key_id()
+                       ? "the batches have different row labels; align their rows, and encrypt "
+                         "them again"
+                       : "the row labels of the batches cannot be compared, because they were "
+                         "bound under different keys; encrypt them with copies of one home "
+                         "directory that has secrets/home.seed");
+}
+
+absl::Status MergeLabels(const std::vector<MemoryBatch>& batches, MemoryBatch& merged) {
+  v1::LabelBinding binding;
+  SharedLabels labels;
+  for (const MemoryBatch& batch : batches) {
+    const v1::LabelBinding& other = batch.GetLabelBinding();
+    if (other.hmac().empty()) continue;
+    if (!binding.hmac().empty()) KL_RETURN_IF_ERROR(CheckSameLabels(binding, other));
+    binding.MergeFrom(other);
+    binding.add_source_job_ids(batch.GetHeader().job_id());
+    if (!labels) labels = batch.GetLabels();
+  }
+  merged.SetLabels(std::move(binding), std::move(labels));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
+void Batch::SetLabels(v1::LabelBinding binding, SharedLabels labels) {
+  label_binding_ = std::move(binding);
+  labels_ = std::move(labels);
+  header_.set_label_commitment(ComputeLabelCommitment(header_.job_id(), label_binding_.hmac()));
+}
+
+void Batch::SetJobId(std::string job_id) {
+  header_.set_job_id(std::move(job_id));
+  header_.set_label_commitment(ComputeLabelCommitment(header_.job_id(), label_binding_.hmac()));
+}
+
 MemoryBatch::MemoryBatch(v1::JobHeader header, std::vector<std::string> parts)
-    : header_(std::move(header)),
+    : Batch(std::move(header)),
       parts_(std::make_shared<const std::vector<std::string>>(std::move(parts))) {}
 
 absl::StatusOr<MemoryBatch> MemoryBatch::Load(const Batch& batch) {
@@ -63,22 +111,31 @@ absl::StatusOr<MemoryBatch> MemoryBatch::Load(const Batch& batch) {
     parts.push_back(std::move(payload));
     return absl::OkStatus();
   }));
-  return MemoryBatch(batch.GetHeader(), std::move(parts));
+  MemoryBatch loaded(batch.GetHeader(), std::move(parts));
+  loaded.SetLabels(batch.GetLabelBinding(), batch.GetLabels());
+  return loaded;
 }
 
 absl::StatusOr<MemoryBatch> MemoryBatch::Merge(const std::vector<MemoryBatch>& batches) {
   if (batches.empty()) return MakeError(ErrorCode::kInvalidArgument, "batches is empty");
-  for (const MemoryBatch& batch : batches) KL_RETURN_IF_ERROR(CheckSameJob(batches.front(), batch));
+  if (batches.size() == 1) return batches.front();
+  for (const MemoryBatch& batch : batches) {
+    KL_RETURN_IF_ERROR(ValidateJobId(batch.GetHeader().job_id()));
+    KL_RETURN_IF_ERROR(CheckSameJob(batches.front(), batch));
+  }
   std::vector<std::string> parts(batches.front().GetPartCount());
   for (size_t part_index = 0; part_index < parts.size(); ++part_index) {
     KL_ASSIGN_OR_RETURN(parts[part_index], MergePart(batches, part_index));
   }
-  return MemoryBatch(batches.front().GetHeader(), std::move(parts));
+  MemoryBatch merged(batches.front().GetHeader(), std::move(parts));
+  merged.SetJobId(DeriveMergedJobId(batches));
+  KL_RETURN_IF_ERROR(MergeLabels(batches, merged));
+  return merged;
 }
 
 MemoryBatch MemoryBatch::CopyWithNewJobId() const {
   MemoryBatch copy = *this;
-  copy.header_.set_job_id(GenerateJobId());
+  copy.SetJobId(GenerateJobId());
   return copy;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "client/row_labels.h"
 #include "keylease/v1/job.pb.h"
 
 namespace keylease::client {
@@ -19,10 +20,26 @@ using PartVisitor = std::function<absl::Status(std::string payload)>;
 class Batch {
  public:
   virtual ~Batch() = default;
-  virtual const v1::JobHeader& GetHeader() const = 0;
+
+  const v1::JobHeader& GetHeader() const { return header_; }
+  const v1::LabelBinding& GetLabelBinding() const { return label_binding_; }
+  // Null if the batch has no labels, or was read from a file, which holds only their binding.
+  const SharedLabels& GetLabels() const { return labels_; }
+  // `labels` are null, or those that `binding` identifies. Call it before the batch is shared.
+  void SetLabels(v1::LabelBinding binding, SharedLabels labels);
+
   virtual uint32_t GetPartCount() const = 0;
   // Visits the parts in order, and stops at the first error. May be called again.
   virtual absl::Status VisitParts(const PartVisitor& visitor) const = 0;
+
+ protected:
+  explicit Batch(v1::JobHeader header) : header_(std::move(header)) {}
+  void SetJobId(std::string job_id);
+
+ private:
+  v1::JobHeader header_;
+  v1::LabelBinding label_binding_;
+  SharedLabels labels_;
 };
 
 // Immutable and thread-safe. Copies share the parts.
@@ -31,20 +48,19 @@ class MemoryBatch final : public Batch {
   MemoryBatch(v1::JobHeader header, std::vector<std::string> parts);
   static absl::StatusOr<MemoryBatch> Load(const Batch& batch);
 
-  // Joins batches that hold different inputs of the same records, under the first one's job
-  // identifier. Fails with MIXED_GENERATIONS or PLAN_MISMATCH if they do not belong together.
+  // Joins batches that hold different inputs of the same records, under a job identifier that
+  // depends on all of theirs. Fails with MIXED_GENERATIONS, PLAN_MISMATCH or INVALID_INPUT if they
+  // do not belong together. A batch without labels takes those of the others.
   static absl::StatusOr<MemoryBatch> Merge(const std::vector<MemoryBatch>& batches);
 
   // Returns the same ciphertexts as a new job.
   MemoryBatch CopyWithNewJobId() const;
   const std::vector<std::string>& GetParts() const { return *parts_; }
 
-  const v1::JobHeader& GetHeader() const override { return header_; }
   uint32_t GetPartCount() const override { return parts_->size(); }
   absl::Status VisitParts(const PartVisitor& visitor) const override;
 
  private:
-  v1::JobHeader header_;
   std::shared_ptr<const std::vector<std::string>> parts_;
 };
 
@@ -53,5 +69,9 @@ absl::Status WriteBatchFile(const Batch& batch, const std::filesystem::path& pat
 
 // Opens a BATCH file. Parts are read one at a time and checked against their digests.
 absl::StatusOr<std::unique_ptr<Batch>> OpenBatchFile(const std::filesystem::path& path);
+
+// The content of a BATCH file, in memory.
+absl::StatusOr<std::string> SerializeBatch(const Batch& batch);
+absl::StatusOr<MemoryBatch> ParseBatch(std::string content);
 
 }  // namespace keylease::client

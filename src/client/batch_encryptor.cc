@@ -102,25 +102,29 @@ absl::StatusOr<std::vector<double>> ReadRecords(const Input& input, size_t recor
   return records;
 }
 
+v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count,
+                            const EncryptOptions& options) {
+  v1::JobHeader header;
+  header.set_job_id(GenerateJobId());
+  *header.mutable_identity() = plan.identity;
+  header.set_plan_digest(plan.digest);
+  header.set_record_count(record_count);
+  header.set_timeout_s(options.job_timeout_s);
+  return header;
+}
+
 class StreamingBatch final : public Batch {
  public:
   StreamingBatch(BoundPlan plan, std::shared_ptr<const SlotCipher> cipher,
                  std::vector<Input> inputs, uint64_t record_count, EncryptOptions options)
-      : bound_(std::move(plan)),
+      : Batch(MakeJobHeader(plan, record_count, options)),
+        bound_(std::move(plan)),
         cipher_(std::move(cipher)),
         inputs_(std::move(inputs)),
-        options_(std::move(options)) {
-    header_.set_job_id(GenerateJobId());
-    *header_.mutable_identity() = bound_.identity;
-    header_.set_plan_digest(bound_.digest);
-    header_.set_record_count(record_count);
-    header_.set_timeout_s(options_.job_timeout_s);
-  }
-
-  const v1::JobHeader& GetHeader() const override { return header_; }
+        options_(std::move(options)) {}
 
   uint32_t GetPartCount() const override {
-    return plan::GetPartCount(*bound_.plan, header_.record_count());
+    return plan::GetPartCount(*bound_.plan, GetHeader().record_count());
   }
 
   absl::Status VisitParts(const PartVisitor& visitor) const override {
@@ -135,8 +139,8 @@ class StreamingBatch final : public Batch {
       for (const v1::JobPart& part : parts) KL_RETURN_IF_ERROR(visitor(part.SerializeAsString()));
       KL_RETURN_IF_ERROR(ReportProgress(
           options_.progress,
-          {Phase::kEncrypting, std::min(header_.record_count(), end * records_per_part),
-           header_.record_count()}));
+          {Phase::kEncrypting, std::min(GetHeader().record_count(), end * records_per_part),
+           GetHeader().record_count()}));
     }
     return absl::OkStatus();
   }
@@ -171,11 +175,11 @@ class StreamingBatch final : public Batch {
     value.set_plan_digest(bound_.digest);
     const uint64_t begin = uint64_t{part.part_index()} * plan.chunks_per_part();
     const uint64_t end =
-        begin + plan::GetPartChunkCount(plan, header_.record_count(), part.part_index());
+        begin + plan::GetPartChunkCount(plan, GetHeader().record_count(), part.part_index());
     for (uint64_t chunk_index = begin; chunk_index < end; ++chunk_index) {
-      KL_ASSIGN_OR_RETURN(
-          std::vector<double> records,
-          ReadRecords(input, plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index)));
+      KL_ASSIGN_OR_RETURN(std::vector<double> records,
+                          ReadRecords(input, plan::GetChunkRecordCount(
+                                                 plan, GetHeader().record_count(), chunk_index)));
       tasks.push_back({input.description, chunk_index * plan.records_per_chunk(),
                        std::move(records), value.add_ciphertexts()});
     }
@@ -195,7 +199,6 @@ class StreamingBatch final : public Batch {
   const std::shared_ptr<const SlotCipher> cipher_;
   const std::vector<Input> inputs_;
   const EncryptOptions options_;
-  v1::JobHeader header_;
 };
 
 }  // namespace

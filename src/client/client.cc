@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -46,6 +47,15 @@ void InsertBounded(Cache& cache, const typename Cache::key_type& key,
   cache.insert_or_assign(key, value);
 }
 
+template <typename Request>
+absl::Status CheckCircuitDigest(const Request& request, const std::string& actual_digest) {
+  if (actual_digest == request.circuit_digest()) return absl::OkStatus();
+  return MakeError(ErrorCode::kPlanMismatch,
+                   fmt::format("the service returned another version of circuit {} than the "
+                               "requested one; upgrade the cluster, or register this version",
+                               QuoteText(request.circuit_name())));
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path& home_directory,
@@ -66,9 +76,11 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
     : home_directory_(home_directory),
       thread_count_(thread_count),
       keyring_(home_directory),
+      label_store_(home_directory),
       gateways_(std::move(gateways)),
       keys_(*gateways_, keyring_, thread_count),
-      jobs_(*gateways_) {}
+      jobs_(*gateways_, &label_store_),
+      labels_(home_directory, keyring_, label_store_, jobs_) {}
 
 Client::~Client() { gateways_->Shutdown(); }
 
@@ -92,22 +104,44 @@ absl::StatusOr<std::string> Client::GetCircuit(const std::string& circuit_name) 
   return response.circuit_json();
 }
 
+absl::StatusOr<std::string> Client::GetCircuit(const v1::Plan& plan) {
+  v1::GetCircuitRequest request;
+  request.set_circuit_name(plan.circuit_name());
+  request.set_circuit_digest(plan.circuit_digest());
+  KL_ASSIGN_OR_RETURN(const auto response, gateways_->Call(&Calls::GetCircuit, request));
+  KL_RETURN_IF_ERROR(CheckCircuitDigest(request, ComputeDigest(response.circuit_json())));
+  return response.circuit_json();
+}
+
 absl::StatusOr<BoundPlan> Client::GetPlan(const std::string& circuit_name,
                                           compiler::Objective objective) {
   KL_RETURN_IF_ERROR(ValidateName("circuit name", circuit_name));
   v1::GetPlanRequest request;
   request.set_circuit_name(circuit_name);
   request.set_conventional(objective == compiler::Objective::kConventional);
-  std::unique_lock lock(mutex_);
-  const std::string last_digest = plan_digests_by_circuit_[{circuit_name, objective}];
-  lock.unlock();
-  std::optional<BoundPlan> cached_plan = FindPlan(last_digest);
-  if (cached_plan) request.set_cached_plan_digest(last_digest);
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
-  KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
-  KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
-  lock.lock();
-  plan_digests_by_circuit_[{circuit_name, objective}] = plan.digest;
+  return FetchCircuitPlan(std::move(request));
+}
+
+absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
+  v1::GetPlanRequest request;
+  request.set_circuit_name(circuit.name);
+  request.set_circuit_digest(circuit.digest);
+  absl::StatusOr<BoundPlan> plan = FetchCircuitPlan(request);
+  if (HasErrorCode(plan.status(), ErrorCode::kNotFound)) {
+    v1::RegisterCircuitRequest registration;
+    registration.set_circuit_json(std::string(circuit.json));
+    registration.set_keep_registered_version(true);
+    KL_RETURN_IF_ERROR(gateways_->Call(&Calls::RegisterCircuit, std::move(registration)).status());
+    plan = FetchCircuitPlan(request);
+  }
+  if (plan.ok()) KL_RETURN_IF_ERROR(CheckCircuitDigest(request, plan->plan->circuit_digest()));
+  if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) &&
+      GetCircuit(circuit.name).value_or(std::string(circuit.json)) != circuit.json) {
+    return AddContext(plan.status(),
+                      fmt::format("circuit {} is registered in another version, and keys are "
+                                  "generated only for that; register this version first",
+                                  QuoteText(circuit.name)));
+  }
   return plan;
 }
 
@@ -170,6 +204,22 @@ absl::StatusOr<v1::JobRecord> Client::Run(const BoundPlan& plan, const InputSour
   KL_ASSIGN_OR_RETURN(const JobResult result, jobs_.SubmitAndWait(*batch, wait_options));
   KL_RETURN_IF_ERROR(Decrypt(result, sink, options.progress));
   return result.job;
+}
+
+absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
+  const std::string cache_key = request.SerializeAsString();
+  std::unique_lock lock(mutex_);
+  const auto entry = plan_digests_by_request_.find(cache_key);
+  const std::string last_digest = entry == plan_digests_by_request_.end() ? "" : entry->second;
+  lock.unlock();
+  std::optional<BoundPlan> cached_plan = FindPlan(last_digest);
+  if (cached_plan) request.set_cached_plan_digest(last_digest);
+  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
+  KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
+  lock.lock();
+  InsertBounded(plan_digests_by_request_, cache_key, plan.digest, kMaxCachedPlanCount);
+  return plan;
 }
 
 absl::StatusOr<BoundPlan> Client::FetchPlan(const v1::GetPlanRequest& request,

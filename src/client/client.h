@@ -20,6 +20,7 @@
 #include "client/batch_encryptor.h"
 #include "client/job_service.h"
 #include "client/key_service.h"
+#include "client/label_service.h"
 #include "client/result_decryptor.h"
 
 namespace keylease::client {
@@ -28,6 +29,13 @@ struct ClientOptions {
   RetryOptions retry;
   // For key generation, encryption and decryption. Zero means one per available CPU.
   size_t thread_count = 0;
+};
+
+// One version of a circuit: its JSON, with the name in it and its SHA-256.
+struct CircuitVersion {
+  std::string name;
+  std::string digest;
+  std::string_view json;
 };
 
 // Thread-safe.
@@ -41,18 +49,24 @@ class Client {
 
   const KeyService& GetKeyService() const { return keys_; }
   JobService& GetJobService() { return jobs_; }
+  LabelService& GetLabelService() { return labels_; }
   GatewayPool& GetGatewayPool() { return *gateways_; }
   const std::filesystem::path& GetHomeDirectory() const { return home_directory_; }
 
   absl::StatusOr<v1::GetTenantResponse> GetTenant();
 
-  // Returns the circuit's name.
+  // Makes this version the meaning of the circuit's name, and returns the name.
   absl::StatusOr<std::string> RegisterCircuit(std::string_view circuit_json);
   absl::StatusOr<std::string> GetCircuit(const std::string& circuit_name);
+  // The version that `plan` was compiled from, whatever its name means now.
+  absl::StatusOr<std::string> GetCircuit(const v1::Plan& plan);
 
   // The circuit's plan for the current generation and its keys.
   absl::StatusOr<BoundPlan> GetPlan(const std::string& circuit_name,
                                     compiler::Objective objective = compiler::Objective::kKeyAware);
+  // The same for exactly this version, which is stored if it is new. Registers a free name, but
+  // never changes what a registered name means.
+  absl::StatusOr<BoundPlan> GetPlan(const CircuitVersion& circuit);
   // The plan and generation of a batch or job. Makes no call if the plan was used recently.
   absl::StatusOr<BoundPlan> GetJobPlan(const v1::JobHeader& header);
 
@@ -76,6 +90,7 @@ class Client {
   Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
          size_t thread_count);
 
+  absl::StatusOr<BoundPlan> FetchCircuitPlan(v1::GetPlanRequest request);
   absl::StatusOr<BoundPlan> FetchPlan(const v1::GetPlanRequest& request,
                                       std::optional<BoundPlan> cached_plan);
   std::optional<BoundPlan> FindPlan(const std::string& digest);
@@ -86,14 +101,17 @@ class Client {
   const std::filesystem::path home_directory_;
   const size_t thread_count_;
   const Keyring keyring_;
+  const LabelStore label_store_;
   std::unique_ptr<GatewayPool> gateways_;
   const KeyService keys_;
   JobService jobs_;
+  LabelService labels_;
 
   // Guards the caches below.
   std::mutex mutex_;
   std::map<std::string, BoundPlan> plans_by_digest_;
-  std::map<std::pair<std::string, compiler::Objective>, std::string> plan_digests_by_circuit_;
+  // By serialized v1::GetPlanRequest.
+  std::map<std::string, std::string> plan_digests_by_request_;
   // By serialized identity.
   std::map<std::string, std::shared_ptr<const SecretKey>> secret_keys_;
 };

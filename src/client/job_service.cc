@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "absl/strings/ascii.h"
 #include "base/identifiers.h"
@@ -52,7 +53,7 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
   return request;
 }
 
-// The job may be running although its call got no answer, so the caller needs its identifier.
+// The job may be running although its call got no response, so the caller needs its identifier.
 absl::StatusOr<v1::JobResponse> NameJobInError(const std::string& job_id,
                                                absl::StatusOr<v1::JobResponse> response) {
   if (!IsRetryable(response.status())) return response;
@@ -88,9 +89,7 @@ absl::StatusOr<v1::JobRecord> JobService::Submit(const Batch& batch,
 
 absl::StatusOr<JobResult> JobService::Wait(const std::string& job_id,
                                            const WaitOptions& options) const {
-  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
-  KL_ASSIGN_OR_RETURN(v1::JobResponse response,
-                      gateways_.Call(&Calls::GetJob, MakePollRequest(job_id, 0ms)));
+  KL_ASSIGN_OR_RETURN(v1::JobResponse response, FetchJob(MakePollRequest(job_id, 0ms)));
   return PollUntilFinished(std::move(response), options);
 }
 
@@ -146,10 +145,9 @@ absl::Status JobService::VisitResultParts(const JobResult& result,
 }
 
 absl::StatusOr<v1::JobRecord> JobService::GetStatus(const std::string& job_id) const {
-  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
   v1::GetJobRequest request;
   request.set_job_id(job_id);
-  KL_ASSIGN_OR_RETURN(const v1::JobResponse response, gateways_.Call(&Calls::GetJob, request));
+  KL_ASSIGN_OR_RETURN(const v1::JobResponse response, FetchJob(std::move(request)));
   return response.job();
 }
 
@@ -171,6 +169,9 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
     absl::Status status = gateways_.Call(&Calls::DeleteJobs, std::move(request)).status();
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kNotFound)) return status;
     not_found.Update(status);
+    for (size_t index = begin; labels_ != nullptr && index < end; ++index) {
+      KL_RETURN_IF_ERROR(labels_->Remove(job_ids[index]));
+    }
   }
   return not_found;
 }
@@ -183,7 +184,39 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::List() const {
     jobs.insert(jobs.end(), page.jobs().begin(), page.jobs().end());
     request.set_start_after_job_id(page.next_start_after_job_id());
   } while (!request.start_after_job_id().empty());
+  if (labels_ != nullptr) {
+    std::set<std::string> unlisted_ids = labels_->ListJobIds();
+    for (const v1::JobRecord& job : jobs) unlisted_ids.erase(job.header().job_id());
+    // The list is right even if the home directory is read-only.
+    RemoveExpiredLabels({unlisted_ids.begin(), unlisted_ids.end()}).IgnoreError();
+  }
   return jobs;
+}
+
+absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job_ids) const {
+  if (labels_ == nullptr || job_ids.empty()) return absl::OkStatus();
+  // Read first: a job that is unknown afterwards cannot be accepted under an earlier generation.
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant,
+                      gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
+  for (const std::string& job_id : job_ids) {
+    const absl::Status status = GetStatus(job_id).status();
+    if (HasErrorCode(status, ErrorCode::kNotFound)) {
+      KL_RETURN_IF_ERROR(labels_->RemoveIfExpired(job_id, tenant));
+    } else if (!HasErrorCode(status, ErrorCode::kDeleted)) {
+      KL_RETURN_IF_ERROR(status);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::JobResponse> JobService::FetchJob(v1::GetJobRequest request) const {
+  const std::string job_id = request.job_id();
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  absl::StatusOr<v1::JobResponse> response = gateways_.Call(&Calls::GetJob, std::move(request));
+  if (labels_ != nullptr && HasErrorCode(response.status(), ErrorCode::kDeleted)) {
+    labels_->Remove(job_id).IgnoreError();
+  }
+  return response;
 }
 
 absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,

@@ -12,6 +12,7 @@
 
 #include "client/batch.h"
 #include "client/gateway_pool.h"
+#include "client/label_store.h"
 #include "client/progress.h"
 
 namespace keylease::client {
@@ -38,7 +39,9 @@ std::string GetJobStateName(v1::JobState state);
 // Every method retries as GatewayPool does. A retry never makes a second job. Thread-safe.
 class JobService {
  public:
-  explicit JobService(GatewayPool& gateways) : gateways_(gateways) {}
+  // Removes from `labels`, which may be null, the labels of the jobs that it finds deleted.
+  explicit JobService(GatewayPool& gateways, const LabelStore* labels = nullptr)
+      : gateways_(gateways), labels_(labels) {}
 
   // Returns once the job is accepted, or the existing job if its identifier is known. Holds a few
   // parts in memory at a time.
@@ -61,13 +64,18 @@ class JobService {
   absl::StatusOr<v1::JobRecord> GetStatus(const std::string& job_id) const;
   // Returns the job with its outcome, which is the earlier one if it had finished.
   absl::StatusOr<v1::JobRecord> Cancel(const std::string& job_id) const;
-  // Deletes any number of jobs and their results, cancelling unfinished ones. An unknown identifier
-  // gives NOT_FOUND, after the other jobs are deleted.
+  // Deletes any number of jobs, their results and their saved labels, cancelling unfinished ones.
+  // An unknown identifier gives NOT_FOUND, after the other jobs are deleted.
   absl::Status Delete(const std::vector<std::string>& job_ids) const;
   // In order of creation, without traces.
   absl::StatusOr<std::vector<v1::JobRecord>> List() const;
 
+  // Removes the saved labels of those of `job_ids` whose job was deleted, or whose batch was never
+  // accepted and has expired.
+  absl::Status RemoveExpiredLabels(const std::vector<std::string>& job_ids) const;
+
  private:
+  absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;
   absl::StatusOr<std::optional<v1::JobRecord>> UploadParts(const Batch& batch,
@@ -79,6 +87,7 @@ class JobService {
   void FetchRemainingPartsAsync(JobResult result, JobCallback on_finished) const;
 
   GatewayPool& gateways_;
+  const LabelStore* const labels_;
   std::mutex mutex_;
   // Uploads of asynchronous jobs with several parts. Guarded by mutex_.
   std::list<std::future<void>> uploads_;

@@ -39,13 +39,15 @@ absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader
 absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {
   if (IsSameGeneration(known.identity(), submitted.identity()) &&
       known.plan_digest() == submitted.plan_digest() &&
-      known.record_count() == submitted.record_count()) {
+      known.record_count() == submitted.record_count() &&
+      known.label_commitment() == submitted.label_commitment()) {
     return absl::OkStatus();
   }
-  return MakeError(ErrorCode::kAlreadyExists,
-                   fmt::format("job identifier {} belongs to a batch with another generation, plan "
-                               "or record count",
-                               submitted.job_id()));
+  return MakeError(
+      ErrorCode::kAlreadyExists,
+      fmt::format("job identifier {} belongs to a batch with another generation, plan, "
+                  "record count or row labels",
+                  submitted.job_id()));
 }
 
 // Moves the inputs out of `request`.
@@ -55,6 +57,7 @@ JobPointer MakeJobRecord(v1::JobHeader header, const JobDefinition& definition,
   job->set_format_version(kJobRecordVersion);
   *job->mutable_header() = std::move(header);
   job->set_circuit_name(definition.plan.message->circuit_name());
+  job->set_circuit_digest(definition.plan.message->circuit_digest());
   job->set_state(v1::JOB_STATE_QUEUED);
   *job->mutable_plan() = definition.plan.reference;
   *job->mutable_manifest() = definition.manifest.reference;
@@ -247,7 +250,7 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
     return status;
   }
 
-  const JobPointer job = MakeJobRecord(std::move(admission.header), *admission.definition, request);
+  JobPointer job = MakeJobRecord(std::move(admission.header), *admission.definition, request);
   job->set_admission_number(std::move(admission.admission_number));
   job->set_accepted_unix_ms(GetUnixMilliseconds());
   const uint64_t timeout_s =

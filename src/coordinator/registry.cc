@@ -168,6 +168,9 @@ absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantR
 
 absl::Status Registry::PutCircuit(v1::TenantRecord& tenant,
                                   const v1::TenantRequest::PutCircuit& request) {
+  if (request.keep_registered_version() && tenant.circuits().contains(request.name())) {
+    return absl::OkStatus();
+  }
   if (!tenant.circuits().contains(request.name()) && tenant.circuits().size() >= kMaxCircuitCount) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("tenant {} has reached the limit of {} circuits; register this "

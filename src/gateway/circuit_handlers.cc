@@ -31,6 +31,23 @@ absl::StatusOr<v1::ObjectReference> FindCircuit(const v1::TenantRecord& tenant,
                   tenant.name(), QuoteText(name)));
 }
 
+// Returns the stored version with `digest`, or the registered version if `digest` is empty.
+absl::StatusOr<v1::ObjectReference> FindCircuitVersion(Backend& backend,
+                                                       const v1::TenantRecord& tenant,
+                                                       const std::string& name,
+                                                       const std::string& digest) {
+  KL_ASSIGN_OR_RETURN(v1::ObjectReference registered, FindCircuit(tenant, name));
+  if (digest.empty()) return registered;
+  if (digest.size() != kDigestSize) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("circuit_digest has {} bytes instead of {}", digest.size(), kDigestSize));
+  }
+  std::string object_name = GetCircuitName(tenant.name(), digest);
+  if (object_name == registered.name()) return registered;
+  return backend.GetStores().Stat(tenant.home_group(), std::move(object_name));
+}
+
 // Circuits and plans are never deleted. Stores `content` unless it is new and exceeds the quota.
 absl::StatusOr<v1::ObjectReference> PutWithinQuota(Backend& backend, const v1::TenantRecord& tenant,
                                                    std::string name, std::string content) {
@@ -82,7 +99,8 @@ absl::StatusOr<std::string> CompilePlan(std::string_view json, const v1::Manifes
 absl::StatusOr<v1::ObjectReference> FindPlanOfCircuit(Backend& backend,
                                                       const v1::TenantRecord& tenant,
                                                       const v1::GetPlanRequest& request) {
-  KL_ASSIGN_OR_RETURN(const auto source, FindCircuit(tenant, request.circuit_name()));
+  KL_ASSIGN_OR_RETURN(const auto source, FindCircuitVersion(backend, tenant, request.circuit_name(),
+                                                            request.circuit_digest()));
   KL_RETURN_IF_ERROR(CheckTenantHasKeys(tenant));
   const std::string key = fmt::format("{} {} {}", source.name(), tenant.current().manifest().name(),
                                       request.conventional());
@@ -125,6 +143,7 @@ absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& /*re
   response.set_tenant(tenant.name());
   response.set_generation_acknowledged(!tenant.has_retiring());
   response.set_allow_insecure_parameters(call.backend.GetSettings().allow_insecure_parameters());
+  response.set_submission_window_s(tenant.settings().submission_window_s());
   for (const auto& circuit : tenant.circuits()) response.add_circuit_names(circuit.first);
   std::sort(response.mutable_circuit_names()->begin(), response.mutable_circuit_names()->end());
   if (tenant.has_current()) {
@@ -147,6 +166,8 @@ absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitR
 
   v1::TenantRequest registration;
   registration.mutable_put_circuit()->set_name(circuit.name);
+  registration.mutable_put_circuit()->set_keep_registered_version(
+      request.keep_registered_version());
   KL_ASSIGN_OR_RETURN(
       *registration.mutable_put_circuit()->mutable_object(),
       PutWithinQuota(call.backend, tenant, GetCircuitName(tenant.name(), circuit.digest), json));
@@ -158,7 +179,9 @@ absl::Status GetCircuit(const CallContext& call, const v1::GetCircuitRequest& re
                         v1::GetCircuitResponse& response) {
   KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
                       call.backend.GetCells().ReadTenant(call.caller));
-  KL_ASSIGN_OR_RETURN(const auto source, FindCircuit(tenant, request.circuit_name()));
+  KL_ASSIGN_OR_RETURN(
+      const auto source,
+      FindCircuitVersion(call.backend, tenant, request.circuit_name(), request.circuit_digest()));
   KL_RETURN_IF_ERROR(call.charge_bytes(source.size()));
   KL_ASSIGN_OR_RETURN(*response.mutable_circuit_json(), call.backend.GetStores().Get(source));
   return absl::OkStatus();

@@ -45,6 +45,11 @@ absl::Status ValidateHeader(const Identity& caller, const v1::JobHeader& header)
                      fmt::format("plan_digest has {} bytes instead of {}",
                                  header.plan_digest().size(), kDigestSize));
   }
+  if (header.label_commitment().size() > kDigestSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("label_commitment has {} bytes instead of {}",
+                                 header.label_commitment().size(), kDigestSize));
+  }
   if (header.timeout_s() > kMaxTimeoutSeconds) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("timeout_s {} exceeds the limit of {}", header.timeout_s(),

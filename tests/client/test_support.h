@@ -10,7 +10,7 @@
 
 namespace keylease::client {
 
-inline const absl::Status& GetStatus(const absl::Status& status) { return status; }
+inline absl::Status GetStatus(const absl::Status& status) { return status; }
 template <typename Value>
 const absl::Status& GetStatus(const absl::StatusOr<Value>& result) {
   return result.status();

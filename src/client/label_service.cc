@@ -1,0 +1,102 @@
+#include "client/label_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/identifiers.h"
+#include "client/home_seed.h"
+
+namespace keylease::client {
+namespace {
+
+constexpr std::chrono::seconds kExpiryCheckInterval{1};
+// Bounds the calls that one SaveLabels adds. A random sample reaches every file in the end.
+constexpr size_t kExpiryCheckSampleSize = 16;
+
+}  // namespace
+
+absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels) const {
+  KL_RETURN_IF_ERROR(ValidateLabels(*labels, batch.GetHeader().record_count()));
+  KL_ASSIGN_OR_RETURN(const SecretSeed key, LoadKey(batch.GetHeader().identity()));
+  v1::LabelBinding binding = ComputeLabelBinding(key, *labels);
+  batch.SetLabels(std::move(binding), std::move(labels));
+  return absl::OkStatus();
+}
+
+absl::Status LabelService::SaveLabels(const Batch& batch) {
+  SharedLabels labels = batch.GetLabels();
+  for (const std::string& job_id : batch.GetLabelBinding().source_job_ids()) {
+    if (!labels) labels = store_.Load(job_id, batch.GetHeader()).value_or(nullptr);
+  }
+  if (!labels) return absl::OkStatus();
+  MaybeRemoveExpiredLabels();
+  return store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *labels);
+}
+
+void LabelService::ReleaseLabels(const std::string& job_id, const absl::Status& error) const {
+  // After these errors, a submission may still be on its way.
+  if (IsRetryable(error) || HasErrorCode(error, ErrorCode::kCancelled)) return;
+  const absl::StatusOr<v1::JobRecord> job = jobs_.GetStatus(job_id);
+  if (job.ok() ? job->state() == v1::JOB_STATE_FAILED || job->state() == v1::JOB_STATE_CANCELLED
+               : HasErrorCode(job.status(), ErrorCode::kNotFound)) {
+    store_.Remove(job_id).IgnoreError();
+  }
+}
+
+absl::StatusOr<SharedLabels> LabelService::FindLabels(const v1::JobHeader& header) const {
+  absl::StatusOr<SharedLabels> labels = store_.Load(header.job_id(), header);
+  if (!HasErrorCode(labels.status(), ErrorCode::kNotFound)) return labels;
+  if (header.label_commitment().empty() ||
+      CheckLabels(header, MakeRowNumbers(header.record_count())).ok()) {
+    return nullptr;
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("the records of job {} have row labels, which are not saved in {}",
+                               header.job_id(), QuoteText(home_directory_.string())));
+}
+
+absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLabels& labels) const {
+  if (header.label_commitment().empty()) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("job {} was encrypted without row labels, so none can be verified",
+                                 header.job_id()));
+  }
+  KL_RETURN_IF_ERROR(ValidateLabels(labels, header.record_count()));
+  KL_ASSIGN_OR_RETURN(const SecretSeed key, LoadKey(header.identity()));
+  const std::string hmac = ComputeLabelBinding(key, labels).hmac();
+  if (ComputeLabelCommitment(header.job_id(), hmac) == header.label_commitment()) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kInvalidInput,
+      fmt::format("the row labels, or their order, differ from those of job {}{}", header.job_id(),
+                  key.secret_key_id == header.identity().secret_key_id()
+                      ? ""
+                      : ", or it was encrypted with another secrets/home.seed"));
+}
+
+absl::StatusOr<SecretSeed> LabelService::LoadKey(const v1::GenerationIdentity& identity) const {
+  absl::StatusOr<SecretSeed> key = keyring_.LoadGeneration(identity);
+  if (!HasErrorCode(key.status(), ErrorCode::kMissingKey)) return key;
+  key = LoadHomeSeed(home_directory_);
+  if (HasErrorCode(key.status(), ErrorCode::kIoError)) return process_key_;
+  return key;
+}
+
+void LabelService::MaybeRemoveExpiredLabels() {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto now = std::chrono::steady_clock::now();
+    if (last_expiry_check_ && now < *last_expiry_check_ + kExpiryCheckInterval) return;
+    last_expiry_check_ = now;
+  }
+  std::vector<std::string> job_ids;
+  std::ranges::sample(store_.ListJobIds(), std::back_inserter(job_ids), kExpiryCheckSampleSize,
+                      std::mt19937_64(GenerateNonzeroNumber()));
+  // The next check tries again.
+  jobs_.RemoveExpiredLabels(job_ids).IgnoreError();
+}
+
+}  // namespace keylease::client

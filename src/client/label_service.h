@@ -1,0 +1,57 @@
+// Binds row labels to batches, and gives a result only the labels that its batch was bound to.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+
+#include "client/job_service.h"
+#include "client/keyring.h"
+#include "client/label_store.h"
+
+namespace keylease::client {
+
+// Thread-safe.
+class LabelService {
+ public:
+  LabelService(std::filesystem::path home_directory, const Keyring& keyring,
+               const LabelStore& store, const JobService& jobs)
+      : home_directory_(std::move(home_directory)), keyring_(keyring), store_(store), jobs_(jobs) {}
+
+  // Gives `batch` the labels and their HMAC, under its generation's secret or else the home's seed.
+  absl::Status BindLabels(Batch& batch, SharedLabels labels) const;
+
+  // Saves the labels of `batch`, if this process or this home directory has them, for FindLabels in
+  // a later process. Also removes some expired labels. A per-batch result needs none.
+  absl::Status SaveLabels(const Batch& batch);
+
+  // After the submission or wait of a batch that cannot be submitted again has failed with `error`:
+  // removes its saved labels if the service confirms that the job has no result and will have none.
+  void ReleaseLabels(const std::string& job_id, const absl::Status& error) const;
+
+  // Returns the saved labels of a job, or null if its records have none or are numbered from 0.
+  // Fails with NOT_FOUND if this home directory lacks them, and with DATA_LOSS if their file is
+  // corrupt.
+  absl::StatusOr<SharedLabels> FindLabels(const v1::JobHeader& header) const;
+
+  // Fails with INVALID_INPUT unless the job's batch was bound to `labels`, in this order.
+  absl::Status CheckLabels(const v1::JobHeader& header, const RowLabels& labels) const;
+
+ private:
+  absl::StatusOr<SecretSeed> LoadKey(const v1::GenerationIdentity& identity) const;
+  void MaybeRemoveExpiredLabels();
+
+  const std::filesystem::path home_directory_;
+  const Keyring& keyring_;
+  const LabelStore& store_;
+  const JobService& jobs_;
+  // Replaces the home's seed where that cannot be created, as in a read-only directory.
+  const SecretSeed process_key_ = SecretSeed::Generate();
+
+  std::mutex mutex_;
+  // Guarded by mutex_.
+  std::optional<std::chrono::steady_clock::time_point> last_expiry_check_;
+};
+
+}  // namespace keylease::client

@@ -1,0 +1,154 @@
+// A label file starts with a line that holds its format version.
+//
+// Version 2 continues with a v1::SavedLabels and the SHA-256 of all that. Version 1 continues with
+// "SIZE:TEXT\n" for the column name and for each record; it has no checksum and no HMAC, and its
+// job has no label commitment.
+#include "client/label_store.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <optional>
+
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+
+namespace keylease::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kDirectoryMode = 0700;
+constexpr size_t kMaxFileSize = 2 * kMaxLabelBytes - 1;
+
+absl::Status MakeCorruptionError(const fs::path& path, std::string_view problem = "is corrupt") {
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("label file {} {}; restore it from a backup, or supply the labels",
+                               QuoteText(path.string()), problem));
+}
+
+// Removes a decimal number and the `terminator` after it from the start of `bytes`.
+std::optional<uint32_t> ConsumeNumber(std::string_view& bytes, char terminator) {
+  uint32_t number = 0;
+  const auto [next, error] = std::from_chars(bytes.begin(), bytes.end(), number);
+  if (error != std::errc() || next == bytes.end() || *next != terminator) return std::nullopt;
+  bytes = {next + 1, bytes.end()};
+  return number;
+}
+
+bool ParseVersion1(std::string_view body, v1::SavedLabels& saved) {
+  std::optional<LabelColumn> column;
+  while (!body.empty()) {
+    const std::optional<uint32_t> size = ConsumeNumber(body, ':');
+    if (!size || *size >= body.size() || body[*size] != '\n') return false;
+    if (column) {
+      column->Append(body.substr(0, *size));
+    } else {
+      column.emplace(std::string(body.substr(0, *size)));
+    }
+    body.remove_prefix(*size + 1);
+  }
+  if (column) *saved.add_columns() = column->GetProto();
+  return column.has_value();
+}
+
+bool ParseVersion2(std::string_view content, std::string_view body, v1::SavedLabels& saved) {
+  if (body.size() < kDigestSize) return false;
+  return body.ends_with(ComputeDigest(content.substr(0, content.size() - kDigestSize))) &&
+         saved.ParseFromArray(body.data(), body.size() - kDigestSize);
+}
+
+absl::StatusOr<v1::SavedLabels> ReadLabelFile(const fs::path& path) {
+  KL_ASSIGN_OR_RETURN(const std::string content, ReadFile(path, kMaxFileSize));
+  std::string_view body = content;
+  const std::optional<uint32_t> version = ConsumeNumber(body, '\n');
+  if (!version) return MakeCorruptionError(path);
+  KL_RETURN_IF_ERROR(
+      CheckFormatVersion("label file " + QuoteText(path.string()), *version, kLabelFileVersion));
+  v1::SavedLabels saved;
+  if (*version == 1 ? ParseVersion1(body, saved) : ParseVersion2(content, body, saved))
+    return saved;
+  return MakeCorruptionError(path);
+}
+
+}  // namespace
+
+absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hmac,
+                              const RowLabels& labels) const {
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(header.job_id()));
+  v1::SavedLabels saved;
+  saved.set_hmac(hmac);
+  saved.set_generation(header.identity().generation());
+  for (const LabelColumn& column : labels.columns) *saved.add_columns() = column.GetProto();
+  for (const SkippedRow& row : labels.skipped_rows) {
+    v1::SkippedRow& saved_row = *saved.add_skipped_rows();
+    saved_row.set_row_index(row.row_index);
+    saved_row.set_reason(row.reason);
+  }
+  std::string content = fmt::format("{}\n", kLabelFileVersion);
+  saved.AppendToString(&content);
+  content += ComputeDigest(content);
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
+  return WriteFileAtomically(path, content, kPrivateFileMode);
+}
+
+absl::StatusOr<SharedLabels> LabelStore::Load(const std::string& job_id,
+                                              const v1::JobHeader& header) const {
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
+  KL_ASSIGN_OR_RETURN(v1::SavedLabels saved, ReadLabelFile(path));
+  auto labels = std::make_shared<RowLabels>();
+  for (v1::LabelColumn& column : *saved.mutable_columns()) {
+    labels->columns.emplace_back(std::move(column));
+  }
+  for (const v1::SkippedRow& row : saved.skipped_rows()) {
+    labels->skipped_rows.push_back({row.row_index(), row.reason()});
+  }
+  if (ComputeLabelCommitment(header.job_id(), saved.hmac()) != header.label_commitment() ||
+      !ValidateLabels(*labels, header.record_count()).ok()) {
+    return MakeCorruptionError(path, "does not hold the labels of job " + header.job_id());
+  }
+  return labels;
+}
+
+absl::Status LabelStore::Remove(const std::string& job_id) const {
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
+  std::error_code error;
+  // On a read-only file system, removing a file that does not exist fails too.
+  if (fs::exists(path, error)) fs::remove(path, error);
+  return error ? MakeFileError("remove", path, error.value()) : absl::OkStatus();
+}
+
+absl::Status LabelStore::RemoveIfExpired(const std::string& job_id,
+                                         const v1::GetTenantResponse& tenant) const {
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
+  const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
+  // The service may still accept a batch after the window. Its result is then refused for lack of
+  // labels, but that of a version 1 batch would lose them silently, so those are kept.
+  if (saved.ok() && saved->hmac().empty()) return absl::OkStatus();
+  const uint64_t window_ms = tenant.submission_window_s() * 1000;
+  const bool is_too_old =
+      window_ms != 0 && GetJobCreationTime(job_id) + window_ms < GetUnixMilliseconds();
+  const bool is_retired =
+      saved.ok() && saved->generation() < tenant.manifest().identity().generation();
+  return is_too_old || is_retired ? Remove(job_id) : absl::OkStatus();
+}
+
+std::set<std::string> LabelStore::ListJobIds() const {
+  std::set<std::string> job_ids;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    std::string name = entry->path().filename();
+    if (ValidateJobId(name).ok()) job_ids.insert(std::move(name));
+  }
+  return job_ids;
+}
+
+absl::StatusOr<fs::path> LabelStore::GetPath(const std::string& job_id) const {
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  return directory_ / job_id;
+}
+
+}  // namespace keylease::client

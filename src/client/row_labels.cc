@@ -1,0 +1,121 @@
+#include "client/row_labels.h"
+
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "base/digest.h"
+#include "base/status.h"
+#include "client/little_endian.h"
+
+namespace keylease::client {
+namespace {
+
+// Separates this use of a seed from the derivation of secret keys and of noise.
+constexpr std::string_view kHmacContext = "keylease row labels 1";
+
+// The hashed bytes determine the labels and the skipped rows.
+std::string ComputeLabelDigest(const RowLabels& labels) {
+  std::string layout;
+  AppendField<uint64_t>(layout, labels.skipped_rows.size());
+  for (const SkippedRow& row : labels.skipped_rows) AppendField(layout, row.row_index);
+  AppendField<uint64_t>(layout, labels.columns.size());
+  for (const LabelColumn& column : labels.columns) {
+    AppendField<uint64_t>(layout, column.GetRowCount());
+  }
+  Hasher hasher;
+  hasher.Update(layout);
+  for (const LabelColumn& column : labels.columns) {
+    const auto& offsets = column.GetProto().end_offsets();
+    hasher.Update(
+        {reinterpret_cast<const char*>(offsets.data()), offsets.size() * sizeof(uint32_t)});
+    hasher.Update(column.GetProto().text());
+  }
+  return hasher.Finish();
+}
+
+size_t CountLabelBytes(const RowLabels& labels) {
+  size_t byte_count = 0;
+  for (const LabelColumn& column : labels.columns) byte_count += column.GetProto().ByteSizeLong();
+  for (const SkippedRow& row : labels.skipped_rows) byte_count += sizeof(row) + row.reason.size();
+  return byte_count;
+}
+
+}  // namespace
+
+LabelColumn::LabelColumn(std::string name, std::string type) {
+  proto_.set_name(std::move(name));
+  proto_.set_type(std::move(type));
+}
+
+void LabelColumn::Append(std::string_view label) {
+  proto_.mutable_text()->append(label);
+  proto_.add_end_offsets(proto_.text().size());
+}
+
+std::string_view LabelColumn::GetLabel(size_t row_index) const {
+  const size_t begin = row_index == 0 ? 0 : proto_.end_offsets(row_index - 1);
+  return std::string_view(proto_.text()).substr(begin, proto_.end_offsets(row_index) - begin);
+}
+
+absl::Status ValidateLabels(const RowLabels& labels, uint64_t record_count) {
+  if (const size_t byte_count = CountLabelBytes(labels); byte_count > kMaxLabelBytes) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the row labels have {} bytes, above the limit of {}; split the "
+                                 "batch",
+                                 byte_count, kMaxLabelBytes));
+  }
+  const uint64_t row_count = record_count + labels.skipped_rows.size();
+  for (const LabelColumn& column : labels.columns) {
+    if (column.GetRowCount() != row_count) {
+      return MakeError(ErrorCode::kInvalidInput, fmt::format("there are {} row labels for {} rows",
+                                                             column.GetRowCount(), row_count));
+    }
+    const auto& offsets = column.GetProto().end_offsets();
+    if (!std::is_sorted(offsets.begin(), offsets.end()) ||
+        (offsets.empty() ? 0 : *offsets.rbegin()) != column.GetProto().text().size()) {
+      return MakeError(ErrorCode::kInvalidInput, "the row labels have invalid end_offsets");
+    }
+  }
+  uint64_t min_row_index = 0;
+  for (const SkippedRow& row : labels.skipped_rows) {
+    if (row.row_index < min_row_index || row.row_index >= row_count) {
+      return MakeError(ErrorCode::kInvalidInput,
+                       fmt::format("the skipped row index {} is outside [{}, {})", row.row_index,
+                                   min_row_index, row_count));
+    }
+    min_row_index = row.row_index + 1;
+  }
+  return absl::OkStatus();
+}
+
+RowLabels MakeRowNumbers(uint64_t row_count) {
+  RowLabels labels;
+  LabelColumn& column = labels.columns.emplace_back("", "int64");
+  for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+    const fmt::format_int text(row_index);
+    column.Append({text.data(), text.size()});
+  }
+  return labels;
+}
+
+v1::LabelBinding ComputeLabelBinding(const SecretSeed& key, const RowLabels& labels) {
+  const std::string message = std::string(kHmacContext) + ComputeLabelDigest(labels);
+  v1::LabelBinding binding;
+  binding.set_key_id(key.secret_key_id);
+  binding.mutable_hmac()->resize(kDigestSize);
+  if (HMAC(EVP_sha256(), key.bytes.data(), key.bytes.size(),
+           reinterpret_cast<const uint8_t*>(message.data()), message.size(),
+           reinterpret_cast<uint8_t*>(binding.mutable_hmac()->data()), nullptr) == nullptr) {
+    throw std::runtime_error("OpenSSL cannot compute an HMAC");
+  }
+  return binding;
+}
+
+std::string ComputeLabelCommitment(std::string_view job_id, std::string_view hmac) {
+  return hmac.empty() ? "" : ComputeDigest(std::string(job_id).append(hmac));
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,199 @@
+// Row labels in merges, BATCH files and the label store, without a cluster.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "client/batch.h"
+#include "client/home_seed.h"
+#include "client/label_store.h"
+#include "client/little_endian.h"
+#include "tests/client/test_support.h"
+#include "tests/support/test_authority.h"
+
+namespace keylease::client {
+namespace {
+
+SharedLabels MakeLabels(const std::vector<std::string>& texts) {
+  auto labels = std::make_shared<RowLabels>();
+  labels->columns.emplace_back("patient");
+  for (const std::string& text : texts) labels->columns[0].Append(text);
+  return labels;
+}
+
+class LabelTest : public testing::Test {
+ protected:
+  // Returns a batch of two records.
+  MemoryBatch MakeBatch(const std::string& input_name, const SharedLabels& labels) const {
+    v1::JobHeader header;
+    header.set_job_id(GenerateJobId());
+    header.set_record_count(2);
+    header.mutable_identity()->set_generation(1);
+    v1::JobPart part;
+    part.set_format_version(kJobPartVersion);
+    part.add_values()->set_name(input_name);
+    MemoryBatch batch(header, {part.SerializeAsString()});
+    if (labels) batch.SetLabels(ComputeLabelBinding(key_, *labels), labels);
+    return batch;
+  }
+
+  std::filesystem::path SaveLabels(const Batch& batch) const {
+    EXPECT_THAT(store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *batch.GetLabels()),
+                IsOk());
+    return directory_.GetPath() / "identifiers" / batch.GetHeader().job_id();
+  }
+
+  absl::StatusOr<SharedLabels> LoadLabels(const Batch& batch) const {
+    return store_.Load(batch.GetHeader().job_id(), batch.GetHeader());
+  }
+
+  const SecretSeed key_ = SecretSeed::Generate();
+  const SharedLabels labels_ = MakeLabels({"p1", "p2"});
+  const test::TemporaryDirectory directory_;
+  const LabelStore store_{directory_.GetPath()};
+};
+
+TEST_F(LabelTest, EqualHmacsMeanEqualLabelsAndSkippedRows) {
+  std::mt19937 generator(1);
+  std::map<std::string, std::string> descriptions_by_hmac;
+  std::set<std::string> descriptions;
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    RowLabels labels;
+    std::string description;
+    const size_t row_count = 1 + generator() % 3;
+    for (size_t remaining = generator() % 3; remaining > 0; --remaining) {
+      LabelColumn& column = labels.columns.emplace_back(std::to_string(iteration));
+      for (size_t row_index = 0; row_index < row_count; ++row_index) {
+        column.Append(std::string(generator() % 3, '\0'));
+        description += fmt::format("{},", column.GetLabel(row_index).size());
+      }
+      description += ";";
+    }
+    if (const uint64_t row_index = generator() % 4; row_index < row_count) {
+      labels.skipped_rows.push_back({row_index, std::to_string(iteration)});
+      description += fmt::format("skipped {}", row_index);
+    }
+    descriptions.insert(description);
+    const std::string hmac = ComputeLabelBinding(key_, labels).hmac();
+    ASSERT_EQ(descriptions_by_hmac.emplace(hmac, description).first->second, description);
+  }
+  EXPECT_EQ(descriptions_by_hmac.size(), descriptions.size());
+}
+
+TEST_F(LabelTest, MergeComparesLabelsAfterARoundTripThroughAFile) {
+  const MemoryBatch x = ParseBatch(SerializeBatch(MakeBatch("x", labels_)).value()).value();
+  EXPECT_EQ(x.GetLabels(), nullptr);
+  EXPECT_EQ(MemoryBatch::Merge({x, MakeBatch("y", labels_)})->GetLabels(), labels_);
+  EXPECT_THAT(
+      MemoryBatch::Merge({x, MakeBatch("z", nullptr), MakeBatch("y", MakeLabels({"p2", "p1"}))}),
+      FailsWith(ErrorCode::kInvalidInput, "different row labels"));
+  EXPECT_EQ(MemoryBatch::Merge({MakeBatch("y", nullptr), x})->GetLabelBinding().hmac(),
+            x.GetLabelBinding().hmac());
+}
+
+TEST_F(LabelTest, MergedJobIdentifierCoversEveryBatch) {
+  const MemoryBatch x = MakeBatch("x", nullptr);
+  const MemoryBatch y = MakeBatch("y", nullptr);
+  const std::string job_id = MemoryBatch::Merge({x, y})->GetHeader().job_id();
+  EXPECT_THAT(ValidateJobId(job_id), IsOk());
+  EXPECT_EQ(GetJobCreationTime(job_id), GetJobCreationTime(x.GetHeader().job_id()));
+  EXPECT_EQ(MemoryBatch::Merge({y, x})->GetHeader().job_id(), job_id);
+  EXPECT_NE(MemoryBatch::Merge({x, y.CopyWithNewJobId()})->GetHeader().job_id(), job_id);
+  EXPECT_NE(MemoryBatch::Merge({x.CopyWithNewJobId(), y})->GetHeader().job_id(), job_id);
+}
+
+TEST_F(LabelTest, HeaderNeitherLinksJobsNorHoldsTheHmac) {
+  const MemoryBatch batch = MakeBatch("x", labels_);
+  EXPECT_NE(batch.GetHeader().label_commitment(),
+            batch.CopyWithNewJobId().GetHeader().label_commitment());
+  EXPECT_THAT(batch.GetHeader().SerializeAsString(),
+              testing::Not(testing::HasSubstr(batch.GetLabelBinding().hmac())));
+}
+
+TEST_F(LabelTest, FileWithAnyFlippedBitOrOfAnotherJobIsRefused) {
+  const MemoryBatch batch = MakeBatch("x", labels_);
+  const std::filesystem::path path = SaveLabels(batch);
+  EXPECT_EQ(LoadLabels(batch).value()->columns.at(0).GetLabel(1), "p2");
+  const std::string original = ReadFile(path).value();
+  for (size_t bit_index = 0; bit_index < 8 * original.size(); ++bit_index) {
+    std::string changed = original;
+    changed[bit_index / 8] ^= 1 << (bit_index % 8);
+    std::ofstream(path, std::ios::binary) << changed;
+    ASSERT_FALSE(LoadLabels(batch).ok()) << bit_index;
+  }
+  std::filesystem::rename(SaveLabels(MakeBatch("x", MakeLabels({"p2", "p1"}))), path);
+  EXPECT_THAT(LoadLabels(batch), FailsWith(ErrorCode::kDataLoss, "does not hold the labels"));
+}
+
+TEST_F(LabelTest, Version1FileOpensOnlyForAJobWithoutACommitment) {
+  const MemoryBatch batch = MakeBatch("x", nullptr);
+  const std::filesystem::path path = SaveLabels(MakeBatch("x", labels_));
+  ASSERT_THAT(WriteFileAtomically(path, "1\n2:id\n3:a\nb\n0:\n"), IsOk());
+  const SharedLabels labels = store_.Load(path.filename(), batch.GetHeader()).value();
+  EXPECT_EQ(labels->columns.at(0).GetName(), "id");
+  EXPECT_EQ(labels->columns.at(0).GetLabel(0), "a\nb");
+  EXPECT_THAT(store_.Load(path.filename(), MakeBatch("x", labels_).GetHeader()),
+              FailsWith(ErrorCode::kDataLoss, ""));
+  ASSERT_THAT(WriteFileAtomically(path, "1\n2:id\n1:a\n"), IsOk());
+  EXPECT_THAT(store_.Load(path.filename(), batch.GetHeader()), FailsWith(ErrorCode::kDataLoss, ""));
+}
+
+TEST_F(LabelTest, LabelsExpireWithTheWindowOrTheGeneration) {
+  const MemoryBatch recent_batch = MakeBatch("x", labels_);
+  const std::string recent_id = SaveLabels(recent_batch).filename();
+  v1::JobHeader old_header = recent_batch.GetHeader();
+  old_header.set_job_id(FormatJobIdPrefix(1) + std::string(20, '0'));
+  ASSERT_THAT(store_.Save(old_header, "hmac", *labels_), IsOk());
+  v1::GetTenantResponse tenant;
+  const auto remove_expired = [&] {
+    for (const std::string& job_id : store_.ListJobIds()) {
+      EXPECT_THAT(store_.RemoveIfExpired(job_id, tenant), IsOk());
+    }
+    return store_.ListJobIds();
+  };
+  tenant.mutable_manifest()->mutable_identity()->set_generation(1);
+  EXPECT_EQ(remove_expired().size(), 2);
+  tenant.set_submission_window_s(3600);
+  EXPECT_THAT(remove_expired(), testing::ElementsAre(recent_id));
+  tenant.mutable_manifest()->mutable_identity()->set_generation(2);
+  EXPECT_THAT(remove_expired(), testing::IsEmpty());
+}
+
+TEST_F(LabelTest, BatchFileOfVersion1Opens) {
+  const MemoryBatch batch = MakeBatch("x", nullptr);
+  std::string content = "KLBATCH\n";
+  AppendField<uint32_t>(content, 1);
+  AppendField<uint32_t>(content, 1);
+  for (const std::string& block : {batch.GetHeader().SerializeAsString(), batch.GetParts()[0]}) {
+    AppendField<uint32_t>(content, block.size());
+    content += block + ComputeDigest(block);
+  }
+  const MemoryBatch loaded = ParseBatch(content).value();
+  EXPECT_EQ(loaded.GetHeader().SerializeAsString(), batch.GetHeader().SerializeAsString());
+  EXPECT_EQ(loaded.GetParts(), batch.GetParts());
+}
+
+TEST_F(LabelTest, BatchFileWithThePartOfAnotherIsRefused) {
+  const MemoryBatch batch = MakeBatch("x", labels_);
+  std::string content = SerializeBatch(batch).value();
+  const std::string other = SerializeBatch(MakeBatch("y", labels_)).value();
+  const size_t part_offset = content.size() - kDigestSize - batch.GetParts()[0].size();
+  content.replace(part_offset, std::string::npos, other.substr(part_offset));
+  EXPECT_THAT(ParseBatch(content), FailsWith(ErrorCode::kInvalidInput, "corrupt"));
+}
+
+TEST_F(LabelTest, HomeSeedIsCreatedOnceAndChecked) {
+  EXPECT_EQ(LoadHomeSeed(directory_.GetPath()).value().bytes,
+            LoadHomeSeed(directory_.GetPath()).value().bytes);
+  const std::filesystem::path path = directory_.GetPath() / "secrets/home.seed";
+  std::string content = ReadFile(path).value();
+  content[30] ^= 1;
+  ASSERT_THAT(WriteFileAtomically(path, content), IsOk());
+  EXPECT_THAT(LoadHomeSeed(directory_.GetPath()), FailsWith(ErrorCode::kDataLoss, "corrupt"));
+}
+
+}  // namespace
+}  // namespace keylease::client

@@ -92,14 +92,15 @@ def write_breast_cancer_examples() -> None:
 
 def write_dose_example() -> None:
     doses = np.random.default_rng(1).uniform(0, MAX_DAILY_DOSE, (40, DAY_COUNT)).round(4)
+    columns = [f"day_{day + 1}" for day in range(DAY_COUNT)]
     write_table(
         "daily_doses",
-        ["patient_id", *(f"day_{day + 1}" for day in range(DAY_COUNT))],
+        ["patient_id", *columns],
         ([f"P{index + 1:03}", *row] for index, row in enumerate(doses)),
     )
     write_circuit(
         "weekly_dose",
-        {"name": "dose", "length": DAY_COUNT, "min": 0, "max": MAX_DAILY_DOSE},
+        {"name": "dose", "length": DAY_COUNT, "columns": columns, "min": 0, "max": MAX_DAILY_DOSE},
         [{"name": "week", "op": "rolling_sum", "inputs": ["dose"], "window": 7}],
     )
 

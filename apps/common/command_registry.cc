@@ -1,13 +1,16 @@
 #include "apps/common/command_registry.h"
 
 #include <fmt/format.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <new>
 #include <string_view>
+#include <system_error>
 
 #include "base/byte_size.h"
 #include "base/file_io.h"
@@ -19,6 +22,7 @@ namespace {
 
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
+constexpr int kRetryableExitCode = EX_TEMPFAIL;
 
 void PrintError(const absl::Status& error) {
   fmt::print(stderr, "error: {}: {}\n", GetErrorCodeName(GetErrorCode(error)),
@@ -41,6 +45,15 @@ bool PrintOutput(CommandOutput output, bool as_json) {
   }
   if (!as_json && !output.error.ok()) PrintError(output.error);
   return output.error.ok();
+}
+
+int ReportResourceLimit(std::string_view problem, bool as_json) {
+  PrintOutput({.error = MakeError(ErrorCode::kLimitExceeded,
+                                  fmt::format("{}; raise the limits of this process (ulimit -v, "
+                                              "ulimit -u)",
+                                              problem))},
+              as_json);
+  return kFailureExitCode;
 }
 
 // Returns the innermost command that the arguments name, as in "keylease job status".
@@ -101,13 +114,20 @@ int CommandRegistry::Run(int argument_count, const char* const* arguments) {
       if (!app->parsed()) continue;
       CommandResult result = handler();
       if (!result.ok()) result = CommandOutput{.error = result.status()};
-      return PrintOutput(*std::move(result), as_json) ? 0 : kFailureExitCode;
+      const bool is_retryable = IsRetryable(result->error);
+      if (PrintOutput(*std::move(result), as_json)) return 0;
+      return is_retryable ? kRetryableExitCode : kFailureExitCode;
     }
     if (!as_json) fmt::print(stderr, "{}", root_.help());
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
     usage_error = error.what();
+  } catch (const std::bad_alloc&) {
+    return ReportResourceLimit("out of memory", as_json);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) throw;
+    return ReportResourceLimit("cannot start a thread", as_json);
   }
   const std::string message =
       fmt::format("{}; see `{} --help`", usage_error, GetCommandPath(root_));

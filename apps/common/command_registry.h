@@ -58,7 +58,7 @@ class CommandRegistry {
                           const std::string& program);
 
   // Parses the arguments, runs the command and prints its output or error. Returns the exit code:
-  // 0 for success, 2 for invalid arguments and 1 for any other failure.
+  // 0 for success, 2 for invalid arguments, 75 for a retryable error and 1 for any other.
   int Run(int argument_count, const char* const* arguments);
 
  private:

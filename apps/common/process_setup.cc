@@ -1,10 +1,12 @@
 #include "apps/common/process_setup.h"
 
 #include <grpc/support/log.h>
+#include <malloc.h>
 
 #include <cstdlib>
 
 #include "base/process_tuning.h"
+#include "client/parallel.h"
 #include "net/frames/gcm_provider.h"
 
 namespace keylease::cli {
@@ -12,6 +14,8 @@ namespace keylease::cli {
 void SetUpProcess() {
   // A failed call reports its own cause, so gRPC's log is printed only on request.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  // Each arena of malloc reserves 64 MiB of address space.
+  if (client::GetAddressSpaceLimit()) mallopt(M_ARENA_MAX, 2);
   DisableDeadlockDetection();
   net::InstallGcmProvider();
 }

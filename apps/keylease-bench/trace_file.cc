@@ -105,11 +105,13 @@ absl::StatusOr<Trace> ReadTrace(const std::filesystem::path& path,
                                 const std::filesystem::path& circuit_directory, double time_scale) {
   const TableSchema schema{kColumnCount,
                            {"arrival_s", "tenant", "circuit", "record_count", "event"}};
-  KL_ASSIGN_OR_RETURN(TableReader table, TableReader::Open(path, schema, {}));
-  TraceParser parser(table, circuit_directory);
+  KL_ASSIGN_OR_RETURN(const auto table,
+                      TableReader::Open(path, schema, {.may_have_summary_rows = false}));
+  TraceParser parser(*table, circuit_directory);
   while (true) {
-    KL_ASSIGN_OR_RETURN(const bool has_row, table.ReadRecord());
+    KL_ASSIGN_OR_RETURN(const bool has_row, table->ReadRecord());
     if (!has_row) break;
+    if (table->IsEmptyRecord()) continue;
     KL_RETURN_IF_ERROR(parser.AddRow(time_scale));
   }
   Trace trace = parser.TakeTrace();

@@ -1,8 +1,9 @@
 // `keylease job result|status|cancel|delete|list`.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "apps/keylease/commands.h"
-#include "apps/keylease/tenant/identifier_file.h"
 #include "apps/keylease/tenant/job_report.h"
 #include "apps/keylease/tenant/result_file.h"
 #include "base/identifiers.h"
@@ -15,17 +16,37 @@ struct JobOptions : SessionOptions {
   std::string job_id;
   std::string output;
   std::string id_column;
+  std::string label_path;
+  bool omit_labels = false;
   // Negative for no timeout.
   double timeout_s = -1;
 };
 
-absl::Status CheckSavedIdColumn(const Session& session, const JobOptions& options) {
-  if (options.id_column.empty()) return absl::OkStatus();
-  KL_RETURN_IF_ERROR(ValidateJobId(options.job_id));
-  KL_ASSIGN_OR_RETURN(const auto identifiers,
-                      IdentifierReader::Open(
-                          GetIdentifierPath(session.client->GetHomeDirectory(), options.job_id)));
-  if (identifiers && identifiers->GetColumnName() == options.id_column) return absl::OkStatus();
+// Returns the verified labels of the job's records, or null if it has or needs none.
+absl::StatusOr<client::SharedLabels> FindLabels(client::Client& client, const v1::JobHeader& header,
+                                                const JobOptions& options) {
+  if (options.omit_labels) return nullptr;
+  if (!options.label_path.empty()) {
+    KL_ASSIGN_OR_RETURN(client::SharedLabels labels,
+                        ReadLabelFile(options.label_path, options.id_column));
+    KL_RETURN_IF_ERROR(
+        AddContext(client.GetLabelService().CheckLabels(header, *labels), options.label_path));
+    return labels;
+  }
+  KL_ASSIGN_OR_RETURN(const client::BoundPlan bound, client.GetJobPlan(header));
+  absl::StatusOr<client::SharedLabels> labels = client.GetLabelService().FindLabels(header);
+  if (bound.plan->is_per_batch()) return labels.value_or(nullptr);
+  if (!labels.ok()) {
+    return MakeError(GetErrorCode(labels.status()),
+                     fmt::format("{}; pass --labels IN.csv --id-column NAME with the job's input "
+                                 "file, or --no-labels for the outputs alone",
+                                 std::string(labels.status().message())));
+  }
+  if (options.id_column.empty() ||
+      (*labels && std::ranges::count((*labels)->columns, options.id_column,
+                                     &client::LabelColumn::GetName) > 0)) {
+    return labels;
+  }
   return MakeError(ErrorCode::kNotFound,
                    fmt::format("no column {} was saved for job {} in this tenant directory; pass "
                                "--id-column to `keylease encrypt`, or omit it here",
@@ -33,23 +54,29 @@ absl::Status CheckSavedIdColumn(const Session& session, const JobOptions& option
 }
 
 CommandResult RunResult(const JobOptions& options) {
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.label_path, options.output, ignored)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("--output {} would replace --labels", options.output));
+  }
+  KL_ASSIGN_OR_RETURN(auto file, OpenCommandOutput(options.output, kPrivateFileMode));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_RETURN_IF_ERROR(CheckSavedIdColumn(session, options));
-  KL_ASSIGN_OR_RETURN(const std::filesystem::path path, ResolveOutputPath(options.output));
   client::WaitOptions wait{.progress = session.progress};
   if (options.timeout_s >= 0) {
     wait.timeout = std::chrono::milliseconds(static_cast<int64_t>(options.timeout_s * 1000));
   }
   KL_ASSIGN_OR_RETURN(const auto result,
                       session.client->GetJobService().Wait(options.job_id, wait));
-  return WriteResultFile(session, result, path);
+  KL_ASSIGN_OR_RETURN(const client::SharedLabels labels,
+                      FindLabels(*session.client, result.job.header(), options));
+  return WriteResultFile(session, result, labels, std::move(file));
 }
 
 CommandResult RunStatus(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
                       session.client->GetJobService().GetStatus(options.job_id));
-  if (job.tasks().empty()) return ExplainJob(job, nullptr);
+  if (job.tasks().empty() && !job.circuit_digest().empty()) return ExplainJob(job, nullptr);
   const absl::StatusOr<client::BoundPlan> bound = session.client->GetJobPlan(job.header());
   return ExplainJob(job, bound.ok() ? bound->plan.get() : nullptr);
 }
@@ -68,11 +95,6 @@ CommandResult RunCancel(const JobOptions& options) {
 CommandResult RunDelete(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_RETURN_IF_ERROR(session.client->GetJobService().Delete({options.job_id}));
-  const std::filesystem::path path =
-      GetIdentifierPath(session.client->GetHomeDirectory(), options.job_id);
-  std::error_code error;
-  std::filesystem::remove(path, error);
-  if (error) return MakeFileError("remove", path, error.value());
   return CommandOutput{.json = {{"job_id", options.job_id}, {"deleted", true}},
                        .text = fmt::format("Deleted job {}.\n", options.job_id)};
 }
@@ -100,16 +122,25 @@ void RegisterJobCommands(CommandRegistry& registry) {
   {
     auto [app, options] =
         AddJobCommand(registry, "result", "Wait for a job, then fetch and decrypt it", RunResult);
-    app.add_option("--output", options.output, "The file to write; nothing is written on failure")
+    app.add_option("--output", options.output,
+                   "The file to write, or - for standard output; nothing is written on failure")
         ->type_name("OUT.csv")
         ->required();
     app.add_option("--timeout", options.timeout_s,
                    "Stop waiting after this long; the job continues")
         ->type_name("SECONDS")
         ->check(CLI::Range(0.0, 1e7).description(""));
-    app.add_option("--id-column", options.id_column,
-                   "Fail unless `encrypt` saved this column; a saved column is always written")
-        ->type_name("NAME");
+    CLI::Option* id_column =
+        app.add_option("--id-column", options.id_column,
+                       "The column of --labels, or else the one that `encrypt` must have saved")
+            ->type_name("NAME");
+    app.add_option("--labels", options.label_path,
+                   "The job's input file, if this tenant directory lacks its identifiers")
+        ->type_name("IN.csv")
+        ->needs(id_column);
+    app.add_flag("--no-labels", options.omit_labels,
+                 "Write only the outputs, without identifiers or the rows of skipped records")
+        ->excludes(id_column);
   }
   AddJobCommand(registry, "status", "Show a job's state, placement, key traffic and times",
                 RunStatus);

@@ -9,10 +9,10 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <system_error>
 
 #include "base/digest.h"
-#include "base/file_descriptor.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 
@@ -21,6 +21,14 @@ namespace {
 
 std::filesystem::path GetParentDirectory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+std::filesystem::path MakeTemporaryPath(const std::filesystem::path& directory) {
+  return directory / (".keylease-" + EncodeHex(GenerateRandomBytes(8)) + ".tmp");
+}
+
+std::string GetDescriptorPath(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.Get());
 }
 
 }  // namespace
@@ -53,7 +61,10 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t m
 absl::Status SyncDirectory(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!file.IsOpen()) return MakeFileError("open directory", path, errno);
-  if (fsync(file.Get()) != 0) return MakeFileError("synchronize directory", path, errno);
+  // Some network file systems cannot synchronize a directory, and say so with EINVAL.
+  if (fsync(file.Get()) != 0 && errno != EINVAL) {
+    return MakeFileError("synchronize directory", path, errno);
+  }
   return absl::OkStatus();
 }
 
@@ -71,44 +82,95 @@ absl::Status CreateDirectories(const std::filesystem::path& path, mode_t mode) {
   return SyncDirectory(parent);
 }
 
-absl::StatusOr<std::unique_ptr<AtomicFile>> AtomicFile::Create(const std::filesystem::path& path,
-                                                               mode_t mode) {
-  std::filesystem::path temporary_path =
-      GetParentDirectory(path) / (".keylease-" + EncodeHex(GenerateRandomBytes(8)) + ".tmp");
-  const int descriptor =
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0) return MakeFileError("create", path, errno);
-  return std::unique_ptr<AtomicFile>(new AtomicFile(path, std::move(temporary_path), descriptor));
-}
-
-AtomicFile::AtomicFile(std::filesystem::path path, std::filesystem::path temporary_path,
-                       int descriptor)
-    : path_(std::move(path)), temporary_path_(std::move(temporary_path)), descriptor_(descriptor) {}
-
-AtomicFile::~AtomicFile() {
-  close(descriptor_);
-  unlink(temporary_path_.c_str());
-}
-
-absl::Status AtomicFile::Append(std::string_view bytes) {
+absl::Status WriteBytes(int descriptor, std::string_view bytes, const std::filesystem::path& path) {
   while (!bytes.empty()) {
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor_, bytes.data(), bytes.size()));
-    if (byte_count < 0) return MakeFileError("write", path_, errno);
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
+    if (byte_count < 0) return MakeFileError("write", path, errno);
     bytes.remove_prefix(byte_count);
   }
   return absl::OkStatus();
 }
 
-absl::Status AtomicFile::Commit() { return SyncAndRename(0); }
+absl::StatusOr<FileDescriptor> CreateTemporaryFile() {
+  const char* variable = std::getenv("TMPDIR");
+  const std::filesystem::path directory =
+      variable != nullptr && *variable != '\0' ? variable : "/tmp";
+  const std::filesystem::path path = MakeTemporaryPath(directory);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, kPrivateFileMode));
+  if (!file.IsOpen() || unlink(path.c_str()) != 0) {
+    return MakeFileError("create a temporary file (set TMPDIR) in", directory, errno);
+  }
+  return file;
+}
 
-absl::Status AtomicFile::CommitNew() { return SyncAndRename(RENAME_NOREPLACE); }
+absl::StatusOr<std::unique_ptr<AtomicFile>> AtomicFile::Create(const std::filesystem::path& path,
+                                                               mode_t mode) {
+  const std::filesystem::path directory = GetParentDirectory(path);
+  std::unique_ptr<AtomicFile> file(new AtomicFile(path));
+  file->file_ = FileDescriptor(open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
+  // An unnamed file can be linked only through /proc.
+  if (file->file_.IsOpen() && access(GetDescriptorPath(file->file_).c_str(), F_OK) == 0) {
+    return file;
+  }
+  std::filesystem::path temporary_path = MakeTemporaryPath(directory);
+  const int descriptor =
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  if (descriptor < 0) return MakeFileError("create", path, errno);
+  file->file_ = FileDescriptor(descriptor);
+  file->temporary_path_ = std::move(temporary_path);
+  return file;
+}
 
-absl::Status AtomicFile::SyncAndRename(unsigned rename_flags) {
-  if (fsync(descriptor_) != 0) return MakeFileError("synchronize", path_, errno);
-  if (renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), rename_flags) != 0) {
+AtomicFile::~AtomicFile() {
+  // NFS would keep an open file under another hidden name.
+  file_ = FileDescriptor();
+  if (HasTemporaryName()) unlink(temporary_path_.c_str());
+}
+
+absl::Status AtomicFile::Append(std::string_view bytes) {
+  return WriteBytes(file_.Get(), bytes, path_);
+}
+
+absl::Status AtomicFile::Commit() {
+  if (fsync(file_.Get()) != 0) return MakeFileError("synchronize", path_, errno);
+  const std::filesystem::path directory = GetParentDirectory(path_);
+  if (!HasTemporaryName()) {
+    if (LinkTo(path_) == 0) return SyncDirectory(directory);
+    // Only a rename replaces a file atomically.
+    std::filesystem::path temporary_path = MakeTemporaryPath(directory);
+    if (const int error_number = LinkTo(temporary_path); error_number != 0) {
+      return MakeFileError("create", path_, error_number);
+    }
+    temporary_path_ = std::move(temporary_path);
+  }
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return MakeFileError("create", path_, errno);
   }
+  temporary_path_.clear();
+  return SyncDirectory(directory);
+}
+
+absl::Status AtomicFile::CommitNew() {
+  if (fsync(file_.Get()) != 0) return MakeFileError("synchronize", path_, errno);
+  // NFS has hard links but no RENAME_NOREPLACE, and FAT has the reverse.
+  const bool is_renamed =
+      HasTemporaryName() &&
+      renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_NOREPLACE) == 0;
+  if (const int error_number = is_renamed ? 0 : LinkTo(path_); error_number != 0) {
+    return MakeFileError("create", path_, error_number);
+  }
+  if (HasTemporaryName() && !is_renamed) unlink(temporary_path_.c_str());
+  temporary_path_.clear();
   return SyncDirectory(GetParentDirectory(path_));
+}
+
+int AtomicFile::LinkTo(const std::filesystem::path& path) const {
+  const std::string source =
+      HasTemporaryName() ? temporary_path_.string() : GetDescriptorPath(file_);
+  if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    return errno;
+  // The link count is part of the file, not of its directory.
+  return fsync(file_.Get()) == 0 ? 0 : errno;
 }
 
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view bytes,
@@ -129,7 +191,9 @@ std::string FormatProtoJson(const google::protobuf::Message& message) {
 
 absl::Status ReadProtoJson(const std::filesystem::path& path, google::protobuf::Message& message,
                            UnknownFields unknown_fields) {
-  KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(path, size_t{64} << 20));
+  // Parsing takes up to 100 times a file's size. The topology of 1,000 workers has under 1 MiB.
+  constexpr size_t kMaxJsonBytes = 4 << 20;
+  KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(path, kMaxJsonBytes));
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = unknown_fields == UnknownFields::kIgnore;
   const auto status = google::protobuf::util::JsonStringToMessage(json, &message, options);

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "base/file_descriptor.h"
 
 namespace keylease {
 
@@ -29,29 +30,48 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
 absl::Status CreateDirectories(const std::filesystem::path& path, mode_t mode = 0755);
 absl::Status SyncDirectory(const std::filesystem::path& path);
 
-// A file that appears under its path only at Commit, complete and synchronized. Not thread-safe.
-class AtomicFile {
+// Writes all of `bytes` at the descriptor's offset. `path` is for the error message.
+absl::Status WriteBytes(int descriptor, std::string_view bytes, const std::filesystem::path& path);
+
+// Returns a file in $TMPDIR, or else /tmp, that has no name and disappears when it is closed.
+absl::StatusOr<FileDescriptor> CreateTemporaryFile();
+
+// A destination that receives nothing before Commit. Not thread-safe.
+class OutputFile {
+ public:
+  virtual ~OutputFile() = default;
+  virtual absl::Status Append(std::string_view bytes) = 0;
+  virtual absl::Status Commit() = 0;
+};
+
+// A file that appears under its path only at Commit, complete and synchronized. Until then it has
+// no name, so a killed process leaves nothing, or a hidden one if the file system lacks O_TMPFILE.
+class AtomicFile final : public OutputFile {
  public:
   static absl::StatusOr<std::unique_ptr<AtomicFile>> Create(const std::filesystem::path& path,
                                                             mode_t mode);
   AtomicFile(const AtomicFile&) = delete;
   AtomicFile& operator=(const AtomicFile&) = delete;
-  // Removes the temporary file if it was not committed.
-  ~AtomicFile();
+  ~AtomicFile() override;
 
-  absl::Status Append(std::string_view bytes);
+  // Whether the content has a name before Commit.
+  bool HasTemporaryName() const { return !temporary_path_.empty(); }
+
+  absl::Status Append(std::string_view bytes) override;
   // Replaces an existing file.
-  absl::Status Commit();
+  absl::Status Commit() override;
   // Fails with ALREADY_EXISTS instead of replacing a file.
   absl::Status CommitNew();
 
  private:
-  AtomicFile(std::filesystem::path path, std::filesystem::path temporary_path, int descriptor);
-  absl::Status SyncAndRename(unsigned rename_flags);
+  explicit AtomicFile(std::filesystem::path path) : path_(std::move(path)) {}
+  // Gives the content the new name `path`. Returns 0 or the error number.
+  int LinkTo(const std::filesystem::path& path) const;
 
   std::filesystem::path path_;
+  // Empty while the content has no name, and after Commit.
   std::filesystem::path temporary_path_;
-  int descriptor_;
+  FileDescriptor file_;
 };
 
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view bytes,

@@ -38,7 +38,6 @@ inline constexpr uint32_t kClientConfigVersion = 1;
 inline constexpr uint32_t kSecretFileVersion = 1;
 
 inline constexpr uint32_t kBatchFileVersion = 2;
-inline constexpr uint32_t kIdentifierFileVersion = 1;
 inline constexpr uint32_t kLabelFileVersion = 2;
 inline constexpr uint32_t kHomeSeedVersion = 1;
 

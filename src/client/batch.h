@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/file_io.h"
 #include "client/row_labels.h"
 #include "keylease/v1/job.pb.h"
 
@@ -64,6 +65,8 @@ class MemoryBatch final : public Batch {
   std::shared_ptr<const std::vector<std::string>> parts_;
 };
 
+// Appends the content of a BATCH file, one part at a time.
+absl::Status AppendBatch(const Batch& batch, OutputFile& file);
 // Writes a BATCH file atomically, one part at a time.
 absl::Status WriteBatchFile(const Batch& batch, const std::filesystem::path& path);
 

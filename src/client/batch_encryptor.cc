@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/parallel.h"
+#include "client/record_validation.h"
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"
 
@@ -55,21 +55,6 @@ absl::StatusOr<std::vector<Input>> MatchInputs(const v1::Plan& plan, const Input
                   fmt::join(expected_names, ", "), fmt::join(given_names, ", ")));
 }
 
-absl::Status MakeRangeError(const Input& input, size_t column_index, double value) {
-  const std::string location = input.source->DescribeValue(column_index);
-  if (std::isnan(value)) {
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("{}: the value of {} is missing (NaN); fill it in or remove the "
-                                 "record",
-                                 location, input.Describe()));
-  }
-  return MakeError(ErrorCode::kInputOutOfRange,
-                   fmt::format("{}: {} is outside the range [{}, {}] of {}; correct the value, or "
-                               "widen the range and register the circuit again",
-                               location, value, input.description->minimum(column_index),
-                               input.description->maximum(column_index), input.Describe()));
-}
-
 absl::StatusOr<uint64_t> CountValidRecords(const Input& input) {
   KL_RETURN_IF_ERROR(AddContext(input.source->Rewind(input.GetColumnCount()), input.Describe()));
   std::vector<double> values(input.GetColumnCount());
@@ -77,9 +62,9 @@ absl::StatusOr<uint64_t> CountValidRecords(const Input& input) {
     KL_ASSIGN_OR_RETURN(const bool has_record, input.source->ReadRecord(values));
     if (!has_record) return record_count;
     for (size_t index = 0; index < values.size(); ++index) {
-      if (!(values[index] >= input.description->minimum(index) &&
-            values[index] <= input.description->maximum(index))) {
-        return MakeRangeError(input, index, values[index]);
+      if (!IsValidValue(*input.description, index, values[index])) {
+        return MakeValueError(*input.description, index, values[index],
+                              input.source->DescribeValue(index));
       }
     }
   }

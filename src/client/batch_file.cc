@@ -174,10 +174,13 @@ class BatchFile final : public Batch {
 
 }  // namespace
 
+absl::Status AppendBatch(const Batch& batch, OutputFile& file) {
+  return WriteBatch(batch, [&file](std::string_view bytes) { return file.Append(bytes); });
+}
+
 absl::Status WriteBatchFile(const Batch& batch, const std::filesystem::path& path) {
   KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kSharedFileMode));
-  KL_RETURN_IF_ERROR(
-      WriteBatch(batch, [&file](std::string_view bytes) { return file->Append(bytes); }));
+  KL_RETURN_IF_ERROR(AppendBatch(batch, *file));
   return file->Commit();
 }
 

@@ -2,6 +2,7 @@
 // identifier, the seed, the parameter digest (zeros for a target), and the SHA-256 of all that.
 #include "client/keyring.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -77,12 +78,20 @@ absl::StatusOr<SecretFile> ReadSecretFile(const fs::path& path) {
   return secret;
 }
 
+// NFS grants an exclusive lock only on a file that is open for writing, so never on a directory.
 absl::StatusOr<FileLock> LockFile(const fs::path& path, int extra_flags = 0) {
-  FileLock lock(fopen(path.c_str(), "re"), &fclose);
+  FileLock lock(fopen(path.c_str(), "r+e"), &fclose);
   if (!lock || TEMP_FAILURE_RETRY(flock(fileno(lock.get()), LOCK_EX | extra_flags)) != 0) {
     return MakeFileError("lock", path, errno);
   }
   return lock;
+}
+
+absl::StatusOr<FileLock> LockDirectory(const fs::path& directory) {
+  const fs::path path = directory.string() + ".lock";
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFileMode));
+  if (!file.IsOpen()) return MakeFileError("create", path, errno);
+  return LockFile(path);
 }
 
 std::string GetGenerationPrefix(uint64_t generation) {
@@ -123,7 +132,7 @@ absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
                                                        bool allow_resume) const {
   KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
   // Held until the secret is locked, so that no other process takes it for an interrupted one.
-  KL_ASSIGN_OR_RETURN(const FileLock directory_lock, LockFile(directory_));
+  KL_ASSIGN_OR_RETURN(const FileLock directory_lock, LockDirectory(directory_));
   if (allow_resume) {
     if (auto resumed = FindResumableSecret(directory_, history_, generation, parameters_digest)) {
       // Its creator may have stopped between the rename and the synchronization.

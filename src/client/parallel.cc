@@ -1,7 +1,10 @@
 #include "client/parallel.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -9,7 +12,19 @@
 
 namespace keylease::client {
 
-size_t GetAvailableCpuCount() { return GetAllowedCpus().size(); }
+std::optional<uint64_t> GetAddressSpaceLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return std::nullopt;
+  return limit.rlim_cur;
+}
+
+size_t GetAvailableCpuCount() {
+  // A thread reserves up to 136 MiB for its stack and its arena of malloc.
+  constexpr uint64_t kAddressSpacePerThread = 512 << 20;
+  const uint64_t thread_limit =
+      GetAddressSpaceLimit().value_or(UINT64_MAX) / kAddressSpacePerThread;
+  return std::clamp<uint64_t>(thread_limit, 1, GetAllowedCpus().size());
+}
 
 absl::Status RunInParallel(size_t index_count, size_t thread_count,
                            const std::function<absl::Status(size_t index)>& body) {
@@ -30,7 +45,11 @@ absl::Status RunInParallel(size_t index_count, size_t thread_count,
   thread_count = std::min(index_count, thread_count == 0 ? GetAvailableCpuCount() : thread_count);
   {
     std::vector<std::jthread> threads;
-    while (threads.size() + 1 < thread_count) threads.emplace_back(run_bodies);
+    try {
+      while (threads.size() + 1 < thread_count) threads.emplace_back(run_bodies);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+      // At the process's limit on threads, those that started do all the work.
+    }
     run_bodies();
   }
   return first_error;

@@ -2,13 +2,18 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "absl/status/status.h"
 
 namespace keylease::client {
 
-// The number of CPUs on which this process may run.
+// In bytes, as `ulimit -v` sets it.
+std::optional<uint64_t> GetAddressSpaceLimit();
+
+// The number of CPUs on which this process may run, or fewer under a small address space limit.
 size_t GetAvailableCpuCount();
 
 // Calls `body` for each index below `index_count` on up to `thread_count` threads, the caller's

@@ -1,2 +1,8 @@
 keylease_add_test(cli keylease_cli keylease_test_support)
 add_dependencies(cli_test keylease keyleased)
+
+add_library(nfs_shim MODULE nfs/nfs_shim.cc)
+target_compile_options(nfs_shim PRIVATE -U_FORTIFY_SOURCE -fno-sanitize=all)
+target_link_options(nfs_shim PRIVATE -fno-sanitize=all)
+target_compile_definitions(cli_test PRIVATE KEYLEASE_NFS_SHIM="$<TARGET_FILE:nfs_shim>")
+add_dependencies(cli_test nfs_shim)

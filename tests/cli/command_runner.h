@@ -29,14 +29,20 @@ class CommandTest : public ::testing::Test {
   }
   std::string ReadText(const std::string& name) const { return ReadFile(GetPath(name)).value(); }
 
+  // Returns the exit code of a shell script, in which `keylease` is the program under test.
+  int RunShell(const std::string& script) const {
+    const int status =
+        std::system(fmt::format("cd '{}' && export KEYLEASE_HOME='{}' PATH='{}':\"$PATH\" && {}",
+                                directory_.GetPath().string(), home_.string(),
+                                KEYLEASE_PROGRAM_DIRECTORY, script)
+                        .c_str());
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
   // Returns standard output. Thread-safe.
   std::string RunText(const std::string& arguments, bool expect_success = true) const {
     const std::string output_name = fmt::format("standard-output-{}", gettid());
-    const int status =
-        std::system(fmt::format("cd '{}' && KEYLEASE_HOME='{}' '{}/keylease' {} > {}",
-                                directory_.GetPath().string(), home_.string(),
-                                KEYLEASE_PROGRAM_DIRECTORY, arguments, output_name)
-                        .c_str());
+    const int status = RunShell(fmt::format("keylease {} > {}", arguments, output_name));
     std::string output = ReadText(output_name);
     EXPECT_EQ(status == 0, expect_success) << arguments << "\n" << output;
     return output;

@@ -2,9 +2,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "apps/common/csv/csv_writer.h"
-#include "apps/common/csv/table_reader.h"
-#include "base/status.h"
+#include "tests/cli/read_table.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::cli {
@@ -15,28 +16,6 @@ using ::testing::HasSubstr;
 
 const TableSchema kNamedSchema{2, {"age", "blood_pressure"}, "id"};
 const TableSchema kPositionalSchema{2};
-
-struct Table {
-  std::vector<double> values;
-  std::vector<std::string> ids;
-};
-
-absl::StatusOr<Table> ReadTable(std::string_view content, const TableSchema& schema,
-                                const CsvDialect& dialect = {}) {
-  const test::TemporaryDirectory directory;
-  const std::filesystem::path path = directory.GetPath() / "in.csv";
-  KL_RETURN_IF_ERROR(WriteFileAtomically(path, content));
-  KL_ASSIGN_OR_RETURN(TableReader reader, TableReader::Open(path, schema, dialect));
-  Table table;
-  while (true) {
-    KL_ASSIGN_OR_RETURN(const bool has_record, reader.ReadRecord());
-    if (!has_record) return table;
-    if (reader.HasIdColumn()) table.ids.push_back(reader.GetId());
-    for (size_t column = 0; column < schema.column_count; ++column) {
-      KL_ASSIGN_OR_RETURN(table.values.emplace_back(), reader.GetNumber(column));
-    }
-  }
-}
 
 void ExpectSampleValues(const TableSchema& schema, std::initializer_list<const char*> contents) {
   for (const char* content : contents) {
@@ -64,6 +43,9 @@ TEST(TableReaderTest, ReadsNamedColumnsInEverySavedForm) {
        "sep=;\nage;blood_pressure\n45;120.5\n61;-0.25\n",
        "age\tnote\tblood_pressure\n45\t\t120.5\n61\ta, b; c\t\xE2\x88\x92.25\n",
        "Ward 4, export\n\nBlood Pressure , note, AGE,\n120.5,\"a\nb\",45,\n \n-0.25,,61,\n,,,\n",
+       "age|blood_pressure\n45|120.5\n61|-0.25\n", ",age,blood_pressure\n0,45,120.5\n1,61,-0.25\n",
+       "\"age\" \"blood.pressure\"\n\"1\" 45 120.5\n\"2\" 61 -0.25\n",
+       "Exported on May 5, 2024\nid,age,blood_pressure\na,45,120.5\nb,61,-0.25\n",
        "age,blood_pressure\n45,\"120,5\"\n61,\"-0,25\"\n"});
 }
 
@@ -71,7 +53,8 @@ TEST(TableReaderTest, ReadsPositionalColumnsWithOrWithoutHeader) {
   ExpectSampleValues(kPositionalSchema,
                      {"45,120.5\n61,-0.25\n", "Na,K\n45,120.5\n61,-0.25\n", "45;120,5\n61;-0,25\n",
                       "Export\n\na;b\r\n45;120,5\r\n\r\n61;-0,25\r\n", "45,120.5,\n61,-0.25,\n",
-                      "Export,\n,\n45,120.5\n61,-0.25\n"});
+                      "Export,\n\n45,120.5\n61,-0.25\n", ",0,1\n0,45,120.5\n1,61,-0.25\n",
+                      "45 120.5\n61 -0.25\n", "\"V1\",\"V2\"\n\"1\",45,120.5\n\"2\",61,-0.25\n"});
 }
 
 TEST(TableReaderTest, KeepsIdentifiersAsText) {
@@ -97,16 +80,22 @@ TEST(TableReaderTest, NamesTheRowAndColumnOfAnError) {
        {"age,blood_pressure\n45,\"1,200\"\n", "--decimal-separator"},
        {"age;blood_pressure\n45;1.200\n", "is ambiguous"},
        {"age;blood_pressure\n45,5;120.5\n", "is ambiguous"},
-       {"id,age,blood_pressure\na,1,2\nTotal,1,2\n", "row 3 starts with \"Total\""},
+       {"id,age,blood_pressure\na,1,2\nTotal,1,2\n", "row 3 has the label \"Total\""},
        {"age,pulse\n1,2\n", "no column \"blood_pressure\""},
        {"Age,AGE,blood_pressure\n1,2,3\n", "columns 1 and 2"},
        {"age,blood_pressure\n1,\"2\n3,4\n", "row 2 has a quoted cell that is never closed"},
        {"PK\x03\x04", "workbook"},
+       {"PAR1\x15\x04", "Parquet"},
+       {"\x1F\x8B\x08", "gzip"},
+       {"age,blood_pressure,note\n1,2,\"\n3,4,\"\n", "one cell or further records"},
        {"", "no records"}});
 }
 
 TEST(TableReaderTest, SkipsEmptyCellsBetweenRecordsOnlyWithIdentifiers) {
-  ExpectErrors(kPositionalSchema, {{"1,2\n,\n3,4\n", "row 3 follows a row of empty cells"}});
+  ExpectErrors(kPositionalSchema, {{"2,2\n,\n3,4\n", "row 2, column 1: the row is empty"},
+                                   {",\n3,4\n", "row 1, column 1: the row is empty"}});
+  ExpectErrors(kNamedSchema,
+               {{"age,blood_pressure\n,\n61.0,27.5\n", "row 2, column \"age\": the row is empty"}});
   ExpectSampleValues(kNamedSchema, {"id,age,blood_pressure\na,45,120.5\n,,\nb,61,-0.25\n"});
 }
 
@@ -115,9 +104,88 @@ TEST(TableReaderTest, NeverTakesARecordForAHeader) {
                                    {"x,2\n1,2\n", "row 1, column 1"},
                                    {"1,\n1,2\n", "row 1, column 2"},
                                    {"a,b\nc,d\n1,2\n", "row 2, column \"a\""},
-                                   {"1,2,3\n", "has 3 value columns"}});
-  ExpectErrors(TableSchema{1},
-               {{"1,5\n", "--delimiter"}, {"x\n1\n\n2\n", "row 4 follows a blank"}});
+                                   {"2,2,3\n", "has 3 value columns"}});
+  ExpectErrors(TableSchema{1}, {{"1,5\n", "--delimiter"},
+                                {"x\n1\n\n2\n", "row 3, column \"x\": the row is empty"},
+                                {"x\n\n2\n", "row 2"},
+                                {"<5\n112.5\n", "row 1"},
+                                {"5 mg\n112.5\n", "a header or a record"}});
+}
+
+TEST(TableReaderTest, NeverTakesARecordForATitle) {
+  ExpectErrors(
+      kNamedSchema,
+      {{"A17,61,27.5\nid,age,blood_pressure\nk33,50,22\n", "row 1 is above the header"},
+       {"A17;61;NA\nid,age,blood_pressure\nk33,50,22\n", "row 1 is above the header"},
+       {"age,blood_pressure\n61,27.5\nage;blood_pressure\n50;22\n38;24\n", "row 3 has 1 cells"}});
+  ExpectErrors(kPositionalSchema, {{"61,27.5\n50;22\n38;24\n", "row 2"}});
+  EXPECT_THAT(
+      ReadTable("Ward 4\n\nage,blood_pressure\n1,2\n\n3,4\n,\n", kNamedSchema)->skipped_rows,
+      ElementsAre(1, 2, 5, 7));
+}
+
+TEST(TableReaderTest, RefusesAnExtraCellThatMayBeARowName) {
+  ExpectErrors(kNamedSchema, {{"\"age\",\"blood_pressure\",\"note\"\n\"1\",67,142,\"\"\n",
+                               "first cell is a row name"},
+                              {"age,blood_pressure\n1,67,\n", "first cell is a row name"},
+                              {"age,blood_pressure,note\n1,2,\n61,27,5,\n", "row 3 has 4 cells"}});
+}
+
+TEST(TableReaderTest, RefusesAHeaderThatContradictsMatchingByPosition) {
+  ExpectErrors(TableSchema{3}, {{"1,2,3\n4,5,6\n", "a header or a record"},
+                                {"day_1,day_3,day_2\n4,5,6\n", "\"day_3\" precedes \"day_2\""},
+                                {"patient_id,a,b\n4,5,6\n", "--id-column"},
+                                {",a,b\n0,5,6\n", "has 2 value columns"}});
+  EXPECT_THAT(ReadTable("2,3,4\n", {3})->values, ElementsAre(2, 3, 4));
+  EXPECT_THAT(ReadTable("x2,x1\n2,3\n", {2}, {.has_header = true})->values, ElementsAre(2, 3));
+}
+
+TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
+  std::string late_evidence = "age\tblood_pressure\tbmi\n";
+  for (int row = 0; row < 2000; ++row) late_evidence += "61\t1.250\t27\n";
+  late_evidence += "61\t1.250\t27,5\n";
+  ExpectErrors(kNamedSchema, {{"age\tblood_pressure\tbmi\n61\t1.250\t27,5\n", "is ambiguous"},
+                              {"age\tblood_pressure\n61\t1.250\n61\t850\n", "1.25 or 1250"},
+                              {late_evidence.c_str(), "1.25 or 1250"}});
+  EXPECT_THAT(ReadTable("age\tblood_pressure\tbmi\n61\t1.250\t27.5\n", kNamedSchema)->values,
+              ElementsAre(61, 1.25));
+}
+
+TEST(TableReaderTest, ReadsThousandsSeparatorsThatCanBeNothingElse) {
+  for (const char* content : {"\"1,040.5\",\"-2,000,000\"\n", "1.040,5;-2.000.000\n",
+                              "1\u00A0040,5;-2\u202F000\u202F000\n", "1'040.5\t-2'000'000\n"}) {
+    EXPECT_THAT(ReadTable(content, kPositionalSchema).value().values, ElementsAre(1040.5, -2e6));
+  }
+  ExpectErrors(kPositionalSchema, {{"0.5,\"1,040\"\n", "is ambiguous"},
+                                   {"0.5,\"1,04.5\"\n", "is not a number"},
+                                   {"0.5,1 040\n", "is not a number"}});
+}
+
+TEST(TableReaderTest, NeverScoresASummaryRow) {
+  ExpectErrors(kNamedSchema,
+               {{"id,age,blood_pressure\na,1,2\nAverage,50,25\n", "row 3 has the label"},
+                {"n,age,blood_pressure\nWard A Total,1,2\nb,1,2\n", "row 2 has the label"},
+                {"age,blood_pressure,n\n1,2,a\n1,2,b\n1,2,Mean (n=2)\n", "row 4 has the label"},
+                {"n,age,blood_pressure\na,1,2\nb,1,2\n,2,4\n", "row 4 has an empty first cell"}});
+  ExpectSampleValues(kNamedSchema,
+                     {"age,blood_pressure,health\n45,120.5,Average\n61,-0.25,Average\n"});
+  EXPECT_THAT(ReadTable("id,age,blood_pressure\nTotal,1,2\n", kNamedSchema,
+                        {.may_have_summary_rows = false})
+                  ->ids,
+              ElementsAre("Total"));
+}
+
+TEST(TableReaderTest, RefusesAFileThatIsRewrittenWhileItIsRead) {
+  const test::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "in.csv";
+  std::string content;
+  while (content.size() <= kMaxRowBytes) content += "10,20\n";
+  std::ofstream(path) << content;
+  const auto reader = TableReader::Open(path, kPositionalSchema, {}).value();
+  std::ofstream(path) << "30,40\n" << content;
+  absl::StatusOr<bool> has_record = true;
+  while (has_record.value_or(false)) has_record = reader->ReadRecord();
+  EXPECT_THAT(std::string(has_record.status().message()), HasSubstr("modified while it was read"));
 }
 
 TEST(TableReaderTest, OptionsResolveAmbiguousFiles) {
@@ -145,15 +213,18 @@ TEST(TableReaderTest, ReadsRowsAcrossBlocks) {
 TEST(CsvWriterTest, QuotesTextAndNeutralizesFormulas) {
   const test::TemporaryDirectory directory;
   const std::filesystem::path path = directory.GetPath() / "out.csv";
-  CsvWriter writer = CsvWriter::Create(path).value();
-  for (const char* text : {"007", "-5", "=1+1", "@x", "-a", "a,\"b\"", "a;=b"})
+  CsvWriter writer(AtomicFile::Create(path, kPrivateFileMode).value());
+  for (const char* text :
+       {"007", "-5", "=1+1", "@SUM(A1)", "-2+3", "-Qx7_k", "+a/b==", "a,\"b\"", "a;=b"})
     writer.AddText(text);
   writer.AddNumber(-0.0);
   writer.AddNumber(0.1);
   ASSERT_TRUE(writer.EndRow().ok());
+  EXPECT_EQ(writer.GetEscapedCellCount(), 3);
   EXPECT_FALSE(std::filesystem::exists(path));
   ASSERT_TRUE(writer.Commit().ok());
-  EXPECT_EQ(ReadFile(path).value(), "007,-5,'=1+1,'@x,'-a,\"a,\"\"b\"\"\",\"a;=b\",0,0.1\n");
+  EXPECT_EQ(ReadFile(path).value(),
+            "007,-5,'=1+1,'@SUM(A1),'-2+3,-Qx7_k,+a/b==,\"a,\"\"b\"\"\",\"a;=b\",0,0.1\n");
 }
 
 }  // namespace

@@ -20,12 +20,12 @@ class HospitalCommandTest : public CommandTest {
 
   void ExpectColumn(const std::string& name, const std::string& column,
                     const std::vector<double>& expected_values, double bound) const {
-    TableReader reader = TableReader::Open(GetPath(name), {1, {column}}, {}).value();
+    const auto reader = TableReader::Open(GetPath(name), {1, {column}}, {}).value();
     for (const double expected : expected_values) {
-      ASSERT_TRUE(reader.ReadRecord().value());
-      ASSERT_NEAR(reader.GetNumber(0).value(), expected, bound) << reader.DescribeRow();
+      ASSERT_TRUE(reader->ReadRecord().value());
+      ASSERT_NEAR(reader->GetNumber(0).value(), expected, bound) << reader->DescribeRow();
     }
-    EXPECT_FALSE(reader.ReadRecord().value());
+    EXPECT_FALSE(reader->ReadRecord().value());
   }
 
   void ExpectScores(const nlohmann::json& summary) const {

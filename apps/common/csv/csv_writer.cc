@@ -2,9 +2,11 @@
 
 #include <csv.h>
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "apps/common/csv/number_format.h"
 #include "base/status.h"
 
@@ -13,17 +15,20 @@ namespace {
 
 constexpr size_t kFlushBytes = 1 << 20;
 
+// After a sign or '@', a formula needs more than a name to call a function, start a program or
+// refer to another document. So pseudonyms such as "-Qx7_k" are not formulas.
 bool IsFormula(std::string_view text) {
-  return text.find_first_of("=+-@\t\r") == 0 && !ParseNumber(text, '.');
+  if (text.find_first_of("=\t\r") == 0) return true;
+  if (text.find_first_of("+-@") != 0 || ParseNumber(text, '.')) return false;
+  // Base64 is padded with '='.
+  const std::string_view name = text.substr(1, text.find_last_not_of('='));
+  return !std::all_of(name.begin(), name.end(), [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("_-./ ").find(character) != std::string_view::npos;
+  });
 }
 
 }  // namespace
-
-absl::StatusOr<CsvWriter> CsvWriter::Create(const std::filesystem::path& path) {
-  CsvWriter writer;
-  KL_ASSIGN_OR_RETURN(writer.file_, AtomicFile::Create(path, kPrivateFileMode));
-  return writer;
-}
 
 void CsvWriter::BeginCell() {
   if (std::exchange(has_cell_, true)) buffer_ += ',';
@@ -31,7 +36,9 @@ void CsvWriter::BeginCell() {
 
 void CsvWriter::AddText(std::string_view text) {
   BeginCell();
-  const std::string cell = (IsFormula(text) ? "'" : "") + std::string(text);
+  const bool is_formula = IsFormula(text);
+  escaped_cell_count_ += is_formula ? 1 : 0;
+  const std::string cell = (is_formula ? "'" : "") + std::string(text);
   // Semicolons and tabs are quoted too, because spreadsheets in some locales split at them.
   if (cell.find_first_of(",;\t\"\r\n") == std::string::npos) {
     buffer_ += cell;
@@ -51,6 +58,8 @@ void CsvWriter::AddNumber(double number) {
 }
 
 absl::Status CsvWriter::EndRow() {
+  // A row of one empty cell would be a blank line, which readers drop.
+  if (buffer_.empty() || buffer_.back() == '\n') buffer_ += "\"\"";
   buffer_ += '\n';
   has_cell_ = false;
   if (buffer_.size() < kFlushBytes) return absl::OkStatus();

@@ -1,7 +1,7 @@
 // Writes a comma-separated file that appears only when it is complete.
 #pragma once
 
-#include <filesystem>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -13,10 +13,9 @@ namespace keylease::cli {
 // Not thread-safe.
 class CsvWriter {
  public:
-  // The file has mode 0600, because it holds decrypted patient data.
-  static absl::StatusOr<CsvWriter> Create(const std::filesystem::path& path);
+  explicit CsvWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {}
 
-  // Text that a spreadsheet would evaluate as a formula is prefixed with an apostrophe.
+  // Text that a spreadsheet could run as a formula is prefixed with an apostrophe.
   void AddText(std::string_view text);
   // Writes the shortest text that reads back as `number`.
   void AddNumber(double number);
@@ -24,12 +23,16 @@ class CsvWriter {
 
   absl::Status Commit();
 
+  // The number of cells that AddText prefixed.
+  uint64_t GetEscapedCellCount() const { return escaped_cell_count_; }
+
  private:
   void BeginCell();
 
-  std::unique_ptr<AtomicFile> file_;
+  std::unique_ptr<OutputFile> file_;
   std::string buffer_;
   bool has_cell_ = false;
+  uint64_t escaped_cell_count_ = 0;
 };
 
 }  // namespace keylease::cli

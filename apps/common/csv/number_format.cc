@@ -4,6 +4,11 @@
 #include <charconv>
 #include <cmath>
 #include <string>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 
 namespace keylease::cli {
 namespace {
@@ -24,6 +29,24 @@ double ConsumeSign(std::string_view& text) {
   return 1;
 }
 
+// Whether `text` has only digits and the characters that separate decimals or thousands.
+bool HasOnlyNumberCharacters(std::string_view text) {
+  return text.find_first_not_of("0123456789.,' ") == std::string_view::npos &&
+         std::any_of(text.begin(), text.end(), IsDigit);
+}
+
+bool IsMissingMarker(std::string_view cell) {
+  constexpr std::string_view kMarkers[] = {
+      "n/a",  "n.a.",     "<na>", "nan",   "null", "none", "missing", "unknown", "pending", "inf",
+      "-inf", "infinity", "true", "false", "\\n",  "-",    "--",      ".",       "?"};
+  const bool is_spreadsheet_error =
+      cell.starts_with('#') && (cell.ends_with('!') || cell.ends_with('?') || cell == "#N/A");
+  // "Na" is a column of sodium levels.
+  return cell == "NA" || is_spreadsheet_error ||
+         std::count(std::begin(kMarkers), std::end(kMarkers),
+                    absl::AsciiStrToLower(std::string(cell))) > 0;
+}
+
 }  // namespace
 
 std::optional<double> ParseNumber(std::string_view cell, char decimal_separator) {
@@ -42,26 +65,58 @@ std::optional<double> ParseNumber(std::string_view cell, char decimal_separator)
   return sign * magnitude;
 }
 
+std::optional<double> ParseGroupedNumber(std::string_view cell, char decimal_separator) {
+  const double sign = ConsumeSign(cell);
+  const std::string integer_part(cell.substr(0, cell.find(decimal_separator)));
+  const std::string fraction(cell.substr(integer_part.size()));
+  const std::string other_separator = decimal_separator == '.' ? "," : ".";
+  // An ordinary space is not among them, because it may separate two cells.
+  for (const std::string& separator :
+       {other_separator, {"'"}, {"\u00A0"}, {"\u202F"}, {"\u2019"}}) {
+    const std::vector<std::string> groups = absl::StrSplit(integer_part, separator);
+    const auto is_group = [](const std::string& group) { return group.size() == 3; };
+    // One comma or point may be the decimal separator.
+    const bool is_ambiguous =
+        groups.size() == 2 && fraction.empty() && separator == other_separator;
+    if (groups.size() < 2 || is_ambiguous || groups[0].empty() || groups[0].size() > 3 ||
+        groups[0][0] == '0' || !std::all_of(groups.begin() + 1, groups.end(), is_group)) {
+      continue;
+    }
+    const std::string digits = absl::StrJoin(groups, "");
+    const std::optional<double> magnitude = ParseNumber(digits + fraction, decimal_separator);
+    if (magnitude && std::all_of(digits.begin(), digits.end(), IsDigit)) return sign * *magnitude;
+  }
+  return std::nullopt;
+}
+
+bool MayGroupThousands(std::string_view cell) {
+  ConsumeSign(cell);
+  if (cell.size() < 5 || cell.size() > 7 || cell[0] == '0') return false;
+  const char separator = cell[cell.size() - 4];
+  return (separator == '.' || separator == ',') &&
+         std::count_if(cell.begin(), cell.end(), IsDigit) == std::ssize(cell) - 1;
+}
+
 std::optional<char> InferDecimalSeparator(std::string_view cell) {
-  const size_t index = cell.find_first_of(".,");
-  if (index == std::string_view::npos || !ParseNumber(cell, cell[index])) return std::nullopt;
-  std::string_view integer_part = cell.substr(0, index);
-  ConsumeSign(integer_part);
-  const std::string_view fraction = cell.substr(index + 1);
-  const bool may_group_thousands = !integer_part.empty() && integer_part.size() <= 3 &&
-                                   integer_part[0] != '0' && fraction.size() == 3 &&
-                                   std::all_of(fraction.begin(), fraction.end(), IsDigit);
-  return may_group_thousands ? std::nullopt : std::optional(cell[index]);
+  const size_t index = cell.find_last_of(".,");
+  if (index == std::string_view::npos || MayGroupThousands(cell)) return std::nullopt;
+  const char separator = cell[index];
+  return ParseNumber(cell, separator) || ParseGroupedNumber(cell, separator)
+             ? std::optional(separator)
+             : std::nullopt;
 }
 
 bool IsDataCell(std::string_view cell) {
-  // Case matters: "Na" is a column of sodium levels.
-  constexpr std::string_view kMissingMarkers[] = {"NA",   "N/A",  "n/a", "NaN", "nan", "NULL",
-                                                  "null", "None", "inf", "Inf", "-",   "?"};
-  const bool is_spreadsheet_error =
-      cell.starts_with('#') && (cell.ends_with('!') || cell == "#N/A");
-  return is_spreadsheet_error || ParseNumber(cell, '.') || ParseNumber(cell, ',') ||
-         std::count(std::begin(kMissingMarkers), std::end(kMissingMarkers), cell) > 0;
+  if (ParseNumber(cell, '.') || ParseNumber(cell, ',') || IsMissingMarker(cell)) return true;
+  if (!cell.empty() && IsDigit(cell.back()) &&
+      (ParseGroupedNumber(cell, '.') || ParseGroupedNumber(cell, ',')))
+    return true;
+  for (const std::string_view qualifier :
+       {"<", ">", "=", "\u2264", "\u2265", "~", "'", "$", "(", " "}) {
+    if (cell.starts_with(qualifier)) cell.remove_prefix(qualifier.size());
+  }
+  ConsumeSign(cell);
+  return HasOnlyNumberCharacters(cell.substr(0, cell.find_last_not_of("%*+)") + 1));
 }
 
 }  // namespace keylease::cli

@@ -10,11 +10,19 @@ namespace keylease::cli {
 // Returns nothing for other text, NaN and infinities.
 std::optional<double> ParseNumber(std::string_view cell, char decimal_separator);
 
+// Parses a number with thousands separators, if they can be nothing else: "1,234.5", "1.234.567" or
+// "1'234", but not "1,234".
+std::optional<double> ParseGroupedNumber(std::string_view cell, char decimal_separator);
+
 // Returns '.' or ',' if `cell` is a number in which that character can only be the decimal
 // separator. "1.234" proves nothing, because it may mean 1234.
 std::optional<char> InferDecimalSeparator(std::string_view cell);
 
-// Whether `cell` is a number or a marker of a missing one, such as "NA", and so not a column name.
+// Whether `cell` is a number whose one separator may also group thousands, such as "1.234".
+bool MayGroupThousands(std::string_view cell);
+
+// Whether `cell` is a measurement, valid or not, and so no column name or title: "5", "1,234.5",
+// "<5", "12%", or a marker of a missing value such as "NA".
 bool IsDataCell(std::string_view cell);
 
 }  // namespace keylease::cli

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <tuple>
 #include <utility>
 
 #include "base/file_io.h"
+#include "base/standard_streams.h"
 #include "base/status.h"
 
 namespace keylease::cli {
@@ -18,7 +20,10 @@ absl::Status CheckFileType(const std::filesystem::path& path, std::string_view h
   constexpr std::pair<std::string_view, std::string_view> kSignatures[] = {
       {"PK\x03\x04", "a workbook or ZIP archive"},
       {"\xD0\xCF\x11\xE0", "an Excel 97 workbook"},
+      {"PAR1\x15", "a Parquet file"},
+      {"ARROW1", "an Arrow or Feather file"},
       {"\x1F\x8B", "compressed with gzip"},
+      {"\x28\xB5\x2F\xFD", "compressed with Zstandard"},
       {"\xFF\xFE", "UTF-16 text"},
       {"\xFE\xFF", "UTF-16 text"},
   };
@@ -28,7 +33,11 @@ absl::Status CheckFileType(const std::filesystem::path& path, std::string_view h
                        fmt::format("{} is {}; save it as \"CSV UTF-8\"", path.string(), type));
     }
   }
-  return absl::OkStatus();
+  if (head.find('\0') == std::string_view::npos) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kInvalidInput,
+      fmt::format("{} has NUL bytes, so it is not UTF-8 text; save it as \"CSV UTF-8\"",
+                  path.string()));
 }
 
 // Removes spaces, tabs and no-break spaces at both ends.
@@ -55,44 +64,40 @@ size_t CsvRow::GetWidth() const {
 absl::StatusOr<CsvFile> CsvFile::Open(const std::filesystem::path& path) {
   CsvFile file;
   file.path_ = path;
-  file.file_.reset(std::fopen(path.c_str(), "rbe"));
-  if (!file.file_) return MakeFileError("open", path, errno);
-  if (std::fseek(file.file_.get(), 0, SEEK_SET) != 0)
-    KL_RETURN_IF_ERROR(file.CopyToTemporaryFile());
-  KL_RETURN_IF_ERROR(file.Rewind());
+  KL_ASSIGN_OR_RETURN(file.file_, OpenInputFile(path));
+  if (fstat(file.file_.Get(), &file.initial_status_) != 0)
+    return MakeFileError("read", path, errno);
+  KL_RETURN_IF_ERROR(file.FillBlock());
+  if (file.block_.starts_with(kUtf8ByteOrderMark)) file.block_.erase(0, kUtf8ByteOrderMark.size());
   KL_RETURN_IF_ERROR(CheckFileType(path, file.block_));
   return file;
 }
 
-absl::Status CsvFile::CopyToTemporaryFile() {
-  decltype(file_) copy(std::tmpfile(), std::fclose);
-  if (!copy) return MakeFileError("create a temporary copy of", path_, errno);
-  do {
-    KL_RETURN_IF_ERROR(FillBlock());
-    if (std::fwrite(block_.data(), 1, block_.size(), copy.get()) != block_.size()) {
-      return MakeFileError("write a temporary copy of", path_, errno);
-    }
-  } while (!block_.empty());
-  file_ = std::move(copy);
-  return absl::OkStatus();
-}
-
-absl::Status CsvFile::Rewind() {
-  if (std::fseek(file_.get(), 0, SEEK_SET) != 0) return MakeFileError("rewind", path_, errno);
-  has_returned_head_ = false;
-  KL_RETURN_IF_ERROR(FillBlock());
-  if (block_.starts_with(kUtf8ByteOrderMark)) block_.erase(0, kUtf8ByteOrderMark.size());
-  return absl::OkStatus();
-}
-
 absl::Status CsvFile::FillBlock() {
-  if (std::feof(file_.get()) != 0) {
+  if (is_fully_read_) {
     block_.clear();
     return absl::OkStatus();
   }
   block_.resize(kMaxRowBytes);
-  block_.resize(std::fread(block_.data(), 1, block_.size(), file_.get()));
-  return std::ferror(file_.get()) == 0 ? absl::OkStatus() : MakeFileError("read", path_, errno);
+  size_t size = 0;
+  while (!is_fully_read_ && size < block_.size()) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(read(file_.Get(), block_.data() + size, block_.size() - size));
+    if (byte_count < 0) return MakeFileError("read", path_, errno);
+    is_fully_read_ = byte_count == 0;
+    size += byte_count;
+  }
+  block_.resize(size);
+  struct stat status{};
+  if (fstat(file_.Get(), &status) != 0) return MakeFileError("read", path_, errno);
+  const auto get_version = [](const struct stat& file) {
+    return std::tuple(file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
+  };
+  if (!S_ISREG(status.st_mode) || get_version(status) == get_version(initial_status_)) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kInvalidInput,
+                   "the file was modified while it was read; wait until it is complete");
 }
 
 absl::StatusOr<std::string_view> CsvFile::ReadBlock() {
@@ -112,21 +117,27 @@ CsvRowReader::CsvRowReader(CsvFile* file, std::string_view unparsed, char delimi
 
 CsvRowReader::~CsvRowReader() { csv_free(&parser_); }
 
-std::vector<CsvRow> CsvRowReader::PreviewRows(const CsvFile& file, char delimiter,
-                                              size_t max_row_count) {
+CsvPreview CsvRowReader::PreviewRows(const CsvFile& file, char delimiter, size_t max_row_count) {
   CsvRowReader reader(nullptr, file.GetHead(), delimiter);
-  std::vector<CsvRow> rows;
-  while (rows.size() < max_row_count) {
+  CsvPreview preview;
+  while (preview.rows.size() < max_row_count) {
+    std::string_view text = reader.unparsed_;
     const absl::StatusOr<const CsvRow*> row = reader.ReadRow();
+    if (reader.is_finished_ && !file.IsFullyRead() && !preview.rows.empty()) break;
+    preview.error = row.status();
     if (!row.ok() || *row == nullptr) break;
-    rows.push_back(**row);
+    text.remove_suffix(reader.unparsed_.size());
+    // The line feed of the previous row's CRLF.
+    if (text.starts_with('\n')) text.remove_prefix(1);
+    preview.rows.push_back({**row, text});
   }
-  return rows;
+  return preview;
 }
 
 absl::StatusOr<const CsvRow*> CsvRowReader::ReadRow() {
   has_row_ = false;
   row_bytes_ = 0;
+  row_.is_multiline = false;
   while (!has_row_ && !is_finished_) {
     if (unparsed_.empty() && file_ != nullptr) {
       KL_ASSIGN_OR_RETURN(unparsed_, file_->ReadBlock());
@@ -158,6 +169,9 @@ absl::Status CsvRowReader::ParseLine() {
         "has a misplaced quote in column {}; quote the whole cell and double each quote inside it",
         cell_count_ + 1));
   }
+  if (!has_row_ && line.size() > 1 && (line.back() == '\n' || line.back() == '\r')) {
+    row_.is_multiline = true;
+  }
   return absl::OkStatus();
 }
 
@@ -168,7 +182,10 @@ absl::Status CsvRowReader::MakeRowError(std::string_view problem) const {
 void CsvRowReader::HandleCell(void* text, size_t size, void* reader) {
   auto& self = *static_cast<CsvRowReader*>(reader);
   if (self.cell_count_ == self.row_.cells.size()) self.row_.cells.emplace_back();
-  self.row_.cells[self.cell_count_++] = TrimCell({static_cast<const char*>(text), size});
+  const std::string_view cell(static_cast<const char*>(text), size);
+  const bool spans_lines =
+      self.row_.is_multiline && cell.find_first_of("\r\n") != std::string_view::npos;
+  self.row_.cells[self.cell_count_++] = spans_lines ? cell : TrimCell(cell);
 }
 
 void CsvRowReader::HandleRowEnd(int terminator, void* reader) {

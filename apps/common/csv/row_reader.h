@@ -2,16 +2,16 @@
 #pragma once
 
 #include <csv.h>
+#include <sys/stat.h>
 
 #include <cstdint>
-#include <cstdio>
 #include <filesystem>
-#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/file_descriptor.h"
 
 namespace keylease::cli {
 
@@ -20,36 +20,50 @@ inline constexpr size_t kMaxRowBytes = 4 << 20;
 struct CsvRow {
   // Counts from 1 as a spreadsheet does, blank rows included.
   uint64_t number = 0;
-  // Without surrounding spaces.
+  // Without surrounding spaces, unless they span lines.
   std::vector<std::string> cells;
+  // Whether a quoted cell contains a line break.
+  bool is_multiline = false;
 
   // The number of cells up to the last that is not empty. Zero for a blank row.
   size_t GetWidth() const;
 };
 
-// The bytes of a file or pipe, without a UTF-8 byte-order mark. Not thread-safe.
+struct PreviewRow : CsvRow {
+  // As in the file, with quotes and delimiters.
+  std::string_view text;
+};
+
+// The first rows of a file under one delimiter.
+struct CsvPreview {
+  std::vector<PreviewRow> rows;
+  // The malformed row that ended the preview, if any.
+  absl::Status error;
+};
+
+// The bytes of a file or pipe, read once, without a UTF-8 byte-order mark. Not thread-safe.
 class CsvFile {
  public:
-  // Refuses workbooks and UTF-16 text, saying how to convert them. A pipe is copied to an unnamed
-  // temporary file, so that it can be read twice.
+  // `path` may be "-" for standard input. Refuses other file formats by name.
   static absl::StatusOr<CsvFile> Open(const std::filesystem::path& path);
-
-  absl::Status Rewind();
 
   // The first block, of up to kMaxRowBytes. Valid until the second call of ReadBlock.
   std::string_view GetHead() const { return block_; }
+  bool IsFullyRead() const { return is_fully_read_; }
 
-  // Returns the head first, and an empty block at the end.
+  // Returns the head first, and an empty block at the end. Fails if the file has been modified
+  // since it was opened, because a block could then join the halves of two records.
   absl::StatusOr<std::string_view> ReadBlock();
 
  private:
-  absl::Status CopyToTemporaryFile();
   absl::Status FillBlock();
 
   std::filesystem::path path_;
-  std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
+  FileDescriptor file_;
+  struct stat initial_status_{};
   std::string block_;
   bool has_returned_head_ = false;
+  bool is_fully_read_ = false;
 };
 
 // Splits a CsvFile into rows, reusing one row's memory. Not thread-safe.
@@ -61,8 +75,8 @@ class CsvRowReader {
   CsvRowReader& operator=(const CsvRowReader&) = delete;
   ~CsvRowReader();
 
-  // Returns up to `max_row_count` rows from the head of `file`, ending at the first malformed one.
-  static std::vector<CsvRow> PreviewRows(const CsvFile& file, char delimiter, size_t max_row_count);
+  // Returns up to `max_row_count` whole rows from the head of `file`.
+  static CsvPreview PreviewRows(const CsvFile& file, char delimiter, size_t max_row_count);
 
   // Returns the next row, valid until the next call, or null at the end.
   absl::StatusOr<const CsvRow*> ReadRow();

@@ -3,229 +3,321 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <unordered_map>
+#include <map>
+#include <span>
 
 #include "absl/strings/ascii.h"
 #include "apps/common/csv/number_format.h"
+#include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/column_matching.h"
 
 namespace keylease::cli {
 namespace {
 
 constexpr size_t kPreviewRowCount = 1000;
-constexpr size_t kMaxListedNames = 8;
 
-absl::Status MakeInputError(std::string_view message) {
-  return MakeError(ErrorCode::kInvalidInput, message);
-}
+// Rows of a preview that are not blank.
+using Rows = std::span<const PreviewRow>;
 
-std::string FormatNames(const std::vector<std::string>& names) {
-  std::vector<std::string> quoted;
-  for (size_t i = 0; i < std::min(names.size(), kMaxListedNames); ++i) {
-    quoted.push_back(QuoteText(names[i]));
-  }
-  std::string text = fmt::format("{}", fmt::join(quoted, ", "));
-  if (names.size() > quoted.size())
-    text += fmt::format(" and {} more", names.size() - quoted.size());
-  return text;
-}
-
-// Looks up columns in a row that may be the header.
-class HeaderIndex {
- public:
-  explicit HeaderIndex(const CsvRow& row) : row_(row) {
-    for (size_t i = 0; i < row.cells.size(); ++i) {
-      indexes_[NormalizeColumnName(row.cells[i])].push_back(i);
-    }
-  }
-
-  bool Contains(const std::string& name) const {
-    return indexes_.contains(NormalizeColumnName(name));
-  }
-
-  // Requires Contains(name). An exact match takes precedence.
-  absl::StatusOr<size_t> GetIndex(const std::string& name) const {
-    const std::vector<size_t>& similar = indexes_.at(NormalizeColumnName(name));
-    std::vector<size_t> exact = similar;
-    std::erase_if(exact, [&](size_t index) { return row_.cells[index] != name; });
-    const std::vector<size_t>& matches = exact.empty() ? similar : exact;
-    if (matches.size() == 1) return matches[0];
-    return MakeInputError(
-        fmt::format("columns {} and {} of the header in row {} both match {}; rename one",
-                    matches[0] + 1, matches[1] + 1, row_.number, QuoteText(name)));
-  }
-
- private:
-  const CsvRow& row_;
-  std::unordered_map<std::string, std::vector<size_t>> indexes_;
-};
-
-absl::StatusOr<TableLayout> MakeHeaderLayout(const CsvRow& row, const TableSchema& schema) {
-  TableLayout layout{.header = row.cells, .first_record_row = row.number + 1};
-  layout.width = row.GetWidth();
-  const HeaderIndex header(row);
-  if (!schema.id_column.empty() && header.Contains(schema.id_column)) {
-    KL_ASSIGN_OR_RETURN(layout.id_index, header.GetIndex(schema.id_column));
-  }
-  for (const std::string& name : schema.column_names) {
-    KL_ASSIGN_OR_RETURN(layout.column_indexes.emplace_back(), header.GetIndex(name));
-  }
-  return layout;
-}
-
-// The header is the first row that has every column name.
-absl::StatusOr<TableLayout> MatchByName(const std::vector<CsvRow>& rows,
-                                        const TableSchema& schema) {
-  const CsvRow* closest_row = &rows[0];
-  std::vector<std::string> fewest_missing = schema.column_names;
-  for (const CsvRow& row : rows) {
-    const HeaderIndex header(row);
-    std::vector<std::string> missing = schema.column_names;
-    std::erase_if(missing, [&](const std::string& name) { return header.Contains(name); });
-    if (missing.empty()) return MakeHeaderLayout(row, schema);
-    if (missing.size() < fewest_missing.size()) {
-      fewest_missing = std::move(missing);
-      closest_row = &row;
-    }
-  }
-  return MakeInputError(fmt::format(
-      "the header has no column {}; row {} has {}; rename the columns or add a header row",
-      FormatNames(fewest_missing), closest_row->number, FormatNames(closest_row->cells)));
+template <typename... Arguments>
+absl::Status MakeInputError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(ErrorCode::kInvalidInput,
+                   fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 bool HasDataCell(const CsvRow& row) {
   return std::any_of(row.cells.begin(), row.cells.end(), IsDataCell);
 }
 
-// A title has no number. It is one cell above a wider table, or else precedes the header and is
-// narrower than that or separated from it.
-bool IsTitle(const CsvRow& row, const CsvRow& next_row, size_t column_count) {
-  if (HasDataCell(row)) return false;
+bool HasColumn(std::span<const std::string> labels, const std::string& name) {
+  return !name.empty() && client::CountMatchingColumns({&name, 1}, labels) > 0;
+}
+
+// R's write.table quotes the header and the row numbers but no value, and gives the column of row
+// numbers no header cell.
+bool HasRowNumbersOfR(const PreviewRow& header, Rows records) {
+  const auto starts_with_row_number = [&](const PreviewRow& row) {
+    const std::string& cell = row.cells[0];
+    return row.cells.size() == header.cells.size() + 1 && row.text.starts_with('"') &&
+           !cell.empty() && std::all_of(cell.begin(), cell.end(), absl::ascii_isdigit) &&
+           std::count(row.text.begin(), row.text.end(), '"') < 2 * std::ssize(row.cells);
+  };
+  const auto has_last_value = [](const PreviewRow& row) { return !row.cells.back().empty(); };
+  return header.text.starts_with('"') && !header.cells[0].empty() &&
+         std::all_of(records.begin(), records.end(), starts_with_row_number) &&
+         std::any_of(records.begin(), records.end(), has_last_value);
+}
+
+// Returns the layout, without `column_indexes`, of the table whose header is `rows[0]`.
+absl::StatusOr<TableLayout> MakeHeaderLayout(Rows rows, const TableSchema& schema, char delimiter) {
+  const PreviewRow& header = rows[0];
+  const Rows records = rows.subspan(1);
+  TableLayout layout{.header = {header.cells.begin(), header.cells.begin() + header.GetWidth()},
+                     .header_row = header.number,
+                     .first_record_row = header.number + 1,
+                     .cell_count = records.empty() ? header.cells.size() : records[0].cells.size()};
+  if (delimiter == ' ' && (header.text.starts_with(' ') ||
+                           std::count(layout.header.begin() + 1, layout.header.end(), ""))) {
+    return MakeInputError("row {} is aligned with spaces; separate the cells with commas",
+                          header.number);
+  }
+  if (HasRowNumbersOfR(header, records)) {
+    layout.header.insert(layout.header.begin(), "");
+  } else if (layout.cell_count > header.cells.size()) {
+    return MakeInputError(
+        "row {} has {} cells, but the header in row {} has {}, so either its first cell is a row "
+        "name or a later cell is extra; give every column a name, quote cells that contain {}, or "
+        "pass --delimiter",
+        records[0].number, layout.cell_count, header.number, header.cells.size(),
+        QuoteText({&delimiter, 1}));
+  }
+  layout.width = layout.header.size();
+  layout.cell_count = std::max(layout.cell_count, layout.width);
+  if (HasColumn(layout.header, schema.id_column)) {
+    const auto indexes =
+        client::MatchColumns({&schema.id_column, 1}, layout.header, schema.column_names);
+    if (!indexes.ok()) return AddContext(indexes.status(), "--id-column");
+    layout.id_index = indexes->front();
+  }
+  return layout;
+}
+
+// The header is the first row that has the most column names.
+absl::StatusOr<TableLayout> MatchByName(Rows rows, const TableSchema& schema, char delimiter) {
+  size_t header_index = 0;
+  size_t max_match_count = 0;
+  for (size_t index = 0; index < rows.size() && max_match_count < schema.column_count; ++index) {
+    const size_t match_count = client::CountMatchingColumns(schema.column_names, rows[index].cells);
+    if (match_count > max_match_count) header_index = index;
+    max_match_count = std::max(max_match_count, match_count);
+  }
+  const PreviewRow& header = rows[header_index];
+  std::vector<std::string> other_names = schema.other_column_names;
+  other_names.push_back(schema.id_column);
+  absl::StatusOr<std::vector<size_t>> indexes =
+      client::MatchColumns(schema.column_names, header.cells, other_names);
+  if (!indexes.ok()) {
+    return AddContext(indexes.status(), fmt::format("in the header, row {}", header.number));
+  }
+  KL_ASSIGN_OR_RETURN(TableLayout layout,
+                      MakeHeaderLayout(rows.subspan(header_index), schema, delimiter));
+  for (const size_t index : *indexes) {
+    layout.column_indexes.push_back(index + layout.width - header.GetWidth());
+  }
+  return layout;
+}
+
+// A title is one cell above a wider table, or else precedes the header and is narrower than that or
+// separated from it.
+bool IsTitle(const PreviewRow& row, const PreviewRow& next_row, size_t column_count,
+             char delimiter) {
+  if (MayBeRecord(row.text, {delimiter, column_count, column_count})) return false;
   if (row.GetWidth() == 1 && column_count > 1) return true;
-  return !HasDataCell(next_row) && (row.GetWidth() < next_row.GetWidth() ||
-                                    (row.GetWidth() == 1 && next_row.number > row.number + 1));
+  if (row.GetWidth() < next_row.GetWidth()) {
+    return !HasDataCell(next_row) || row.GetWidth() + 1 < next_row.GetWidth();
+  }
+  return !HasDataCell(next_row) && (row.GetWidth() == 1 || row.GetWidth() > next_row.GetWidth()) &&
+         next_row.number > row.number + 1;
 }
 
-// Data frames without column names are saved with the header 0, 1, 2, ... above fractional values.
-bool MayBeNumberedHeader(const CsvRow& row, const CsvRow& next_row) {
-  constexpr size_t kMinColumnCount = 4;
-  if (row.GetWidth() < kMinColumnCount || row.GetWidth() != next_row.GetWidth()) return false;
-  for (size_t i = 0; i < row.GetWidth(); ++i) {
-    const bool is_fractional = next_row.cells[i].find_first_of(".,") != std::string::npos;
-    if (row.cells[i] != std::to_string(i) || !is_fractional) return false;
+// Whether `cells` are integers that count up from 0 or 1, as a data frame numbers its columns.
+bool IsNumbering(std::span<const std::string> cells) {
+  const size_t first_number = !cells.empty() && cells[0] == "1" ? 1 : 0;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (cells[index] != std::to_string(first_number + index)) return false;
   }
-  return true;
+  return !cells.empty();
 }
 
-absl::StatusOr<TableLayout> MatchByPosition(const std::vector<CsvRow>& rows,
-                                            const TableSchema& schema, const CsvDialect& dialect) {
-  size_t index = 0;
-  while (index + 1 < rows.size() && IsTitle(rows[index], rows[index + 1], schema.column_count)) {
-    ++index;
+// Decides whether `row`, the first of a table that is matched by position, is its header.
+absl::StatusOr<bool> IsHeader(const CsvRow& row, const TableSchema& schema) {
+  const std::span<const std::string> cells(row.cells.data(), row.GetWidth());
+  if (HasColumn(cells, schema.id_column)) return true;
+  // A data frame's index column and numbered columns.
+  if (cells.size() == schema.column_count + 1 && cells[0].empty() &&
+      IsNumbering(cells.subspan(1))) {
+    return true;
   }
-  const CsvRow& row = rows[index];
-  if (!dialect.has_header && index + 1 < rows.size() && MayBeNumberedHeader(row, rows[index + 1])) {
-    return MakeInputError(fmt::format(
-        "row {} is 0, 1, 2, ..., which may be a header or a record; pass --header or --no-header",
-        row.number));
-  }
-  TableLayout layout{.first_record_row = row.number, .width = row.GetWidth()};
-  const bool names_id_column =
-      !schema.id_column.empty() && HeaderIndex(row).Contains(schema.id_column);
-  if (dialect.has_header.value_or(names_id_column || !HasDataCell(row))) {
-    KL_ASSIGN_OR_RETURN(layout, MakeHeaderLayout(row, schema));
-  } else if (row.cells.size() >= schema.column_count) {
-    // Empty cells at the end of the first record are missing values, and are reported as such.
-    layout.width = std::max(layout.width, schema.column_count);
-  }
-  for (size_t i = 0; i < layout.width; ++i) {
-    if (i != layout.id_index) layout.column_indexes.push_back(i);
-  }
-  if (layout.column_indexes.size() == schema.column_count) return layout;
-  return MakeInputError(fmt::format(
-      "row {} has {} value columns, but the input has {}; correct the file, name its identifier "
-      "with --id-column, list `columns` in the circuit, or pass --delimiter",
-      row.number, layout.column_indexes.size(), schema.column_count));
+  const bool has_data = HasDataCell(row);
+  // One cell such as "5 mg" or "A17;61" is no column name for certain.
+  const bool is_ambiguous =
+      cells.size() > 1 ? IsNumbering(cells)
+                       : !has_data && (absl::ascii_isdigit(cells[0][0]) || row.is_multiline ||
+                                       MayBeRecord(cells[0], {',', 1, 1}));
+  if (!is_ambiguous) return !has_data;
+  return MakeInputError(
+      "row {} has {}, which may be a header or a record; pass --header or "
+      "--no-header",
+      row.number, client::FormatColumnNames(cells));
 }
 
-// The first value that proves a separator decides. Without one, the delimiter's convention does,
-// and a value that contradicts it is reported when it is read.
-char FindDecimalSeparator(const std::vector<CsvRow>& rows, const TableLayout& layout) {
-  for (const CsvRow& row : rows) {
-    if (row.number < layout.first_record_row || row.cells.size() < layout.width) continue;
-    for (const size_t index : layout.column_indexes) {
-      if (const std::optional<char> separator = InferDecimalSeparator(row.cells[index])) {
-        return *separator;
+// Refuses a header which suggests that its columns are not the input's elements in order.
+absl::Status CheckPositionalHeader(const TableLayout& layout) {
+  const std::vector<std::string> labels = layout.GetColumnLabels();
+  for (const std::string& label : labels) {
+    const std::string name = client::NormalizeColumnName(label);
+    if (name == "id" || name.ends_with(" id")) {
+      return MakeInputError(
+          "column {} may be an identifier or a value; pass --id-column, or --header for a value",
+          QuoteText(label));
+    }
+  }
+  absl::Status status = client::CheckColumnOrder(labels);
+  if (status.ok()) return status;
+  return MakeInputError("{}, or pass --header to keep this order", std::string(status.message()));
+}
+
+absl::StatusOr<TableLayout> MatchByPosition(Rows rows, const TableSchema& schema,
+                                            const CsvDialect& dialect, char delimiter) {
+  uint64_t last_title_row = 0;
+  while (rows.size() > 1 && IsTitle(rows[0], rows[1], schema.column_count, delimiter)) {
+    last_title_row = rows[0].number;
+    rows = rows.subspan(1);
+  }
+  const PreviewRow& row = rows[0];
+  KL_ASSIGN_OR_RETURN(const bool has_header,
+                      dialect.has_header ? *dialect.has_header : IsHeader(row, schema));
+  // Empty cells at the end of the first record are missing values, and are reported as such.
+  TableLayout layout{
+      .first_record_row = last_title_row + 1,
+      .cell_count = row.cells.size(),
+      .width = std::max(row.GetWidth(), std::min(row.cells.size(), schema.column_count))};
+  if (has_header) {
+    KL_ASSIGN_OR_RETURN(layout, MakeHeaderLayout(rows, schema, delimiter));
+  }
+  for (size_t index = 0; index < layout.width; ++index) {
+    // pandas and R write their row index under an empty label, which pandas reads as "Unnamed: 0".
+    const bool is_row_index = has_header && (layout.header[index] == "Unnamed: 0" ||
+                                             (index == 0 && layout.header[0].empty()));
+    if (index != layout.id_index && !is_row_index) layout.column_indexes.push_back(index);
+  }
+  if (layout.column_indexes.size() != schema.column_count) {
+    return MakeInputError(
+        "row {} has {} value columns, but the input has {}; correct the file, name its identifier "
+        "with --id-column, list `columns` in the circuit, or pass --delimiter",
+        row.number, layout.column_indexes.size(), schema.column_count);
+  }
+  if (has_header && !dialect.has_header) KL_RETURN_IF_ERROR(CheckPositionalHeader(layout));
+  return layout;
+}
+
+absl::Status CheckTitles(Rows rows, const TableLayout& layout) {
+  for (const PreviewRow& row : rows) {
+    if (row.number >= layout.header_row) break;
+    if (MayBeRecord(row.text, {layout.delimiter, layout.width, layout.column_indexes.size()})) {
+      return MakeInputError(
+          "row {} is above the header in row {}, and may be a title or a record; remove the title, "
+          "or move the header to the top",
+          row.number, layout.header_row);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The first value that proves a separator decides, and the schema's columns take precedence.
+// Without such a value, the delimiter's convention does. DecimalSeparatorCheck verifies the choice.
+char FindDecimalSeparator(Rows rows, const TableLayout& layout) {
+  for (const std::vector<size_t>& indexes : {layout.column_indexes, layout.GetUnusedIndexes()}) {
+    for (const CsvRow& row : rows) {
+      if (row.number < layout.first_record_row || row.cells.size() < layout.width) continue;
+      for (const size_t index : indexes) {
+        if (const auto separator = InferDecimalSeparator(row.cells[index])) return *separator;
       }
     }
   }
   return layout.delimiter == ';' ? ',' : '.';
 }
 
-struct Preview {
+struct Candidate {
   char delimiter;
   // Without blank rows.
-  std::vector<CsvRow> rows;
-  size_t max_width = 0;
+  CsvPreview preview;
+  // The number of rows that have the most frequent cell count above 1.
+  size_t regular_row_count = 0;
 };
 
-// Returns the file's first rows under each plausible delimiter, the most regular table first.
-std::vector<Preview> PreviewFile(const CsvFile& file, const CsvDialect& dialect) {
-  std::vector<Preview> previews;
-  for (const char delimiter : dialect.delimiter ? std::string(1, *dialect.delimiter) : ";\t,") {
-    Preview preview{delimiter, CsvRowReader::PreviewRows(file, delimiter, kPreviewRowCount)};
-    std::erase_if(preview.rows, [](const CsvRow& row) { return row.GetWidth() == 0; });
-    for (const CsvRow& row : preview.rows) {
-      preview.max_width = std::max(preview.max_width, row.cells.size());
+Candidate MakeCandidate(const CsvFile& file, char delimiter) {
+  Candidate candidate{delimiter, CsvRowReader::PreviewRows(file, delimiter, kPreviewRowCount)};
+  std::erase_if(candidate.preview.rows, [](const CsvRow& row) { return row.GetWidth() == 0; });
+  std::map<size_t, size_t> row_counts;
+  for (const CsvRow& row : candidate.preview.rows) ++row_counts[row.cells.size()];
+  // A table of one column often has a space in its header.
+  const size_t min_row_count = delimiter == ' ' ? 2 : 1;
+  for (const auto& [cell_count, row_count] : row_counts) {
+    if (cell_count > 1 && row_count >= min_row_count) {
+      candidate.regular_row_count = std::max(candidate.regular_row_count, row_count);
     }
-    // Without this test, "1,5" would pass as one number in a file that has no semicolon.
-    const bool is_plausible = dialect.delimiter || delimiter == ',' || preview.max_width > 1;
-    if (is_plausible && !preview.rows.empty()) previews.push_back(std::move(preview));
   }
-  const auto get_rank = [](const Preview& preview) {
-    // Decimal commas make the rows of a semicolon file look wide, but not its header.
-    const auto has_max_width = [&](const CsvRow& row) {
-      return row.cells.size() == preview.max_width;
-    };
-    return std::pair(preview.max_width > 1,
-                     std::count_if(preview.rows.begin(), preview.rows.end(), has_max_width));
-  };
-  std::stable_sort(
-      previews.begin(), previews.end(),
-      [&](const Preview& left, const Preview& right) { return get_rank(left) > get_rank(right); });
-  return previews;
+  return candidate;
+}
+
+// Returns the file's first rows under each plausible delimiter, the most regular table first.
+std::vector<Candidate> ListCandidates(const CsvFile& file, const CsvDialect& dialect) {
+  if (dialect.delimiter) return {MakeCandidate(file, *dialect.delimiter)};
+  std::vector<Candidate> candidates;
+  // Decimal commas can make a file regular under ',' too, so that loses a tie.
+  for (const char delimiter : {';', '\t', '|', ',', ' '}) {
+    Candidate candidate = MakeCandidate(file, delimiter);
+    if (delimiter == ',' || candidate.regular_row_count > 0) {
+      candidates.push_back(std::move(candidate));
+    }
+  }
+  std::stable_sort(candidates.begin(), candidates.end(),
+                   [](const Candidate& left, const Candidate& right) {
+                     return left.regular_row_count > right.regular_row_count;
+                   });
+  return candidates;
+}
+
+absl::StatusOr<TableLayout> MatchCandidate(const Candidate& candidate, const TableSchema& schema,
+                                           const CsvDialect& dialect) {
+  const Rows rows = candidate.preview.rows;
+  const char delimiter = candidate.delimiter;
+  if (rows.empty()) return MakeInputError("the file has no records");
+  KL_ASSIGN_OR_RETURN(TableLayout layout, schema.column_names.empty()
+                                              ? MatchByPosition(rows, schema, dialect, delimiter)
+                                              : MatchByName(rows, schema, delimiter));
+  // Otherwise "1,5" would pass as one number because a later row has a semicolon.
+  if (layout.cell_count == 1 && delimiter != ',' && !dialect.delimiter) {
+    return MakeInputError("only some rows have the delimiter {}", QuoteText({&delimiter, 1}));
+  }
+  layout.delimiter = delimiter;
+  KL_RETURN_IF_ERROR(CheckTitles(rows, layout));
+  layout.decimal_separator = dialect.decimal_separator.value_or(FindDecimalSeparator(rows, layout));
+  return layout;
 }
 
 }  // namespace
 
-std::string NormalizeColumnName(std::string_view name) {
-  std::string normalized(name);
-  for (char& character : normalized) {
-    character = character == '_' || character == '-' ? ' ' : absl::ascii_tolower(character);
+std::vector<std::string> TableLayout::GetColumnLabels() const {
+  std::vector<std::string> labels;
+  labels.reserve(column_indexes.size());
+  for (const size_t index : column_indexes) labels.push_back(header[index]);
+  return labels;
+}
+
+std::vector<size_t> TableLayout::GetUnusedIndexes() const {
+  std::vector<bool> is_used(width);
+  for (const size_t index : column_indexes) is_used[index] = true;
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < width; ++index) {
+    if (!is_used[index]) indexes.push_back(index);
   }
-  return normalized;
+  return indexes;
 }
 
 absl::StatusOr<TableLayout> FindTableLayout(const CsvFile& file, const TableSchema& schema,
                                             const CsvDialect& dialect) {
   absl::Status first_error;
-  for (const Preview& preview : PreviewFile(file, dialect)) {
-    absl::StatusOr<TableLayout> layout = schema.column_names.empty()
-                                             ? MatchByPosition(preview.rows, schema, dialect)
-                                             : MatchByName(preview.rows, schema);
-    if (layout.ok()) {
-      layout->delimiter = preview.delimiter;
-      layout->decimal_separator =
-          dialect.decimal_separator.value_or(FindDecimalSeparator(preview.rows, *layout));
-      return layout;
-    }
+  for (const Candidate& candidate : ListCandidates(file, dialect)) {
+    absl::StatusOr<TableLayout> layout = MatchCandidate(candidate, schema, dialect);
+    if (layout.ok()) return layout;
+    first_error.Update(candidate.preview.error);
     first_error.Update(layout.status());
   }
-  if (!first_error.ok()) return first_error;
-  return MakeInputError(file.GetHead().find('"') == std::string_view::npos
-                            ? "the file has no records"
-                            : "the first row has a misplaced quote");
+  return first_error;
 }
 
 }  // namespace keylease::cli

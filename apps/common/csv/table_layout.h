@@ -15,6 +15,10 @@ struct CsvDialect {
   std::optional<char> decimal_separator;
   // Applies to columns that are matched by position.
   std::optional<bool> has_header;
+  // If false, a row that is labelled "Total" or "Average" is a record.
+  bool may_have_summary_rows = true;
+  // If true, the rows of empty cells after the last value are records too.
+  bool keeps_trailing_empty_records = false;
 };
 
 struct TableSchema {
@@ -23,27 +27,35 @@ struct TableSchema {
   std::vector<std::string> column_names;
   // One more column, which the file may lack. Empty for none.
   std::string id_column;
+  // The names that the circuit reads from other files.
+  std::vector<std::string> other_column_names;
 };
 
 struct TableLayout {
   char delimiter = ',';
   char decimal_separator = '.';
-  // The header's cells. Empty if the file has none.
+  // One label per cell of a record, up to the last that is not empty. Empty if there is no header.
   std::vector<std::string> header;
-  // Rows before this one are titles and the header.
+  // Zero if there is no header.
+  uint64_t header_row = 0;
+  // Rows before this one are titles, blank rows and the header.
   uint64_t first_record_row = 1;
-  // The number of cells in each record's row.
+  // Each record has `cell_count` cells, of which those from index `width` on are empty.
+  size_t cell_count = 0;
   size_t width = 0;
   // The cell index of each column of the schema.
   std::vector<size_t> column_indexes;
   std::optional<size_t> id_index;
+
+  // The header's cells at `column_indexes`. Requires a header.
+  std::vector<std::string> GetColumnLabels() const;
+  // The indexes below `width` that are not in `column_indexes`.
+  std::vector<size_t> GetUnusedIndexes() const;
 };
 
-// Fails with INVALID_INPUT if the file does not fit `schema` or can be read in two ways.
+// Fails with INVALID_INPUT if the file does not fit `schema`, can be read in two ways, or has a row
+// above its header that may be a record.
 absl::StatusOr<TableLayout> FindTableLayout(const CsvFile& file, const TableSchema& schema,
                                             const CsvDialect& dialect);
-
-// Returns `name` in lowercase, with '_' and '-' as spaces.
-std::string NormalizeColumnName(std::string_view name);
 
 }  // namespace keylease::cli

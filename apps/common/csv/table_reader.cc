@@ -2,85 +2,139 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "apps/common/csv/number_format.h"
+#include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/column_matching.h"
 
 namespace keylease::cli {
 namespace {
 
-bool IsTotalLabel(const std::string& cell) {
-  if (cell.size() < 5 || cell.size() > 12 || cell[0] < 'A') return false;
-  std::string label = NormalizeColumnName(cell);
-  if (label.ends_with(':')) label.pop_back();
-  return label == "total" || label == "totals" || label == "subtotal" || label == "grand total";
+// Concatenated files repeat the header, perhaps with the columns in another order.
+bool RepeatsHeader(const CsvRow& row, const TableLayout& layout) {
+  const auto is_text = [&](size_t index) {
+    return !row.cells[index].empty() && row.cells[index][0] > '9';
+  };
+  if (layout.header.empty() ||
+      std::none_of(layout.column_indexes.begin(), layout.column_indexes.end(), is_text)) {
+    return false;
+  }
+  const std::vector<std::string> labels = layout.GetColumnLabels();
+  return 2 * client::CountMatchingColumns(labels, row.cells) >= labels.size();
+}
+
+// Returns what is wrong with the shape of `row`, or an empty string.
+std::string FindShapeProblem(const CsvRow& row, const TableLayout& layout) {
+  if (row.cells.size() > layout.cell_count || row.GetWidth() > layout.width) {
+    return fmt::format(
+        "has {} cells, but the table has {} columns; quote cells that contain the delimiter {}, or "
+        "pass --delimiter",
+        row.cells.size(), row.cells.size() > layout.cell_count ? layout.cell_count : layout.width,
+        QuoteText({&layout.delimiter, 1}));
+  }
+  if (row.cells.size() < layout.cell_count) {
+    return fmt::format(
+        "has {} cells, but the table has {} columns, separated by {}; add the missing cells or "
+        "remove the row",
+        row.cells.size(), layout.cell_count, QuoteText({&layout.delimiter, 1}));
+  }
+  for (size_t index = 0; row.is_multiline && index < row.cells.size(); ++index) {
+    if (!MayEncloseRecord(row.cells[index], layout.delimiter, layout.cell_count)) continue;
+    return fmt::format(
+        "has quotes in column {} around several lines, which may be one cell or further records; "
+        "remove the quotes or the line breaks",
+        index + 1);
+  }
+  if (RepeatsHeader(row, layout)) {
+    return "is a second header; remove it, and check the order of the columns below it";
+  }
+  return "";
 }
 
 }  // namespace
 
-absl::StatusOr<TableReader> TableReader::Open(const std::filesystem::path& path,
-                                              const TableSchema& schema,
-                                              const CsvDialect& dialect) {
-  KL_ASSIGN_OR_RETURN(CsvFile file, CsvFile::Open(path));
-  absl::StatusOr<TableLayout> layout = FindTableLayout(file, schema, dialect);
-  if (!layout.ok()) return AddContext(layout.status(), path.string());
-  TableReader reader;
-  reader.path_ = path;
-  reader.layout_ = *std::move(layout);
-  reader.file_ = std::make_unique<CsvFile>(std::move(file));
-  KL_RETURN_IF_ERROR(reader.Rewind());
-  return reader;
+void SkippedRows::Add(Row row) {
+  if (count++ < kMaxListedCount) first_rows.push_back(row);
 }
 
-absl::Status TableReader::Rewind() {
-  previous_record_row_ = 0;
-  rows_ = std::make_unique<CsvRowReader>(*file_, layout_.delimiter);
-  return file_->Rewind();
+absl::StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::filesystem::path& path,
+                                                               const TableSchema& schema,
+                                                               const CsvDialect& dialect) {
+  KL_ASSIGN_OR_RETURN(CsvFile file, CsvFile::Open(path));
+  std::string name = path == "-" ? "standard input" : path.string();
+  absl::StatusOr<TableLayout> layout = FindTableLayout(file, schema, dialect);
+  if (!layout.ok()) return AddContext(layout.status(), name);
+  return std::unique_ptr<TableReader>(
+      new TableReader(std::move(name), std::move(file), *std::move(layout), dialect));
+}
+
+TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
+                         const CsvDialect& dialect)
+    : path_(std::move(path)),
+      layout_(std::move(layout)),
+      keeps_trailing_empty_records_(dialect.keeps_trailing_empty_records),
+      file_(std::move(file)),
+      rows_(file_, layout_.delimiter) {
+  if (!dialect.decimal_separator) decimal_separator_check_.emplace(layout_);
+  if (dialect.may_have_summary_rows) summary_row_check_.emplace(layout_);
+  empty_record_.cells.resize(layout_.width);
 }
 
 absl::StatusOr<bool> TableReader::ReadRecord() {
-  bool follows_empty_cells = false;
-  do {
-    const absl::StatusOr<const CsvRow*> row = rows_->ReadRow();
-    if (!row.ok()) return AddContext(row.status(), path_);
-    row_ = *row;
-    if (row_ == nullptr) return false;
-    if (row_->GetWidth() == 0 && row_->cells.size() > 1) follows_empty_cells = true;
-  } while (row_->number < layout_.first_record_row || row_->GetWidth() == 0);
-  // Without identifiers, only its position relates an output row to its record.
-  if (follows_empty_cells && previous_record_row_ > 0 && !HasIdColumn()) {
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("{} follows a row of empty cells, which may be a record without "
-                                 "values; fill it in, remove it, or pass --id-column",
-                                 DescribeRow()));
+  if (next_row_ == nullptr && empty_record_count_ == 0)
+    KL_RETURN_IF_ERROR(AddContext(FindNextRow(), path_));
+  if (empty_record_count_ > 0) {
+    --empty_record_count_;
+    ++empty_record_.number;
+    record_ = &empty_record_;
+    return true;
   }
-  KL_RETURN_IF_ERROR(CheckRow(previous_record_row_ > 0 && row_->number > previous_record_row_ + 1));
-  previous_record_row_ = row_->number;
-  return true;
+  record_ = std::exchange(next_row_, nullptr);
+  return record_ != nullptr;
 }
 
-absl::Status TableReader::CheckRow(bool follows_blank_row) const {
-  std::string problem;
-  if (row_->GetWidth() > layout_.width) {
-    problem = fmt::format(
-        "has {} cells, but the table has {} columns; quote cells that contain the delimiter {}, or "
-        "pass --delimiter",
-        row_->GetWidth(), layout_.width, QuoteText({&layout_.delimiter, 1}));
-  } else if (row_->cells.size() < layout_.width) {
-    problem = fmt::format(
-        "has {} cells, but the table has {} columns; add the missing values or remove the row",
-        row_->cells.size(), layout_.width);
-  } else if (IsTotalLabel(row_->cells[0])) {
-    problem =
-        fmt::format("starts with {} and is not a record; remove it", QuoteText(row_->cells[0]));
-  } else if (follows_blank_row && layout_.width == 1) {
-    problem =
-        "follows a blank row, which is a missing value in a table of one column; fill it in "
-        "or remove it";
-  } else {
-    return absl::OkStatus();
+absl::Status TableReader::FindNextRow() {
+  uint64_t trailing_row_count = 0;
+  while (true) {
+    KL_ASSIGN_OR_RETURN(const CsvRow* row, rows_.ReadRow());
+    if (row == nullptr) return Finish(trailing_row_count);
+    if (row->number == layout_.header_row) continue;
+    const bool is_empty = row->GetWidth() == 0;
+    if (row->number < layout_.first_record_row) {
+      skipped_rows_.Add({row->number, is_empty ? "empty" : "title"});
+    } else if (!is_empty) {
+      next_row_ = row;
+      return CheckRow(*row);
+    } else if (!HasIdColumn() && (row->cells.size() > 1 || layout_.cell_count == 1)) {
+      if (empty_record_count_++ == 0) empty_record_.number = row->number - 1;
+      const bool is_kept = keeps_trailing_empty_records_ && !row->cells.empty();
+      trailing_row_count = is_kept ? 0 : trailing_row_count + 1;
+    } else {
+      skipped_rows_.Add({row->number, "empty"});
+    }
   }
-  return MakeError(ErrorCode::kInvalidInput, fmt::format("{} {}", DescribeRow(), problem));
+}
+
+absl::Status TableReader::CheckRow(const CsvRow& row) {
+  if (const std::string problem = FindShapeProblem(row, layout_); !problem.empty()) {
+    return MakeError(ErrorCode::kInvalidInput, fmt::format("row {} {}", row.number, problem));
+  }
+  if (decimal_separator_check_) decimal_separator_check_->AddRecord(row);
+  return summary_row_check_ ? summary_row_check_->AddRecord(row) : absl::OkStatus();
+}
+
+absl::Status TableReader::Finish(uint64_t trailing_row_count) {
+  // Spreadsheets save empty rows below a table, where they shift no record.
+  empty_record_count_ -= trailing_row_count;
+  for (uint64_t offset = 1; offset <= trailing_row_count; ++offset) {
+    skipped_rows_.Add({empty_record_.number + empty_record_count_ + offset, "empty"});
+  }
+  if (decimal_separator_check_) KL_RETURN_IF_ERROR(decimal_separator_check_->Finish());
+  return summary_row_check_ ? summary_row_check_->Finish() : absl::OkStatus();
 }
 
 absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
@@ -88,11 +142,18 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
   if (const std::optional<double> number = ParseNumber(cell, layout_.decimal_separator)) {
     return *number;
   }
+  if (const std::optional<double> number = ParseGroupedNumber(cell, layout_.decimal_separator)) {
+    return *number;
+  }
   const char other_separator = layout_.decimal_separator == '.' ? ',' : '.';
   std::string problem =
       fmt::format("{} is not a number; write one as in -1234{}5 or remove the row", QuoteText(cell),
                   layout_.decimal_separator);
-  if (cell.empty()) {
+  if (IsEmptyRecord()) {
+    problem =
+        "the row is empty, so it may be a record without values or a gap; fill it in, remove it, "
+        "or pass --id-column";
+  } else if (cell.empty()) {
     problem = "the value is missing; fill it in or remove the row";
   } else if (ParseNumber(cell, other_separator)) {
     problem = fmt::format(
@@ -103,8 +164,13 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
   return MakeError(ErrorCode::kInvalidInput, fmt::format("{}: {}", DescribeCell(column), problem));
 }
 
+bool TableReader::ContradictsDecimalSeparator(size_t column) const {
+  const std::optional<char> separator = InferDecimalSeparator(GetText(column));
+  return separator && separator != layout_.decimal_separator;
+}
+
 std::string TableReader::DescribeRow() const {
-  return fmt::format("{}, row {}", path_, row_->number);
+  return fmt::format("{}, row {}", path_, record_->number);
 }
 
 std::string TableReader::DescribeCell(size_t column) const {

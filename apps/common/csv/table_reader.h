@@ -3,48 +3,96 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "apps/common/csv/row_reader.h"
+#include "apps/common/csv/table_checks.h"
 #include "apps/common/csv/table_layout.h"
 
 namespace keylease::cli {
 
-// Streams in bounded memory. Every error names the file, and the row and column if it has them.
-// `column` arguments are indexes into the schema. Not thread-safe.
+// The rows that are neither the header nor a record.
+struct SkippedRows {
+  static constexpr size_t kMaxListedCount = 20;
+  struct Row {
+    uint64_t number;
+    // "title" or "empty".
+    std::string_view reason;
+  };
+
+  uint64_t count = 0;
+  std::vector<Row> first_rows;
+
+  void Add(Row row);
+};
+
+// Reads its file once, in bounded memory. Every error names the file, and the row and column if it
+// has them. The records are valid only once ReadRecord has returned false, because a later row can
+// show an earlier one to be ambiguous. `column` arguments are indexes into the schema.
+// Not thread-safe.
 class TableReader {
  public:
-  static absl::StatusOr<TableReader> Open(const std::filesystem::path& path,
-                                          const TableSchema& schema, const CsvDialect& dialect);
+  // `path` may be a pipe, or "-" for standard input.
+  static absl::StatusOr<std::unique_ptr<TableReader>> Open(const std::filesystem::path& path,
+                                                           const TableSchema& schema,
+                                                           const CsvDialect& dialect);
+  TableReader(const TableReader&) = delete;
+  TableReader& operator=(const TableReader&) = delete;
 
-  // Returns to the position before the first record.
-  absl::Status Rewind();
-
-  // Advances to the next record, skipping blank rows. Returns false at the end.
+  // Advances to the next record. Returns false at the end.
+  //
+  // Without identifiers, only its position relates a result to its record. So an empty row that has
+  // the table's delimiters and precedes a record is a record too, whose values are missing.
   absl::StatusOr<bool> ReadRecord();
+  bool IsEmptyRecord() const { return record_ == &empty_record_; }
 
   const std::string& GetText(size_t column) const {
-    return row_->cells[layout_.column_indexes[column]];
+    return record_->cells[layout_.column_indexes[column]];
   }
+  // Fails with INVALID_INPUT, after which the following records can still be read.
   absl::StatusOr<double> GetNumber(size_t column) const;
+  // Whether the cell proves another decimal separator than the file's, which puts the other records
+  // in doubt too.
+  bool ContradictsDecimalSeparator(size_t column) const;
 
   bool HasIdColumn() const { return layout_.id_index.has_value(); }
-  const std::string& GetId() const { return row_->cells[*layout_.id_index]; }
+  const std::string& GetId() const { return record_->cells[*layout_.id_index]; }
 
   // As in `patients.csv, row 7` and `patients.csv, row 7, column "age"`.
   std::string DescribeRow() const;
   std::string DescribeCell(size_t column) const;
 
- private:
-  absl::Status CheckRow(bool follows_blank_row) const;
+  const std::string& GetPath() const { return path_; }
+  const TableLayout& GetLayout() const { return layout_; }
+  const SkippedRows& GetSkippedRows() const { return skipped_rows_; }
 
-  std::string path_;
-  TableLayout layout_;
-  std::unique_ptr<CsvFile> file_;
-  std::unique_ptr<CsvRowReader> rows_;
-  const CsvRow* row_ = nullptr;
-  uint64_t previous_record_row_ = 0;
+ private:
+  TableReader(std::string path, CsvFile file, TableLayout layout, const CsvDialect& dialect);
+
+  // Sets next_row_ to the next row that has a value, or to null at the end.
+  absl::Status FindNextRow();
+  absl::Status CheckRow(const CsvRow& row);
+  // Skips the last `trailing_row_count` empty records, and completes the checks.
+  absl::Status Finish(uint64_t trailing_row_count);
+
+  const std::string path_;
+  const TableLayout layout_;
+  const bool keeps_trailing_empty_records_;
+  CsvFile file_;
+  CsvRowReader rows_;
+  std::optional<DecimalSeparatorCheck> decimal_separator_check_;
+  std::optional<SummaryRowCheck> summary_row_check_;
+  SkippedRows skipped_rows_;
+
+  const CsvRow* record_ = nullptr;
+  // Read, but not yet returned.
+  const CsvRow* next_row_ = nullptr;
+  // The empty records that precede next_row_. Its number is that of the last one returned.
+  CsvRow empty_record_;
+  uint64_t empty_record_count_ = 0;
 };
 
 }  // namespace keylease::cli

@@ -1,42 +1,19 @@
 #include "apps/keylease/tenant/input_files.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <map>
 
-#include "apps/keylease/tenant/identifier_file.h"
+#include "apps/common/interruption.h"
+#include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/column_matching.h"
 
 namespace keylease::cli {
-
-class InputFiles::Source final : public client::RecordSource {
- public:
-  Source(const v1::PlanInput& input, std::filesystem::path path, TableReader reader)
-      : name(input.name()),
-        column_count(input.minimum_size()),
-        path(std::move(path)),
-        reader(std::move(reader)) {}
-
-  absl::Status Rewind(size_t /*column_count*/) override { return reader.Rewind(); }
-
-  absl::StatusOr<bool> ReadRecord(std::span<double> values) override {
-    KL_ASSIGN_OR_RETURN(const bool has_record, reader.ReadRecord());
-    for (size_t column = 0; has_record && column < values.size(); ++column) {
-      KL_ASSIGN_OR_RETURN(values[column], reader.GetNumber(column));
-    }
-    return has_record;
-  }
-
-  std::string DescribeValue(size_t column) const override { return reader.DescribeCell(column); }
-
-  const std::string name;
-  const size_t column_count;
-  const std::filesystem::path path;
-  TableReader reader;
-};
-
 namespace {
 
 // Returns the path for each input name.
@@ -69,25 +46,238 @@ absl::StatusOr<std::map<std::string, std::string>> MatchArguments(
   return paths;
 }
 
-// Advances all `readers` and returns their common identifier, or null at the end.
-absl::StatusOr<const std::string*> ReadIdentifier(const std::vector<TableReader*>& readers) {
-  for (TableReader* reader : readers) {
-    KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
-    if (!has_record) return nullptr;
-    if (reader->GetId() != readers[0]->GetId()) {
+// Identifies a file or pipe under all of its names.
+using FileId = std::pair<dev_t, ino_t>;
+
+absl::StatusOr<FileId> GetFileId(const std::filesystem::path& path) {
+  struct stat status{};
+  if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) {
+    return MakeFileError("open", path, errno);
+  }
+  return FileId(status.st_dev, status.st_ino);
+}
+
+// An input of the plan, whose values are consecutive columns of its file's schema.
+struct Input {
+  const v1::PlanInput* description;
+  size_t file_index;
+  size_t first_column;
+  // Of the current record.
+  std::vector<double> values;
+};
+
+// Inputs that name the same file share it, so that they see the same rows.
+struct InputFile {
+  std::string path;
+  FileId id;
+  TableSchema schema;
+  std::unique_ptr<TableReader> reader;
+};
+
+// Reads the files side by side, one record at a time.
+class InputReader {
+ public:
+  InputReader(const v1::Plan& plan, const InputOptions& options)
+      : plan_(plan), options_(options), invalid_records_(options.on_invalid) {
+    if (!options.id_column.empty()) labels_.columns.emplace_back(options.id_column);
+  }
+
+  absl::Status OpenFiles(const std::filesystem::path& output_path) {
+    KL_ASSIGN_OR_RETURN(const auto paths, MatchArguments(plan_, options_.arguments));
+    for (const v1::PlanInput& input : plan_.inputs()) {
+      KL_RETURN_IF_ERROR(AddInput(input, paths.at(input.name())));
+    }
+    std::error_code ignored;
+    for (InputFile& file : files_) {
+      if (is_regular_file(output_path, ignored) &&
+          GetFileId(output_path).value_or(FileId()) == file.id) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         fmt::format("--output {} would replace an input file; choose another path",
+                                     output_path.string()));
+      }
+      KL_ASSIGN_OR_RETURN(file.reader, TableReader::Open(file.path, file.schema, options_.dialect));
+      if (id_reader_ == nullptr && file.reader->HasIdColumn()) id_reader_ = file.reader.get();
+    }
+    if (options_.id_column.empty() || id_reader_ != nullptr) return absl::OkStatus();
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("no input file has a column {}; correct --id-column",
+                                 QuoteText(options_.id_column)));
+  }
+
+  absl::StatusOr<InputRecords> ReadRecords() && {
+    for (uint64_t row_index = 0; !invalid_records_.IsRefusalComplete(); ++row_index) {
+      KL_RETURN_IF_ERROR(CheckInterruption());
+      const absl::StatusOr<bool> has_record = ReadRecord(row_index);
+      if (has_record.ok() && *has_record) continue;
+      if (has_record.ok()) break;
+      if (options_.on_invalid == client::OnInvalid::kSkip) return has_record.status();
+      // It is listed after the invalid cells above it.
+      invalid_records_.AddError(has_record.status());
+      break;
+    }
+    KL_RETURN_IF_ERROR(invalid_records_.GetRefusal());
+    if (!labels_.columns.empty() || !labels_.skipped_rows.empty()) {
+      result_.labels = std::make_shared<const client::RowLabels>(std::move(labels_));
+    }
+    ReportIgnoredHeaders();
+    ReportSkippedRows();
+    ReportSkippedRecords();
+    return std::move(result_);
+  }
+
+ private:
+  absl::Status AddInput(const v1::PlanInput& input, const std::string& path) {
+    KL_ASSIGN_OR_RETURN(const FileId id, GetFileId(path));
+    const size_t column_count = input.minimum_size();
+    auto file = std::ranges::find(files_, id, &InputFile::id);
+    if (file == files_.end()) {
+      file = files_.insert(file, {path, id, {.id_column = options_.id_column}});
+      for (const v1::PlanInput& other : plan_.inputs()) {
+        std::ranges::copy(other.columns(), std::back_inserter(file->schema.other_column_names));
+      }
+    } else if (input.columns().empty()
+                   ? !file->schema.column_names.empty() || file->schema.column_count != column_count
+                   : file->schema.column_names.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       fmt::format("input {} shares {} with another input, so both need `columns` "
+                                   "in the circuit; or pass two files",
+                                   QuoteText(input.name()), path));
+    }
+    std::vector<std::string>& names = file->schema.column_names;
+    inputs_.push_back({&input, static_cast<size_t>(file - files_.begin()), names.size(),
+                       std::vector<double>(column_count)});
+    names.insert(names.end(), input.columns().begin(), input.columns().end());
+    file->schema.column_count = std::max(names.size(), column_count);
+    result_.sources[input.name()] =
+        result_.records.emplace_back(std::make_shared<client::SpooledRecords>(column_count));
+    return absl::OkStatus();
+  }
+
+  // Returns false at the end. An error concerns a whole file, unlike those in invalid_records_.
+  absl::StatusOr<bool> ReadRecord(uint64_t row_index) {
+    KL_ASSIGN_OR_RETURN(const bool has_record, AdvanceFiles(row_index));
+    if (!has_record) return false;
+    std::string skip_reason;
+    if (id_reader_ != nullptr) {
+      labels_.columns[0].Append(id_reader_->GetId());
+      if (id_reader_->GetId().empty()) {
+        skip_reason = id_reader_->DescribeRow() + ": the identifier is missing";
+        invalid_records_.AddError(MakeError(ErrorCode::kInvalidInput, skip_reason));
+      }
+    }
+    for (Input& input : inputs_) KL_RETURN_IF_ERROR(ReadValues(input, skip_reason));
+    if (!invalid_records_.EndRecord()) {
+      labels_.skipped_rows.push_back({row_index, std::move(skip_reason)});
+      return true;
+    }
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      KL_RETURN_IF_ERROR(result_.records[index]->Append(inputs_[index].values));
+    }
+    return true;
+  }
+
+  // The files must end together, and agree on each identifier.
+  absl::StatusOr<bool> AdvanceFiles(uint64_t row_index) {
+    const TableReader* ended = nullptr;
+    const TableReader* continued = nullptr;
+    for (const InputFile& file : files_) {
+      KL_ASSIGN_OR_RETURN(const bool has_record, file.reader->ReadRecord());
+      (has_record ? continued : ended) = file.reader.get();
+    }
+    if (continued == nullptr) return false;
+    if (ended != nullptr) {
+      return MakeError(ErrorCode::kInvalidInput,
+                       fmt::format("{} has {} records, but {} is a further one", ended->GetPath(),
+                                   row_index, continued->DescribeRow()));
+    }
+    for (const InputFile& file : files_) {
+      if (!file.reader->HasIdColumn() || file.reader->GetId() == id_reader_->GetId()) continue;
       return MakeError(ErrorCode::kInvalidInput,
                        fmt::format("{} has the identifier {}, but {} has {}; sort the files alike",
-                                   reader->DescribeRow(), QuoteText(reader->GetId()),
-                                   readers[0]->DescribeRow(), QuoteText(readers[0]->GetId())));
+                                   file.reader->DescribeRow(), QuoteText(file.reader->GetId()),
+                                   id_reader_->DescribeRow(), QuoteText(id_reader_->GetId())));
+    }
+    return true;
+  }
+
+  // `skip_reason` is saved with the labels, so it names the first invalid cell but not its value.
+  absl::Status ReadValues(Input& input, std::string& skip_reason) {
+    const TableReader& reader = *files_[input.file_index].reader;
+    for (size_t index = 0; index < input.values.size(); ++index) {
+      const size_t column = input.first_column + index;
+      const absl::StatusOr<double> value = reader.GetNumber(column);
+      if (value.ok() && client::IsValidValue(*input.description, index, *value)) {
+        input.values[index] = *value;
+        continue;
+      }
+      if (reader.ContradictsDecimalSeparator(column)) return value.status();
+      const std::string location = reader.DescribeCell(column);
+      invalid_records_.AddError(
+          value.ok() ? client::MakeValueError(*input.description, index, *value, location)
+                     : value.status());
+      if (skip_reason.empty()) skip_reason = location + ": the value is invalid";
+      if (reader.IsEmptyRecord()) break;
+    }
+    return absl::OkStatus();
+  }
+
+  void ReportIgnoredHeaders() {
+    for (const InputFile& file : files_) {
+      const TableLayout& layout = file.reader->GetLayout();
+      if (!file.schema.column_names.empty() || layout.header.empty()) continue;
+      result_.report.text +=
+          fmt::format("Read {} of {} by position, because the circuit lists no `columns`.\n",
+                      client::FormatColumnNames(layout.GetColumnLabels()), file.reader->GetPath());
     }
   }
-  return &readers[0]->GetId();
-}
+
+  void ReportSkippedRows() {
+    uint64_t total_count = 0;
+    Json rows = Json::array();
+    for (const InputFile& file : files_) {
+      const SkippedRows& skipped = file.reader->GetSkippedRows();
+      if (skipped.count == 0) continue;
+      total_count += skipped.count;
+      std::vector<std::string> descriptions;
+      for (const auto& [number, reason] : skipped.first_rows) {
+        rows.push_back({{"file", file.path}, {"row", number}, {"reason", reason}});
+        descriptions.push_back(fmt::format("{} ({})", number, reason));
+      }
+      if (skipped.count > descriptions.size()) {
+        descriptions.push_back(fmt::format("and {} more", skipped.count - descriptions.size()));
+      }
+      result_.report.text += fmt::format("Skipped rows of {}: {}\n", file.reader->GetPath(),
+                                         fmt::join(descriptions, ", "));
+    }
+    result_.report.json["skipped_row_count"] = total_count;
+    result_.report.json["skipped_rows"] = std::move(rows);
+  }
+
+  void ReportSkippedRecords() {
+    result_.report.json["skipped_record_count"] = invalid_records_.GetInvalidRecordCount();
+    Json& messages = result_.report.json["invalid_cells"] = Json::array();
+    for (const absl::Status& error : invalid_records_.GetListedErrors()) {
+      messages.push_back(std::string(error.message()));
+      result_.report.text += fmt::format("Skipped a record: {}\n", std::string(error.message()));
+    }
+  }
+
+  const v1::Plan& plan_;
+  const InputOptions& options_;
+  std::vector<InputFile> files_;
+  std::vector<Input> inputs_;
+  // The first file that has the identifier column, if any.
+  const TableReader* id_reader_ = nullptr;
+  client::InvalidRecords invalid_records_;
+  client::RowLabels labels_;
+  InputRecords result_;
+};
 
 }  // namespace
 
 void AddInputOptions(CLI::App& app, InputOptions& options) {
-  app.add_option("--input", options.arguments, "The CSV file of one circuit input; repeatable")
+  app.add_option("--input", options.arguments,
+                 "The CSV file of one circuit input, or - for standard input; repeatable")
       ->type_name("NAME=IN.csv")
       ->allow_extra_args(false)
       ->required();
@@ -98,10 +288,10 @@ void AddInputOptions(CLI::App& app, InputOptions& options) {
   app.add_option_function<std::string>(
          "--delimiter",
          [&dialect](const std::string& text) {
-           dialect.delimiter = text == "tab" ? '\t' : text[0];
+           dialect.delimiter = text == "tab" ? '\t' : text == "space" ? ' ' : text[0];
          },
          "The cell delimiter; default: inferred")
-      ->check(CLI::IsMember({",", ";", "|", "tab"}));
+      ->check(CLI::IsMember({",", ";", "|", "tab", "space"}));
   app.add_option_function<std::string>(
          "--decimal-separator",
          [&dialect](const std::string& text) { dialect.decimal_separator = text[0]; },
@@ -110,76 +300,40 @@ void AddInputOptions(CLI::App& app, InputOptions& options) {
   app.add_flag_function(
       "--header,!--no-header", [&dialect](int64_t count) { dialect.has_header = count > 0; },
       "Whether columns that are matched by position have a header; default: inferred");
+  app.add_flag_callback(
+      "--no-summary-rows", [&dialect] { dialect.may_have_summary_rows = false; },
+      "A row that is labelled \"Total\" or \"Average\" is a record, not a summary");
+  app.add_option_function<std::string>(
+         "--on-invalid",
+         [&options](const std::string& text) {
+           options.on_invalid =
+               text == "skip" ? client::OnInvalid::kSkip : client::OnInvalid::kRefuse;
+           options.dialect.keeps_trailing_empty_records = text == "skip";
+         },
+         "Whether an invalid record stops the command (default) or gets empty outputs")
+      ->check(CLI::IsMember({"refuse", "skip"}));
 }
 
-absl::StatusOr<InputFiles> InputFiles::Open(const v1::Plan& plan, const InputOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto paths, MatchArguments(plan, options.arguments));
-  InputFiles files;
-  bool has_id_column = false;
-  for (const v1::PlanInput& input : plan.inputs()) {
-    const TableSchema schema{static_cast<size_t>(input.minimum_size()),
-                             {input.columns().begin(), input.columns().end()},
-                             options.id_column};
-    const std::string& path = paths.at(input.name());
-    KL_ASSIGN_OR_RETURN(TableReader reader, TableReader::Open(path, schema, options.dialect));
-    has_id_column |= reader.HasIdColumn();
-    files.sources_.push_back(std::make_shared<Source>(input, path, std::move(reader)));
-  }
-  if (!options.id_column.empty() && !has_id_column) {
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("no input file has a column {}; correct --id-column",
-                                 QuoteText(options.id_column)));
-  }
-  files.id_column_ = options.id_column;
-  return files;
+absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOptions& options,
+                                            const std::filesystem::path& output_path) {
+  InputReader reader(plan, options);
+  KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
+  return std::move(reader).ReadRecords();
 }
 
-client::InputSources InputFiles::GetSources() const {
-  client::InputSources sources;
-  for (const auto& source : sources_) sources[source->name] = source;
-  return sources;
-}
-
-bool InputFiles::ContainsFile(const std::filesystem::path& path) const {
-  return std::any_of(sources_.begin(), sources_.end(), [&](const auto& source) {
-    std::error_code ignored;
-    return std::filesystem::equivalent(source->path, path, ignored);
-  });
-}
-
-absl::Status InputFiles::SaveIdentifiers(const std::filesystem::path& path) const {
-  if (id_column_.empty()) return absl::OkStatus();
-  KL_RETURN_IF_ERROR(Rewind());
-  std::vector<TableReader*> readers;
-  for (const auto& source : sources_) {
-    if (source->reader.HasIdColumn()) readers.push_back(&source->reader);
-  }
-  KL_ASSIGN_OR_RETURN(IdentifierWriter writer, IdentifierWriter::Create(path, id_column_));
+absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,
+                                                   const std::string& name) {
+  // The labels are verified against the job, so a misread file cannot go unnoticed.
+  KL_ASSIGN_OR_RETURN(const auto reader, TableReader::Open(path, {1, {name}, name},
+                                                           {.decimal_separator = '.',
+                                                            .may_have_summary_rows = false}));
+  auto labels = std::make_shared<client::RowLabels>();
+  client::LabelColumn& column = labels->columns.emplace_back(name);
   while (true) {
-    KL_ASSIGN_OR_RETURN(const std::string* identifier, ReadIdentifier(readers));
-    if (identifier == nullptr) return writer.Commit();
-    KL_RETURN_IF_ERROR(writer.Append(*identifier));
+    KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
+    if (!has_record) return labels;
+    column.Append(reader->GetId());
   }
-}
-
-absl::Status InputFiles::Rewind() const {
-  for (const auto& source : sources_) KL_RETURN_IF_ERROR(source->reader.Rewind());
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::vector<compiler::Records>> InputFiles::ReadRecords(
-    uint64_t record_count) const {
-  std::vector<compiler::Records> inputs;
-  for (const auto& source : sources_) {
-    compiler::Records& records = inputs.emplace_back();
-    std::vector<double> record(source->column_count);
-    for (uint64_t i = 0; i < record_count; ++i) {
-      KL_ASSIGN_OR_RETURN(const bool has_record, source->ReadRecord(record));
-      if (!has_record) break;
-      records.insert(records.end(), record.begin(), record.end());
-    }
-  }
-  return inputs;
 }
 
 }  // namespace keylease::cli

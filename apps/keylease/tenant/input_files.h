@@ -1,4 +1,4 @@
-// The CSV files of a job's inputs.
+// Reads the CSV files of a job's inputs, once.
 #pragma once
 
 #include <filesystem>
@@ -8,42 +8,43 @@
 
 #include "apps/common/command_registry.h"
 #include "apps/common/csv/table_reader.h"
+#include "client/record_validation.h"
 #include "client/records.h"
-#include "compiler/frontend/reference.h"
+#include "client/row_labels.h"
+#include "client/spooled_records.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::cli {
 
 struct InputOptions {
-  // "NAME=PATH", or "PATH" for a circuit with one input.
+  // "NAME=PATH", or "PATH" for a circuit with one input. The path "-" is standard input.
   std::vector<std::string> arguments;
   std::string id_column;
   CsvDialect dialect;
+  client::OnInvalid on_invalid = client::OnInvalid::kRefuse;
 };
 
 void AddInputOptions(CLI::App& app, InputOptions& options);
 
-// Not thread-safe.
-class InputFiles {
- public:
-  // Requires one file for each input of `plan`. Reads their headers.
-  static absl::StatusOr<InputFiles> Open(const v1::Plan& plan, const InputOptions& options);
-
-  client::InputSources GetSources() const;
-  bool ContainsFile(const std::filesystem::path& path) const;
-
-  // Writes the identifier column, if the options name one. The files that have it must agree.
-  absl::Status SaveIdentifiers(const std::filesystem::path& path) const;
-
-  absl::Status Rewind() const;
-  // Returns up to `record_count` further records of each input, in the plan's order.
-  absl::StatusOr<std::vector<compiler::Records>> ReadRecords(uint64_t record_count) const;
-
- private:
-  class Source;
-
-  std::string id_column_;
-  std::vector<std::shared_ptr<Source>> sources_;
+// Everything that a job takes from its input files. It does not change if the files do.
+struct InputRecords {
+  // The valid records of each input, in the plan's order.
+  std::vector<std::shared_ptr<client::SpooledRecords>> records;
+  // The same by name.
+  client::InputSources sources;
+  // Null if there is neither an identifier column nor a skipped record.
+  client::SharedLabels labels;
+  // The rows that are no records, and the first errors of the skipped records.
+  CommandOutput report;
 };
+
+// Reads and validates one file for each input of `plan`. Refuses an input that `output_path` would
+// replace.
+absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOptions& options,
+                                            const std::filesystem::path& output_path);
+
+// Returns the column `name` of a CSV file.
+absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,
+                                                   const std::string& name);
 
 }  // namespace keylease::cli

@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "apps/common/text_format.h"
 #include "base/byte_size.h"
+#include "base/digest.h"
 #include "client/job_service.h"
 
 namespace keylease::cli {
@@ -109,13 +110,15 @@ std::string FormatKeyTransfers(const v1::JobRecord& job) {
 
 }  // namespace
 
-Json DescribeJob(const v1::JobRecord& job) {
+Json DescribeJob(const v1::JobRecord& job, const v1::Plan* plan) {
   Json json = {{"job_id", job.header().job_id()},
                {"state", client::GetJobStateName(job.state())},
                {"circuit", job.circuit_name()},
                {"generation", job.header().identity().generation()},
                {"record_count", job.header().record_count()},
                {"accepted_at", FormatUnixMilliseconds(job.accepted_unix_ms())}};
+  const std::string& digest = plan != nullptr ? plan->circuit_digest() : job.circuit_digest();
+  if (!digest.empty()) json["circuit_digest"] = EncodeHex(digest);
   if (job.finished_unix_ms() > 0) json["elapsed_s"] = GetElapsedSeconds(job);
   // The key "error" is reserved for a failure of the command itself.
   if (!job.error().code().empty()) json["failure"] = DescribeError(job.error());
@@ -137,7 +140,7 @@ CommandOutput ListJobs(const std::vector<v1::JobRecord>& jobs) {
 }
 
 CommandOutput ExplainJob(const v1::JobRecord& job, const v1::Plan* plan) {
-  CommandOutput output{.json = DescribeJob(job), .text = ListJobs({job}).text};
+  CommandOutput output{.json = DescribeJob(job, plan), .text = ListJobs({job}).text};
   if (job.finished_unix_ms() > 0) {
     output.text += fmt::format("\nThe outcome came {} after acceptance.\n",
                                FormatDuration(GetElapsedSeconds(job)));

@@ -9,8 +9,9 @@
 
 namespace keylease::cli {
 
-// Identifier, circuit, state, generation, record count, times and error.
-Json DescribeJob(const v1::JobRecord& job);
+// Identifier, circuit, state, generation, record count, times and error. `plan` may be null. It
+// supplies the circuit's digest where the record lacks it.
+Json DescribeJob(const v1::JobRecord& job, const v1::Plan* plan = nullptr);
 
 CommandOutput ListJobs(const std::vector<v1::JobRecord>& jobs);
 

@@ -1,12 +1,17 @@
 #include "apps/keylease/tenant/result_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+
+#include <cerrno>
+#include <set>
 
 #include "apps/common/csv/csv_writer.h"
 #include "apps/common/text_format.h"
-#include "apps/keylease/tenant/identifier_file.h"
 #include "apps/keylease/tenant/job_report.h"
 #include "base/byte_size.h"
+#include "base/identifiers.h"
+#include "base/standard_streams.h"
 #include "base/status.h"
 #include "client/reference_rows.h"
 #include "plan/plan.h"
@@ -14,51 +19,119 @@
 namespace keylease::cli {
 namespace {
 
-absl::Status WriteHeader(const v1::Plan& plan, const std::optional<IdentifierReader>& identifiers,
-                         CsvWriter& writer) {
-  if (identifiers) writer.AddText(identifiers->GetColumnName());
+std::vector<std::string> ListOutputColumns(const v1::Plan& plan) {
+  std::vector<std::string> columns;
   for (const v1::PlanOutput& output : plan.outputs()) {
-    for (const std::string& column : output.columns()) writer.AddText(column);
+    columns.insert(columns.end(), output.columns().begin(), output.columns().end());
   }
-  return writer.EndRow();
+  return columns;
 }
 
-absl::Status WriteRows(const client::ResultRows& rows, std::optional<IdentifierReader>& identifiers,
-                       CsvWriter& writer) {
-  for (size_t row = 0; row < rows.row_count; ++row) {
-    if (identifiers) {
-      KL_ASSIGN_OR_RETURN(const std::string identifier, identifiers->ReadNext());
-      writer.AddText(identifier);
-    }
-    for (size_t column = 0; column < rows.column_count; ++column) {
-      writer.AddNumber(rows.values[row * rows.column_count + column]);
-    }
-    KL_RETURN_IF_ERROR(writer.EndRow());
+// A data frame's default index repeats the position of each row.
+bool IsDefaultIndex(const client::LabelColumn& column) {
+  for (size_t row = 0; column.GetName().empty() && row < column.GetRowCount(); ++row) {
+    if (column.GetLabel(row) != std::to_string(row)) return false;
   }
-  return absl::OkStatus();
+  return column.GetName().empty();
 }
 
-// Compares a result's rows, as they arrive, with the circuit's value on the input files.
+// Writes each record's outputs beside its labels, and empty outputs for each skipped record.
+class ResultWriter {
+ public:
+  // `labels` must outlive the writer.
+  ResultWriter(const v1::Plan& plan, const client::RowLabels& labels,
+               std::unique_ptr<OutputFile> file)
+      : writer_(std::move(file)),
+        output_columns_(ListOutputColumns(plan)),
+        skipped_rows_(labels.skipped_rows) {
+    for (const client::LabelColumn& column : labels.columns) {
+      if (!IsDefaultIndex(column)) label_columns_.push_back(&column);
+    }
+  }
+
+  // A repeated name gets the suffix ".1", ".2" and so on.
+  absl::Status WriteHeader() {
+    std::vector<std::string> names;
+    names.reserve(label_columns_.size() + output_columns_.size());
+    for (const client::LabelColumn* column : label_columns_) {
+      names.push_back(column->GetName().empty() ? "index" : column->GetName());
+    }
+    names.insert(names.end(), output_columns_.begin(), output_columns_.end());
+    std::set<std::string> written_names;
+    for (const std::string& name : names) {
+      std::string distinct_name = name;
+      for (int suffix = 1; !written_names.insert(distinct_name).second; ++suffix) {
+        distinct_name = fmt::format("{}.{}", name, suffix);
+      }
+      writer_.AddText(distinct_name);
+    }
+    KL_RETURN_IF_ERROR(writer_.EndRow());
+    return WriteSkippedRows();
+  }
+
+  absl::Status WriteRows(const client::ResultRows& rows) {
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      BeginRow();
+      for (size_t column = 0; column < rows.column_count; ++column) {
+        writer_.AddNumber(rows.values[row * rows.column_count + column]);
+      }
+      KL_RETURN_IF_ERROR(writer_.EndRow());
+      KL_RETURN_IF_ERROR(WriteSkippedRows());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Commit() { return writer_.Commit(); }
+  uint64_t GetEscapedCellCount() const { return writer_.GetEscapedCellCount(); }
+
+ private:
+  void BeginRow() {
+    for (const client::LabelColumn* column : label_columns_) {
+      writer_.AddText(column->GetLabel(next_row_index_));
+    }
+    ++next_row_index_;
+  }
+
+  // Writes the skipped rows that precede the next record.
+  absl::Status WriteSkippedRows() {
+    while (!skipped_rows_.empty() && skipped_rows_.front().row_index == next_row_index_) {
+      skipped_rows_ = skipped_rows_.subspan(1);
+      BeginRow();
+      for (size_t column = 0; column < output_columns_.size(); ++column) writer_.AddText("");
+      KL_RETURN_IF_ERROR(writer_.EndRow());
+    }
+    return absl::OkStatus();
+  }
+
+  CsvWriter writer_;
+  std::vector<const client::LabelColumn*> label_columns_;
+  const std::vector<std::string> output_columns_;
+  // Those not yet written.
+  std::span<const client::SkippedRow> skipped_rows_;
+  uint64_t next_row_index_ = 0;
+};
+
+// Compares a result's rows, as they arrive, with the circuit's value on the encrypted records.
 class ReferenceCheck {
  public:
   static absl::StatusOr<ReferenceCheck> Create(client::Client& client, const v1::Plan& plan,
-                                               const InputFiles& inputs) {
-    KL_ASSIGN_OR_RETURN(const std::string json, client.GetCircuit(plan.circuit_name()));
+                                               const InputRecords& inputs) {
+    KL_ASSIGN_OR_RETURN(const std::string json, client.GetCircuit(plan));
     KL_ASSIGN_OR_RETURN(compiler::Circuit circuit, compiler::ParseCircuit(json));
-    if (circuit.digest != plan.circuit_digest()) {
-      return MakeError(
-          ErrorCode::kPlanMismatch,
-          fmt::format("circuit {} was replaced during the job; run it again", plan.circuit_name()));
+    for (const auto& records : inputs.records) {
+      KL_RETURN_IF_ERROR(records->Rewind(records->GetColumnCount()));
     }
-    KL_RETURN_IF_ERROR(inputs.Rewind());
     return ReferenceCheck(std::move(circuit), &inputs);
   }
 
   absl::Status CheckRows(const v1::Plan& plan, const client::ResultRows& rows) {
-    KL_ASSIGN_OR_RETURN(
-        const auto records,
-        inputs_->ReadRecords(plan.is_per_batch() ? plan.max_records() : rows.row_count));
-    KL_ASSIGN_OR_RETURN(const auto expected, client::EvaluateReferenceRows(circuit_, records));
+    std::vector<compiler::Records> inputs;
+    for (const auto& records : inputs_->records) {
+      KL_ASSIGN_OR_RETURN(
+          inputs.emplace_back(),
+          records->ReadRecords(plan.is_per_batch() ? plan.max_records() : rows.row_count));
+    }
+    KL_ASSIGN_OR_RETURN(const auto expected, client::EvaluateReferenceRows(circuit_, inputs));
     error_.AddRows(plan, rows.values, expected);
     if (error_.bound_fraction <= 1) return absl::OkStatus();
     return MakeError(
@@ -71,11 +144,11 @@ class ReferenceCheck {
   double GetMeasuredError() const { return error_.absolute; }
 
  private:
-  ReferenceCheck(compiler::Circuit circuit, const InputFiles* inputs)
+  ReferenceCheck(compiler::Circuit circuit, const InputRecords* inputs)
       : circuit_(std::move(circuit)), inputs_(inputs) {}
 
   compiler::Circuit circuit_;
-  const InputFiles* inputs_;
+  const InputRecords* inputs_;
   client::MeasuredError error_;
 };
 
@@ -87,7 +160,7 @@ CommandOutput SummarizeResult(const v1::JobRecord& job, const client::BoundPlan&
   for (v1::KeySlice& key : keys) key.set_limb_count(parameters.GetMaxLimbCount());
   const uint64_t whole_key_bytes = plan::GetKeyBytes(parameters, keys);
 
-  CommandOutput output{.json = DescribeJob(job)};
+  CommandOutput output{.json = DescribeJob(job, bound.plan.get())};
   output.json["error_bound"] = bound.plan->error_bound();
   output.json["key_bytes"] = key_bytes;
   output.json["whole_key_bytes"] = whole_key_bytes;
@@ -106,51 +179,63 @@ CommandOutput SummarizeResult(const v1::JobRecord& job, const client::BoundPlan&
   return output;
 }
 
+void ReportCount(const std::string& field, uint64_t count, std::string_view description,
+                 CommandOutput& output) {
+  output.json[field] = count;
+  if (count > 0) output.text += fmt::format("{}: {}\n", description, count);
+}
+
 }  // namespace
 
-absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::path& path,
-                                                        const InputFiles* inputs) {
-  std::error_code error;
-  const std::filesystem::file_status status = std::filesystem::status(path, error);
-  std::string_view problem;
-  if (!path.has_filename() || (exists(status) && !is_regular_file(status))) {
-    problem = "is not a regular file";
-  } else if (inputs != nullptr && inputs->ContainsFile(path)) {
-    problem = "would replace an input file";
+absl::StatusOr<std::unique_ptr<OutputFile>> OpenCommandOutput(const std::string& path,
+                                                              mode_t mode) {
+  const std::filesystem::path named_path = path == "-" ? "/dev/fd/1" : path;
+  KL_ASSIGN_OR_RETURN(std::unique_ptr<OutputFile> file, OpenOutputFile(named_path, mode));
+  if (FindNamedDescriptor(named_path) == STDOUT_FILENO && dup2(STDERR_FILENO, STDOUT_FILENO) < 0) {
+    return MakeFileError("redirect", "standard output", errno);
   }
-  if (!problem.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("--output {} {}; choose another path", path.string(), problem));
+  return file;
+}
+
+absl::Status CheckIdColumnName(const v1::Plan& plan, const std::string& id_column) {
+  if (plan.is_per_batch() || std::ranges::count(ListOutputColumns(plan), id_column) == 0) {
+    return absl::OkStatus();
   }
-  std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
-  if (error) return MakeFileError("resolve", path, error.value());
-  KL_RETURN_IF_ERROR(AtomicFile::Create(resolved, kPrivateFileMode).status());
-  return resolved;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("--id-column {} is also an output column of circuit {}; rename one",
+                               QuoteText(id_column), plan.circuit_name()));
 }
 
 CommandResult WriteResultFile(const Session& session, const client::JobResult& result,
-                              const std::filesystem::path& path, const InputFiles* checked_inputs) {
+                              const client::SharedLabels& labels, std::unique_ptr<OutputFile> file,
+                              const InputRecords* checked_inputs) {
   client::Client& client = *session.client;
   KL_ASSIGN_OR_RETURN(const client::BoundPlan bound, client.GetJobPlan(result.job.header()));
   const v1::Plan& plan = *bound.plan;
-  std::optional<IdentifierReader> identifiers;
-  if (!plan.is_per_batch()) {
-    KL_ASSIGN_OR_RETURN(identifiers, IdentifierReader::Open(GetIdentifierPath(
-                                         client.GetHomeDirectory(), result.job.header().job_id())));
-  }
   std::optional<ReferenceCheck> check;
   if (checked_inputs != nullptr) {
     KL_ASSIGN_OR_RETURN(check, ReferenceCheck::Create(client, plan, *checked_inputs));
   }
-  KL_ASSIGN_OR_RETURN(CsvWriter writer, CsvWriter::Create(path));
-  KL_RETURN_IF_ERROR(WriteHeader(plan, identifiers, writer));
+  const client::RowLabels no_labels;
+  ResultWriter writer(plan, labels && !plan.is_per_batch() ? *labels : no_labels, std::move(file));
+  KL_RETURN_IF_ERROR(writer.WriteHeader());
   const client::ResultSink sink = [&](const client::ResultRows& rows) {
     if (check) KL_RETURN_IF_ERROR(check->CheckRows(plan, rows));
-    return WriteRows(rows, identifiers, writer);
+    return writer.WriteRows(rows);
   };
   KL_RETURN_IF_ERROR(client.Decrypt(result, sink, session.progress));
   KL_RETURN_IF_ERROR(writer.Commit());
-  return SummarizeResult(result.job, bound, check);
+
+  CommandOutput output = SummarizeResult(result.job, bound, check);
+  if (labels || result.job.header().label_commitment().empty()) {
+    ReportCount("skipped_record_count", labels ? labels->skipped_rows.size() : 0,
+                plan.is_per_batch() ? "Invalid records left out of the result"
+                                    : "Invalid records with empty outputs",
+                output);
+  }
+  ReportCount("escaped_identifier_count", writer.GetEscapedCellCount(),
+              "Identifiers prefixed with ' because a spreadsheet could run them", output);
+  return output;
 }
 
 }  // namespace keylease::cli

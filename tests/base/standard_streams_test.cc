@@ -1,0 +1,49 @@
+#include "base/standard_streams.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include "base/encrypted_spool.h"
+#include "base/status.h"
+#include "tests/support/test_authority.h"
+
+namespace keylease {
+namespace {
+
+TEST(StandardStreamsTest, DescriptorIsAppendedToOnlyAtCommit) {
+  const test::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "history";
+  ASSERT_EQ(WriteFileAtomically(path, "earlier,"), absl::OkStatus());
+  const FileDescriptor history(open(path.c_str(), O_WRONLY | O_APPEND));
+  const auto file = OpenOutputFile("/dev/fd/" + std::to_string(history.Get()), 0600).value();
+  const std::string content(2 * EncryptedSpool::kBlockBytes + 1, 'x');
+  ASSERT_EQ(file->Append(content), absl::OkStatus());
+  EXPECT_EQ(ReadFile(path).value(), "earlier,");
+  ASSERT_EQ(file->Commit(), absl::OkStatus());
+  EXPECT_TRUE(ReadFile(path).value() == "earlier," + content);
+}
+
+TEST(EncryptedSpoolTest, FileHasNoCleartextAndIsAuthenticated) {
+  // The spool's file gets the lowest free descriptor.
+  const int descriptor = CreateTemporaryFile().value().Get();
+  std::string content;
+  while (content.size() < 3 * EncryptedSpool::kBlockBytes) content += "patient 17;";
+  EncryptedSpool spool;
+  ASSERT_EQ(spool.Append(std::as_bytes(std::span(content))), absl::OkStatus());
+  std::string stored = ReadFile("/proc/self/fd/" + std::to_string(descriptor)).value();
+  EXPECT_GT(stored.size(), 3 * EncryptedSpool::kBlockBytes);
+  EXPECT_EQ(stored.find("patient"), std::string::npos);
+
+  std::string copy(content.size(), '\0');
+  const auto read_copy = [&] {
+    return EncryptedSpool::Reader(spool).Read(std::as_writable_bytes(std::span(copy)));
+  };
+  ASSERT_EQ(read_copy(), absl::OkStatus());
+  EXPECT_TRUE(copy == content);
+  stored[0] ^= 1;
+  ASSERT_EQ(pwrite(descriptor, stored.data(), 1, 0), 1);
+  EXPECT_TRUE(HasErrorCode(read_copy(), ErrorCode::kDataLoss));
+}
+
+}  // namespace
+}  // namespace keylease

@@ -1,0 +1,43 @@
+// Loaded with LD_PRELOAD, gives every file system the restrictions of NFS.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+
+namespace {
+
+int FailWith(int error_number) {
+  errno = error_number;
+  return -1;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-*): the names are those of the C library.
+extern "C" {
+
+int open(const char* path, int flags, ...) {
+  if ((flags & O_TMPFILE) == O_TMPFILE) return FailWith(EOPNOTSUPP);
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
+              unsigned flags) {
+  if (flags != 0) return FailWith(EINVAL);
+  return syscall(SYS_renameat2, old_directory, old_path, new_directory, new_path, flags);
+}
+
+int flock(int descriptor, int operation) noexcept {
+  const bool is_read_only = (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
+  if ((operation & LOCK_EX) != 0 && is_read_only) return FailWith(EBADF);
+  return syscall(SYS_flock, descriptor, operation);
+}
+}
+// NOLINTEND(readability-*)

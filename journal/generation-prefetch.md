@@ -41,3 +41,20 @@ finished its own load, and it cannot take another copy.
 
 The prefetch stays on. Its price is that a regeneration on such a pool uses all of the 15 s. A pool with no idle
 worker prefetches nothing, and its commit waits for those 15 s too.
+
+## Why the commit sometimes did not wait
+
+The fault case that kills the leader during a prefetch aborted about one run in ten, after 10 attempts in which the
+commit had already happened. The earlier guess was that background traffic evicts the tenant's keys, so that nothing
+is prefetched. That was one miss in twelve.
+
+We logged each decision of the prefetch and repeated the case 42 times on two clusters. On one of them the first 11
+attempts all missed, which would have aborted the run.
+
+| Misses | Cause | Fix |
+|---|---|---|
+| 11 | `ChooseLoader` found no worker at that instant, because the paused workers' budgets were taken by loads and running tasks. The policy reported that as "done" | It now reports "later", as for a busy worker. It gives up only if every worker that is large enough has a copy, or if an idle worker would evict more valuable keys |
+| 1 | The current keys were in transfer, so the working set had no holder, and the number of copies was capped at the number of holders | A set that is in use gets at least one copy |
+
+The misses come in runs because each attempt leaves the pool in the state that causes the next one. Both are faults of
+the system: a busy pool committed a generation with cold keys. With the case and its seed unchanged, 30 of 30 attempts then hit, against 19 of 30.

@@ -100,6 +100,35 @@ compute factor 3, resolution 3%; median key bytes per job at that rate.
   after a pause from over 2 s to under 0.6 s.
 - The simulator does not model the shared key pass that batching enables.
 
+## What was deleted
+
+Commit 8b333ca is the last release with these mechanisms. Their tuning names are still accepted and ignored, because
+a cluster's configuration files may contain them.
+
+| Deleted | Evidence above |
+|---|---|
+| Eviction by reuse, and trimming of tails | LRU was no worse, live or simulated. The scheduler names the victims anyway |
+| `constant_cost`, and with it the workers' reports of encoded constants | Within the noise |
+| `parallel_stages` | It spent the saved compute time on moving ciphertexts |
+| Spare copies, and the prefetch of a job's later stages | p99 was no better with them |
+| `fetch_overlap=off`, `key_source=peer`, `worker.batch_scheduling` | Off by default, and no workload asked for them |
+
+**`batching` was deleted too, and restored.** The live runs above had shown nothing, but all of them were below
+capacity. `CopiesDoNotEvictEachOtherUnderOverload` failed without it. On six seeds of that test, with 8b333ca:
+
+| Switch | Transfer time over compute time | p99, s |
+|---|---|---|
+| Default | 0.36 to 0.40 | 20.4 to 22.8 |
+| `eviction=lru` | 0.38 to 0.40 | 21.0 to 22.4 |
+| `spare_copy_threshold=1000` | As the default | As the default |
+| `batching=off` | 0.41 to 0.56 | 22.4 to 25.8 |
+
+Simulated `starved` with packed keys at 115,000 jobs a minute, seeds 51 to 53, had a p99 of 2.12, 0.56 and 0.35 s by
+default, 0.79, 0.62 and 0.37 s with LRU, and 3.78, 1.32 and 0.32 s without batching. So its gain is not the shared
+pass over the keys, which the simulator does not model: a copy serves more tasks before it is evicted. The batch size
+of 4 therefore stays, although a worker shares a pass among 2 chunks. The stall detector had used the 4 as the number
+of tasks that finish together, and now takes that number from the worker's hello.
+
 ## The tail in `severn`
 
 On separate machines at 165,000 jobs a minute, `schedule` had p99 0.66 s and `bounded-hash` 0.54 s. I suspected

@@ -1,1 +1,1 @@
-keylease_add_library(simulation keylease_bench)
+keylease_add_library(simulation keylease_bench keylease_scheduler keylease_worker)

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "bench/driver/run_report.h"
+#include "bench/simulation/simulator.h"
 #include "compiler/compiler.h"
-#include "scheduler/simulator/simulator.h"
 
 namespace keylease::bench {
 

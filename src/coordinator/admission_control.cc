@@ -140,7 +140,8 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   const v1::Plan& plan = *definition->plan.message;
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, header.record_count()));
   KL_RETURN_IF_ERROR(CheckInputQuota(request, 0));
-  if (absl::Status capacity = CheckCapacity(tenant, header, plan); !capacity.ok()) {
+  if (absl::Status capacity = CheckCapacity(tenant, header, plan, *definition->manifest.message);
+      !capacity.ok()) {
     static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
     refused_count.Increment();
     return capacity;
@@ -155,7 +156,8 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
-                                             const v1::JobHeader& header, const v1::Plan& plan) {
+                                             const v1::JobHeader& header, const v1::Plan& plan,
+                                             const v1::Manifest& manifest) {
   const size_t open_count = admission_counts_[tenant.name()] +
                             jobs_.CountOpenJobs(tenant.name(), header.identity().generation());
   if (open_count >= tenant.settings().open_job_quota()) {
@@ -177,7 +179,7 @@ absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
         fmt::format("the cell has reached its limit of {} unarchived jobs", kMaxRecentJobCount),
         kRetryHint);
   }
-  return scheduler_.CheckAdmission(tenant.name(), plan, header.record_count());
+  return scheduler_.CheckAdmission(header, plan, manifest);
 }
 
 absl::Status AdmissionControl::CheckInputQuota(const Request& request, uint64_t job_bytes) const {

@@ -50,7 +50,7 @@ class AdmissionControl {
   void AnswerRequest(Request& request, const absl::StatusOr<JobPointer>& job);
   absl::StatusOr<const Admission*> GrantAdmission(Request& request);
   absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header,
-                             const v1::Plan& plan);
+                             const v1::Plan& plan, const v1::Manifest& manifest);
   // `job_bytes` are those of the job's earlier uploads.
   absl::Status CheckInputQuota(const Request& request, uint64_t job_bytes) const;
   bool InviteEarlyStart();

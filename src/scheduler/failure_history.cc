@@ -12,6 +12,9 @@ namespace {
 constexpr uint32_t kSuspectCrashCount = 2;
 constexpr uint32_t kMaxCrashCount = 4;
 constexpr uint32_t kMaxPossiblyWorkerLocalErrorCount = 4;
+// Every store group was full. Only deletions change that, so the attempts are few and far apart.
+constexpr uint32_t kMaxDiskFullErrorCount = 4;
+constexpr std::chrono::seconds kFirstDiskFullDelay(2);
 constexpr uint32_t kMaxRestartCount = 1000;
 constexpr std::chrono::milliseconds kFirstRetryDelay(10);
 constexpr uint32_t kMaxDoublingCount = 7;
@@ -27,7 +30,6 @@ ErrorClass ClassifyError(const absl::Status& status) {
     case ErrorCode::kUnavailable:
     case ErrorCode::kDeadlineExceeded:
     case ErrorCode::kCancelled:
-    case ErrorCode::kDiskFull:
     case ErrorCode::kIoError:
       return ErrorClass::kTransient;
     // These may come from the job's data, or from one worker's damaged copy or smaller budget.
@@ -47,6 +49,12 @@ ErrorClass ClassifyError(const absl::Status& status) {
 
 absl::StatusOr<Duration> FailureHistory::RecordError(const absl::Status& error, bool lost_inputs,
                                                      uint64_t worker_id) {
+  if (HasErrorCode(error, ErrorCode::kDiskFull)) {
+    if (++disk_full_error_count_ == kMaxDiskFullErrorCount) {
+      return AddContext(error, "cannot store the result");
+    }
+    return Duration(kFirstDiskFullDelay * (1 << (disk_full_error_count_ - 1)));
+  }
   const ErrorClass error_class = lost_inputs ? ErrorClass::kTransient : ClassifyError(error);
   ++(error_class == ErrorClass::kTransient ? transient_error_count_
                                            : possibly_worker_local_error_count_);

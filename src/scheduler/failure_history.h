@@ -13,8 +13,8 @@ namespace keylease::scheduler {
 class FailureHistory {
  public:
   // A task failed on the worker `worker_id`. Returns the delay before the next attempt. Errors of
-  // the infrastructure are retried for minutes, errors that may come from one worker a few times,
-  // and errors in the job's data never.
+  // the infrastructure are retried for minutes, errors that may come from one worker or from full
+  // stores a few times, and errors in the job's data never.
   absl::StatusOr<Duration> RecordError(const absl::Status& error, bool lost_inputs,
                                        uint64_t worker_id);
   // The worker `worker_name` was lost while it computed the part.
@@ -41,6 +41,7 @@ class FailureHistory {
   uint32_t hedge_count_ = 0;
   uint32_t transient_error_count_ = 0;
   uint32_t possibly_worker_local_error_count_ = 0;
+  uint32_t disk_full_error_count_ = 0;
   uint64_t last_failed_worker_id_ = 0;
 };
 

@@ -70,8 +70,10 @@ std::deque<GenerationPrefetchQueue::PendingCopy> GenerationPrefetchQueue::ListCo
       continue;
     }
     // A plan that the new keys do not cover will be compiled again, so there is nothing to load.
-    const absl::StatusOr<BoundPlan*> next = plans_.BindPlan(
-        {current->source, current->plan_reference, manifest, generation.reference}, now);
+    const absl::StatusOr<BoundPlan*> next =
+        plans_.BindPlan({current->source, current->plan_reference, manifest, generation.reference,
+                         current->chunk_count},
+                        now);
     if (!next.ok() || (*next)->groups.size() != current->groups.size()) continue;
     for (size_t index = 0; index < current->groups.size(); ++index) {
       const WorkingSet& current_set = *current->working_sets[index];
@@ -80,8 +82,9 @@ std::deque<GenerationPrefetchQueue::PendingCopy> GenerationPrefetchQueue::ListCo
       next_set.sample_count = current_set.sample_count;
       next_set.demand = current_set.demand;
       const double demand = next_set.demand.GetWorkRate(now) / threads_per_worker;
-      const size_t copy_count =
-          std::min<size_t>(std::ceil(demand / kTargetUtilization), current_set.holders.size());
+      // A set that is in use gets one copy even if its keys are evicted or in transfer just now.
+      const size_t copy_count = std::min<size_t>(std::ceil(demand / kTargetUtilization),
+                                                 std::max<size_t>(1, current_set.holders.size()));
       for (size_t count = 1; count <= copy_count; ++count) copies.push_back({&next_set, count});
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "scheduler/failure_history.h"
+#include "scheduler/fair_queue.h"
 #include "scheduler/model.h"
 #include "scheduler/scheduler.h"
 
@@ -30,7 +31,7 @@ struct Part {
   std::vector<GroupRun> runs;
   uint32_t chunk_count = 1;
   uint64_t rank = 0;
-  // Charged to the tenant's fair_queue and not yet returned.
+  // Set while it is charged to the FairQueue.
   std::optional<double> open_work_s;
   // Whether all its groups are done.
   bool is_finished = false;
@@ -47,15 +48,12 @@ struct Job {
   // The per-batch groups form one more part, after those of the input.
   bool HasBatchPart() const { return parts.size() > GetInputPartCount(); }
 
-  ReadyTask DescribeReadyTask(uint32_t part_index, uint32_t group_index) const {
-    return {parts[part_index].rank, number, part_index, group_index, start_time};
-  }
-
   // Increases with the time of submission.
   uint64_t number = 0;
   std::shared_ptr<const v1::JobRecord> record;
   // Null until a worker is attached and the scheduler has advanced.
   BoundPlan* plan = nullptr;
+  FairQueue::Flow* flow = nullptr;
   std::vector<Part> parts;
   uint32_t finished_part_count = 0;
   TimePoint start_time;

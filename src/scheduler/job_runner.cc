@@ -32,10 +32,10 @@ void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
 
 }  // namespace
 
-JobRunner::JobRunner(Pool& pool, FairQueue& fair_queue, const Tuning& tuning, uint64_t epoch)
-    : pool_(pool), fair_queue_(fair_queue), tuning_(tuning), epoch_(epoch) {}
+JobRunner::JobRunner(Pool& pool, FairQueue& fair_queue, uint64_t epoch)
+    : pool_(pool), fair_queue_(fair_queue), epoch_(epoch) {}
 
-Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record) {
+Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record, const v1::Plan& plan) {
   const v1::JobHeader& header = record->header();
   Job*& job = jobs_by_id_[{header.identity().tenant(), header.job_id()}];
   if (job != nullptr) return nullptr;
@@ -43,7 +43,8 @@ Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record) {
   job->number = next_job_number_++;
   job->completion = {.tenant = header.identity().tenant(), .job_id = header.job_id()};
   job->record = std::move(record);
-  fair_queue_.OpenJob(job->GetTenant());
+  job->flow = &fair_queue_.GetFlow(header, plan);
+  fair_queue_.OpenJob(*job->flow);
   return job;
 }
 
@@ -92,7 +93,7 @@ JobCompletion JobRunner::CloseJob(Job& job) {
     ReturnWork(job, job.parts[index], /*was_served=*/false);
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
-  fair_queue_.CloseJob(job.GetTenant());
+  fair_queue_.CloseJob(*job.flow);
   JobCompletion completion = std::move(job.completion);
   jobs_by_id_.erase(std::pair(completion.tenant, completion.job_id));
   const bool has_all_results = !job.parts.empty() && job.finished_part_count == job.parts.size();
@@ -134,7 +135,6 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
 
   v1::Task& task = *pool_.GetCommand(worker).add_tasks();
   task.set_task_id(task_id);
-  task.set_waits_for_all_keys(!tuning_.fetch_overlap);
   DescribeTask(
       job, ready.part_index, attempt.groups, epoch_,
       [this](uint64_t id) -> const std::string& { return attempts_.at(id).worker->address; }, task);
@@ -166,6 +166,17 @@ std::set<uint64_t> JobRunner::ListWorkersWithSuspects() const {
     }
   }
   return worker_ids;
+}
+
+void JobRunner::SuspendTask(ReadyTask ready) {
+  Unqueue(jobs_.at(ready.job_number), ready);
+  suspended_tasks_.insert(ready);
+}
+
+void JobRunner::RequeueSuspendedTasks() {
+  for (const ReadyTask& ready : std::exchange(suspended_tasks_, {})) {
+    Enqueue(jobs_.at(ready.job_number), ready);
+  }
 }
 
 void JobRunner::HandleComputed(const Worker& worker, uint64_t task_id) {
@@ -201,7 +212,9 @@ void JobRunner::HandleWorkerLoss(const Worker& worker) {
     const PartId part_id(attempt.job->number, attempt.part_index);
     task_ids.push_back(task_id);
     if (!attempt.is_superseded) lost_parts.insert(part_id);
-    if (attempt.state == Attempt::State::kComputing) loss.parts.insert(part_id);
+    if (attempt.state == Attempt::State::kComputing && !worker.is_stopping) {
+      loss.parts.insert(part_id);
+    }
   }
   for (const uint64_t task_id : task_ids) EraseAttempt(task_id, /*is_finished=*/false);
   for (const auto& [job_number, part_index] : loss.parts) {
@@ -263,6 +276,7 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
                                            .end_group = end_group,
                                            .runs = std::vector<GroupRun>(end_group),
                                            .chunk_count = chunk_count});
+  part.open_work_s = 0;
   for (uint32_t group = first_group; group < end_group; ++group) {
     WorkingSet& working_set = *job.plan->working_sets[group];
     if (working_set.sample_count == 0) {
@@ -270,10 +284,9 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
     }
     const double work_s = working_set.chunk_s * chunk_count;
     working_set.demand.AddTask(work_s, now);
-    part.open_work_s = part.open_work_s.value_or(0) + work_s;
+    *part.open_work_s += work_s;
   }
-  part.rank =
-      fair_queue_.AddWork(job.GetTenant(), part.open_work_s.value_or(0), pool_.GetThreadCount());
+  part.rank = fair_queue_.AddWork(*job.flow, *part.open_work_s, pool_.GetThreadCount());
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -284,17 +297,20 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
       continue;
     }
     part.runs[group].state = GroupRun::State::kQueued;
-    const ReadyTask ready = job.DescribeReadyTask(part_index, group);
-    if (part.failures.NeedsIsolation()) {
-      isolated_tasks_.insert(ready);
-    } else {
-      pool_.Enqueue(*job.plan->working_sets[group], ready);
-    }
+    Enqueue(job, MakeReadyTask(job, part_index, group));
+  }
+}
+
+void JobRunner::Enqueue(const Job& job, const ReadyTask& ready) {
+  if (job.parts[ready.part_index].failures.NeedsIsolation()) {
+    isolated_tasks_.insert(ready);
+  } else {
+    pool_.Enqueue(*job.plan->working_sets[ready.group_index], ready);
   }
 }
 
 void JobRunner::Unqueue(const Job& job, const ReadyTask& ready) {
-  if (isolated_tasks_.erase(ready) == 0) {
+  if (isolated_tasks_.erase(ready) == 0 && suspended_tasks_.erase(ready) == 0) {
     pool_.Dequeue(*job.plan->working_sets[ready.group_index], ready);
   }
 }
@@ -431,8 +447,8 @@ void JobRunner::FinishPart(Job& job, Part& part) {
 }
 
 void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
-  if (const std::optional<double> work_s = std::exchange(part.open_work_s, std::nullopt)) {
-    fair_queue_.RemoveWork(job.GetTenant(), part.rank, *work_s, was_served, pool_.GetThreadCount());
+  if (const auto work_s = std::exchange(part.open_work_s, std::nullopt)) {
+    fair_queue_.RemoveWork(*job.flow, part.rank, *work_s, was_served, pool_.GetThreadCount());
   }
 }
 
@@ -450,7 +466,7 @@ void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer
   }
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
     if (part.runs[group].state == GroupRun::State::kQueued) {
-      Unqueue(job, job.DescribeReadyTask(part_index, group));
+      Unqueue(job, MakeReadyTask(job, part_index, group));
     }
     part.runs[group] = {};
   }

@@ -38,10 +38,10 @@ struct Attempt {
 // groups into their working sets' queues; the caller decides where and when they run.
 class JobRunner {
  public:
-  JobRunner(Pool& pool, FairQueue& fair_queue, const Tuning& tuning, uint64_t epoch);
+  JobRunner(Pool& pool, FairQueue& fair_queue, uint64_t epoch);
 
   // Returns nullptr if the job is open already.
-  Job* OpenJob(std::shared_ptr<const v1::JobRecord> record);
+  Job* OpenJob(std::shared_ptr<const v1::JobRecord> record, const v1::Plan& plan);
   Job* FindJob(const std::string& tenant, const std::string& job_id) const;
   Job* FindJob(uint64_t job_number);
   // Ranks the job's parts and queues their first groups.
@@ -54,7 +54,7 @@ class JobRunner {
   void CompleteJob(Job& job, absl::Status status);
   std::vector<JobCompletion> TakeCompletions() { return std::exchange(completions_, {}); }
 
-  // `ready` must be in a working set's queue or in `isolated_tasks`.
+  // `ready` must be in a working set's queue or among the isolated tasks.
   void Dispatch(ReadyTask ready, Worker& worker, TimePoint now);
   // Ready tasks that have failed repeatedly. They bypass the policy, so that they get another
   // worker and do not take other such tasks down with them.
@@ -64,9 +64,14 @@ class JobRunner {
   // The workers that run a part which is suspected of crashing workers.
   std::set<uint64_t> ListWorkersWithSuspects() const;
 
+  // Takes a task that fits no active worker out of its queue, so that it does not block the others.
+  void SuspendTask(ReadyTask ready);
+  const std::set<ReadyTask>& GetSuspendedTasks() const { return suspended_tasks_; }
+  void RequeueSuspendedTasks();
+
   void HandleComputed(const Worker& worker, uint64_t task_id);
   void HandleResult(Worker& worker, const v1::TaskResult& result);
-  // Restarts the parts that depend on `worker`, which is about to be removed.
+  // Restarts the parts that depend on `worker`, which is stopping or about to be removed.
   void HandleWorkerLoss(const Worker& worker);
   // Takes back the crashes that were counted for a worker that had only been disconnected.
   void HandleWorkerReturn(const Worker& worker);
@@ -92,6 +97,7 @@ class JobRunner {
   void AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
                TimePoint now);
   void QueueReadyGroups(Job& job, uint32_t part_index);
+  void Enqueue(const Job& job, const ReadyTask& ready);
   void Unqueue(const Job& job, const ReadyTask& ready);
   void EndCompute(uint64_t task_id, Attempt& attempt);
   // Tells the worker to drop the task, unless it has nothing of it.
@@ -108,13 +114,13 @@ class JobRunner {
 
   Pool& pool_;
   FairQueue& fair_queue_;
-  const Tuning& tuning_;
   const uint64_t epoch_;
   absl::node_hash_map<uint64_t, Job> jobs_;
   absl::flat_hash_map<std::pair<std::string, std::string>, Job*> jobs_by_id_;
   uint64_t next_job_number_ = 1;
   std::map<uint64_t, Attempt> attempts_;
   std::set<ReadyTask> isolated_tasks_;
+  std::set<ReadyTask> suspended_tasks_;
   // Of the last ResumeDelayedParts. Under load it is a close bound on the time of an event.
   TimePoint now_;
   // Events carry no time, so a delay starts at the next ResumeDelayedParts.

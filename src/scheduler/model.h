@@ -10,17 +10,11 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "keylease/v1/worker.pb.h"
-#include "scheduler/decaying_sum.h"
 #include "scheduler/demand_estimate.h"
-#include "scheduler/key_depths.h"
 #include "scheduler/stage_groups.h"
 
 namespace keylease::scheduler {
-
-// A worker runs up to this many waiting tasks of one working set in one pass over the keys.
-inline constexpr uint32_t kMaxBatchTaskCount = 4;
 
 struct BoundPlan;
 struct Worker;
@@ -30,7 +24,7 @@ struct WorkingSet;
 struct Key {
   struct User {
     WorkingSet* working_set;
-    uint32_t limb_count;
+    const plan::KeyRequirement* slice;
   };
 
   std::string digest;
@@ -42,12 +36,7 @@ struct Key {
 
 struct KeyNeed {
   Key* key = nullptr;
-  v1::KeySlice slice;
-};
-
-struct StageConstants {
-  uint64_t id = 0;
-  uint64_t bytes = 0;
+  plan::KeyRequirement slice;
 };
 
 // One group of one part of a job, whose inputs are ready. The lowest rank goes first.
@@ -60,11 +49,16 @@ struct ReadyTask {
   uint32_t part_index = 0;
   uint32_t group_index = 0;
   TimePoint job_start_time;
+  // The least workspace in which it runs.
+  uint64_t workspace_bytes = 0;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
 struct WorkingSet {
-  static constexpr double kDelayDecaySeconds = 10;
+  // What the first task in the queue requires of a worker. Without one, only the keys count.
+  TaskNeeds GetNextNeeds() const {
+    return {stage_key_bytes, queue.empty() ? 0 : queue.begin()->workspace_bytes};
+  }
 
   // Increases with the time of creation.
   uint64_t id = 0;
@@ -73,9 +67,12 @@ struct WorkingSet {
   v1::LeaseMode lease_mode = v1::LEASE_MODE_SLICES;
   std::vector<KeyNeed> needs;
   uint64_t key_bytes = 0;
-  // `key_bytes`, or the largest slice if the keys are streamed.
+  // The keys of its largest stage.
+  uint64_t stage_key_bytes = 0;
+  // `key_bytes`, or `stage_key_bytes` if the keys are streamed.
   uint64_t min_budget_bytes = 0;
-  std::vector<StageConstants> constants;
+  // ReadyTask::workspace_bytes by chunk count, computed at first use.
+  absl::flat_hash_map<uint32_t, uint64_t> workspace_bytes;
 
   // Compute time for one chunk: the corrected estimate at first, then a moving average.
   double chunk_s = 0;
@@ -84,8 +81,6 @@ struct WorkingSet {
   // Core-seconds that workers without these keys idled while tasks waited for them.
   double wasted_s = 0;
   TimePoint waste_time;
-  // The time that its tasks have queued on busy holders while much of the pool was idle.
-  DecayingSum delay_s{kDelayDecaySeconds};
 
   absl::btree_set<ReadyTask> queue;
   // The workers that hold every slice. Not maintained if `needs` is empty.
@@ -102,7 +97,9 @@ struct BoundPlan {
   v1::ObjectReference plan_reference;
   v1::ObjectReference manifest_reference;
   std::shared_ptr<const v1::Plan> source;
-  const KeySizes* key_sizes = nullptr;
+  // The part size and the key budget for which it was cut.
+  uint32_t chunk_count = 1;
+  uint64_t key_budget_bytes = 0;
   std::vector<StageGroup> groups;
   // One per group.
   std::vector<std::unique_ptr<WorkingSet>> working_sets;
@@ -132,8 +129,9 @@ struct RunningTask {
 };
 
 struct Worker {
-  // Whether it may be given new work.
-  bool IsAvailable() const { return !is_draining && !is_stalled; }
+  // Whether it is meant to get new work, and whether it may be given some now.
+  bool IsActive() const { return !is_draining && !is_stopping; }
+  bool IsAvailable() const { return IsActive() && !is_stalled; }
   bool IsIdle() const { return running_task_count < thread_count && load_count == 0; }
   uint32_t GetResidentLimbCount(const Key* key) const {
     const auto found = keys.find(key);
@@ -147,16 +145,18 @@ struct Worker {
   std::string name;
   std::string address;
   uint64_t incarnation = 0;
-  uint64_t key_budget_bytes = 0;
+  WorkerBudgets budgets;
+  // As configured. Tasks get a part of it.
   uint64_t workspace_budget_bytes = 0;
-  uint64_t max_task_workspace_bytes = 0;
   uint32_t thread_count = 1;
+  uint32_t max_shared_chunk_count = 1;
   bool is_draining = false;
+  // It has announced an orderly stop, and has no tasks.
+  bool is_stopping = false;
   // Set while it is suspected of being paused, hung or cut off from the stores.
   bool is_stalled = false;
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
-  absl::flat_hash_set<uint64_t> constant_ids;
   // By working set id. Has every set of which the worker holds or loads anything.
   absl::btree_map<uint64_t, Copy> copies;
   // Changes whenever `copies` does.

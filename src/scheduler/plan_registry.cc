@@ -1,56 +1,122 @@
 #include "scheduler/plan_registry.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "plan/plan.h"
 
 namespace keylease::scheduler {
+namespace {
+
+constexpr size_t kMaxCachedNeedsCount = 1 << 14;
+
+bool HaveSameCuts(const std::vector<StageGroup>& left, const std::vector<StageGroup>& right) {
+  return std::equal(left.begin(), left.end(), right.begin(), right.end(),
+                    [](const StageGroup& first, const StageGroup& second) {
+                      return first.stages == second.stages;
+                    });
+}
+
+std::vector<plan::KeyRequirement> ListLeasedKeys(const StageGroup& group,
+                                                 const plan::Keyset& keyset, v1::LeaseMode mode) {
+  if (mode == v1::LEASE_MODE_WHOLE_KEYSET) return keyset.ListKeys();
+  std::vector<plan::KeyRequirement> keys = group.keys;
+  if (mode == v1::LEASE_MODE_WHOLE_KEYS) {
+    for (plan::KeyRequirement& key : keys) key = key.GetWholeKey();
+  }
+  return keys;
+}
+
+}  // namespace
 
 PlanRegistry::PlanRegistry(Pool& pool, const Tuning& tuning, v1::LeaseMode lease_mode)
     : pool_(pool), tuning_(tuning), lease_mode_(lease_mode) {}
 
-absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, TimePoint now) {
-  std::map<std::string, BoundPlan>& tenant_plans = plans_[binding.manifest.identity().tenant()];
-  const std::string digests = binding.plan_reference.digest() + binding.manifest_reference.digest();
-  if (const auto found = tenant_plans.find(digests); found != tenant_plans.end()) {
-    found->second.last_use_time = now;
-    return &found->second;
+absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
+                                                    const v1::Plan& plan,
+                                                    const v1::Manifest& manifest) {
+  const v1::GenerationIdentity& identity = header.identity();
+  const std::string name =
+      absl::StrCat(identity.tenant(), "/", identity.secret_key_id(), header.plan_digest());
+  auto cached = needs_.find(name);
+  if (cached == needs_.end()) {
+    KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, tuning_.key_storage));
+    KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(plan, keyset));
+    if (needs_.size() >= kMaxCachedNeedsCount) needs_.clear();
+    cached = needs_.emplace(name, CachedNeeds{GetLargestStageKeyBytes(keys)}).first;
   }
-  KL_RETURN_IF_ERROR(plan::CheckKeysCoverPlan(*binding.plan, binding.manifest));
-  KL_ASSIGN_OR_RETURN(const ckks::KeyStorage storage,
-                      GetManifestStorage(binding.manifest, tuning_.key_storage));
-  KL_ASSIGN_OR_RETURN(const KeySizes* sizes, GetKeySizes(binding.plan->parameters(), storage));
-  BoundPlan& plan = tenant_plans[digests];
-  plan = {.identity = binding.manifest.identity(),
-          .plan_reference = binding.plan_reference,
-          .manifest_reference = binding.manifest_reference,
-          .source = binding.plan,
-          .key_sizes = sizes,
-          .groups = GroupStages(*binding.plan, *sizes,
-                                {pool_.GetMaxKeyBudgetBytes(), pool_.GetMaxTaskWorkspaceBytes()},
-                                tuning_),
-          .last_use_time = now};
-  const ManifestIndex manifest = IndexManifest(binding.manifest);
-  while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, manifest);
+  const uint32_t chunk_count = plan::GetPartChunkCount(plan, header.record_count(), 0);
+  uint64_t& workspace_bytes = cached->second.workspace_bytes_by_chunk_count[chunk_count];
+  if (workspace_bytes == 0) workspace_bytes = GetUncutWorkspaceBytes(plan, chunk_count);
+  return TaskNeeds{cached->second.stage_key_bytes, workspace_bytes};
+}
+
+absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, TimePoint now) {
+  PlanCuts& cuts = plans_[binding.manifest.identity().tenant()]
+                         [binding.plan_reference.digest() + binding.manifest_reference.digest()];
+  if (cuts.budgets_version != pool_.GetBudgetsVersion()) {
+    cuts.budgets_version = pool_.GetBudgetsVersion();
+    cuts.plans_by_chunk_count.clear();
+  }
+  // Cuts that suit a part also suit a smaller one, and rounding bounds the number of variants.
+  const uint32_t chunk_count =
+      std::min(std::bit_ceil(binding.chunk_count), binding.plan->chunks_per_part());
+  BoundPlan*& plan = cuts.plans_by_chunk_count[chunk_count];
+  if (plan == nullptr) {
+    KL_ASSIGN_OR_RETURN(plan, CutPlan(binding, chunk_count, cuts));
+  }
+  plan->last_use_time = now;
+  return plan;
+}
+
+absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uint32_t chunk_count,
+                                                 PlanCuts& cuts) {
+  const v1::Plan& source = *binding.plan;
+  KL_ASSIGN_OR_RETURN(const auto keyset,
+                      plan::Keyset::Create(binding.manifest, tuning_.key_storage));
+  KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(source, keyset));
+  const WorkerBudgets budgets = pool_.ChooseBudgets(
+      {GetLargestStageKeyBytes(keys), GetUncutWorkspaceBytes(source, chunk_count)});
+  std::vector<StageGroup> groups = GroupStages(source, keys, chunk_count, budgets, tuning_);
+  for (BoundPlan& plan : cuts.plans) {
+    if (plan.key_budget_bytes == budgets.key_bytes && HaveSameCuts(plan.groups, groups)) {
+      return &plan;
+    }
+  }
+  BoundPlan& plan =
+      cuts.plans.emplace_back(BoundPlan{.identity = binding.manifest.identity(),
+                                        .plan_reference = binding.plan_reference,
+                                        .manifest_reference = binding.manifest_reference,
+                                        .source = binding.plan,
+                                        .chunk_count = chunk_count,
+                                        .key_budget_bytes = budgets.key_bytes,
+                                        .groups = std::move(groups)});
+  while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, keyset, keys);
   return &plan;
 }
 
 std::vector<BoundPlan*> PlanRegistry::ListTenantPlans(const std::string& tenant) {
   std::vector<BoundPlan*> plans;
-  for (auto& entry : plans_[tenant]) plans.push_back(&entry.second);
+  for (auto& [digests, cuts] : plans_[tenant]) {
+    for (BoundPlan& plan : cuts.plans) plans.push_back(&plan);
+  }
   return plans;
 }
 
 template <typename Predicate>
 void PlanRegistry::RemovePlansIf(Predicate predicate) {
-  for (auto& tenant_plans : plans_) {
-    std::erase_if(tenant_plans.second, [&](const auto& entry) {
-      const BoundPlan& plan = entry.second;
-      if (plan.open_job_count > 0 || !predicate(plan)) return false;
-      for (const auto& working_set : plan.working_sets) pool_.RemoveWorkingSet(*working_set);
-      return true;
-    });
+  const auto remove_plan = [&](const BoundPlan& plan) {
+    if (plan.open_job_count > 0 || !predicate(plan)) return false;
+    for (const auto& working_set : plan.working_sets) pool_.RemoveWorkingSet(*working_set);
+    return true;
+  };
+  for (auto& [tenant, tenant_plans] : plans_) {
+    for (auto& [digests, cuts] : tenant_plans) {
+      if (cuts.plans.remove_if(remove_plan) > 0) cuts.plans_by_chunk_count.clear();
+    }
+    std::erase_if(tenant_plans, [](const auto& entry) { return entry.second.plans.empty(); });
   }
 }
 
@@ -64,49 +130,30 @@ void PlanRegistry::RemovePlansUnusedSince(TimePoint time) {
   RemovePlansIf([&](const BoundPlan& plan) { return plan.last_use_time < time; });
 }
 
-absl::StatusOr<const KeySizes*> PlanRegistry::GetKeySizes(const v1::ParameterSet& parameters,
-                                                          ckks::KeyStorage storage) const {
-  const std::pair index(parameters.SerializeAsString(), storage);
-  if (const auto found = key_sizes_.find(index); found != key_sizes_.end()) {
-    return &found->second;
-  }
-  KL_ASSIGN_OR_RETURN(KeySizes sizes, KeySizes::FromParameters(parameters, storage));
-  return &key_sizes_.emplace(index, std::move(sizes)).first->second;
-}
-
-void PlanRegistry::AddWorkingSet(BoundPlan& plan, const ManifestIndex& manifest) {
+void PlanRegistry::AddWorkingSet(BoundPlan& plan, const plan::Keyset& keyset,
+                                 const StageKeys& stage_keys) {
   const uint32_t group_index = plan.working_sets.size();
   const StageGroup& group = plan.groups[group_index];
   WorkingSet& working_set = *plan.working_sets.emplace_back(std::make_unique<WorkingSet>());
   working_set.plan = &plan;
   working_set.group_index = group_index;
 
-  // A lease that exceeds every budget falls back to the next smaller kind.
-  KeyDepths keys;
+  // A lease that exceeds the budget falls back to the next smaller kind.
+  std::vector<plan::KeyRequirement> keys;
   for (const v1::LeaseMode mode : {lease_mode_, v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED}) {
     working_set.lease_mode = mode;
-    keys = GetLeasedKeys(group.keys, manifest, mode);
-    working_set.key_bytes = plan.key_sizes->GetTotalBytes(keys);
-    if (working_set.key_bytes <= pool_.GetMaxKeyBudgetBytes()) break;
+    keys = ListLeasedKeys(group, keyset, mode);
+    working_set.key_bytes = plan::SumResidentBytes(keys);
+    if (working_set.key_bytes <= plan.key_budget_bytes) break;
   }
-  uint32_t max_limb_count = 0;
-  for (const auto& [label, limb_count] : keys) {
-    const v1::ManifestEntry& entry = *manifest.at(label);
-    KeyNeed& need = working_set.needs.emplace_back(
-        KeyNeed{&pool_.InternKey(entry.key_digest(), plan.identity.tenant()), entry.slice()});
-    need.slice.set_limb_count(limb_count);
-    max_limb_count = std::max(max_limb_count, limb_count);
+  for (const plan::KeyRequirement& key : keys) {
+    working_set.needs.push_back({&pool_.InternKey(key.GetDigest(), plan.identity.tenant()), key});
   }
+  working_set.stage_key_bytes = GetLargestStageKeyBytes(
+      std::span(stage_keys).subspan(group.stages.front(), group.stages.size()));
   working_set.min_budget_bytes = working_set.lease_mode == v1::LEASE_MODE_STREAMED
-                                     ? plan.key_sizes->GetSliceBytes(max_limb_count)
+                                     ? working_set.stage_key_bytes
                                      : working_set.key_bytes;
-  for (const uint32_t stage : group.stages) {
-    const uint64_t constant_bytes = plan.source->stages(stage).constant_bytes();
-    if (constant_bytes > 0) {
-      working_set.constants.push_back(
-          {GetConstantId(plan.plan_reference.digest(), stage), constant_bytes});
-    }
-  }
   pool_.AddWorkingSet(working_set);
 }
 

@@ -1,8 +1,9 @@
 #include "scheduler/pool.h"
 
 #include <algorithm>
-#include <functional>
+#include <set>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/generation_identity.h"
 
 namespace keylease::scheduler {
@@ -22,35 +23,38 @@ void SetMembership(std::vector<Worker*>& workers, Worker& worker, bool was_membe
 
 // The bytes of a prefix of `resident_limb_count` limbs that serve `user`.
 int64_t GetUsableBytes(const Key::User& user, uint32_t resident_limb_count) {
-  return user.working_set->plan->key_sizes->GetSliceBytes(
-      std::min(user.limb_count, resident_limb_count));
+  return user.slice->key->GetResidentBytes(std::min(user.slice->limb_count, resident_limb_count));
+}
+
+// Returns the greatest of the ascending `budgets` that holds `needs`, or nullptr.
+const WorkerBudgets* FindLargestBudgets(const std::vector<WorkerBudgets>& budgets,
+                                        const TaskNeeds& needs) {
+  const auto found = std::find_if(budgets.rbegin(), budgets.rend(),
+                                  [&](const WorkerBudgets& entry) { return entry.CanHold(needs); });
+  return found == budgets.rend() ? nullptr : &*found;
 }
 
 }  // namespace
-
-uint64_t GetConstantId(const std::string& plan_digest, uint32_t stage) {
-  return std::hash<std::string>()(plan_digest) + stage;
-}
 
 Pool::Pool(const Tuning& tuning, uint64_t epoch)
     : tuning_(tuning), costs_(tuning), next_operation_id_((epoch << kOperationCounterBits) + 1) {}
 
 Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
   std::unique_ptr<Worker>& worker = workers_by_name_[hello.name()];
-  worker =
-      std::make_unique<Worker>(Worker{.id = ++membership_version_,
-                                      .name = hello.name(),
-                                      .address = hello.address(),
-                                      .incarnation = hello.incarnation(),
-                                      .key_budget_bytes = hello.key_budget_bytes(),
-                                      .workspace_budget_bytes = hello.workspace_budget_bytes(),
-                                      .max_task_workspace_bytes = hello.max_task_workspace_bytes(),
-                                      .thread_count = std::max(1U, hello.thread_count()),
-                                      .usage = hello.usage()});
+  worker = std::make_unique<Worker>(
+      Worker{.id = ++membership_version_,
+             .name = hello.name(),
+             .address = hello.address(),
+             .incarnation = hello.incarnation(),
+             .budgets = {hello.key_budget_bytes(), hello.task_workspace_bytes(),
+                         hello.max_task_workspace_bytes()},
+             .workspace_budget_bytes = hello.workspace_budget_bytes(),
+             .thread_count = std::max(1U, hello.thread_count()),
+             .max_shared_chunk_count = std::max(1U, hello.max_shared_chunk_count()),
+             .usage = hello.usage()});
   workers_.push_back(worker.get());
   UpdateTotals();
-  ApplyResidency(*worker, hello.keys(), hello.constants());
-  GetCommand(*worker).set_eviction_policy(tuning_.eviction);
+  ApplyResidency(*worker, hello.keys());
   NotifyWorkerFreed(*worker);
   return *worker;
 }
@@ -77,8 +81,36 @@ Worker* Pool::FindWorker(const std::string& name) const {
   return found == workers_by_name_.end() ? nullptr : found->second.get();
 }
 
+void Pool::SetDraining(Worker& worker, bool is_draining) {
+  if (std::exchange(worker.is_draining, is_draining) != is_draining) UpdateTotals();
+}
+
+void Pool::SetStopping(Worker& worker) {
+  worker.is_stopping = true;
+  GetCommand(worker).set_acknowledges_stop(true);
+  UpdateTotals();
+}
+
+WorkerBudgets Pool::ChooseBudgets(const TaskNeeds& needs) const {
+  for (const auto* budgets : {&active_budgets_, &attached_budgets_}) {
+    if (const WorkerBudgets* largest = FindLargestBudgets(*budgets, needs)) return *largest;
+  }
+  return *std::max_element(attached_budgets_.begin(), attached_budgets_.end(),
+                           [](const WorkerBudgets& left, const WorkerBudgets& right) {
+                             return left.max_task_workspace_bytes < right.max_task_workspace_bytes;
+                           });
+}
+
+bool Pool::FitsAttachedWorker(const TaskNeeds& needs) const {
+  return FindLargestBudgets(attached_budgets_, needs) != nullptr;
+}
+
+bool Pool::FitsActiveWorker(const TaskNeeds& needs) const {
+  return FindLargestBudgets(active_budgets_, needs) != nullptr;
+}
+
 void Pool::ApplyReport(Worker& worker, const v1::WorkerReport& report) {
-  ApplyResidency(worker, report.keys(), report.constants());
+  ApplyResidency(worker, report.keys());
   for (const uint64_t prefetch_id : report.finished_prefetch_ids()) EndLoad(prefetch_id);
   if (!report.usage().empty()) worker.usage = *report.usage().rbegin();
 }
@@ -92,7 +124,7 @@ Key& Pool::InternKey(const std::string& digest, const std::string& tenant) {
 void Pool::AddWorkingSet(WorkingSet& working_set) {
   working_set.id = next_working_set_id_++;
   for (const KeyNeed& need : working_set.needs) {
-    const Key::User user{&working_set, need.slice.limb_count()};
+    const Key::User user{&working_set, &need.slice};
     need.key->users.push_back(user);
     for (Worker* holder : need.key->holders) {
       UpdateCopy(*holder, working_set, GetUsableBytes(user, holder->keys.at(need.key).limb_count),
@@ -133,9 +165,11 @@ void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
   keyless_backlog_.erase(working_set.id);
 }
 
-bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set) const {
-  return worker.IsAvailable() &&
-         worker.key_budget_bytes >= std::min(working_set.min_budget_bytes, max_key_budget_bytes_);
+bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set,
+                  const TaskNeeds& needs) const {
+  return worker.IsAvailable() && worker.budgets.CanHold(needs) &&
+         (worker.budgets.key_bytes >= working_set.min_budget_bytes ||
+          !FitsActiveWorker({working_set.min_budget_bytes, needs.workspace_bytes}));
 }
 
 uint64_t Pool::GetMissingBytes(const Worker& worker, const WorkingSet& working_set) {
@@ -161,7 +195,7 @@ void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_
       std::count(working_set.loaders.begin(), working_set.loaders.end(), &worker) == 0;
   if (starts_transfer) load.fetch_s = GetFetchSeconds(GetMissingBytes(worker, working_set));
   for (const KeyNeed& need : working_set.needs) {
-    if (!starts_transfer || worker.GetResidentLimbCount(need.key) >= need.slice.limb_count())
+    if (!starts_transfer || worker.GetResidentLimbCount(need.key) >= need.slice.limb_count)
       continue;
     Worker* peer = ChoosePeer(worker, need);
     if (peer == nullptr) {
@@ -210,7 +244,7 @@ void Pool::StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank)
   prefetch.set_rank(rank);
   *prefetch.mutable_identity() = plan.identity;
   *prefetch.mutable_manifest() = plan.manifest_reference;
-  for (const KeyNeed& need : working_set.needs) *prefetch.add_keys() = need.slice;
+  for (const KeyNeed& need : working_set.needs) *prefetch.add_keys() = need.slice.GetSlice();
   *prefetch.mutable_plan() = plan.plan_reference;
   const std::vector<uint32_t>& stages = plan.groups[working_set.group_index].stages;
   prefetch.mutable_stages()->Add(stages.begin(), stages.end());
@@ -232,20 +266,11 @@ std::vector<AddressedCommand> Pool::TakeCommands() {
   return commands;
 }
 
-void Pool::ApplyResidency(
-    Worker& worker, const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys,
-    const google::protobuf::RepeatedPtrField<v1::ConstantResidency>& constants) {
+void Pool::ApplyResidency(Worker& worker,
+                          const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys) {
   for (const v1::KeyResidency& key : keys) {
     SetResidentKey(worker, InternKey(key.key_digest(), key.tenant()),
                    {key.limb_count(), key.resident_bytes()});
-  }
-  for (const v1::ConstantResidency& constant : constants) {
-    const uint64_t id = GetConstantId(constant.plan_digest(), constant.stage());
-    if (constant.resident_bytes() > 0) {
-      worker.constant_ids.insert(id);
-    } else {
-      worker.constant_ids.erase(id);
-    }
   }
 }
 
@@ -296,13 +321,13 @@ void Pool::EraseKeyIfUnused(Key& key) {
 
 Worker* Pool::ChoosePeer(const Worker& worker, const KeyNeed& need) const {
   if (tuning_.key_source == KeySourceChoice::kStore) return nullptr;
-  const bool accepts_busy_peer = tuning_.key_source == KeySourceChoice::kPeer || AreStoresBusy();
+  const bool accepts_busy_peer = AreStoresBusy();
   const std::vector<Worker*>& holders = need.key->holders;
   Worker* best_peer = nullptr;
   for (size_t offset = 0; offset < std::min(holders.size(), kMaxPeerCandidateCount); ++offset) {
     Worker* peer = holders[(next_operation_id_ + offset) % holders.size()];
-    if (peer == &worker || peer->is_stalled ||
-        peer->GetResidentLimbCount(need.key) < need.slice.limb_count() ||
+    if (peer == &worker || peer->is_stalled || peer->is_stopping ||
+        peer->GetResidentLimbCount(need.key) < need.slice.limb_count ||
         (!accepts_busy_peer && !peer->IsIdle())) {
       continue;
     }
@@ -316,14 +341,21 @@ Worker* Pool::ChoosePeer(const Worker& worker, const KeyNeed& need) const {
 
 void Pool::UpdateTotals() {
   thread_count_ = 0;
-  max_key_budget_bytes_ = 0;
-  max_task_workspace_bytes_ = 0;
+  std::set<WorkerBudgets> attached;
+  std::set<WorkerBudgets> active;
   for (const Worker* worker : workers_) {
     thread_count_ += worker->thread_count;
-    max_task_workspace_bytes_ =
-        std::max(max_task_workspace_bytes_, worker->max_task_workspace_bytes);
-    max_key_budget_bytes_ = std::max(max_key_budget_bytes_, worker->key_budget_bytes);
+    attached.insert(worker->budgets);
+    if (worker->IsActive()) active.insert(worker->budgets);
   }
+  if (active.empty()) active = attached;
+  if (std::ranges::equal(attached, attached_budgets_) &&
+      std::ranges::equal(active, active_budgets_)) {
+    return;
+  }
+  attached_budgets_.assign(attached.begin(), attached.end());
+  active_budgets_.assign(active.begin(), active.end());
+  ++budgets_version_;
 }
 
 }  // namespace keylease::scheduler

@@ -17,9 +17,6 @@
 
 namespace keylease::scheduler {
 
-// Identifies the encoded constants of a stage.
-uint64_t GetConstantId(const std::string& plan_digest, uint32_t stage);
-
 // What has changed since the last dispatch, by id.
 struct PoolChanges {
   // Working sets that have a new task or a new holder.
@@ -45,10 +42,21 @@ class Pool {
   // In the order of attachment.
   const std::vector<Worker*>& GetWorkers() const { return workers_; }
   uint32_t GetThreadCount() const { return thread_count_; }
-  uint64_t GetMaxKeyBudgetBytes() const { return max_key_budget_bytes_; }
-  uint64_t GetMaxTaskWorkspaceBytes() const { return max_task_workspace_bytes_; }
   // Changes whenever a worker is added or removed.
   uint64_t GetMembershipVersion() const { return membership_version_; }
+
+  void SetDraining(Worker& worker, bool is_draining);
+  void SetStopping(Worker& worker);
+  // The distinct budgets of all workers, in ascending order.
+  const std::vector<WorkerBudgets>& GetAttachedBudgets() const { return attached_budgets_; }
+  // Changes whenever the distinct budgets of all workers, or of the active ones, change.
+  uint64_t GetBudgetsVersion() const { return budgets_version_; }
+  // Returns the budgets for which to cut a plan: the largest that hold `needs`, those of an active
+  // worker if possible. Requires a worker.
+  WorkerBudgets ChooseBudgets(const TaskNeeds& needs) const;
+  bool FitsAttachedWorker(const TaskNeeds& needs) const;
+  // Counts all workers while none is active.
+  bool FitsActiveWorker(const TaskNeeds& needs) const;
 
   // Applies everything in `report` that does not concern tasks.
   void ApplyReport(Worker& worker, const v1::WorkerReport& report);
@@ -69,8 +77,12 @@ class Pool {
     return keyless_backlog_;
   }
 
-  // Whether `worker` is available and its budget suffices, or is the largest there is.
-  bool CanRun(const Worker& worker, const WorkingSet& working_set) const;
+  // Whether `worker` is available and holds `needs`, by default those of the set's first task. A
+  // worker that would have to stream the keys qualifies only if no active worker has room for them.
+  bool CanRun(const Worker& worker, const WorkingSet& working_set, const TaskNeeds& needs) const;
+  bool CanRun(const Worker& worker, const WorkingSet& working_set) const {
+    return CanRun(worker, working_set, working_set.GetNextNeeds());
+  }
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
   CostEstimator& GetCosts() { return costs_; }
@@ -106,8 +118,7 @@ class Pool {
   };
 
   void ApplyResidency(Worker& worker,
-                      const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys,
-                      const google::protobuf::RepeatedPtrField<v1::ConstantResidency>& constants);
+                      const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys);
   void SetResidentKey(Worker& worker, Key& key, ResidentKey resident);
   void UpdateCopy(Worker& worker, WorkingSet& working_set, int64_t added_bytes,
                   int added_load_count);
@@ -129,8 +140,10 @@ class Pool {
   // By worker id.
   std::map<uint64_t, AddressedCommand> commands_;
   uint32_t thread_count_ = 0;
-  uint64_t max_key_budget_bytes_ = 0;
-  uint64_t max_task_workspace_bytes_ = 0;
+  std::vector<WorkerBudgets> attached_budgets_;
+  // Equal to `attached_budgets_` while no worker is active.
+  std::vector<WorkerBudgets> active_budgets_;
+  uint64_t budgets_version_ = 0;
   uint64_t membership_version_ = 0;
   uint64_t next_working_set_id_ = 1;
   uint64_t next_operation_id_;

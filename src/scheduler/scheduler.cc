@@ -7,7 +7,6 @@
 #include <queue>
 
 #include "absl/strings/str_split.h"
-#include "base/byte_size.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "plan/plan.h"
@@ -27,6 +26,9 @@ using std::chrono::milliseconds;
 constexpr milliseconds kTickInterval(10);
 constexpr milliseconds kStallCheckInterval(50);
 constexpr std::chrono::minutes kPlanLifetime(10);
+// How long a job waits for the return of a worker that is large enough for it.
+constexpr std::chrono::minutes kLargeWorkerTimeout(2);
+constexpr milliseconds kBudgetCheckInterval(1000);
 constexpr milliseconds kAttachPause(100);
 constexpr milliseconds kMaxAttachPeriod(1000);
 
@@ -77,7 +79,7 @@ class CellScheduler final : public Scheduler {
         pool_(tuning_, epoch),
         plans_(pool_, tuning_, description.lease_mode),
         fair_queue_(tuning_),
-        runner_(pool_, fair_queue_, tuning_, epoch),
+        runner_(pool_, fair_queue_, epoch),
         stall_detector_(pool_, tuning_),
         policy_(description.create(pool_, tuning_)) {}
 
@@ -97,7 +99,7 @@ class CellScheduler final : public Scheduler {
   }
 
   void SetWorkerDraining(const std::string& name, bool is_draining) override {
-    if (Worker* worker = pool_.FindWorker(name)) worker->is_draining = is_draining;
+    if (Worker* worker = pool_.FindWorker(name)) pool_.SetDraining(*worker, is_draining);
   }
 
   void HandleReport(const std::string& name, const v1::WorkerReport& report) override {
@@ -108,18 +110,25 @@ class CellScheduler final : public Scheduler {
     for (const uint64_t task_id : report.computed_task_ids())
       runner_.HandleComputed(*worker, task_id);
     for (const v1::TaskResult& result : report.results()) runner_.HandleResult(*worker, result);
+    if (report.is_stopping()) {
+      pool_.SetStopping(*worker);
+      runner_.HandleWorkerLoss(*worker);
+    }
   }
 
   void SetTenant(const std::string& name, const TenantOptions& options) override {
     fair_queue_.SetTenant(name, options);
   }
 
-  absl::Status CheckAdmission(const std::string& tenant, const v1::Plan& plan,
-                              uint64_t record_count) const override {
-    KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, record_count));
-    KL_RETURN_IF_ERROR(CheckLargestSliceFits(plan));
-    KL_RETURN_IF_ERROR(CheckWorkspaceFits(plan));
-    return fair_queue_.CheckAdmission(tenant, pool_.GetThreadCount());
+  absl::Status CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
+                              const v1::Manifest& manifest) override {
+    KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, header.record_count()));
+    KL_ASSIGN_OR_RETURN(const TaskNeeds needs, plans_.GetJobNeeds(header, plan, manifest));
+    if (!pool_.GetWorkers().empty() && !pool_.FitsAttachedWorker(needs)) {
+      return MakeBudgetError(plan, needs, pool_.GetAttachedBudgets());
+    }
+    return fair_queue_.CheckAdmission(header.identity().tenant(), fair_queue_.GetFlow(header, plan),
+                                      pool_.GetThreadCount());
   }
 
   void AddJob(JobSubmission submission) override {
@@ -172,6 +181,11 @@ class CellScheduler final : public Scheduler {
   SchedulerOutput Advance(TimePoint now) override {
     TimePoint wake_time = runner_.ResumeDelayedParts(now);
     if (!pool_.GetWorkers().empty() && attach_period_.CheckEnded(now)) {
+      if (budgets_version_ != pool_.GetBudgetsVersion()) {
+        budgets_version_ = pool_.GetBudgetsVersion();
+        budget_check_time_ = now + kLargeWorkerTimeout;
+        runner_.RequeueSuspendedTasks();
+      }
       const bool is_tick = now >= tick_time_ + kTickInterval;
       if (is_tick) RunPeriodicChecks(now);
       StartNewWork(now);
@@ -201,47 +215,15 @@ class CellScheduler final : public Scheduler {
  private:
   // Returns nullptr if the job is open already.
   Job* OpenJob(JobSubmission submission) {
-    Job* job = runner_.OpenJob(submission.record);
+    Job* job = runner_.OpenJob(submission.record, *submission.plan);
     if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
     return job;
   }
 
-  absl::Status CheckLargestSliceFits(const v1::Plan& plan) const {
-    if (pool_.GetWorkers().empty()) return absl::OkStatus();
-    uint32_t limb_count = 0;
-    for (const v1::Stage& stage : plan.stages()) {
-      for (const v1::KeySlice& key : stage.keys())
-        limb_count = std::max(limb_count, key.limb_count());
-    }
-    KL_ASSIGN_OR_RETURN(const KeySizes* sizes,
-                        plans_.GetKeySizes(plan.parameters(), tuning_.key_storage));
-    const uint64_t slice_bytes = sizes->GetSliceBytes(limb_count);
-    if (slice_bytes <= pool_.GetMaxKeyBudgetBytes()) return absl::OkStatus();
-    return MakeError(
-        ErrorCode::kExceedsBudget,
-        fmt::format("circuit {} reads a key slice of {} ({} limbs), and the largest key budget of "
-                    "a worker is {}; use a smaller parameter set or ask for larger workers",
-                    QuoteText(plan.circuit_name()), FormatByteSize(slice_bytes), limb_count,
-                    FormatByteSize(pool_.GetMaxKeyBudgetBytes())));
-  }
-
-  absl::Status CheckWorkspaceFits(const v1::Plan& plan) const {
-    const uint64_t budget_bytes = pool_.GetMaxTaskWorkspaceBytes();
-    for (const v1::Stage& stage : plan.stages()) {
-      if (budget_bytes == 0 || stage.workspace_bytes() <= budget_bytes) continue;
-      return MakeError(
-          ErrorCode::kExceedsBudget,
-          fmt::format("node {} of circuit {} needs {} of workspace, and a worker has at most {}; "
-                      "use a smaller parameter set or ask for larger workers",
-                      QuoteText(stage.name()), QuoteText(plan.circuit_name()),
-                      FormatByteSize(stage.workspace_bytes()), FormatByteSize(budget_bytes)));
-    }
-    return absl::OkStatus();
-  }
-
   bool HasPendingWork() const {
     return !pool_.GetBacklog().empty() || pool_.HasLoads() || !runner_.GetAttempts().empty() ||
-           !runner_.GetIsolatedTasks().empty() || !new_jobs_.empty() || !prefetch_queue_.IsEmpty();
+           !runner_.GetIsolatedTasks().empty() || !runner_.GetSuspendedTasks().empty() ||
+           !new_jobs_.empty() || !prefetch_queue_.IsEmpty();
   }
 
   void RunPeriodicChecks(TimePoint now) {
@@ -252,10 +234,39 @@ class CellScheduler final : public Scheduler {
         runner_.Hedge(task_id);
       }
     }
+    if (now >= budget_check_time_) {
+      budget_check_time_ = now + kBudgetCheckInterval;
+      FailOversizedJobs();
+    }
     if (now >= plan_expiry_time_) {
       plan_expiry_time_ = now + kPlanLifetime;
       plans_.RemovePlansUnusedSince(now - kPlanLifetime);
     }
+  }
+
+  const WorkingSet& GetWorkingSet(const ReadyTask& ready) {
+    return *runner_.FindJob(ready.job_number)->plan->working_sets[ready.group_index];
+  }
+
+  TaskNeeds GetNeeds(const ReadyTask& ready) {
+    return {GetWorkingSet(ready).stage_key_bytes, ready.workspace_bytes};
+  }
+
+  // A job that only a draining worker can run keeps waiting, because that worker may return.
+  void FailOversizedJobs() {
+    for (const ReadyTask& ready : std::set(runner_.GetSuspendedTasks())) {
+      Job* job = runner_.FindJob(ready.job_number);
+      if (job == nullptr || pool_.FitsAttachedWorker(GetNeeds(ready))) continue;
+      runner_.CompleteJob(
+          *job, MakeBudgetError(*job->plan->source, GetNeeds(ready), pool_.GetAttachedBudgets()));
+    }
+  }
+
+  // Returns whether it suspended the task.
+  bool MaybeSuspendTask(const ReadyTask& ready) {
+    if (pool_.FitsActiveWorker(GetNeeds(ready))) return false;
+    runner_.SuspendTask(ready);
+    return true;
   }
 
   void StartNewWork(TimePoint now) {
@@ -264,13 +275,14 @@ class CellScheduler final : public Scheduler {
       if (runner_.FindJob(job_number) == nullptr) continue;
       Job& job = *runner_.FindJob(job_number);
       const absl::StatusOr<BoundPlan*> plan = plans_.BindPlan(
-          {submission.plan, job.record->plan(), *submission.manifest, job.record->manifest()}, now);
+          {submission.plan, job.record->plan(), *submission.manifest, job.record->manifest(),
+           plan::GetPartChunkCount(*submission.plan, job.record->header().record_count(), 0)},
+          now);
       if (!plan.ok()) {
         runner_.CompleteJob(job, plan.status());
         continue;
       }
       runner_.StartJob(job, **plan, now);
-      if (tuning_.prefetch && (*plan)->groups.size() > 1) started_plans_.push_back(*plan);
     }
   }
 
@@ -278,8 +290,10 @@ class CellScheduler final : public Scheduler {
     if (runner_.GetIsolatedTasks().empty()) return;
     std::set<uint64_t> excluded_ids = runner_.ListWorkersWithSuspects();
     for (const ReadyTask& ready : std::set(runner_.GetIsolatedTasks())) {
-      const WorkingSet& working_set =
-          *runner_.FindJob(ready.job_number)->plan->working_sets[ready.group_index];
+      if (excluded_ids.size() == pool_.GetWorkers().size()) return;
+      if (MaybeSuspendTask(ready)) continue;
+      const WorkingSet& working_set = GetWorkingSet(ready);
+      const TaskNeeds needs = GetNeeds(ready);
       const auto get_cost = [&](const Worker& worker) {
         return std::pair(runner_.FailedOnWorker(ready, worker),
                          worker.GetBacklogSeconds() +
@@ -287,12 +301,12 @@ class CellScheduler final : public Scheduler {
       };
       Worker* best_worker = nullptr;
       for (Worker* worker : pool_.GetWorkers()) {
-        if (pool_.CanRun(*worker, working_set) && !excluded_ids.contains(worker->id) &&
+        if (pool_.CanRun(*worker, working_set, needs) && !excluded_ids.contains(worker->id) &&
             (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker))) {
           best_worker = worker;
         }
       }
-      if (best_worker == nullptr) return;
+      if (best_worker == nullptr) continue;
       excluded_ids.insert(best_worker->id);
       runner_.Dispatch(ready, *best_worker, now);
     }
@@ -321,15 +335,12 @@ class CellScheduler final : public Scheduler {
     while (!heads.empty()) {
       const auto [ready, working_set] = heads.top();
       heads.pop();
-      Worker* worker = policy_->ChooseWorker(*working_set, now);
-      if (worker == nullptr) continue;
-      runner_.Dispatch(ready, *worker, now);
-      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
-    }
-    for (BoundPlan* plan : std::exchange(started_plans_, {})) {
-      for (const auto& working_set : plan->working_sets) {
-        policy_->PrefetchStages(*working_set, now);
+      if (!MaybeSuspendTask(ready)) {
+        Worker* worker = policy_->ChooseWorker(*working_set, now);
+        if (worker == nullptr) continue;
+        runner_.Dispatch(ready, *worker, now);
       }
+      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
     }
   }
 
@@ -346,13 +357,13 @@ class CellScheduler final : public Scheduler {
 
   // Jobs that wait for the next Advance, by number. They may have been closed.
   std::map<uint64_t, JobSubmission> new_jobs_;
-  // The plans of the jobs that this Advance started, whose later groups are to be prefetched.
-  std::vector<BoundPlan*> started_plans_;
 
   AttachPeriod attach_period_;
   TimePoint tick_time_;
   TimePoint stall_check_time_;
   TimePoint plan_expiry_time_;
+  TimePoint budget_check_time_;
+  uint64_t budgets_version_ = 0;
 };
 
 }  // namespace

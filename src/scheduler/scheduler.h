@@ -27,7 +27,7 @@ struct SchedulerOptions {
   std::string policy = "schedule";
   // The coordinator's epoch, which task identifiers and result names carry.
   uint64_t epoch = 1;
-  // Overrides of the defaults in placement/tuning.h, such as {"hedging", "off"}.
+  // Overrides of the defaults in scheduler/tuning.h, such as {"hedging", "off"}.
   std::map<std::string, std::string> tuning;
 };
 
@@ -42,8 +42,6 @@ bool UsesWholeKeys(std::string_view policy);
 struct TenantOptions {
   // Share of the pool under contention, relative to other tenants. Positive.
   double weight = 1;
-  // Zero for no limit other than the tenant's share of the queue.
-  uint32_t max_open_job_count = 0;
 };
 
 // An accepted job. `plan` and `manifest` are the contents of the objects that `record` names.
@@ -83,8 +81,9 @@ struct SchedulerOutput {
 // Advance, so the caller delivers a batch of events and then advances once.
 //
 // Every job that is added is either removed by the caller or completed exactly once. Failures of
-// workers, peers and stores are retried. A job fails if its own data is at fault, or with
-// ATTEMPTS_EXHAUSTED if it keeps crashing workers. The caller enforces deadlines with RemoveJob.
+// workers, peers and stores are retried. A job fails if its own data is at fault, if it keeps
+// crashing workers, if every store group stays full, or if no worker is large enough any more.
+// The caller enforces deadlines with RemoveJob.
 //
 // Unknown worker names and job identifiers are ignored. Not thread-safe.
 class Scheduler {
@@ -105,10 +104,10 @@ class Scheduler {
   // A tenant that was never set has the default options.
   virtual void SetTenant(const std::string& name, const TenantOptions& options) = 0;
 
-  // Returns OK, OVERLOADED with a retry hint, or EXCEEDS_BUDGET if a stage fits no attached worker.
+  // Returns OK, OVERLOADED with a retry hint, or EXCEEDS_BUDGET if the job fits no attached worker.
   // It reserves nothing.
-  virtual absl::Status CheckAdmission(const std::string& tenant, const v1::Plan& plan,
-                                      uint64_t record_count) const = 0;
+  virtual absl::Status CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
+                                      const v1::Manifest& manifest) = 0;
 
   // Never refuses. A job that is already open is ignored, unless StartJobEarly opened it.
   virtual void AddJob(JobSubmission submission) = 0;

@@ -12,7 +12,7 @@ v1::WorkerSnapshot DescribeWorker(const Worker& worker) {
   snapshot.set_address(worker.address);
   snapshot.set_thread_count(worker.thread_count);
   snapshot.set_draining(worker.is_draining);
-  snapshot.set_key_budget_bytes(worker.key_budget_bytes);
+  snapshot.set_key_budget_bytes(worker.budgets.key_bytes);
   snapshot.set_workspace_budget_bytes(worker.workspace_budget_bytes);
   *snapshot.mutable_usage() = worker.usage;
   snapshot.set_task_count(worker.attempt_count);
@@ -46,12 +46,14 @@ v1::PoolSnapshot DescribePool(const Pool& pool, const FairQueue& fair_queue) {
   for (const auto& entry : workers) *snapshot.add_workers() = DescribeWorker(*entry.second);
 
   std::map<std::string_view, v1::TenantSnapshot> tenants;
-  for (const auto& [name, account] : fair_queue.GetAccounts()) {
-    if (account.open_job_count == 0) continue;
-    v1::TenantSnapshot& tenant = tenants[name];
-    tenant.set_tenant(name);
-    tenant.set_open_job_count(account.open_job_count);
-    tenant.set_open_work_us(std::max(0.0, account.open_work_s) * 1e6);
+  for (const auto& [name, flows] : fair_queue.GetTenants()) {
+    for (const FairQueue::Flow& flow : flows) {
+      if (flow.open_job_count == 0) continue;
+      v1::TenantSnapshot& tenant = tenants[name];
+      tenant.set_tenant(name);
+      tenant.set_open_job_count(tenant.open_job_count() + flow.open_job_count);
+      tenant.set_open_work_us(tenant.open_work_us() + std::max(0.0, flow.open_work_s) * 1e6);
+    }
   }
   for (const auto& [id, working_set] : pool.GetBacklog()) {
     v1::TenantSnapshot& tenant = tenants[working_set->plan->identity.tenant()];

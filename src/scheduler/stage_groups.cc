@@ -1,15 +1,16 @@
 #include "scheduler/stage_groups.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "base/status.h"
+#include "plan/task_memory.h"
 
 namespace keylease::scheduler {
 namespace {
 
-// Branches shorter than this gain less from running in parallel than a cut costs.
-constexpr double kMinParallelSeconds = 0.01;
 // Beyond this fraction of the key budget, a group ends even where several values cross the cut.
 constexpr double kLargeGroupBudgetFraction = 0.4;
 // Keys that both sides of a cut read are held twice. This limits them, as a fraction of the plan's.
@@ -19,158 +20,228 @@ constexpr double kMaxSharedFraction = 0.3;
 constexpr double kMinGroupFraction = 0.4;
 // The keys after a cut, as a fraction of those that end a group.
 constexpr double kMinRemainderFraction = 0.5;
+// If a task exceeds the shared workspace even without cuts, cuts may enlarge it by this factor.
+constexpr double kMaxOversizedGrowthFactor = 1.25;
 
-double GetChunkSeconds(const v1::Stage& stage) { return stage.cost_us() / 1e6; }
+// Group i is the stages [boundaries[i], boundaries[i + 1]).
+using Boundaries = std::vector<uint32_t>;
 
-class GroupBuilder {
+std::vector<uint32_t> ListStages(uint32_t begin, uint32_t end) {
+  std::vector<uint32_t> stages(end - begin);
+  std::iota(stages.begin(), stages.end(), begin);
+  return stages;
+}
+
+uint64_t GetWorkspaceBytes(const v1::Plan& plan, uint32_t begin, uint32_t end,
+                           uint32_t chunk_count) {
+  if (begin == end) return 0;
+  return plan::GetTaskMemory(plan, ListStages(begin, end), chunk_count).GetMinBytes();
+}
+
+uint32_t CountChunkStages(const v1::Plan& plan) {
+  return std::count_if(plan.stages().begin(), plan.stages().end(),
+                       [](const v1::Stage& stage) { return !stage.is_per_batch(); });
+}
+
+// The resident size of a union of slices.
+class KeyUnion {
  public:
-  GroupBuilder(const v1::Plan& plan, const KeySizes& sizes, const WorkerBudgets& budgets,
-               const Tuning& tuning)
-      : plan_(plan), sizes_(sizes), budgets_(budgets), tuning_(tuning) {
-    KeyDepths keys;
-    for (int index = 0; index < plan.stages_size(); ++index) {
-      AddStageKeys(plan.stages(index), keys);
-      for (const uint32_t value : plan.stages(index).input_values()) last_consumers_[value] = index;
+  uint64_t GetBytes() const { return byte_count_; }
+
+  uint64_t GetBytesWith(const std::vector<plan::KeyRequirement>& keys) const {
+    uint64_t byte_count = byte_count_;
+    for (const plan::KeyRequirement& key : keys) {
+      const auto found = key_bytes_.find(key.key.get());
+      const uint64_t held_bytes = found == key_bytes_.end() ? 0 : found->second;
+      byte_count += std::max(key.GetResidentBytes(), held_bytes) - held_bytes;
     }
-    plan_key_bytes_ = sizes.GetTotalBytes(keys);
-    splits_by_keys_ = plan_key_bytes_ > budgets.key_bytes
-                          ? tuning.oversized == OversizedJobMode::kSplit
-                          : tuning.stage_splitting;
+    return byte_count;
   }
 
-  std::vector<StageGroup> BuildGroups() && {
-    for (int index = 0; index < plan_.stages_size(); ++index) AddStage(index);
-    return std::move(groups_);
+  void AddKeys(const std::vector<plan::KeyRequirement>& keys) {
+    byte_count_ = GetBytesWith(keys);
+    for (const plan::KeyRequirement& key : keys) {
+      uint64_t& held_bytes = key_bytes_[key.key.get()];
+      held_bytes = std::max(held_bytes, key.GetResidentBytes());
+    }
   }
 
  private:
-  void AddStage(int index) {
-    const v1::Stage& stage = plan_.stages(index);
-    if (StartsGroup(index)) groups_.push_back({.is_per_batch = stage.is_per_batch()});
-    StageGroup& group = groups_.back();
-    const uint32_t group_index = groups_.size() - 1;
-    group.stages.push_back(index);
-    group.chunk_s += GetChunkSeconds(stage);
-    AddStageKeys(stage, group.keys);
-    AddStageKeys(stage, assigned_keys_);
-    for (const uint32_t value : stage.input_values()) {
-      const auto producer = producer_groups_.find(value);
-      if (producer == producer_groups_.end()) {
-        group.reads_input = true;
-        continue;
+  absl::flat_hash_map<const plan::KeyDescriptor*, uint64_t> key_bytes_;
+  uint64_t byte_count_ = 0;
+};
+
+// Chooses cuts by key bytes alone.
+class KeyCutter {
+ public:
+  KeyCutter(const v1::Plan& plan, const StageKeys& keys, uint64_t budget_bytes,
+            const Tuning& tuning)
+      : plan_(plan),
+        keys_(keys),
+        budget_bytes_(budget_bytes),
+        tuning_(tuning),
+        suffix_bytes_(keys.size()) {
+    KeyUnion suffix;
+    for (size_t index = keys.size(); index-- > 0;) {
+      suffix.AddKeys(keys[index]);
+      suffix_bytes_[index] = suffix.GetBytes();
+      for (const uint32_t value : plan.stages(index).input_values()) {
+        last_consumers_.try_emplace(value, index);
       }
-      const bool is_listed =
-          std::any_of(group.inputs.begin(), group.inputs.end(),
-                      [value](const GroupInput& input) { return input.value == value; });
-      if (producer->second != group_index && !is_listed) {
-        group.inputs.push_back({value, producer->second});
+    }
+  }
+
+  Boundaries ChooseBoundaries() && {
+    const bool cuts_by_keys = suffix_bytes_.front() > budget_bytes_
+                                  ? tuning_.oversized == OversizedJobMode::kSplit
+                                  : tuning_.stage_splitting;
+    const uint32_t chunk_stage_count = CountChunkStages(plan_);
+    Boundaries boundaries;
+    for (uint32_t index = 0; index < keys_.size(); ++index) {
+      if (index == 0 || index == chunk_stage_count || (cuts_by_keys && SeparatesManyKeys(index))) {
+        boundaries.push_back(index);
+        group_keys_ = {};
       }
+      AddStage(index);
+    }
+    boundaries.push_back(keys_.size());
+    return boundaries;
+  }
+
+ private:
+  void AddStage(uint32_t index) {
+    group_keys_.AddKeys(keys_[index]);
+    prefix_keys_.AddKeys(keys_[index]);
+    for (const uint32_t value : plan_.stages(index).input_values()) {
       if (last_consumers_.at(value) == index) live_values_.erase(value);
     }
-    for (const uint32_t value : stage.output_values()) {
-      producer_groups_[value] = group_index;
+    for (const uint32_t value : plan_.stages(index).output_values()) {
       if (last_consumers_.contains(value)) live_values_.insert(value);
     }
   }
 
-  bool StartsGroup(int index) const {
-    const v1::Stage& stage = plan_.stages(index);
-    if (groups_.empty() || groups_.back().is_per_batch != stage.is_per_batch()) return true;
-    return FitsWorkspace(stage) && ((splits_by_keys_ && SeparatesManyKeys(index)) ||
-                                    (tuning_.parallel_stages && EndsParallelBranch(index)));
-  }
-
-  // A task holds the values that cross its two cuts, for every chunk of its part.
-  bool FitsWorkspace(const v1::Stage& stage) const {
-    uint64_t chunk_bytes = 0;
-    for (const uint32_t value : live_values_) chunk_bytes += plan_.values(value).memory_bytes();
-    return budgets_.task_workspace_bytes == 0 || 2 * chunk_bytes * plan_.chunks_per_part() +
-                                                         stage.workspace_bytes() +
-                                                         stage.constant_bytes() <=
-                                                     budgets_.task_workspace_bytes;
-  }
-
-  bool SeparatesManyKeys(int index) const {
-    const v1::Stage& stage = plan_.stages(index);
-    KeyDepths keys = groups_.back().keys;
-    const uint64_t group_bytes = sizes_.GetTotalBytes(keys);
-    AddStageKeys(stage, keys);
-    const uint64_t bytes_with_stage = sizes_.GetTotalBytes(keys);
+  bool SeparatesManyKeys(uint32_t index) const {
+    const uint64_t plan_bytes = suffix_bytes_.front();
+    const uint64_t group_bytes = group_keys_.GetBytes();
+    const uint64_t bytes_with_stage = group_keys_.GetBytesWith(keys_[index]);
     if (group_bytes == 0 || bytes_with_stage == group_bytes) return false;
-    if (bytes_with_stage > budgets_.key_bytes) return true;
-    const double target_bytes =
-        std::max(tuning_.group_budget_fraction * budgets_.key_bytes,
-                 std::min<double>(plan_key_bytes_, budgets_.key_bytes) * kMinGroupFraction);
-    if (stage.split_cost_us() > 0 || group_bytes < target_bytes ||
-        (live_values_.size() > 1 && group_bytes < kLargeGroupBudgetFraction * budgets_.key_bytes)) {
+    if (bytes_with_stage > budget_bytes_) return true;
+    const double target_bytes = std::max(tuning_.group_budget_fraction * budget_bytes_,
+                                         std::min(plan_bytes, budget_bytes_) * kMinGroupFraction);
+    if (plan_.stages(index).split_cost_us() > 0 || group_bytes < target_bytes ||
+        (live_values_.size() > 1 && group_bytes < kLargeGroupBudgetFraction * budget_bytes_)) {
       return false;
     }
-    KeyDepths later_keys;
-    for (int later = index; later < plan_.stages_size(); ++later) {
-      AddStageKeys(plan_.stages(later), later_keys);
-    }
-    const uint64_t added_bytes = plan_key_bytes_ - sizes_.GetTotalBytes(assigned_keys_);
-    const uint64_t shared_bytes = sizes_.GetTotalBytes(later_keys) - added_bytes;
+    const uint64_t added_bytes = plan_bytes - prefix_keys_.GetBytes();
+    const uint64_t shared_bytes = suffix_bytes_[index] - added_bytes;
     return added_bytes >= kMinRemainderFraction * target_bytes &&
-           shared_bytes <= kMaxSharedFraction * plan_key_bytes_;
-  }
-
-  // Whether the stage starts a long branch that is independent of the current group, or joins the
-  // current group with such a branch.
-  bool EndsParallelBranch(int index) const {
-    const v1::Stage& stage = plan_.stages(index);
-    const StageGroup& group = groups_.back();
-    if (group.chunk_s < kMinParallelSeconds || stage.split_cost_us() > 0) return false;
-    if (!ReadsFromGroup(stage, groups_.size() - 1)) {
-      return GetBranchSeconds(index) >= kMinParallelSeconds;
-    }
-    if (groups_.size() < 2) return false;
-    const uint32_t previous_group = groups_.size() - 2;
-    return ReadsFromGroup(stage, previous_group) &&
-           std::none_of(group.inputs.begin(), group.inputs.end(), [&](const GroupInput& input) {
-             return input.producer_group == previous_group;
-           });
-  }
-
-  // The time of the stages from `first_index` up to the first that needs the current group.
-  double GetBranchSeconds(int first_index) const {
-    double branch_s = 0;
-    for (int index = first_index; index < plan_.stages_size() && branch_s < kMinParallelSeconds &&
-                                  !ReadsFromGroup(plan_.stages(index), groups_.size() - 1);
-         ++index) {
-      branch_s += GetChunkSeconds(plan_.stages(index));
-    }
-    return branch_s;
-  }
-
-  bool ReadsFromGroup(const v1::Stage& stage, uint32_t group_index) const {
-    return std::any_of(
-        stage.input_values().begin(), stage.input_values().end(), [&](uint32_t value) {
-          const auto producer = producer_groups_.find(value);
-          return producer != producer_groups_.end() && producer->second == group_index;
-        });
+           shared_bytes <= kMaxSharedFraction * plan_bytes;
   }
 
   const v1::Plan& plan_;
-  const KeySizes& sizes_;
-  const WorkerBudgets budgets_;
+  const StageKeys& keys_;
+  const uint64_t budget_bytes_;
   const Tuning& tuning_;
-  uint64_t plan_key_bytes_ = 0;
-  bool splits_by_keys_ = false;
-  absl::flat_hash_map<uint32_t, int> last_consumers_;
-  std::vector<StageGroup> groups_;
-  // Of the stages so far.
-  KeyDepths assigned_keys_;
-  absl::flat_hash_map<uint32_t, uint32_t> producer_groups_;
+  // Element i is the key bytes of the stages from index i on.
+  std::vector<uint64_t> suffix_bytes_;
+  absl::flat_hash_map<uint32_t, uint32_t> last_consumers_;
+  // Of the current group, and of all stages so far.
+  KeyUnion group_keys_;
+  KeyUnion prefix_keys_;
   // Values that the stages so far have produced for the remaining ones.
   absl::flat_hash_set<uint32_t> live_values_;
 };
 
+// A task holds the values that cross its cuts for every chunk of its part. So this joins each group
+// that exceeds `limit_bytes` with the neighbour that gives the smaller task, until all groups fit.
+void RemoveOversizedCuts(const v1::Plan& plan, uint32_t chunk_count, uint64_t limit_bytes,
+                         Boundaries& boundaries) {
+  const uint32_t chunk_stage_count = CountChunkStages(plan);
+  const auto get_joined_bytes = [&](size_t cut) {
+    if (cut == 0 || cut + 1 == boundaries.size() || boundaries[cut] == chunk_stage_count) {
+      return UINT64_MAX;
+    }
+    return GetWorkspaceBytes(plan, boundaries[cut - 1], boundaries[cut + 1], chunk_count);
+  };
+  for (size_t group = 0; group + 1 < boundaries.size();) {
+    if (GetWorkspaceBytes(plan, boundaries[group], boundaries[group + 1], chunk_count) >
+        limit_bytes) {
+      const auto [joined_bytes, cut] = std::min(std::pair(get_joined_bytes(group), group),
+                                                std::pair(get_joined_bytes(group + 1), group + 1));
+      if (joined_bytes != UINT64_MAX) {
+        boundaries.erase(boundaries.begin() + cut);
+        group = cut - 1;
+        continue;
+      }
+    }
+    ++group;
+  }
+}
+
+std::vector<StageGroup> BuildGroups(const v1::Plan& plan, const StageKeys& keys,
+                                    const Boundaries& boundaries) {
+  std::vector<StageGroup> groups(boundaries.size() - 1);
+  absl::flat_hash_map<uint32_t, uint32_t> producer_groups;
+  for (uint32_t group_index = 0; group_index < groups.size(); ++group_index) {
+    StageGroup& group = groups[group_index];
+    group.stages = ListStages(boundaries[group_index], boundaries[group_index + 1]);
+    absl::flat_hash_set<uint32_t> listed_values;
+    for (const uint32_t index : group.stages) {
+      const v1::Stage& stage = plan.stages(index);
+      group.is_per_batch = stage.is_per_batch();
+      group.chunk_s += stage.cost_us() / 1e6;
+      for (const plan::KeyRequirement& key : keys[index]) plan::MergeRequirement(key, group.keys);
+      for (const uint32_t value : stage.input_values()) {
+        const auto producer = producer_groups.find(value);
+        if (producer == producer_groups.end()) {
+          group.reads_input = true;
+        } else if (producer->second != group_index && listed_values.insert(value).second) {
+          group.inputs.push_back({value, producer->second});
+        }
+      }
+      for (const uint32_t value : stage.output_values()) producer_groups[value] = group_index;
+    }
+  }
+  return groups;
+}
+
 }  // namespace
 
-std::vector<StageGroup> GroupStages(const v1::Plan& plan, const KeySizes& sizes,
-                                    const WorkerBudgets& budgets, const Tuning& tuning) {
-  return GroupBuilder(plan, sizes, budgets, tuning).BuildGroups();
+absl::StatusOr<StageKeys> FindPlanKeys(const v1::Plan& plan, const plan::Keyset& keyset) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan.parameters()));
+  KL_RETURN_IF_ERROR(keyset.CheckParameters(parameters));
+  StageKeys keys;
+  for (const v1::Stage& stage : plan.stages()) {
+    KL_ASSIGN_OR_RETURN(keys.emplace_back(), keyset.FindStageKeys(stage));
+  }
+  return keys;
+}
+
+uint64_t GetLargestStageKeyBytes(std::span<const std::vector<plan::KeyRequirement>> keys) {
+  uint64_t byte_count = 0;
+  for (const auto& stage_keys : keys) {
+    byte_count = std::max(byte_count, plan::SumResidentBytes(stage_keys));
+  }
+  return byte_count;
+}
+
+uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count) {
+  const uint32_t chunk_stage_count = CountChunkStages(plan);
+  return std::max(GetWorkspaceBytes(plan, 0, chunk_stage_count, chunk_count),
+                  GetWorkspaceBytes(plan, chunk_stage_count, plan.stages_size(), 1));
+}
+
+std::vector<StageGroup> GroupStages(const v1::Plan& plan, const StageKeys& keys,
+                                    uint32_t chunk_count, const WorkerBudgets& budgets,
+                                    const Tuning& tuning) {
+  Boundaries boundaries = KeyCutter(plan, keys, budgets.key_bytes, tuning).ChooseBoundaries();
+  const uint64_t uncut_bytes = GetUncutWorkspaceBytes(plan, chunk_count);
+  const uint64_t limit_bytes = uncut_bytes <= budgets.task_workspace_bytes
+                                   ? budgets.task_workspace_bytes
+                                   : std::min<uint64_t>(kMaxOversizedGrowthFactor * uncut_bytes,
+                                                        budgets.max_task_workspace_bytes);
+  RemoveOversizedCuts(plan, chunk_count, limit_bytes, boundaries);
+  return BuildGroups(plan, keys, boundaries);
 }
 
 }  // namespace keylease::scheduler

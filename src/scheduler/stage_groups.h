@@ -2,12 +2,25 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
-#include "scheduler/key_depths.h"
+#include "plan/keyset.h"
+#include "scheduler/budgets.h"
 #include "scheduler/tuning.h"
 
 namespace keylease::scheduler {
+
+// By stage index, the slices that the stage reads.
+using StageKeys = std::vector<std::vector<plan::KeyRequirement>>;
+
+// Returns PLAN_MISMATCH or MISSING_KEY unless `keyset` covers `plan`.
+absl::StatusOr<StageKeys> FindPlanKeys(const v1::Plan& plan, const plan::Keyset& keyset);
+
+uint64_t GetLargestStageKeyBytes(std::span<const std::vector<plan::KeyRequirement>> keys);
+
+// The workspace that a job with parts of `chunk_count` chunks needs if its plan is not cut.
+uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count);
 
 // A value that one group takes from an earlier one.
 struct GroupInput {
@@ -15,27 +28,23 @@ struct GroupInput {
   uint32_t producer_group = 0;
 };
 
-// Stages that always run on one worker. All are per-chunk or all are per-batch.
+// Consecutive stages that always run on one worker. All are per-chunk or all are per-batch.
 struct StageGroup {
   std::vector<uint32_t> stages;
   bool is_per_batch = false;
   bool reads_input = false;
-  KeyDepths keys;
+  // In order of first use.
+  std::vector<plan::KeyRequirement> keys;
   std::vector<GroupInput> inputs;
   // The plan's estimate of the compute time for one chunk.
   double chunk_s = 0;
 };
 
-struct WorkerBudgets {
-  uint64_t key_bytes = 0;
-  // The most workspace that one task can have. Zero for no limit.
-  uint64_t task_workspace_bytes = 0;
-};
-
-// Returns the groups in an order of execution, per-batch groups last. The last group has the
-// plan's last stage. A cut costs a round trip and often a ciphertext transfer, so there is one
-// only where it separates many key bytes or lets long stages run in parallel.
-std::vector<StageGroup> GroupStages(const v1::Plan& plan, const KeySizes& sizes,
-                                    const WorkerBudgets& budgets, const Tuning& tuning);
+// Returns the groups in plan order. A cut costs a round trip and often a ciphertext transfer, so
+// there is one only where it separates many key bytes, and only if the tasks on both sides fit the
+// workspace with parts of `chunk_count` chunks. A group whose keys exceed the budget is streamed.
+std::vector<StageGroup> GroupStages(const v1::Plan& plan, const StageKeys& keys,
+                                    uint32_t chunk_count, const WorkerBudgets& budgets,
+                                    const Tuning& tuning);
 
 }  // namespace keylease::scheduler

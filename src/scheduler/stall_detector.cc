@@ -39,6 +39,7 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
   std::vector<uint64_t> late_task_ids;
   if (!tuning_.hedging) return late_task_ids;
   // Any of a worker's tasks may be the one that occupies it, so the longest sets the limit.
+  // Tasks that share passes over their keys finish together.
   absl::flat_hash_map<const Worker*, double> longest_s;
   for (const auto& [task_id, attempt] : attempts) {
     if (attempt.state != Attempt::State::kComputing) continue;
@@ -49,7 +50,8 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
     if (attempt.state == Attempt::State::kKeepingValues) continue;
     Worker& worker = *attempt.worker;
     const double delay_factor = attempt.state == Attempt::State::kStoring ? kStoreDelayFactor : 1;
-    const double batch_s = std::min(worker.open_s, kMaxBatchTaskCount * longest_s[&worker]);
+    const double batch_s =
+        std::min(worker.open_s, worker.max_shared_chunk_count * longest_s[&worker]);
     const double limit_s =
         tuning_.hedge_delay_s * delay_factor + kLatenessFactor * (batch_s + worker.loading_s);
     const TimePoint progress_time = histories_[worker.id].progress_time;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/object_names.h"
+#include "plan/task_memory.h"
 #include "scheduler/pool.h"
 
 namespace keylease::scheduler {
@@ -14,6 +15,15 @@ namespace {
 
 bool ContainsGroup(const std::vector<uint32_t>& groups, uint32_t group_index) {
   return std::find(groups.begin(), groups.end(), group_index) != groups.end();
+}
+
+uint64_t GetWorkspaceBytes(const BoundPlan& plan, const std::vector<uint32_t>& groups,
+                           uint32_t chunk_count) {
+  std::vector<uint32_t> stages;
+  for (const uint32_t index : groups) {
+    stages.insert(stages.end(), plan.groups[index].stages.begin(), plan.groups[index].stages.end());
+  }
+  return plan::GetTaskMemory(*plan.source, stages, chunk_count).GetMinBytes();
 }
 
 void AddIntermediates(const Job& job, const Part& part, const std::vector<uint32_t>& groups,
@@ -63,6 +73,16 @@ bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
   });
 }
 
+ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_index) {
+  const Part& part = job.parts[part_index];
+  uint64_t& workspace_bytes =
+      job.plan->working_sets[group_index]->workspace_bytes[part.chunk_count];
+  if (workspace_bytes == 0) {
+    workspace_bytes = GetWorkspaceBytes(*job.plan, {group_index}, part.chunk_count);
+  }
+  return {part.rank, job.number, part_index, group_index, job.start_time, workspace_bytes};
+}
+
 std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {
   const Part& part = job.parts[ready.part_index];
   std::vector<uint32_t> groups = {ready.group_index};
@@ -70,12 +90,17 @@ std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const
   for (uint32_t index = ready.group_index + 1; index < part.end_group; ++index) {
     const WorkingSet& working_set = *job.plan->working_sets[index];
     if (part.runs[index].state == GroupRun::State::kWaiting &&
-        key_bytes + working_set.key_bytes <= worker.key_budget_bytes &&
+        key_bytes + working_set.key_bytes <= worker.budgets.key_bytes &&
         Pool::GetMissingBytes(worker, working_set) == 0 &&
         AreInputsReady(job, part, index, groups)) {
       groups.push_back(index);
       key_bytes += working_set.key_bytes;
     }
+  }
+  const uint64_t limit_bytes = std::max(worker.budgets.task_workspace_bytes, ready.workspace_bytes);
+  while (groups.size() > 1 &&
+         GetWorkspaceBytes(*job.plan, groups, part.chunk_count) > limit_bytes) {
+    groups.pop_back();
   }
   return groups;
 }

@@ -14,8 +14,11 @@ namespace keylease::scheduler {
 bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
                     const std::vector<uint32_t>& planned_groups = {});
 
+ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_index);
+
 // Returns the ready group, followed by the later groups that it makes ready and whose keys `worker`
-// holds too. Running those in one task saves a round trip and a ciphertext transfer each.
+// holds too, as far as its workspace allows. Running those in one task saves a round trip and a
+// ciphertext transfer each.
 std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker);
 
 // Returns the address of the worker that keeps the values of a task.

@@ -2,16 +2,20 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
+#include <algorithm>
 #include <functional>
 #include <vector>
 
 #include "absl/strings/numbers.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "plan/keyset.h"
 
 namespace keylease::scheduler {
 namespace {
+
+constexpr std::string_view kRetiredNames[] = {"constant_cost", "eviction", "fetch_overlap",
+                                              "parallel_stages", "spare_copy_threshold"};
 
 using Setter = std::function<absl::Status(const std::string& text)>;
 
@@ -53,24 +57,16 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
   return {
       {"late_binding", MakeSetter(tuning.late_binding)},
       {"eviction_cost", MakeSetter(tuning.eviction_cost)},
-      {"constant_cost", MakeSetter(tuning.constant_cost)},
       {"replication", MakeSetter(tuning.replication)},
       {"prefetch", MakeSetter(tuning.prefetch)},
       {"stage_splitting", MakeSetter(tuning.stage_splitting)},
-      {"parallel_stages", MakeSetter(tuning.parallel_stages)},
-      {"fetch_overlap", MakeSetter(tuning.fetch_overlap)},
       {"batching", MakeSetter(tuning.batching)},
       {"fair_queueing", MakeSetter(tuning.fair_queueing)},
       {"short_tasks_first", MakeSetter(tuning.short_tasks_first)},
       {"early_start", MakeSetter(tuning.early_start)},
       {"hedging", MakeSetter(tuning.hedging)},
-      {"eviction",
-       MakeChoiceSetter(tuning.eviction, {{"reuse-trim", v1::EVICTION_POLICY_REUSE_WITH_TRIMMING},
-                                          {"reuse", v1::EVICTION_POLICY_REUSE},
-                                          {"lru", v1::EVICTION_POLICY_LRU}})},
       {"key_source",
        MakeChoiceSetter(tuning.key_source, {{"least-loaded", KeySourceChoice::kLeastLoaded},
-                                            {"peer", KeySourceChoice::kPeer},
                                             {"store", KeySourceChoice::kStore}})},
       {"oversized", MakeChoiceSetter(tuning.oversized, {{"split", OversizedJobMode::kSplit},
                                                         {"stream", OversizedJobMode::kStream}})},
@@ -79,7 +75,6 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"group_budget_fraction", MakeSetter(tuning.group_budget_fraction)},
       {"eviction_horizon_s", MakeSetter(tuning.eviction_horizon_s)},
       {"replication_threshold", MakeSetter(tuning.replication_threshold)},
-      {"spare_copy_threshold", MakeSetter(tuning.spare_copy_threshold)},
       {"hedge_delay_s", MakeSetter(tuning.hedge_delay_s)},
       {"max_backlog_s", MakeSetter(tuning.max_backlog_s)},
       {"hash_load_factor", MakeSetter(tuning.hash_load_factor)},
@@ -95,10 +90,8 @@ Tuning GetDefaultTuning(std::string_view policy) {
   return {.late_binding = false,
           .prefetch = false,
           .stage_splitting = false,
-          .parallel_stages = false,
-          .eviction = v1::EVICTION_POLICY_LRU,
           .oversized = OversizedJobMode::kStream,
-          .key_storage = ckks::KeyStorage::kPacked};
+          .key_storage = plan::GetDefaultKeyStorage(policy)};
 }
 
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
@@ -108,7 +101,10 @@ absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& over
     if (name == "worker.key_storage") {
       KL_ASSIGN_OR_RETURN(tuning.key_storage, ckks::ParseKeyStorage(text));
     }
-    if (name.starts_with("worker.")) continue;
+    if (name.starts_with("worker.") || std::ranges::count(kRetiredNames, name) > 0 ||
+        (name == "key_source" && text == "peer")) {
+      continue;
+    }
     const absl::StatusOr<Setter> setter = FindByName(setters, name);
     if (!setter.ok()) return AddContext(setter.status(), "tuning name");
     if (const absl::Status status = (*setter)(text); !status.ok()) {

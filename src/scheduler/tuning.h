@@ -7,13 +7,11 @@
 
 #include "absl/status/status.h"
 #include "ckks/keys/resident_key.h"
-#include "keylease/v1/worker.pb.h"
 
 namespace keylease::scheduler {
 
 // Where a worker is told to fetch a key that a peer holds too.
 enum class KeySourceChoice {
-  kPeer,         // From the least loaded peer.
   kLeastLoaded,  // From a peer that is idle, or from any peer while the stores are busy.
   kStore,
 };
@@ -32,20 +30,14 @@ struct Tuning {
   bool late_binding = true;
   // Placement counts the later cost of what a transfer would evict, and names the victims.
   bool eviction_cost = true;
-  // Placement counts the time to encode constants that a worker lacks.
-  bool constant_cost = true;
   // A working set gets more copies while its tasks wait and other workers are idle.
   bool replication = true;
-  // Keys of a tenant's next generation are loaded in advance, and those of a job's later stages
-  // while cores and memory are spare.
+  // Keys of a tenant's next generation are loaded in advance.
   bool prefetch = true;
   // The stages of a job with many keys are placed separately.
   bool stage_splitting = true;
-  // Long stages that do not depend on each other are placed separately.
-  bool parallel_stages = true;
-  // A stage computes while the keys of later stages are still arriving.
-  bool fetch_overlap = true;
-  // Waiting tasks of one working set go to a worker together, which then reads each key once.
+  // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
+  // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
   // A tenant's backlog delays only its own tasks.
   bool fair_queueing = true;
@@ -55,9 +47,8 @@ struct Tuning {
   bool hedging = true;
   // While cores are idle, a job computes at the same time as its input is stored.
   bool early_start = true;
-  // "reuse-trim", "reuse" or "lru".
-  v1::EvictionPolicy eviction = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
-  // "least-loaded", "peer" or "store".
+  // "least-loaded", or "store", which gains 9 to 13% for the baselines with whole keys and
+  // nothing for `schedule`.
   KeySourceChoice key_source = KeySourceChoice::kLeastLoaded;
   // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
   OversizedJobMode oversized = OversizedJobMode::kSplit;
@@ -78,9 +69,6 @@ struct Tuning {
   double eviction_horizon_s = 3;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
   double replication_threshold = 2;
-  // In a pool with idle cores and free memory, a copy is added once its tasks have queued for this
-  // multiple of its transfer time.
-  double spare_copy_threshold = 0.4;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.
@@ -100,7 +88,8 @@ struct Tuning {
 Tuning GetDefaultTuning(std::string_view policy);
 
 // Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with
-// "worker." belong to the workers, and all but "worker.key_storage" are skipped.
+// "worker." belong to the workers, and all but "worker.key_storage" are skipped, as are the retired
+// switches that a cluster's configuration files may still name.
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,
                                   Tuning& tuning);
 

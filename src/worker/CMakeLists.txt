@@ -1,1 +1,1 @@
-keylease_add_library(worker keylease_plan keylease_scheduler keylease_store_client)
+keylease_add_library(worker keylease_plan keylease_store_client absl::node_hash_map)

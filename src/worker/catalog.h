@@ -6,25 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "keylease/v1/plan.pb.h"
+#include "plan/keyset.h"
 #include "store/client/message_cache.h"
 #include "worker/environment.h"
-#include "worker/keyset.h"
+#include "worker/loaded_plan.h"
 
 namespace keylease::worker {
 
-// A plan with what every task of it would otherwise derive again. Immutable.
-struct LoadedPlan {
-  static absl::StatusOr<LoadedPlan> Parse(std::string_view bytes);
-
-  v1::Plan message;
-  std::string digest;
-  std::string parameters_digest;
-  // Per stage, a digest that two stages share exactly if their constants are equal.
-  std::vector<std::string> constant_set_digests;
-  // Per value, whether there is one ciphertext for the job instead of one per chunk.
-  std::vector<bool> is_batch_value;
-};
+using plan::Keyset;
 
 struct Program {
   std::shared_ptr<const LoadedPlan> plan;
@@ -37,9 +26,12 @@ class Catalog {
   explicit Catalog(const Environment& environment);
 
   // Calls `done` later, on the strand. Fails unless the manifest belongs to `identity` and has the
-  // plan's parameters. If `plan` has no name, only the manifest is loaded.
+  // plan's parameters.
   void Load(const v1::GenerationIdentity& identity, const v1::ObjectReference& manifest,
             const v1::ObjectReference& plan, std::function<void(absl::StatusOr<Program>)> done);
+
+  // Makes the next Load read both objects again.
+  void DropCachedObjects(const v1::ObjectReference& manifest, const v1::ObjectReference& plan);
 
  private:
   const Environment& environment_;

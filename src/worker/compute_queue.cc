@@ -58,6 +58,11 @@ void ComputeQueue::RunNextGroup() {
     if (computation.CanContinue() && !has_unneeded_keys) {
       Submit(std::move(entry.computation), std::move(entry.on_pause));
     } else {
+      // An error that a corrupt plan has caused is not the job's.
+      if (!computation.status.ok() && !HasErrorCode(computation.status, ErrorCode::kDataLoss) &&
+          !computation.program.plan->IsIntact()) {
+        entry.computation->status = MakeCorruptionError("plan");
+      }
       entry.on_pause();
     }
   }
@@ -66,8 +71,7 @@ void ComputeQueue::RunNextGroup() {
 absl::StatusOr<std::vector<plan::ChunkInputs>> ComputeQueue::PrepareStep(Computation& computation) {
   if (!computation.execution) {
     ckks::ParallelFor parallel_for;
-    if (options_.GetTaskThreadCount(computation.program.keyset->GetContext()->GetParameters()) >
-        1) {
+    if (computation.schedule.thread_count > 1) {
       parallel_for = std::bind_front(&ThreadPool::RunInParallel, &threads_);
     }
     computation.execution =
@@ -105,7 +109,8 @@ void ComputeQueue::RunStep(const std::vector<Entry>& group) {
     offset += chunk_count;
     computation->next_step_index = execution.GetStepIndex();
     if (!computation->IsComputed()) continue;
-    computation->outputs = execution.TakeOutputs();
+    computation->status = execution.VerifyOperands();
+    if (computation->status.ok()) computation->outputs = execution.TakeOutputs();
     computation->execution = nullptr;
   }
   const Clock::duration elapsed = Clock::now() - start_time;

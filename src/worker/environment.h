@@ -2,8 +2,8 @@
 #pragma once
 
 #include "keylease/v1/worker.pb.h"
-#include "scheduler/lease_cache.h"
 #include "store/client/store_client.h"
+#include "worker/memory/lease_cache.h"
 #include "worker/peer_client.h"
 #include "worker/strand.h"
 #include "worker/thread_pool.h"
@@ -11,7 +11,7 @@
 
 namespace keylease::worker {
 
-using LeaseId = scheduler::LeaseCache::LeaseId;
+using LeaseId = LeaseCache::LeaseId;
 
 // The rank of prefetches, which every task precedes.
 inline constexpr uint64_t kLastRank = UINT64_MAX;

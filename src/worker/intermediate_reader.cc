@@ -16,7 +16,7 @@ using SummedParts = std::map<uint32_t, std::multiset<uint32_t>>;
 
 absl::Status AddBatchValue(const Program& program, const v1::KeptValue& kept,
                            plan::ValueMap& sums) {
-  const std::shared_ptr<const ckks::Context>& context = program.keyset->GetContext();
+  const std::shared_ptr<const ckks::Context>& context = program.plan->GetContext();
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
                       ckks::ParseCiphertext(*context, kept.value().ciphertexts(0)));
   const auto sum = sums.find(kept.source().value_index());
@@ -70,7 +70,7 @@ absl::Status IntermediateReader::Read(const v1::Task& task, const Program& progr
                         source.address(), ToErrorProto(value.status()).message())));
         break;
       }
-      if (program.plan->is_batch_value[index]) {
+      if (program.plan->IsBatchValue(index)) {
         KL_RETURN_IF_ERROR(AddBatchValue(program, *value, intermediates.batch_values));
         parts[index].insert(value->part_index());
       } else {
@@ -79,16 +79,16 @@ absl::Status IntermediateReader::Read(const v1::Task& task, const Program& progr
     }
   }
   KL_RETURN_IF_ERROR(failure);
-  return CheckSumsAreComplete(task, program.plan->message, std::move(parts));
+  return CheckSumsAreComplete(task, program.plan->GetMessage(), std::move(parts));
 }
 
 absl::StatusOr<v1::KeptValue> IntermediateReader::ReadValue(const v1::Task& task,
                                                             const Program& program,
                                                             const v1::IntermediateSource& source,
                                                             uint32_t value_index) const {
-  const v1::Plan& plan = program.plan->message;
+  const v1::Plan& plan = program.plan->GetMessage();
   const v1::JobHeader& header = task.header();
-  const bool is_batch_value = program.plan->is_batch_value[value_index];
+  const bool is_batch_value = program.plan->IsBatchValue(value_index);
   const uint32_t ciphertext_count =
       is_batch_value ? 1 : plan::GetPartChunkCount(plan, header.record_count(), task.part_index());
   v1::ReadValueRequest request;

@@ -7,8 +7,6 @@
 namespace keylease::worker {
 namespace {
 
-using scheduler::LeaseCache;
-
 constexpr uint64_t kMaxRangeBytes = uint64_t{4} << 20;
 
 std::vector<LeaseCache::Request> MakeRequests(const std::vector<KeyRequirement>& keys) {
@@ -42,7 +40,7 @@ uint64_t GetRangeBytes(const KeyRequirement& target, uint32_t from_limb_count) {
 
 KeyCache::KeyCache(const Environment& environment)
     : environment_(environment),
-      accounts_(environment.options.key_budget_bytes),
+      lease_cache_(environment.options.key_budget_bytes),
       transfer_budget_(environment.options.transfer_bytes) {}
 
 std::optional<LeaseId> KeyCache::Reserve(const std::vector<KeyRequirement>& keys) {
@@ -50,7 +48,7 @@ std::optional<LeaseId> KeyCache::Reserve(const std::vector<KeyRequirement>& keys
 }
 
 bool KeyCache::TryExpandLease(LeaseId lease_id) {
-  const auto evictions = accounts_.ExpandLease(lease_id, std::chrono::steady_clock::now());
+  const auto evictions = lease_cache_.ExpandLease(lease_id, std::chrono::steady_clock::now());
   if (evictions) ApplyEvictions(*evictions);
   return evictions.has_value();
 }
@@ -58,12 +56,15 @@ bool KeyCache::TryExpandLease(LeaseId lease_id) {
 std::optional<LeaseId> KeyCache::ReserveFor(const std::vector<KeyRequirement>& keys,
                                             LeaseCache::Purpose purpose) {
   const auto reservation =
-      accounts_.Reserve(MakeRequests(keys), 0, purpose, std::chrono::steady_clock::now());
+      lease_cache_.Reserve(MakeRequests(keys), 0, purpose, std::chrono::steady_clock::now());
   if (!reservation) return std::nullopt;
   ApplyEvictions(reservation->evictions);
   for (const KeyRequirement& requirement : keys) {
     Entry& entry = entries_[requirement.GetDigest()];
-    if (!entry.key) entry.key = requirement.key;
+    if (!entry.key) {
+      entry.key = requirement.key;
+      entry.scrub_due_time = std::chrono::steady_clock::now() + environment_.options.scrub_interval;
+    }
   }
   leases_[reservation->lease_id] = keys;
   return reservation->lease_id;
@@ -71,17 +72,18 @@ std::optional<LeaseId> KeyCache::ReserveFor(const std::vector<KeyRequirement>& k
 
 void KeyCache::Release(LeaseId lease_id) {
   const auto lease = leases_.extract(lease_id);
-  accounts_.Release(lease_id);
+  lease_cache_.Release(lease_id);
   for (const KeyRequirement& requirement : lease.mapped()) {
     const std::string& digest = requirement.GetDigest();
     const auto found = entries_.find(digest);
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
+    entry.is_used_since_scrub = true;
     std::erase_if(entry.waiters, [=](const Waiter& waiter) { return waiter.lease_id == lease_id; });
     // Segments that never arrived stay charged only while another lease awaits them.
     const uint32_t useful_limb_count = IsRetired(entry.key->identity) ? 0 : entry.limb_count;
     if (useful_limb_count < requirement.limb_count) {
-      ApplyEviction(digest, accounts_.Trim(digest, useful_limb_count));
+      ApplyEviction(digest, lease_cache_.Trim(digest, useful_limb_count));
     }
   }
 }
@@ -106,6 +108,7 @@ void KeyCache::ApplyEviction(const std::string& key_digest, uint32_t limb_count)
 }
 
 size_t KeyCache::Load(LeaseId lease_id, uint64_t rank, const KeySources& sources,
+                      const std::shared_ptr<const ckks::Context>& context,
                       const LoadCallback& done) {
   size_t incomplete_count = 0;
   for (const KeyRequirement& requirement : leases_.at(lease_id)) {
@@ -115,9 +118,12 @@ size_t KeyCache::Load(LeaseId lease_id, uint64_t rank, const KeySources& sources
     const auto position =
         std::find_if(entry.waiters.begin(), entry.waiters.end(),
                      [rank](const Waiter& waiter) { return waiter.priority.first > rank; });
-    entry.waiters.insert(
-        position,
-        {lease_id, requirement, {rank, ++request_count_}, FindPeerAddress(sources, digest), done});
+    entry.waiters.insert(position, {lease_id,
+                                    requirement,
+                                    {rank, ++request_count_},
+                                    FindPeerAddress(sources, digest),
+                                    context,
+                                    done});
     requested_digests_.insert(digest);
     ++incomplete_count;
   }
@@ -148,7 +154,7 @@ void KeyCache::StartTransfers() {
     Entry* const entry = FindNextTransfer();
     if (!entry) return;
     const Waiter& waiter = entry->waiters.front();
-    KeyTransfer transfer{waiter.requirement, waiter.peer_address, entry->resident};
+    KeyTransfer transfer{waiter.requirement, waiter.context, waiter.peer_address, entry->resident};
     while (transfer.target.limb_count > entry->limb_count + 1 &&
            GetRangeBytes(transfer.target, entry->limb_count) > max_range_bytes) {
       --transfer.target.limb_count;
@@ -225,6 +231,44 @@ std::optional<KeyCache::PinnedKey> KeyCache::PinForPeer(const std::string& key_d
                    entry.resident, depth};
 }
 
+void KeyCache::ScrubKeys(const CorruptionCallback& on_corruption) {
+  if (is_scrubbing_) return;
+  const auto now = std::chrono::steady_clock::now();
+  const auto due = std::find_if(entries_.begin(), entries_.end(), [now](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.is_used_since_scrub && entry.scrub_due_time <= now && entry.limb_count > 0 &&
+           !entry.is_in_transfer;
+  });
+  if (due == entries_.end()) return;
+  is_scrubbing_ = due->second.is_in_transfer = true;
+  due->second.scrub_due_time = now + environment_.options.scrub_interval;
+  const auto finish = [this, on_corruption, digest = due->first](LeaseId lease_id, bool is_intact) {
+    Entry& entry = entries_.at(digest);
+    if (!is_intact) {
+      on_corruption(digest);
+      std::exchange(entry.resident, nullptr)->Trim(0);
+      entry.limb_count = 0;
+      DescribeResidency(entry, *environment_.report.add_keys());
+    }
+    is_scrubbing_ = entry.is_in_transfer = false;
+    Release(lease_id);
+    if (entries_.contains(digest)) entries_.at(digest).is_used_since_scrub = false;
+    StartTransfers();
+    ScrubKeys(on_corruption);
+  };
+  environment_.key_threads.Post(
+      0, [this, finish, pinned = PinForPeer(due->first, UINT32_MAX).value()] {
+        environment_.strand.Post(std::bind_front(finish, pinned.lease_id, pinned.key->IsIntact()));
+      });
+}
+
+void KeyCache::SuspectKey(const std::string& key_digest) {
+  const auto found = entries_.find(key_digest);
+  if (found == entries_.end()) return;
+  found->second.is_used_since_scrub = true;
+  found->second.scrub_due_time = {};
+}
+
 void KeyCache::RaiseMinimumGeneration(const std::string& tenant, uint64_t generation) {
   uint64_t& minimum_generation = minimum_generations_[tenant];
   minimum_generation = std::max(minimum_generation, generation);
@@ -235,7 +279,7 @@ void KeyCache::DropRetiredKeys() {
   for (const auto& [digest, entry] : entries_) {
     if (IsRetired(entry.key->identity)) digests.push_back(digest);
   }
-  for (const std::string& digest : digests) ApplyEviction(digest, accounts_.Trim(digest, 0));
+  for (const std::string& digest : digests) ApplyEviction(digest, lease_cache_.Trim(digest, 0));
 }
 
 bool KeyCache::IsRetired(const v1::GenerationIdentity& identity) const {
@@ -265,9 +309,9 @@ void KeyCache::ListResidentKeys(v1::WorkerHello& hello) const {
 }
 
 void KeyCache::FillUsage(v1::WorkerUsage& usage) const {
-  usage.set_resident_key_bytes(accounts_.GetChargedBytes());
-  usage.set_peak_key_bytes(accounts_.GetPeakBytes());
-  usage.set_leased_key_bytes(accounts_.GetLeasedBytes());
+  usage.set_resident_key_bytes(lease_cache_.GetChargedBytes());
+  usage.set_peak_key_bytes(lease_cache_.GetPeakBytes());
+  usage.set_leased_key_bytes(lease_cache_.GetLeasedBytes());
   usage.set_total_store_key_bytes(total_traffic_.store_bytes);
   usage.set_total_peer_key_bytes(total_traffic_.peer_bytes);
 }

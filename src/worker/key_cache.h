@@ -46,7 +46,8 @@ class KeyCache {
 
   // Fetches the lease's missing segments, lowest `rank` first and then in the lease's order.
   // Returns the number of incomplete keys; `done` runs later, once for each.
-  size_t Load(LeaseId lease_id, uint64_t rank, const KeySources& sources, const LoadCallback& done);
+  size_t Load(LeaseId lease_id, uint64_t rank, const KeySources& sources,
+              const std::shared_ptr<const ckks::Context>& context, const LoadCallback& done);
 
   // Returns null unless the required segments are resident.
   std::shared_ptr<const ckks::ResidentKey> FindResident(const KeyRequirement& requirement) const;
@@ -54,8 +55,15 @@ class KeyCache {
   // Leases the resident segments of a key, up to `limb_count`, without counting as a use.
   std::optional<PinnedKey> PinForPeer(const std::string& key_digest, uint32_t limb_count);
 
-  void SetEvictionPolicy(v1::EvictionPolicy policy) { accounts_.SetEvictionPolicy(policy); }
-  void Demote(const std::string& key_digest) { accounts_.Demote(key_digest); }
+  void Demote(const std::string& key_digest) { lease_cache_.Demote(key_digest); }
+
+  // Verifies the keys that were leased since their last verification, each at most once in the
+  // scrub interval and one at a time. A corrupt key is dropped after `on_corruption` has ended the
+  // tasks that use it. Call it every second.
+  using CorruptionCallback = std::function<void(const std::string& key_digest)>;
+  void ScrubKeys(const CorruptionCallback& on_corruption);
+  // Makes the next ScrubKeys verify the key, however recent its last verification is.
+  void SuspectKey(const std::string& key_digest);
 
   // Retires the tenant's generations below `generation`. Their keys are freed by the next
   // DropRetiredKeys, or with their last lease.
@@ -74,6 +82,7 @@ class KeyCache {
     // The rank, then the order of the requests.
     std::pair<uint64_t, uint64_t> priority;
     std::string peer_address;
+    std::shared_ptr<const ckks::Context> context;
     LoadCallback done;
     KeyTraffic traffic;
   };
@@ -83,14 +92,17 @@ class KeyCache {
     std::shared_ptr<ckks::ResidentKey> resident;
     // The resident depth as of the last finished transfer.
     uint32_t limb_count = 0;
+    // Also set while it is scrubbed.
     bool is_in_transfer = false;
+    bool is_used_since_scrub = false;
+    LeaseCache::TimePoint scrub_due_time;
     // In order of priority.
     std::vector<Waiter> waiters;
   };
 
   std::optional<LeaseId> ReserveFor(const std::vector<KeyRequirement>& keys,
-                                    scheduler::LeaseCache::Purpose purpose);
-  void ApplyEvictions(const std::vector<scheduler::LeaseCache::Eviction>& evictions);
+                                    LeaseCache::Purpose purpose);
+  void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
   void StartTransfers();
   Entry* FindNextTransfer();
@@ -99,7 +111,7 @@ class KeyCache {
   static void DescribeResidency(const Entry& entry, v1::KeyResidency& residency);
 
   const Environment& environment_;
-  scheduler::LeaseCache accounts_;
+  LeaseCache lease_cache_;
   // By key digest.
   absl::node_hash_map<std::string, Entry> entries_;
   absl::flat_hash_map<LeaseId, std::vector<KeyRequirement>> leases_;
@@ -108,6 +120,7 @@ class KeyCache {
   absl::flat_hash_map<std::string, uint64_t> minimum_generations_;
   TransferBudget transfer_budget_;
   size_t transfer_count_ = 0;
+  bool is_scrubbing_ = false;
   uint64_t request_count_ = 0;
   KeyTraffic total_traffic_;
 };

@@ -29,7 +29,7 @@ uint64_t GetMissingBytes(const KeyTransfer& transfer) {
 absl::Status AppendPiece(std::string_view bytes, KeyTransfer& transfer) {
   if (transfer.resident) return transfer.resident->AppendSegment(GetNextPiece(transfer), bytes);
   const KeyDescriptor& key = *transfer.target.key;
-  KL_ASSIGN_OR_RETURN(transfer.resident, ckks::ResidentKey::Create(key.context, key.identity,
+  KL_ASSIGN_OR_RETURN(transfer.resident, ckks::ResidentKey::Create(transfer.context, key.identity,
                                                                    key.entry, bytes, key.storage));
   return absl::OkStatus();
 }

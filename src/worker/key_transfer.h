@@ -5,11 +5,14 @@
 #include <stop_token>
 #include <string>
 
+#include "plan/keyset.h"
 #include "store/client/store_client.h"
-#include "worker/keyset.h"
 #include "worker/peer_client.h"
 
 namespace keylease::worker {
+
+using plan::KeyDescriptor;
+using plan::KeyRequirement;
 
 // Verified key bytes received, as sent on the wire.
 struct KeyTraffic {
@@ -26,6 +29,7 @@ struct KeyTraffic {
 struct KeyTransfer {
   // The depth to reach, which must be charged to the key budget.
   KeyRequirement target;
+  std::shared_ptr<const ckks::Context> context;
   // Empty if only the stores are to be asked.
   std::string peer_address;
   // Null until the header has arrived. After a failure it keeps the segments that were verified.

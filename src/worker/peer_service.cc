@@ -47,16 +47,21 @@ absl::StatusOr<net::SharedBytes> PeerService::ReadKey(const v1::ReadKeyRequest& 
     return MakeError(ErrorCode::kOverloaded, "the worker's transfer buffers are in use");
   }
   // The charge lasts until the connection has sent the payload.
-  const std::shared_ptr<std::string> payload(new std::string,
-                                             [this, buffer_bytes](const std::string* bytes) {
-                                               delete bytes;
-                                               transfer_budget_.Release(buffer_bytes);
-                                             });
+  std::shared_ptr<std::string> payload(new std::string,
+                                       [this, buffer_bytes](const std::string* bytes) {
+                                         delete bytes;
+                                         transfer_budget_.Release(buffer_bytes);
+                                       });
   payload->reserve(byte_count);
   if (request.first_piece() == 0) payload->append(key.GetHeaderBytes());
   for (uint32_t index = first_segment; index <= pinned->limb_count; ++index) {
     KL_ASSIGN_OR_RETURN(const std::string segment, key.SerializeSegment(index));
     payload->append(segment);
+  }
+  // The peer verifies every range, but only this worker can repair its copy.
+  if (request.first_piece() == 0 && !key.IsIntact()) {
+    environment_.strand.Post([this, digest = request.key_digest()] { keys_.SuspectKey(digest); });
+    return MakeCorruptionError("key");
   }
   return payload;
 }

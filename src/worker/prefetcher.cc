@@ -23,17 +23,18 @@ void Prefetcher::LoadKeys(uint64_t id, const absl::StatusOr<Program>& program) {
   std::vector<KeyRequirement> keys;
   for (const v1::KeySlice& slice : prefetch.request.keys()) {
     const absl::StatusOr<KeyRequirement> key = program->keyset->FindKey(slice);
-    if (key.ok()) MergeRequirement(*key, keys);
+    if (key.ok()) plan::MergeRequirement(*key, keys);
   }
   prefetch.key_lease = caches_.keys.Reserve(keys);
   if (!prefetch.key_lease) return EndPrefetch(id);
-  prefetch.loading_key_count = caches_.keys.Load(
-      *prefetch.key_lease, prefetch.request.rank(), prefetch.request.key_sources(),
-      [this, id](const absl::Status& status, const KeyRequirement& /*key*/,
-                 const KeyTraffic& /*traffic*/) {
-        if (!status.ok()) return EndPrefetch(id);
-        if (--prefetches_.at(id).loading_key_count == 0) EncodeNextStage(id);
-      });
+  prefetch.loading_key_count =
+      caches_.keys.Load(*prefetch.key_lease, prefetch.request.rank(),
+                        prefetch.request.key_sources(), program->plan->GetContext(),
+                        [this, id](const absl::Status& status, const KeyRequirement& /*key*/,
+                                   const KeyTraffic& /*traffic*/) {
+                          if (!status.ok()) return EndPrefetch(id);
+                          if (--prefetches_.at(id).loading_key_count == 0) EncodeNextStage(id);
+                        });
   if (prefetch.loading_key_count == 0) EncodeNextStage(id);
 }
 
@@ -43,23 +44,22 @@ void Prefetcher::EncodeNextStage(uint64_t id) {
   Prefetch& prefetch = found->second;
   if (prefetch.key_lease) caches_.keys.Release(*std::exchange(prefetch.key_lease, {}));
   const Program& program = prefetch.program;
-  if (!program.plan || prefetch.encoded_stage_count == prefetch.request.stages_size()) {
+  if (prefetch.encoded_stage_count == prefetch.request.stages_size()) {
     return EndPrefetch(id);
   }
   const uint32_t stage = prefetch.request.stages(prefetch.encoded_stage_count++);
-  if (stage >= program.plan->constant_set_digests.size() || tasks_.HasWaitingTask() ||
-      !caches_.workspace.CanReserve(*program.plan, {&stage, 1}, 0)) {
+  if (stage >= static_cast<uint32_t>(program.plan->GetMessage().stages_size()) ||
+      tasks_.HasWaitingTask() || !caches_.workspace.CanReserve(*program.plan, {&stage, 1}, 0)) {
     return EndPrefetch(id);
   }
   environment_.compute_threads.Post(
       kLastRank, [this, id, program, stage,
                   lease = caches_.workspace.Reserve(*program.plan, {&stage, 1}, 0)]() mutable {
-        const v1::Plan& plan = program.plan->message;
+        const v1::Plan& plan = program.plan->GetMessage();
         for (const auto& [index, constants] : std::exchange(lease.constants, {})) {
           for (const uint32_t constant : plan.stages(stage).constants()) {
             // The task that needs the constant reports the error.
-            constants->GetOrEncode(*program.keyset->GetContext(), plan.constants(constant))
-                .IgnoreError();
+            constants.set->GetOrEncode(*program.plan, plan.constants(constant)).IgnoreError();
           }
         }
         environment_.strand.Post([this, id, lease_id = lease.id] {

@@ -13,10 +13,10 @@ TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
                              ckks::ParallelFor parallel_for)
     : task_(task),
       program_(program),
-      plan_(program.plan->message),
+      plan_(program.plan->GetMessage()),
       schedule_(schedule),
       is_cancelled_(is_cancelled),
-      evaluator_(program.keyset->GetContext(), std::move(parallel_for)),
+      evaluator_(program.plan->GetContext(), std::move(parallel_for)),
       chunk_values_(schedule.chunk_count) {}
 
 absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
@@ -174,6 +174,21 @@ absl::Status TaskExecution::Advance() {
   return absl::OkStatus();
 }
 
+absl::Status TaskExecution::VerifyOperands() const {
+  if (!program_.plan->IsIntact()) return MakeCorruptionError("plan");
+  // A corrupt plaintext turns every slot into noise, which the client sees in a known answer. So
+  // the constants, which are large, are read again only now and then if each chunk has one.
+  const uint64_t record_count = task_.header().record_count();
+  const bool has_known_answers = !plan_.is_per_batch() && record_count < plan_.records_per_chunk();
+  for (const auto& [stage, constants] : inputs_.constants) {
+    if (constants.is_scrub_due || !has_known_answers) constants.set->DropCorruptPlaintexts();
+    if (constants.set->GetCorruptionCount() != constants.corruption_count) {
+      return MakeCorruptionError("constant");
+    }
+  }
+  return absl::OkStatus();
+}
+
 TaskOutputs TaskExecution::TakeOutputs() {
   TaskOutputs outputs{result_.SerializeAsString()};
   for (v1::KeptValue& kept : kept_values_) {
@@ -206,10 +221,10 @@ absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstan
     const auto cached = inputs_.constants.find(stage);
     if (cached == inputs_.constants.end()) continue;
     KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
-                        cached->second->GetOrEncode(evaluator_.GetContext(), constant));
+                        cached->second.set->GetOrEncode(*program_.plan, constant));
     if (plaintext) return plaintext;
   }
-  return EncodeSharedConstant(evaluator_.GetContext(), constant);
+  return program_.plan->EncodeConstant(constant);
 }
 
 absl::Status TaskExecution::CheckCancellation() {

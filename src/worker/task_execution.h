@@ -48,6 +48,10 @@ class TaskExecution : private plan::ExecutionResources {
   // Takes the results for this task's chunks.
   absl::Status FinishStep(std::span<plan::ValueMap> results);
 
+  // Returns DATA_LOSS if the plan or the cached constants have changed in memory, in which case the
+  // outputs are wrong. Call it after the last step.
+  absl::Status VerifyOperands() const;
+
   // Requires that all steps have run.
   TaskOutputs TakeOutputs();
 

@@ -61,7 +61,6 @@ void TaskRunner::QueueTask(const TaskPointer& task, absl::StatusOr<Program> prog
   const absl::Status status = [&] {
     KL_RETURN_IF_ERROR(caches_.keys.CheckGeneration(task->request.header().identity()));
     KL_ASSIGN_OR_RETURN(task->program, std::move(program));
-    if (!task->program.plan) return MakeError(ErrorCode::kInvalidArgument, "the task has no plan");
     KL_ASSIGN_OR_RETURN(task->schedule,
                         ScheduleTask(task->request, task->program, environment_.options));
     return absl::OkStatus();
@@ -126,14 +125,14 @@ bool TaskRunner::TryLeaseNextKeys(const TaskPointer& task) {
   } else {
     streaming_.erase(task->GetQueueKey());
   }
-  task->loading_key_count +=
-      caches_.keys.Load(*lease, task->request.rank(), task->request.key_sources(),
-                        [this, task](const absl::Status& status, const KeyRequirement& key,
-                                     const KeyTraffic& traffic) {
-                          --task->loading_key_count;
-                          task->tracer.RecordFetchedKey(key, traffic);
-                          status.ok() ? MaybeCompute(task) : FinishTask(task, status);
-                        });
+  task->loading_key_count += caches_.keys.Load(
+      *lease, task->request.rank(), task->request.key_sources(), task->program.plan->GetContext(),
+      [this, task](const absl::Status& status, const KeyRequirement& key,
+                   const KeyTraffic& traffic) {
+        --task->loading_key_count;
+        task->tracer.RecordFetchedKey(key, traffic);
+        status.ok() ? MaybeCompute(task) : FinishTask(task, status);
+      });
   return true;
 }
 
@@ -178,8 +177,7 @@ void TaskRunner::FinishInput(const TaskPointer& task, const absl::Status& status
 
 void TaskRunner::MaybeCompute(const TaskPointer& task) {
   const bool waits_for_all_keys =
-      !task->schedule.is_streamed && (task->request.waits_for_all_keys() ||
-                                      task->request.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET);
+      !task->schedule.is_streamed && task->request.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET;
   if (task->is_ended || task->pending_read_count > 0) return;
   if (waits_for_all_keys && task->loading_key_count > 0) return;
   while (task->ready_step_count < task->leased_step_count) {
@@ -267,6 +265,10 @@ void TaskRunner::FinishCompute(const TaskPointer& task) {
 
 void TaskRunner::FinishTask(const TaskPointer& task, const absl::Status& status) {
   if (!task->is_ended) {
+    // A changed bit in the cached plan or manifest can cause any error but a transient one.
+    if (!status.ok() && !IsRetryable(status)) {
+      caches_.catalog.DropCachedObjects(task->request.manifest(), task->request.plan());
+    }
     task->result.set_task_id(task->request.task_id());
     *task->result.mutable_trace() = task->tracer.Finish(
         task->request, status,
@@ -309,6 +311,16 @@ void TaskRunner::CancelTask(uint64_t task_id) {
 void TaskRunner::CancelAllTasks() {
   caches_.values.DropIf([](const v1::GenerationIdentity& /*identity*/) { return true; });
   for (const auto& [id, task] : std::exchange(tasks_, {})) EndTask(task);
+}
+
+void TaskRunner::FailTasksWithKey(const std::string& key_digest, const absl::Status& status) {
+  const auto has_digest = [&](const KeyRequirement& key) { return key.GetDigest() == key_digest; };
+  const auto tasks = tasks_;
+  for (const auto& [id, task] : tasks) {
+    if (task->leased_step_count > 0 && std::ranges::any_of(task->schedule.keys, has_digest)) {
+      FinishTask(task, status);
+    }
+  }
 }
 
 void TaskRunner::FailRetiredTasks() {

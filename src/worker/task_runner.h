@@ -46,6 +46,9 @@ class TaskRunner {
   // Fails the tasks of retired generations and drops their kept values.
   void FailRetiredTasks();
 
+  // Fails the tasks that may have read the key, so that they are computed again.
+  void FailTasksWithKey(const std::string& key_digest, const absl::Status& status);
+
   // Grants memory to the waiting tasks. Call it after each batch of events.
   void AdmitTasks();
   bool HasWaitingTask() const { return !waiting_.empty() || !streaming_.empty(); }

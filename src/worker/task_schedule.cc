@@ -7,13 +7,18 @@
 #include "base/byte_size.h"
 #include "ckks/evaluator/evaluator.h"
 #include "plan/plan.h"
-#include "worker/transfer_budget.h"
+#include "plan/task_memory.h"
 
 namespace keylease::worker {
 namespace {
 
 // Ways to run a task, from the fastest to the one with the least workspace.
-enum class Strategy { kCacheConstants, kEncodePerOperation, kSplitHoistedOperations };
+enum class Strategy {
+  kCacheConstants,
+  kEncodePerOperation,
+  kSplitHoistedOperations,
+  kUseOneThread
+};
 
 // Each step copies the values that enter it, so short stages are joined up to this estimated time.
 constexpr double kMinStepCostUs = 1000;
@@ -25,8 +30,8 @@ bool AreBelow(const Indexes& indexes, int limit) {
 }
 
 absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
-  const v1::Plan& plan = loaded.message;
-  if (task.header().plan_digest() != loaded.digest) {
+  const v1::Plan& plan = loaded.GetMessage();
+  if (task.header().plan_digest() != loaded.GetDigest()) {
     return MakeError(ErrorCode::kPlanMismatch, "the job was encrypted for another plan");
   }
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, task.header().record_count()));
@@ -52,7 +57,7 @@ absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
 class ScheduleBuilder {
  public:
   ScheduleBuilder(const v1::Task& task, const Program& program, const WorkerOptions& options)
-      : task_(task), program_(program), plan_(program.plan->message), options_(options) {}
+      : task_(task), program_(program), plan_(program.plan->GetMessage()), options_(options) {}
 
   absl::StatusOr<TaskSchedule> Build() {
     KL_RETURN_IF_ERROR(SelectKeys());
@@ -60,10 +65,12 @@ class ScheduleBuilder {
       schedule_.chunk_count =
           plan::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
     }
-    schedule_.output_bytes = CountOutputBytes();
+    memory_ = plan::GetTaskMemory(plan_, task_.stages(), schedule_.chunk_count);
+    memory_.input_part_bytes = task_.input().size();
+    schedule_.output_bytes = memory_.output_bytes;
     const uint64_t budget = options_.task_workspace_bytes;
     for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
-                                    Strategy::kSplitHoistedOperations}) {
+                                    Strategy::kSplitHoistedOperations, Strategy::kUseOneThread}) {
       const uint64_t needed_bytes = ApplyStrategy(strategy);
       if (needed_bytes <= budget) return FinishSchedule(budget - needed_bytes);
     }
@@ -76,7 +83,10 @@ class ScheduleBuilder {
                       FormatByteSize(needed_bytes),
                       FormatByteSize(options_.max_task_workspace_bytes)));
     }
-    // Taking the whole workspace makes the task run alone.
+    // Taking the whole workspace makes the task run alone, so it may as well use all threads.
+    if (ApplyStrategy(Strategy::kSplitHoistedOperations) > options_.max_task_workspace_bytes) {
+      ApplyStrategy(Strategy::kUseOneThread);
+    }
     schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
     schedule_.scratch_bytes = budget - schedule_.output_bytes;
     return FinishSchedule(0);
@@ -148,12 +158,11 @@ class ScheduleBuilder {
     stage_keys_.clear();
     schedule_.keys.clear();
     for (const uint32_t stage : task_.stages()) {
-      std::vector<KeyRequirement>& keys = stage_keys_.emplace_back();
-      for (const v1::KeySlice& slice : plan_.stages(stage).keys()) {
-        KL_ASSIGN_OR_RETURN(KeyRequirement key, program_.keyset->FindKey(slice));
-        if (takes_whole_keys) key.limb_count = key.key->prefix_bytes.size();
+      KL_ASSIGN_OR_RETURN(stage_keys_.emplace_back(),
+                          program_.keyset->FindStageKeys(plan_.stages(stage)));
+      for (KeyRequirement& key : stage_keys_.back()) {
+        if (takes_whole_keys) key = key.GetWholeKey();
         MergeRequirement(key, schedule_.keys);
-        keys.push_back(std::move(key));
       }
     }
     return absl::OkStatus();
@@ -161,39 +170,39 @@ class ScheduleBuilder {
 
   // Returns the workspace that the task then needs for one chunk at a time.
   uint64_t ApplyStrategy(Strategy strategy) {
+    schedule_.thread_count =
+        strategy == Strategy::kUseOneThread
+            ? 1
+            : options_.GetTaskThreadCount(program_.plan->GetContext()->GetParameters());
     GroupStages(strategy);
     live_bytes_ = MarkDeadValues();
     step_bytes_ = 0;
     uint64_t cached_bytes = 0;
     schedule_.cached_constant_stages.clear();
     for (const Step& step : schedule_.steps) {
-      uint64_t peak_bytes = 0;
-      uint64_t added_bytes = 0;
+      uint64_t step_bytes = plan::GetStepBytes(plan_, step.stages) + CountHelperBytes(step);
       for (const uint32_t index : step.stages) {
         const v1::Stage& stage = plan_.stages(index);
-        peak_bytes = std::max(peak_bytes, stage.workspace_bytes());
         if (strategy == Strategy::kCacheConstants) {
           schedule_.cached_constant_stages.push_back(index);
           cached_bytes += stage.constant_bytes();
         } else {
-          added_bytes += stage.constant_bytes();
+          step_bytes += stage.constant_bytes();
         }
       }
-      added_bytes += SumMemoryBytes(plan_.stages(step.stages.front()).input_values()) +
-                     SumMemoryBytes(plan_.stages(step.stages.back()).output_values());
-      step_bytes_ = std::max(step_bytes_, peak_bytes + added_bytes + CountHelperBytes(step));
+      step_bytes_ = std::max(step_bytes_, step_bytes);
     }
-    schedule_.scratch_bytes = step_bytes_ + CountInputBytes();
+    schedule_.scratch_bytes = memory_.GetScratchBytes(step_bytes_);
     return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
   }
 
   // The scratch space of the threads besides the one that Stage.workspace_bytes includes.
   uint64_t CountHelperBytes(const Step& step) const {
-    const ckks::Parameters& parameters = program_.keyset->GetContext()->GetParameters();
+    const ckks::Parameters& parameters = program_.plan->GetContext()->GetParameters();
     uint32_t limb_count = 0;
     for (const KeyRequirement& key : step.keys) limb_count = std::max(limb_count, key.limb_count);
     return ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size(),
-                                   options_.GetTaskThreadCount(parameters)) -
+                                   schedule_.thread_count) -
            ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size());
   }
 
@@ -216,7 +225,7 @@ class ScheduleBuilder {
 
   bool CanJoinStep(const Step& step, int position, Strategy strategy) const {
     const v1::Stage& stage = plan_.stages(task_.stages(position));
-    if (strategy == Strategy::kSplitHoistedOperations ||
+    if (strategy >= Strategy::kSplitHoistedOperations ||
         step.is_per_batch != stage.is_per_batch() ||
         step.stages.back() + 1 != task_.stages(position)) {
       return false;
@@ -257,55 +266,11 @@ class ScheduleBuilder {
     return peak_bytes;
   }
 
-  template <typename Indexes>
-  uint64_t SumMemoryBytes(const Indexes& values) const {
-    uint64_t byte_count = 0;
-    for (const uint32_t value : values) byte_count += plan_.values(value).memory_bytes();
-    return byte_count;
-  }
-
-  uint64_t GetSerializedBytes(uint32_t value) const {
-    const uint64_t count = program_.plan->is_batch_value[value] ? 1 : schedule_.chunk_count;
-    return count * plan_.values(value).wire_bytes();
-  }
-
-  // The serialized inputs, and the sums over chunks and parts.
-  uint64_t CountInputBytes() const {
-    uint64_t byte_count = kTransferCopyCount * task_.input().size();
-    // Values are parsed and serialized one at a time, and only that one exists twice.
-    uint64_t copy_bytes = 0;
-    std::vector<bool> is_counted(plan_.values_size());
-    for (const v1::IntermediateSource& source : task_.intermediates()) {
-      for (const uint32_t value : source.values()) {
-        if (!is_counted[value]) byte_count += GetSerializedBytes(value);
-        is_counted[value] = true;
-        copy_bytes = std::max(copy_bytes, GetSerializedBytes(value));
-      }
-    }
-    for (const uint32_t value : task_.kept_values()) {
-      copy_bytes = std::max(copy_bytes, GetSerializedBytes(value));
-    }
-    byte_count += copy_bytes;
-    for (const v1::PlanValue& value : plan_.values()) {
-      if (value.is_summed_over_batch()) byte_count += 2 * value.memory_bytes();
-    }
-    return byte_count;
-  }
-
-  uint64_t CountOutputBytes() const {
-    uint64_t byte_count = 0;
-    for (const uint32_t value : task_.kept_values()) byte_count += GetSerializedBytes(value);
-    if (task_.result_name().empty()) return byte_count;
-    for (const v1::PlanOutput& output : plan_.outputs()) {
-      byte_count += kTransferCopyCount * GetSerializedBytes(output.value_index());
-    }
-    return byte_count;
-  }
-
   const v1::Task& task_;
   const Program& program_;
   const v1::Plan& plan_;
   const WorkerOptions& options_;
+  plan::TaskMemory memory_;
   // By position in the task's stages.
   std::vector<std::vector<KeyRequirement>> stage_keys_;
   // Of one chunk: between two steps, and during a step.

@@ -8,6 +8,8 @@
 
 namespace keylease::worker {
 
+using plan::KeyRequirement;
+
 // Stages that run in one call of the executor. A task can be preempted between steps only.
 struct Step {
   std::vector<uint32_t> stages;
@@ -35,6 +37,8 @@ struct TaskSchedule {
   // `keys` once, and runs all steps on `shared_chunk_count` chunks at a time.
   bool is_streamed = false;
   uint32_t shared_chunk_count = 1;
+  // The threads over which a step may spread its limbs while they are idle.
+  uint32_t thread_count = 1;
   // In order of first use.
   std::vector<KeyRequirement> keys;
   // Whether the lease of `keys` includes their uniform halves. Set when the lease is granted.

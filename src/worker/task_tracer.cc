@@ -57,8 +57,7 @@ void TaskTracer::RecordFetchedKey(const KeyRequirement& requirement, const KeyTr
   trace_.set_peer_key_bytes(trace_.peer_key_bytes() + traffic.peer_bytes);
   if (traffic.store_bytes + traffic.peer_bytes == 0) return;
   if (trace_.fetched_keys_size() == kMaxTracedKeyCount) return;
-  v1::KeySlice& slice = *trace_.add_fetched_keys() = requirement.key->entry.slice();
-  slice.set_limb_count(requirement.limb_count);
+  *trace_.add_fetched_keys() = requirement.GetSlice();
 }
 
 v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& status,

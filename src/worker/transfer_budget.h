@@ -4,6 +4,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "plan/task_memory.h"
+
 namespace keylease::worker {
 
 // A request above the limit is granted when nothing else is held, because a key segment cannot be
@@ -27,7 +29,6 @@ class TransferBudget {
   std::atomic<uint64_t> held_bytes_ = 0;
 };
 
-// A payload briefly exists twice: while it is parsed or assembled, or read from a second replica.
-inline constexpr uint64_t kTransferCopyCount = 2;
+using plan::kTransferCopyCount;
 
 }  // namespace keylease::worker

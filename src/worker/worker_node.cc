@@ -1,7 +1,6 @@
 #include "worker/worker_node.h"
 
 #include <malloc.h>
-#include <sched.h>
 
 #include <atomic>
 #include <mutex>
@@ -16,12 +15,14 @@
 #include "runtime/periodic_thread.h"
 #include "store/client/quorum_client.h"
 #include "worker/peer_service.h"
+#include "worker/pending_result.h"
 #include "worker/prefetcher.h"
 
 namespace keylease::worker {
 namespace {
 
 constexpr std::chrono::seconds kMetricsInterval{1};
+constexpr std::chrono::seconds kStopAcknowledgmentTimeout{1};
 
 // Only transfer buffers and messages use malloc. One arena reuses them across all threads, where
 // an arena per thread would each retain its own peak. Fixed thresholds keep a freed buffer mapped
@@ -31,15 +32,6 @@ void ConfigureAllocators(const WorkerOptions& options) {
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 32 << 20);
-}
-
-// Threads that start later inherit the policy. Where the system refuses it, only speed differs.
-void EnableBatchScheduling() {
-  const sched_param parameters{};
-  std::error_code ignored;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
-    sched_setscheduler(std::stoi(thread.path().filename()), SCHED_BATCH, &parameters);
-  }
 }
 
 class WorkerNode final : public Node {
@@ -57,6 +49,8 @@ class WorkerNode final : public Node {
               &v1::Coordinator::StubInterface::async_interface::AttachWorker, MakeLinkHandlers()) {}
 
   ~WorkerNode() override {
+    metrics_thread_ = {};
+    AnnounceStop();
     link_.Stop();
     server_ = nullptr;
     strand_.Stop();
@@ -78,6 +72,7 @@ class WorkerNode final : public Node {
                                               {credentials, {Role::kWorker}, handle_request}));
     metrics_thread_ = StartPeriodicThread([this](const std::stop_token&) {
       UpdateMetrics();
+      strand_.Post([this] { ScrubKeys(); });
       return kMetricsInterval;
     });
     link_.Start();
@@ -133,12 +128,29 @@ class WorkerNode final : public Node {
     hello.set_key_budget_bytes(options_.key_budget_bytes);
     hello.set_workspace_budget_bytes(options_.workspace_budget_bytes);
     hello.set_max_task_workspace_bytes(options_.max_task_workspace_bytes);
+    hello.set_task_workspace_bytes(options_.task_workspace_bytes);
+    hello.set_max_shared_chunk_count(options_.max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     caches_.keys.ListResidentKeys(hello);
-    caches_.workspace.ListResidentConstants(hello);
     *hello.mutable_usage() = usage_;
     LogEvent(LogLevel::kInfo, "worker_attached", {{"resident_key_count", hello.keys_size()}});
     Send([&hello](v1::WorkerToCoordinator& message) { message.mutable_hello()->Swap(&hello); });
+  }
+
+  // Tells the scheduler that the tasks which end now have not crashed the worker.
+  void AnnounceStop() {
+    if (!link_.IsAttached()) return;
+    strand_.Post([this] {
+      tasks_.CancelAllTasks();
+      report_.set_is_stopping(true);
+    });
+    stop_acknowledgment_.Wait({}, kStopAcknowledgmentTimeout).IgnoreError();
+  }
+
+  void ScrubKeys() {
+    caches_.keys.ScrubKeys([this](const std::string& key_digest) {
+      tasks_.FailTasksWithKey(key_digest, MakeCorruptionError("key"));
+    });
   }
 
   void Detach() {
@@ -151,8 +163,6 @@ class WorkerNode final : public Node {
     if (!message.minimum_generations().empty()) ApplyMinimumGenerations(message);
     if (!message.has_command()) return;
     v1::WorkerCommand& command = *message.mutable_command();
-    caches_.keys.SetEvictionPolicy(command.eviction_policy());
-    caches_.workspace.SetEvictionPolicy(command.eviction_policy());
     for (const std::string& digest : command.demoted_key_digests()) caches_.keys.Demote(digest);
     for (v1::Task& task : *command.mutable_tasks()) tasks_.StartTask(std::move(task));
     for (v1::Prefetch& prefetch : *command.mutable_prefetches()) {
@@ -161,6 +171,7 @@ class WorkerNode final : public Node {
     for (const uint64_t id : command.cancelled_task_ids()) tasks_.CancelTask(id);
     for (const uint64_t id : command.released_task_ids()) caches_.values.Drop(id);
     for (const uint64_t id : command.accepted_task_ids()) tasks_.AcceptTask(id);
+    if (command.acknowledges_stop()) stop_acknowledgment_.GetCallback()(true);
   }
 
   void ApplyMinimumGenerations(const v1::CoordinatorToWorker& message) {
@@ -227,6 +238,7 @@ class WorkerNode final : public Node {
   // Incremented when a stream to a coordinator starts or ends.
   std::atomic<uint64_t> stream_count_ = 0;
   uint64_t attached_stream_ = 0;
+  PendingResult<bool> stop_acknowledgment_;
 
   std::shared_ptr<store::StoreClient> stores_;
   PeerClient peers_;
@@ -251,7 +263,6 @@ class WorkerNode final : public Node {
 absl::StatusOr<std::unique_ptr<Node>> StartWorker(const v1::NodeConfig& config) {
   KL_ASSIGN_OR_RETURN(const WorkerOptions options, WorkerOptions::FromConfig(config));
   ConfigureAllocators(options);
-  if (options.batch_scheduling) EnableBatchScheduling();
   KL_ASSIGN_OR_RETURN(auto stores, store::CreateStoreClient(config.tls()));
   return StartWorkerWithStores(config, std::move(stores));
 }

@@ -7,7 +7,7 @@
 #include "absl/strings/numbers.h"
 #include "base/machine.h"
 #include "base/status.h"
-#include "scheduler/tuning.h"
+#include "plan/keyset.h"
 
 namespace keylease::worker {
 namespace {
@@ -33,15 +33,18 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
       options.max_shared_chunk_count > 0) {
     return absl::OkStatus();
   }
-  if (name == "worker.batch_scheduling" && (value == "on" || value == "off")) {
-    options.batch_scheduling = value == "on";
+  if (uint32_t interval_s = 0;
+      name == "worker.scrub_interval_s" && absl::SimpleAtoi(value, &interval_s)) {
+    options.scrub_interval = std::chrono::seconds(interval_s);
     return absl::OkStatus();
   }
+  // A cluster's configuration files may still name this retired switch.
+  if (name == "worker.batch_scheduling") return absl::OkStatus();
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
                   "worker.min_parallel_ring_degree=INTEGER, worker.max_shared_chunks=INTEGER and "
-                  "worker.batch_scheduling=on|off",
+                  "worker.scrub_interval_s=INTEGER",
                   name, value));
 }
 
@@ -68,7 +71,7 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.max_task_workspace_bytes =
       std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
 
-  options.key_storage = scheduler::GetDefaultTuning(config.settings().policy()).key_storage;
+  options.key_storage = plan::GetDefaultKeyStorage(config.settings().policy());
   for (const auto& [name, value] : config.settings().tuning()) {
     if (name.starts_with("worker.")) KL_RETURN_IF_ERROR(ApplyTuning(name, value, options));
   }

@@ -1,6 +1,7 @@
 // A worker's settings, with the defaults applied.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "ckks/keys/resident_key.h"
@@ -38,10 +39,9 @@ struct WorkerOptions {
   // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
   // their keys. More than two gained nothing; see journal/worker-execution.md.
   uint32_t max_shared_chunk_count = 2;
-  // "worker.batch_scheduling": runs all threads under SCHED_BATCH. Gains: 40% fewer context
-  // switches, about 3% of a worker's CPU time. Off because each fetch then waits for the end of a
-  // time slice. Turn it on for saturated one-core workers; see journal/worker-execution.md.
-  bool batch_scheduling = false;
+  // "worker.scrub_interval_s": the least time between two verifications of a cached key or
+  // constant. A verification reads it once.
+  std::chrono::seconds scrub_interval{30};
 };
 
 }  // namespace keylease::worker

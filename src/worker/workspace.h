@@ -1,10 +1,10 @@
 // The memory of tasks other than keys: scratch space and the cache of encoded constants.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -17,19 +17,18 @@
 
 namespace keylease::worker {
 
-using SharedPlaintext = std::shared_ptr<const ckks::Plaintext>;
-
-absl::StatusOr<SharedPlaintext> EncodeSharedConstant(const ckks::Context& context,
-                                                     const v1::PlanConstant& constant);
-
 // The constants of one stage, each encoded at its first use. Thread-safe.
 class ConstantSet {
  public:
   ConstantSet(const v1::Plan& plan, const v1::Stage& stage);
 
   // Returns a null pointer if `constant` is not in the set.
-  absl::StatusOr<SharedPlaintext> GetOrEncode(const ckks::Context& context,
+  absl::StatusOr<SharedPlaintext> GetOrEncode(const LoadedPlan& plan,
                                               const v1::PlanConstant& constant);
+
+  // Reads every plaintext. A corrupt one is counted, and is encoded again at its next use.
+  void DropCorruptPlaintexts();
+  uint64_t GetCorruptionCount() const { return corruption_count_; }
 
  private:
   struct Slot {
@@ -39,10 +38,19 @@ class ConstantSet {
 
   // By constant digest.
   absl::node_hash_map<std::string, Slot> slots_;
+  std::atomic<uint64_t> corruption_count_ = 0;
+};
+
+struct LeasedConstants {
+  std::shared_ptr<ConstantSet> set;
+  // As of the lease's start.
+  uint64_t corruption_count = 0;
+  // Whether it is the holder's turn to call DropCorruptPlaintexts.
+  bool is_scrub_due = false;
 };
 
 // By stage index. Stages without constants are absent.
-using ConstantSets = absl::flat_hash_map<uint32_t, std::shared_ptr<ConstantSet>>;
+using ConstantSets = absl::flat_hash_map<uint32_t, LeasedConstants>;
 
 class Workspace {
  public:
@@ -59,30 +67,19 @@ class Workspace {
                   uint64_t scratch_bytes) const;
   // Requires CanReserve.
   Lease Reserve(const LoadedPlan& plan, std::span<const uint32_t> stages, uint64_t scratch_bytes);
-  void Release(LeaseId lease_id) { accounts_.Release(lease_id); }
+  void Release(LeaseId lease_id) { lease_cache_.Release(lease_id); }
 
-  void SetEvictionPolicy(v1::EvictionPolicy policy) { accounts_.SetEvictionPolicy(policy); }
-
-  void ListResidentConstants(v1::WorkerHello& hello) const;
   void FillUsage(v1::WorkerUsage& usage) const;
 
  private:
-  // A plan's digest and a stage's index.
-  using StageName = std::pair<std::string, uint32_t>;
-
   struct Entry {
     std::shared_ptr<ConstantSet> constants;
-    uint64_t byte_count = 0;
-    // The stages for which the scheduler knows this entry.
-    std::set<StageName> stages;
+    LeaseCache::TimePoint scrub_time;
   };
 
-  static void DescribeResidency(const StageName& stage, uint64_t byte_count,
-                                v1::ConstantResidency& residency);
-
-  const Environment& environment_;
-  scheduler::LeaseCache accounts_;
-  // By LoadedPlan::constant_set_digests.
+  LeaseCache lease_cache_;
+  const std::chrono::seconds scrub_interval_;
+  // By LoadedPlan::GetConstantSetDigest.
   absl::flat_hash_map<std::string, Entry> entries_;
 };
 

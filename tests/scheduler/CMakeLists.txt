@@ -1,1 +1,1 @@
-keylease_add_test(scheduler keylease_scheduler)
+keylease_add_test(scheduler keylease_scheduler keylease_simulation)

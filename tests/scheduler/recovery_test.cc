@@ -12,15 +12,6 @@ using ::testing::SizeIs;
 
 class RecoveryTest : public SchedulerFixture {
  protected:
-  // Advances in small steps until tasks are sent or a job completes.
-  std::vector<SentTask> WaitForTasks() {
-    std::vector<SentTask> tasks;
-    for (int step = 0; step < 1000 && tasks.empty() && completions_.empty(); ++step) {
-      tasks = AdvanceBy(0.01);
-    }
-    return tasks;
-  }
-
   SentTask StartSmallJob() {
     AttachWorker("a", 100, small_, 0, 1);
     AttachWorker("b", 100, small_, 0, 1);
@@ -116,6 +107,32 @@ TEST_F(RecoveryTest, DisconnectionsDoNotCountAsCrashes) {
     TakeOnlyTask();
   }
   EXPECT_THAT(completions_, IsEmpty());
+}
+
+TEST_F(RecoveryTest, OrderlyStopsDoNotCountAsCrashes) {
+  AddJob(small_, "job");
+  v1::WorkerReport report;
+  report.set_is_stopping(true);
+  for (int count = 0; count < 20; ++count) {
+    ++incarnation_;
+    AttachWorker("restarted");
+    TakeOnlyTask();
+    scheduler_->HandleReport("restarted", report);
+    EXPECT_THAT(AdvanceBy(0.12), IsEmpty());
+    ASSERT_TRUE(std::exchange(commands_["restarted"], {}).acknowledges_stop());
+    scheduler_->DetachWorker("restarted");
+  }
+  EXPECT_THAT(completions_, IsEmpty());
+}
+
+TEST_F(RecoveryTest, FailsAfterAFewAttemptsWhileEveryStoreGroupIsFull) {
+  int attempt_count = 0;
+  for (std::vector<SentTask> tasks = {StartSmallJob()}; !tasks.empty(); tasks = WaitForTasks()) {
+    ++attempt_count;
+    ReportError(tasks[0], ErrorCode::kDiskFull);
+  }
+  EXPECT_EQ(attempt_count, 4);
+  EXPECT_EQ(GetOnlyCompletionCode(), ErrorCode::kDiskFull);
 }
 
 TEST_F(RecoveryTest, TheFirstResultOfAHedgedTaskWins) {

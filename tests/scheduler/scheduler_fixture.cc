@@ -14,6 +14,8 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
   hello.set_address(name + ":1");
   hello.set_incarnation(incarnation_);
   hello.set_key_budget_bytes(GetWholeKeyBytes(budget_key_count));
+  hello.set_task_workspace_bytes(task_workspace_bytes_);
+  hello.set_max_task_workspace_bytes(std::max(task_workspace_bytes_, max_task_workspace_bytes_));
   hello.set_thread_count(1);
   const v1::Manifest manifest = MakeSimulatedManifest(tenant, 1);
   for (int index = first_key; index < end_key; ++index) {
@@ -24,6 +26,13 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
     key.set_tenant(tenant.name);
   }
   scheduler_->AttachWorker(hello);
+}
+
+absl::Status SchedulerFixture::CheckAdmission(const SimulatedTenant& tenant,
+                                              uint64_t record_count) {
+  const JobSubmission submission = MakeSubmission(tenant, "job", record_count);
+  return scheduler_->CheckAdmission(submission.record->header(), *submission.plan,
+                                    *submission.manifest);
 }
 
 JobSubmission SchedulerFixture::MakeSubmission(const SimulatedTenant& tenant,
@@ -66,6 +75,14 @@ SentTask SchedulerFixture::TakeOnlyTask(double period_s) {
   const std::vector<SentTask> tasks = AdvanceBy(period_s);
   EXPECT_EQ(tasks.size(), 1);
   return tasks.empty() ? SentTask() : tasks.front();
+}
+
+std::vector<SentTask> SchedulerFixture::WaitForTasks() {
+  std::vector<SentTask> tasks;
+  for (int step = 0; step < 10'000 && tasks.empty() && completions_.empty(); ++step) {
+    tasks = AdvanceBy(0.01);
+  }
+  return tasks;
 }
 
 void SchedulerFixture::ReportSuccess(const SentTask& sent) {

@@ -28,6 +28,7 @@ class SchedulerFixture : public ::testing::Test {
   // The worker holds the keys of `tenant` with indexes in [first_key, end_key).
   void AttachWorker(const std::string& name, double budget_key_count = 100,
                     const SimulatedTenant& tenant = {}, int first_key = 0, int end_key = 0);
+  absl::Status CheckAdmission(const SimulatedTenant& tenant, uint64_t record_count = 1);
   static JobSubmission MakeSubmission(const SimulatedTenant& tenant, const std::string& job_id,
                                       uint32_t part_count = 1,
                                       const std::string& input_digest = "");
@@ -38,6 +39,9 @@ class SchedulerFixture : public ::testing::Test {
   // As AdvanceBy, and expects exactly one task.
   SentTask TakeOnlyTask(double period_s = 0.12);
 
+  // Advances in small steps until tasks are sent or a job completes, for at most 100 s.
+  std::vector<SentTask> WaitForTasks();
+
   void ReportSuccess(const SentTask& sent);
   void ReportError(const SentTask& sent, ErrorCode code, uint64_t missing_task_id = 0);
 
@@ -45,6 +49,9 @@ class SchedulerFixture : public ::testing::Test {
   TimePoint now_ = TimePoint(std::chrono::hours(1));
   // For the next AttachWorker.
   uint64_t incarnation_ = 1;
+  uint64_t task_workspace_bytes_ = uint64_t{1} << 30;
+  // Zero for `task_workspace_bytes_`.
+  uint64_t max_task_workspace_bytes_ = 0;
   // Everything so far. The commands are merged by worker.
   std::map<std::string, v1::WorkerCommand> commands_;
   std::vector<JobCompletion> completions_;

@@ -14,11 +14,8 @@ using ::testing::SizeIs;
 
 class SchedulerTest : public SchedulerFixture {
  protected:
-  absl::Status CheckAdmission(const SimulatedTenant& tenant) {
-    return scheduler_->CheckAdmission(tenant.name, *tenant.plans.front(), 1);
-  }
-
   const SimulatedTenant small_ = MakeTestTenant("small", {MakeTestPlan({{}})});
+  const SimulatedTenant chain_ = MakeTestTenant("chain", {MakeTestPlan({{}, {}, {}})});
   const SimulatedTenant deep_ =
       MakeTestTenant("deep", {MakeTestPlan({{.key_count = 20}, {.key_count = 20}})});
 };
@@ -32,6 +29,7 @@ TEST_F(SchedulerTest, RefusesUnknownPoliciesAndTuning) {
               HasSubstr("is not one of off, on"));
   EXPECT_FALSE(Scheduler::Create({.tuning = {{"lookahead_s", "nan"}}}).ok());
   EXPECT_TRUE(Scheduler::Create({.tuning = {{"worker.key_storage", "words"}}}).ok());
+  EXPECT_TRUE(Scheduler::Create({.tuning = {{"eviction", "lru"}, {"key_source", "peer"}}}).ok());
 }
 
 TEST_F(SchedulerTest, CompletesAJobWithOneResultPerPart) {
@@ -104,16 +102,6 @@ TEST_F(SchedulerTest, BindsLateAndSendsWaitingTasksInBatches) {
   }
 }
 
-TEST_F(SchedulerTest, PrefetchesALaterStageOnAnotherWorker) {
-  AttachWorker("a");
-  AttachWorker("b");
-  AddJob(deep_, "job");
-  const v1::WorkerCommand& other = commands_[TakeOnlyTask().worker == "a" ? "b" : "a"];
-  ASSERT_THAT(other.prefetches(), SizeIs(1));
-  EXPECT_THAT(other.prefetches(0).stages(), ElementsAre(1));
-  EXPECT_THAT(other.prefetches(0).keys(), SizeIs(20));
-}
-
 TEST_F(SchedulerTest, PrefetchesTheNextGeneration) {
   AttachWorker("a", 100, small_, 0, 1);
   AddJob(small_, "job");
@@ -146,6 +134,33 @@ TEST_F(SchedulerTest, PrefetchesAGenerationOnlyOnceAWorkerIsIdle) {
   EXPECT_TRUE(scheduler_->IsLoadingKeys(manifest->identity()));
   ReportSuccess(running);
   AdvanceBy(0);
+  EXPECT_THAT(commands_["a"].prefetches(), SizeIs(1));
+}
+
+TEST_F(SchedulerTest, RetriesAGenerationPrefetchWhileNoWorkerHasSpaceForIt) {
+  const SimulatedTenant tenant = MakeTestTenant("north", {MakeTestPlan({{.key_count = 6}})});
+  const SimulatedTenant other = MakeTestTenant("south", {MakeTestPlan({{.key_count = 8}})});
+  AttachWorker("a", 13, tenant, 0, 6);
+  AddJob(tenant, "first");
+  ReportSuccess(TakeOnlyTask());
+  AddJob(other, "loading");
+  const SentTask loading = TakeOnlyTask();
+  const auto manifest = std::make_shared<v1::Manifest>(MakeSimulatedManifest(tenant, 2));
+  scheduler_->PrefetchGeneration(manifest, {});
+  AdvanceBy(0.05);
+  EXPECT_TRUE(scheduler_->IsLoadingKeys(manifest->identity()));
+  ReportSuccess(loading);
+  AdvanceBy(0.05);
+  EXPECT_THAT(commands_["a"].prefetches(), SizeIs(1));
+}
+
+TEST_F(SchedulerTest, PrefetchesAGenerationWhoseCurrentKeysAreNotResidentAtThatMoment) {
+  AttachWorker("a");
+  AddJob(small_, "job");
+  ReportSuccess(TakeOnlyTask());
+  scheduler_->PrefetchGeneration(std::make_shared<v1::Manifest>(MakeSimulatedManifest(small_, 2)),
+                                 {});
+  AdvanceBy(0.05);
   EXPECT_THAT(commands_["a"].prefetches(), SizeIs(1));
 }
 
@@ -210,32 +225,23 @@ TEST_F(SchedulerTest, BaselinesUseTheirLeaseModes) {
     const v1::Task task = TakeOnlyTask().task;
     EXPECT_EQ(task.lease_mode(), mode) << policy;
     EXPECT_THAT(task.stages(), ElementsAre(0, 1));
-    EXPECT_EQ(commands_["a"].eviction_policy(), v1::EVICTION_POLICY_LRU);
     EXPECT_EQ(UsesWholeKeys(policy), mode != v1::LEASE_MODE_SLICES);
   }
 }
 
 TEST_F(SchedulerTest, RefusesOnlyASliceThatFitsNoWorker) {
   AttachWorker("tiny", 0.5);
-  EXPECT_TRUE(HasErrorCode(CheckAdmission(deep_), ErrorCode::kExceedsBudget));
+  EXPECT_TRUE(HasErrorCode(CheckAdmission(chain_), ErrorCode::kExceedsBudget));
   AttachWorker("one-key", 1);
-  EXPECT_TRUE(CheckAdmission(deep_).ok());
+  EXPECT_TRUE(CheckAdmission(chain_).ok());
 }
 
 TEST_F(SchedulerTest, CountsSeededSizesUnderAutomaticStorage) {
   CreateScheduler({.tuning = {{"worker.key_storage", "auto"}}});
   AttachWorker("tiny", 0.49);
-  EXPECT_TRUE(HasErrorCode(CheckAdmission(deep_), ErrorCode::kExceedsBudget));
+  EXPECT_TRUE(HasErrorCode(CheckAdmission(chain_), ErrorCode::kExceedsBudget));
   AttachWorker("one-seeded-key", 0.5);
-  EXPECT_TRUE(CheckAdmission(deep_).ok());
-}
-
-TEST_F(SchedulerTest, EnforcesTheOpenJobQuota) {
-  scheduler_->SetTenant("small", {.max_open_job_count = 1});
-  AddJob(small_, "job");
-  EXPECT_TRUE(HasErrorCode(CheckAdmission(small_), ErrorCode::kOverloaded));
-  scheduler_->RemoveJob("small", "job");
-  EXPECT_TRUE(CheckAdmission(small_).ok());
+  EXPECT_TRUE(CheckAdmission(chain_).ok());
 }
 
 TEST_F(SchedulerTest, RefusesTheNoisyTenantFirst) {
@@ -244,10 +250,21 @@ TEST_F(SchedulerTest, RefusesTheNoisyTenantFirst) {
   AddJob(deep_, "quiet job");
   AddJob(small_, "large job", 1000);
   AdvanceBy(0.12);
-  const absl::Status refusal = CheckAdmission(small_);
+  const absl::Status refusal = CheckAdmission(small_, 1000);
   EXPECT_TRUE(HasErrorCode(refusal, ErrorCode::kOverloaded));
   EXPECT_GT(GetRetryAfter(refusal).count(), 0);
   EXPECT_TRUE(CheckAdmission(deep_).ok());
+}
+
+TEST_F(SchedulerTest, AdmitsASmallJobBesideItsTenantsHugeJob) {
+  CreateScheduler({.tuning = {{"max_backlog_s", "1"}}});
+  AttachWorker("a");
+  AddJob(small_, "huge job", 2000);
+  AdvanceBy(0.12);
+  EXPECT_TRUE(CheckAdmission(small_).ok());
+  for (int index = 0; index < 500; ++index) AddJob(small_, std::to_string(index));
+  AdvanceBy(0);
+  EXPECT_TRUE(HasErrorCode(CheckAdmission(small_), ErrorCode::kOverloaded));
 }
 
 TEST_F(SchedulerTest, DescribesThePool) {

@@ -103,17 +103,6 @@ TEST(SimulationTest, CopiesFollowDemand) {
   EXPECT_EQ(count_copies(400, WithTuning("replication", "off")), 1);
 }
 
-TEST(SimulationTest, AnIdlePoolGetsCopiesForBursts) {
-  const auto tenants = MakeTenants(1, {{.key_count = 16, .cost_s = 0.1}});
-  Events events;
-  for (int burst = 0; burst < 10; ++burst) events.insert(events.end(), 2, {.time_s = 2.0 * burst});
-  const auto get_last_latency = [&](const SchedulerOptions& scheduler) {
-    return GetMaxLatency(Simulate(tenants, events, MakeOptions(8, 100, scheduler)).value(), 18);
-  };
-  EXPECT_LT(get_last_latency({}), 0.15);
-  EXPECT_GT(get_last_latency(WithTuning("spare_copy_threshold", "1000")), 0.2);
-}
-
 TEST(SimulationTest, CopiesDoNotEvictEachOtherUnderOverload) {
   const auto tenants = MakeTenants(30, {{.key_count = 8, .cost_s = 0.04}});
   const SimulationResult result =
@@ -134,12 +123,6 @@ TEST(SimulationTest, SplittingAnOversizedJobKeepsItsKeysResidentAndStreamingDoes
   EXPECT_GT(simulate("stream"), GetWholeKeyBytes(60));
 }
 
-TEST(SimulationTest, IndependentStagesRunInParallel) {
-  const auto tenants =
-      MakeTenants(1, {{.cost_s = 1}, {.cost_s = 1, .reads_input = true}, {.dependencies = {0, 1}}});
-  EXPECT_LT(GetMaxLatency(Simulate(tenants, Events(1), MakeOptions(2, 100)).value()), 1.5);
-}
-
 TEST(SimulationTest, SharesThePoolByWeight) {
   std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.cost_s = 0.01}});
   tenants[1].options.weight = 3;
@@ -156,6 +139,20 @@ TEST(SimulationTest, ANoisyTenantDelaysOnlyItself) {
   EXPECT_LT(GetMaxLatency(Simulate(tenants, events, MakeOptions(2, 100)).value(), 2000), 0.5);
   const SimulationOptions unfair = MakeOptions(2, 100, WithTuning("fair_queueing", "off"));
   EXPECT_GT(GetMaxLatency(Simulate(tenants, events, unfair).value(), 2000), 5);
+}
+
+TEST(SimulationTest, SmallerJobsOvertakeTheirTenantsHugeJob) {
+  const Events events = {{.record_count = 2000},
+                         {.time_s = 5, .record_count = 60},
+                         {.time_s = 6, .record_count = 1},
+                         {.time_s = 20, .tenant_index = 1}};
+  const SimulationResult result =
+      Simulate(MakeTenants(2, {{.cost_s = 0.05}}), events, MakeOptions(2, 100)).value();
+  EXPECT_GT(result.latencies_s[0], 50);
+  EXPECT_LT(result.latencies_s[1], 5);
+  EXPECT_LT(result.latencies_s[2], 0.5);
+  // Overtaking has not raised the huge job's priority over other tenants.
+  EXPECT_LT(result.latencies_s[3], 0.5);
 }
 
 TEST(SimulationTest, AnotherTenantGetsCopiesWhileABacklogOccupiesEveryWorker) {
@@ -278,8 +275,8 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
     options.scheduler.tuning["worker.key_storage"] = "auto";
     options.key_budget_bytes /= 2;
   }
-  for (const std::string name : {"eviction_cost", "replication", "prefetch", "stage_splitting",
-                                 "fetch_overlap", "late_binding", "hedging"}) {
+  for (const std::string name :
+       {"eviction_cost", "replication", "prefetch", "stage_splitting", "late_binding", "hedging"}) {
     if (GenerateBelow(4) == 0) options.scheduler.tuning[name] = "off";
   }
   const SimulationResult result = Simulate(tenants, events, options).value();

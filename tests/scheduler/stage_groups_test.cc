@@ -9,11 +9,15 @@ namespace {
 
 using StageLists = std::vector<std::vector<uint32_t>>;
 
-StageLists ListGroupStages(const v1::Plan& plan, double budget_key_count,
-                           const Tuning& tuning = {}) {
+StageLists ListGroupStages(const v1::Plan& plan, double budget_key_count, const Tuning& tuning = {},
+                           uint64_t workspace_bytes = UINT64_MAX) {
+  const SimulatedTenant tenant = MakeTestTenant("north", {std::make_shared<v1::Plan>(plan)});
+  const plan::Keyset keyset =
+      plan::Keyset::Create(MakeSimulatedManifest(tenant, 1), ckks::KeyStorage::kPacked).value();
   StageLists lists;
-  for (const StageGroup& group :
-       GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(budget_key_count)}, tuning)) {
+  for (const StageGroup& group : GroupStages(
+           plan, FindPlanKeys(plan, keyset).value(), 1,
+           {GetWholeKeyBytes(budget_key_count), workspace_bytes, workspace_bytes}, tuning)) {
     lists.push_back(group.stages);
   }
   return lists;
@@ -48,19 +52,11 @@ TEST(StageGroupsTest, CutsAHoistedOperationOnlyToFitTheBudget) {
             (StageLists{{0, 1}}));
 }
 
-TEST(StageGroupsTest, SeparatesLongIndependentBranchesAndTheirJoin) {
-  const auto plan = MakeTestPlan({{.cost_s = 1},
-                                  {.cost_s = 1, .reads_input = true},
-                                  {.key_count = 0, .dependencies = {0, 1}}});
-  EXPECT_EQ(ListGroupStages(*plan, 100), (StageLists{{0}, {1}, {2}}));
-  EXPECT_EQ(ListGroupStages(*plan, 100, {.parallel_stages = false}), (StageLists{{0, 1, 2}}));
-}
-
-TEST(StageGroupsTest, DoesNotCutIfTheCrossingValuesExceedTheWorkspace) {
-  v1::Plan plan = *MakeTestPlan({{.key_count = 20}, {.key_count = 20}});
-  plan.mutable_values(1)->set_memory_bytes(600);
-  EXPECT_EQ(GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(30), 1200}, {}).size(), 2);
-  EXPECT_EQ(GroupStages(plan, GetTestKeySizes(), {GetWholeKeyBytes(30), 1000}, {}).size(), 1);
+TEST(StageGroupsTest, RemovesOnlyTheCutWhoseValuesExceedTheWorkspace) {
+  v1::Plan plan = *MakeTestPlan(std::vector<TestStage>(3, {.key_count = 20}));
+  plan.mutable_values(2)->set_wire_bytes(1'000'000);
+  EXPECT_EQ(ListGroupStages(plan, 30, {}, 3'000'000), (StageLists{{0}, {1}, {2}}));
+  EXPECT_EQ(ListGroupStages(plan, 30, {}, 1'000'000), (StageLists{{0}, {1, 2}}));
 }
 
 TEST(StageGroupsTest, SeparatesPerBatchStages) {

@@ -1,6 +1,6 @@
 #include "tests/scheduler/test_plans.h"
 
-#include "ckks/ring/parameters.h"
+#include "ckks/keys/resident_key.h"
 #include "plan/plan.h"
 
 namespace keylease::scheduler {
@@ -57,13 +57,8 @@ SimulatedTenant MakeTestTenant(const std::string& name,
   return tenant;
 }
 
-const KeySizes& GetTestKeySizes() {
-  static const KeySizes kSizes = KeySizes::FromParameters(GetTestParameters().ToProto()).value();
-  return kSizes;
-}
-
 uint64_t GetWholeKeyBytes(double key_count) {
-  return key_count * GetTestKeySizes().GetSliceBytes(kTestLimbCount);
+  return key_count * ckks::GetResidentKeyBytes(GetTestParameters(), kTestLimbCount);
 }
 
 }  // namespace keylease::scheduler

@@ -5,8 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "scheduler/key_depths.h"
-#include "scheduler/simulator/simulator.h"
+#include "bench/simulation/simulator.h"
 
 namespace keylease::scheduler {
 
@@ -30,7 +29,6 @@ std::shared_ptr<const v1::Plan> MakeTestPlan(const std::vector<TestStage>& stage
 SimulatedTenant MakeTestTenant(const std::string& name,
                                std::vector<std::shared_ptr<const v1::Plan>> plans);
 
-const KeySizes& GetTestKeySizes();
 uint64_t GetWholeKeyBytes(double key_count);
 
 }  // namespace keylease::scheduler

@@ -5,9 +5,10 @@
 #include <random>
 
 #include "ckks/ring/memory_pool.h"
-#include "scheduler/lease_cache.h"
+#include "plan/task_memory.h"
 #include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
+#include "worker/memory/lease_cache.h"
 #include "worker/worker_options.h"
 
 namespace keylease::test {
@@ -41,7 +42,7 @@ TEST_F(BudgetTest, EachLeaseModeFetchesOnlyWhatIsMissing) {
 TEST_F(BudgetTest, AFixedStorageKeepsItsSize) {
   for (const auto& [storage, factor] : {std::pair("seeded", 1), {"packed", 2}}) {
     TestWorker& worker = StartWorker({.key_storage = storage});
-    for (uint32_t count = 0; count <= scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
+    for (uint32_t count = 0; count <= worker::LeaseCache::kMinExpansionUseCount; ++count) {
       RunJob(worker, tenant_);
       EXPECT_EQ(worker.GetStatus().resident_key_bytes(), factor * tenant_.GetSliceBytes());
     }
@@ -60,7 +61,7 @@ TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
     EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes,
               expected_bytes + usage.workspace_bytes());
   };
-  for (uint32_t count = 1; count < scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
+  for (uint32_t count = 1; count < worker::LeaseCache::kMinExpansionUseCount; ++count) {
     RunJob(worker, tenant_);
   }
   expect_key_bytes(budget / 2);
@@ -71,21 +72,12 @@ TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
 
   RunJob(worker, other_tenant);
   expect_key_bytes(budget);
-  for (uint32_t count = 0; count <= scheduler::LeaseCache::kMinExpansionUseCount; ++count) {
+  for (uint32_t count = 0; count <= worker::LeaseCache::kMinExpansionUseCount; ++count) {
     EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
     EXPECT_EQ(RunJob(worker, other_tenant).store_key_bytes(), 0);
   }
   expect_key_bytes(budget);
   EXPECT_EQ(worker.GetStatus().peak_key_bytes(), budget);
-}
-
-TEST_F(BudgetTest, TrimsTailsBeforeSlicesThatAreInUse) {
-  TestWorker& worker = StartWorker({.key_bytes = tenant_.GetWholeKeyBytes()});
-  RunJob(worker, tenant_, v1::LEASE_MODE_WHOLE_KEYS);
-  RunJob(worker, tenant_);
-  RunJob(worker, TestTenant(*stores_, "south", MakeNetworkCircuit()));
-  EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
-  EXPECT_EQ(worker.GetStatus().peak_key_bytes(), tenant_.GetWholeKeyBytes());
 }
 
 TEST_F(BudgetTest, StreamsThroughABudgetOfOneSlice) {
@@ -157,6 +149,18 @@ TEST_P(WorkspaceTest, AllocatesNoMoreThanItChargesAsTheWorkspaceShrinks) {
 
 INSTANTIATE_TEST_SUITE_P(LeaseModes, WorkspaceTest,
                          testing::Values(v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED));
+
+TEST_F(BudgetTest, RunsEveryTaskInTheWorkspaceThatTheSchedulerExpects) {
+  const TestJob job = tenant_.CreateJob(kRecordCount);
+  for (int end = 1; end <= tenant_.GetPlan().stages_size(); ++end) {
+    const v1::Task task = tenant_.CreateTask(job, 0, 0, end);
+    const uint64_t needed_bytes =
+        plan::GetTaskMemory(tenant_.GetPlan(), task.stages(), 2).GetMinBytes();
+    // Tasks get three quarters of the budget.
+    TestWorker& worker = StartWorker({.workspace_bytes = needed_bytes * 4 / 3, .thread_count = 4});
+    EXPECT_FALSE(worker.RunTask(task).trace().has_error()) << end;
+  }
+}
 
 TEST_F(BudgetTest, FinishesManyCompetingTasksWithCancellations) {
   const Budgets budgets{tenant_.GetSliceBytes() * 3 / 2, 2'000'000, 2};

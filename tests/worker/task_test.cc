@@ -219,6 +219,12 @@ TEST_F(TaskTest, DetachEndsTasksAndKeepsTheCache) {
   EXPECT_FALSE(stores_->Stat(0, blocked.result_name()).ok());
 }
 
+TEST_F(TaskTest, AnnouncesAnOrderlyStop) {
+  TestWorker& worker = StartWorker();
+  worker.Stop();
+  EXPECT_TRUE(worker.GetReport().is_stopping());
+}
+
 TEST_F(TaskTest, ARetiredGenerationLosesItsTasksAndKeys) {
   TestWorker& worker = StartWorker();
   RunJob(worker, summing_tenant_);

@@ -57,6 +57,7 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
   tuning["worker.min_parallel_ring_degree"] = "256";
   tuning["worker.key_storage"] = budgets.key_storage;
   tuning["worker.max_shared_chunks"] = "4";
+  tuning["worker.scrub_interval_s"] = std::to_string(budgets.scrub_interval_s);
   config.set_data_directory(directory_.GetPath());
   *config.mutable_tls() = authority.IssueFiles(Role::kWorker, "worker");
   node_ = worker::StartWorkerWithStores(config, std::move(stores)).value();
@@ -82,7 +83,9 @@ TestWorker::Stream::Reactor* TestWorker::AttachWorker(grpc::CallbackServerContex
 
 void TestWorker::HandleMessage(const v1::WorkerToCoordinator& message) {
   // Answering every message serves as the heartbeat.
-  Send({});
+  v1::CoordinatorToWorker response;
+  if (message.report().is_stopping()) response.mutable_command()->set_acknowledges_stop(true);
+  Send(response);
   const std::lock_guard lock(mutex_);
   if (message.has_hello()) hellos_.push_back(message.hello());
   report_.MergeFrom(message.report());

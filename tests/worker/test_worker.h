@@ -38,6 +38,7 @@ struct Budgets {
   uint64_t workspace_bytes = 0;
   uint32_t thread_count = 1;
   std::string key_storage = "auto";
+  uint32_t scrub_interval_s = 3600;
 };
 
 // Waits throw std::runtime_error on timeout.
@@ -51,6 +52,7 @@ class TestWorker : private v1::Coordinator::CallbackService {
   const std::filesystem::path& GetDataDirectory() const { return directory_.GetPath(); }
   v1::NodeStatus GetStatus() const;
 
+  void Stop() { node_ = nullptr; }
   void Send(const v1::CoordinatorToWorker& message);
   void StartTask(const v1::Task& task);
   void CancelTask(const v1::Task& task);

@@ -36,7 +36,7 @@ bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
     }
   }
   return needed_bytes == 0 ||
-         needed_bytes + working_set.min_budget_bytes <= worker.key_budget_bytes;
+         needed_bytes + working_set.min_budget_bytes <= worker.budgets.key_bytes;
 }
 
 }  // namespace

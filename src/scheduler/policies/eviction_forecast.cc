@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
+
 namespace keylease::scheduler {
 namespace {
 
@@ -64,9 +66,9 @@ EvictionForecast::EvictionForecast(const Pool& pool, const Worker& worker, TimeP
     const bool is_loading = worker.copies.at(entry.working_set->id).load_count > 0;
     for (const KeyNeed& need : entry.working_set->needs) {
       const uint32_t limb_count =
-          is_loading ? need.slice.limb_count()
-                     : std::min(need.slice.limb_count(), worker.GetResidentLimbCount(need.key));
-      const uint64_t bytes = entry.working_set->plan->key_sizes->GetSliceBytes(limb_count);
+          is_loading ? need.slice.limb_count
+                     : std::min(need.slice.limb_count, worker.GetResidentLimbCount(need.key));
+      const uint64_t bytes = need.slice.key->GetResidentBytes(limb_count);
       uint64_t& counted = counted_bytes[need.key];
       end_bytes += std::max(bytes, counted) - counted;
       counted = std::max(bytes, counted);
@@ -76,10 +78,11 @@ EvictionForecast::EvictionForecast(const Pool& pool, const Worker& worker, TimeP
 }
 
 double EvictionForecast::GetLossRate(uint64_t added_bytes) const {
-  const uint64_t budget_bytes = worker_->key_budget_bytes;
+  const uint64_t budget_bytes = worker_->budgets.key_bytes;
   const uint64_t kept_bytes = budget_bytes - std::min(added_bytes, budget_bytes);
   double loss_rate = 0;
-  for (size_t index = entries_.size(); index-- > 0 && entries_[index].end_bytes > kept_bytes;) {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    if (entries_[index].end_bytes <= kept_bytes) break;
     const uint64_t start_bytes =
         std::max(index == 0 ? 0 : entries_[index - 1].end_bytes, kept_bytes);
     const uint64_t end_bytes = std::min(entries_[index].end_bytes, budget_bytes);
@@ -92,11 +95,11 @@ double EvictionForecast::GetLossRate(uint64_t added_bytes) const {
 std::vector<std::string> EvictionForecast::ListVictims(uint64_t added_bytes,
                                                        const WorkingSet& working_set) const {
   std::vector<std::string> digests;
-  int64_t excess_bytes = added_bytes - worker_->key_budget_bytes;
+  int64_t excess_bytes = added_bytes - worker_->budgets.key_bytes;
   for (const auto& key : worker_->keys) excess_bytes += key.second.bytes;
   if (!entries_.empty()) {
     excess_bytes = std::max<int64_t>(
-        excess_bytes, entries_.back().end_bytes + added_bytes - worker_->key_budget_bytes);
+        excess_bytes, entries_.back().end_bytes + added_bytes - worker_->budgets.key_bytes);
   }
   if (excess_bytes <= 0) return digests;
   // A key belongs to the most valuable copy that uses it.

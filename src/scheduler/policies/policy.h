@@ -17,9 +17,6 @@ class Policy {
   // work, and at every tick.
   virtual Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) = 0;
 
-  // Announces that a job has started whose later stages need `working_set`.
-  virtual void PrefetchStages(WorkingSet& /*working_set*/, TimePoint /*now*/) {}
-
   // Announces that `working_set` is about to have the demand that it states, which needs
   // `copy_count` workers. Returns false to be asked again later.
   virtual bool PrefetchCopies(WorkingSet& /*working_set*/, size_t /*copy_count*/,

@@ -1,7 +1,6 @@
 // The default policy. A task waits until a worker that holds its keys is about to need work. Keys
-// move if no worker holds them, if waiting for the holders has wasted more core time than another
-// copy costs, or if the pool has idle cores to shorten the tail with. Every cost is in
-// core-seconds.
+// move if no worker holds them, or if waiting for the holders has wasted more core time than
+// another copy costs. Every cost is in core-seconds.
 #include <algorithm>
 #include <cmath>
 
@@ -13,16 +12,12 @@ namespace {
 
 constexpr uint32_t kMinTasksPerThread = 2;
 constexpr uint32_t kMaxTasksPerThread = 32;
-constexpr double kEncodeSecondsPerByte = 4e-9;
+constexpr uint32_t kMaxBatchTaskCount = 4;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
-// The fraction of the pool that must be idle for transfers that only shorten latency.
-constexpr double kMinSpareFraction = 0.6;
-// Such a transfer may evict keys with at most this many uses per second.
-constexpr double kMaxSpareVictimRate = 0.02;
 // Above this fraction of workers receiving keys, the replication threshold rises by this factor
 // times the excess.
 constexpr double kThrashingReceiverFraction = 0.33;
@@ -42,7 +37,6 @@ class SchedulePolicy final : public Policy {
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
     if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
-    if (worker != nullptr) MaybeAddSpareCopy(*worker, working_set, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = placer_.ChooseLoader(working_set, now).worker;
       if (worker != nullptr) placer_.DemoteVictims(*worker, working_set, now);
@@ -53,32 +47,22 @@ class SchedulePolicy final : public Policy {
     return worker;
   }
 
-  // A transfer that starts early saves latency only, so it uses spare capacity only.
-  void PrefetchStages(WorkingSet& working_set, TimePoint now) override {
-    if (working_set.lease_mode == v1::LEASE_MODE_STREAMED || CountCopies(working_set) > 0 ||
-        !working_set.queue.empty() || !has_spare_capacity_ || pool_.AreStoresBusy()) {
-      return;
-    }
-    AddCopyOnSpareWorker(working_set, now);
-  }
-
   bool PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
     if (working_set.lease_mode == v1::LEASE_MODE_STREAMED) return true;
     const double miss_rate =
         working_set.demand.GetTaskRate(now) * pool_.GetFetchSeconds(working_set.key_bytes);
-    while (CountCopies(working_set) < copy_count) {
-      Worker* worker = placer_.ChooseLoader(working_set, now).worker;
-      if (worker == nullptr || placer_.GetLossRate(*worker, working_set, now) > miss_rate) break;
+    while (CountCopies(working_set) < std::min(copy_count, CountEligibleWorkers(working_set))) {
+      // Stalls, transfers and the leases of running tasks all pass, so they only delay the copy.
       // The tasks on a busy worker would hardly advance until the transfer ended.
-      if (!worker->IsIdle()) return false;
+      Worker* worker = placer_.ChooseLoader(working_set, now).worker;
+      if (worker == nullptr || !worker->IsIdle()) return false;
+      if (placer_.GetLossRate(*worker, working_set, now) > miss_rate) break;
       AddCopy(*worker, working_set, now);
     }
     return true;
   }
 
   void Rebalance(double elapsed_s, TimePoint now) override {
-    has_spare_capacity_ =
-        !pool_.AreStoresBusy() && CountIdleThreads() >= kMinSpareFraction * pool_.GetThreadCount();
     if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
     const double threshold = GetReplicationThreshold(now);
@@ -112,14 +96,11 @@ class SchedulePolicy final : public Policy {
     uint32_t task_count = 0;
   };
 
-  uint32_t CountIdleThreads() const {
-    uint32_t thread_count = 0;
-    for (const Worker* worker : pool_.GetWorkers()) {
-      if (worker->IsAvailable() && worker->IsIdle()) {
-        thread_count += worker->thread_count - worker->running_task_count;
-      }
-    }
-    return thread_count;
+  // The active workers on which all keys of `working_set` fit.
+  size_t CountEligibleWorkers(const WorkingSet& working_set) const {
+    return std::ranges::count_if(pool_.GetWorkers(), [&](const Worker* worker) {
+      return worker->IsActive() && worker->budgets.key_bytes >= working_set.key_bytes;
+    });
   }
 
   // Returns the rank that each thread runs, in ascending order, and UINT64_MAX for an idle thread.
@@ -145,8 +126,9 @@ class SchedulePolicy final : public Policy {
   // Streamed keys do not stay, so a worker that loads them is no copy.
   size_t CountCopies(const WorkingSet& working_set) const {
     const auto count_available = [&](const std::vector<Worker*>& workers) {
-      return std::count_if(workers.begin(), workers.end(),
-                           [](const Worker* worker) { return worker->IsAvailable(); });
+      return std::count_if(workers.begin(), workers.end(), [&](const Worker* worker) {
+        return pool_.CanRun(*worker, working_set);
+      });
     };
     const bool is_streamed = working_set.lease_mode == v1::LEASE_MODE_STREAMED;
     return count_available(GetHolders(working_set)) +
@@ -179,18 +161,19 @@ class SchedulePolicy final : public Policy {
     // The jobs that wait for a transfer set the tail latency, so a worker that receives keys takes
     // only the tasks that no other can.
     const std::vector<Worker*>& holders = GetHolders(working_set);
-    const bool skips_loaders = std::any_of(
-        holders.begin(), holders.end(),
-        [](const Worker* worker) { return worker->IsAvailable() && worker->load_count == 0; });
+    const bool skips_loaders =
+        std::any_of(holders.begin(), holders.end(), [&](const Worker* worker) {
+          return worker->load_count == 0 && pool_.CanRun(*worker, working_set);
+        });
     Placement best;
     for (Worker* worker : holders) {
-      if (!worker->IsAvailable() || (skips_loaders && worker->load_count > 0)) continue;
+      if (!pool_.CanRun(*worker, working_set) || (skips_loaders && worker->load_count > 0))
+        continue;
       const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
       if (!NeedsWork(*worker, work)) continue;
       double cost_s =
           work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
       if (cost_s >= best.cost_s) continue;
-      cost_s += GetEncodeSeconds(*worker, working_set);
       if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
         cost_s += kHandoverFraction * working_set.chunk_s;
       }
@@ -206,7 +189,7 @@ class SchedulePolicy final : public Policy {
     Batch& batch = batches_[working_set.id];
     const std::vector<Worker*>& holders = working_set.holders;
     const auto previous = std::find_if(holders.begin(), holders.end(), [&](const Worker* worker) {
-      return worker->id == batch.worker_id && worker->IsAvailable();
+      return worker->id == batch.worker_id && pool_.CanRun(*worker, working_set);
     });
     if (previous != holders.end() && batch.task_count < kMaxBatchTaskCount &&
         (holder == nullptr || !holder->IsIdle())) {
@@ -215,15 +198,6 @@ class SchedulePolicy final : public Policy {
     }
     batch = holder == nullptr ? Batch() : Batch{holder->id, 1};
     return holder;
-  }
-
-  double GetEncodeSeconds(const Worker& worker, const WorkingSet& working_set) const {
-    if (!tuning_.constant_cost) return 0;
-    uint64_t missing_bytes = 0;
-    for (const StageConstants& constants : working_set.constants) {
-      if (!worker.constant_ids.contains(constants.id)) missing_bytes += constants.bytes;
-    }
-    return missing_bytes * kEncodeSecondsPerByte;
   }
 
   void AddCopy(Worker& worker, WorkingSet& working_set, TimePoint now) {
@@ -252,31 +226,6 @@ class SchedulePolicy final : public Policy {
     working_set.wasted_s *= std::exp(-ToSeconds(now - working_set.waste_time) / decay_s);
     working_set.wasted_s += wasted_s;
     working_set.waste_time = now;
-  }
-
-  // A task that queues on `holder` wastes no capacity that a mostly idle pool would miss, but it
-  // does lengthen the tail. A copy that takes idle time and free memory only is then worth more.
-  void MaybeAddSpareCopy(const Worker& holder, WorkingSet& working_set, TimePoint now) {
-    if (!tuning_.replication || !has_spare_capacity_ || holder.IsIdle() ||
-        working_set.needs.empty() || !working_set.loaders.empty() ||
-        working_set.chunk_s < tuning_.lookahead_s) {
-      return;
-    }
-    const double fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
-    working_set.delay_s.Add(std::min(working_set.chunk_s, holder.GetBacklogSeconds()), now);
-    if (working_set.delay_s.GetSum(now) < tuning_.spare_copy_threshold * fetch_s) return;
-    working_set.delay_s.Add(-working_set.delay_s.GetSum(now), now);
-    AddCopyOnSpareWorker(working_set, now);
-  }
-
-  // Does nothing unless the best worker is idle and would evict only keys that are hardly used.
-  void AddCopyOnSpareWorker(WorkingSet& working_set, TimePoint now) {
-    Worker* worker = placer_.ChooseLoader(working_set, now).worker;
-    if (worker != nullptr && worker->IsIdle() &&
-        placer_.GetLossRate(*worker, working_set, now) <=
-            kMaxSpareVictimRate * pool_.GetFetchSeconds(working_set.key_bytes)) {
-      AddCopy(*worker, working_set, now);
-    }
   }
 
   // Under overload a copy evicts keys that are needed again, and those transfers lengthen the
@@ -319,8 +268,6 @@ class SchedulePolicy final : public Policy {
   Pool& pool_;
   const Tuning& tuning_;
   CopyPlacer placer_;
-  // As of the last tick.
-  bool has_spare_capacity_ = true;
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;

@@ -69,6 +69,14 @@ class MessageCache {
     });
   }
 
+  void Erase(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    const auto erased = entries_by_name_.extract(name);
+    if (erased.empty()) return;
+    total_bytes_ -= erased.mapped()->reference.size();
+    entries_.erase(erased.mapped());
+  }
+
  private:
   using Entries = std::list<StoredMessage<Message>>;
 

@@ -1,20 +1,19 @@
-#include "worker/keyset.h"
+#include "plan/keyset.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "base/format_version.h"
+#include "base/status.h"
 
-namespace keylease::worker {
+namespace keylease::plan {
 namespace {
 
-KeyDescriptor DescribeKey(const std::shared_ptr<const ckks::Context>& context,
+KeyDescriptor DescribeKey(const ckks::Parameters& parameters,
                           const v1::GenerationIdentity& identity, const v1::ManifestEntry& entry,
                           ckks::KeyStorage storage) {
-  const ckks::Parameters& parameters = context->GetParameters();
   const ckks::KeyEncoding encoding = ckks::GetKeyEncoding(parameters, entry);
-  KeyDescriptor key{context, identity, entry, ckks::GetEffectiveKeyStorage(storage, encoding)};
+  KeyDescriptor key{identity, entry, ckks::GetEffectiveKeyStorage(storage, encoding)};
   key.piece_offsets = {0, entry.header_size()};
   for (size_t limb_count = 1; limb_count <= entry.slice().limb_count(); ++limb_count) {
     key.prefix_bytes.push_back(
@@ -28,6 +27,12 @@ KeyDescriptor DescribeKey(const std::shared_ptr<const ckks::Context>& context,
 }
 
 }  // namespace
+
+v1::KeySlice KeyRequirement::GetSlice() const {
+  v1::KeySlice slice = key->entry.slice();
+  slice.set_limb_count(limb_count);
+  return slice;
+}
 
 void MergeRequirement(const KeyRequirement& requirement,
                       std::vector<KeyRequirement>& requirements) {
@@ -49,22 +54,34 @@ uint64_t SumResidentBytes(const std::vector<KeyRequirement>& requirements) {
   return byte_count;
 }
 
-absl::StatusOr<Keyset> Keyset::Parse(std::string_view manifest_bytes, ckks::KeyStorage storage) {
-  KL_ASSIGN_OR_RETURN(const auto manifest,
-                      ParseVersioned<v1::Manifest, kManifestVersion>("manifest", manifest_bytes));
+ckks::KeyStorage GetDefaultKeyStorage(std::string_view policy) {
+  return policy.empty() || policy == "schedule" ? ckks::KeyStorage::kAuto
+                                                : ckks::KeyStorage::kPacked;
+}
+
+absl::StatusOr<Keyset> Keyset::Create(const v1::Manifest& manifest, ckks::KeyStorage storage) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   Keyset keyset;
   keyset.identity_ = manifest.identity();
-  KL_ASSIGN_OR_RETURN(keyset.context_, ckks::Context::FromProto(manifest.parameters()));
+  keyset.parameters_name_ = parameters.GetName();
+  keyset.parameters_digest_ = parameters.GetDigest();
   for (const v1::ManifestEntry& entry : manifest.keys()) {
     const v1::KeySlice& slice = entry.slice();
-    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(keyset.context_->GetParameters(), slice));
+    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(parameters, slice));
     KeyRequirement& deepest = keyset.keys_[{slice.role(), slice.galois_element(), slice.target()}];
     if (slice.limb_count() <= deepest.limb_count) continue;
     deepest.limb_count = slice.limb_count();
     deepest.key = std::make_shared<const KeyDescriptor>(
-        DescribeKey(keyset.context_, manifest.identity(), entry, storage));
+        DescribeKey(parameters, manifest.identity(), entry, storage));
   }
   return keyset;
+}
+
+absl::Status Keyset::CheckParameters(const ckks::Parameters& parameters) const {
+  if (parameters.GetDigest() == parameters_digest_) return absl::OkStatus();
+  return MakeError(ErrorCode::kPlanMismatch,
+                   fmt::format("the plan is for parameters '{}', but the keys are for '{}'",
+                               parameters.GetName(), parameters_name_));
 }
 
 absl::StatusOr<KeyRequirement> Keyset::FindKey(const v1::KeySlice& slice) const {
@@ -78,6 +95,15 @@ absl::StatusOr<KeyRequirement> Keyset::FindKey(const v1::KeySlice& slice) const 
   return KeyRequirement{found->second.key, slice.limb_count()};
 }
 
+absl::StatusOr<std::vector<KeyRequirement>> Keyset::FindStageKeys(const v1::Stage& stage) const {
+  std::vector<KeyRequirement> keys;
+  keys.reserve(stage.keys_size());
+  for (const v1::KeySlice& slice : stage.keys()) {
+    KL_ASSIGN_OR_RETURN(keys.emplace_back(), FindKey(slice));
+  }
+  return keys;
+}
+
 std::vector<KeyRequirement> Keyset::ListKeys() const {
   std::vector<KeyRequirement> keys;
   keys.reserve(keys_.size());
@@ -85,4 +111,4 @@ std::vector<KeyRequirement> Keyset::ListKeys() const {
   return keys;
 }
 
-}  // namespace keylease::worker
+}  // namespace keylease::plan

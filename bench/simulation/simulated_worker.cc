@@ -1,4 +1,4 @@
-#include "scheduler/simulator/simulated_worker.h"
+#include "bench/simulation/simulated_worker.h"
 
 #include <algorithm>
 
@@ -10,6 +10,8 @@ namespace {
 
 // The share of the workspace budget that caches constants.
 constexpr double kConstantBudgetFraction = 0.5;
+// Transfers are counted in packed sizes, whatever the workers' storage.
+constexpr uint64_t kPackedBytesPerWireByte = 2;
 // After this time the stores deliver what a crashed or paused peer has not.
 constexpr double kPeerTimeoutSeconds = 5;
 
@@ -43,8 +45,6 @@ v1::WorkerHello SimulatedWorker::Attach() {
 }
 
 void SimulatedWorker::HandleCommand(const v1::WorkerCommand& command) {
-  key_cache_.SetEvictionPolicy(command.eviction_policy());
-  constant_cache_.SetEvictionPolicy(command.eviction_policy());
   for (const std::string& digest : command.demoted_key_digests()) key_cache_.Demote(digest);
   for (const v1::Task& task : command.tasks()) {
     const OperationPointer operation = AddOperation(task);
@@ -63,7 +63,8 @@ void SimulatedWorker::HandleCommand(const v1::WorkerCommand& command) {
 
 void SimulatedWorker::DropGeneration(const std::string& tenant, uint64_t generation) {
   for (const auto& [digest, key] : keys_) {
-    if (key.identity.tenant() == tenant && key.identity.generation() <= generation) {
+    const v1::GenerationIdentity& identity = key.descriptor->identity;
+    if (identity.tenant() == tenant && identity.generation() <= generation) {
       SetLimbCount(digest, std::min(key.limb_count, key_cache_.Trim(digest, 0)));
     }
   }
@@ -86,7 +87,6 @@ void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
   v1::Task task;
   task.set_task_id(prefetch.prefetch_id());
   task.set_rank(prefetch.rank());
-  task.set_waits_for_all_keys(true);
   *task.mutable_header()->mutable_identity() = prefetch.identity();
   *task.mutable_plan() = prefetch.plan();
   *task.mutable_manifest() = prefetch.manifest();
@@ -106,17 +106,14 @@ void SimulatedWorker::ChooseKeys(Operation& operation) const {
   const bool is_streamed = task.lease_mode() == v1::LEASE_MODE_STREAMED;
   operation.keys.clear();
   if (task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
-    for (const auto& [label, key] : operation.program->manifest_keys) {
-      operation.keys[key.digest] = key.manifest_limb_count;
-    }
+    for (const auto& key : operation.program->manifest_keys) operation.keys[key.GetDigest()] = key;
   }
   const int end_stage = is_streamed ? operation.next_stage + 1 : task.stages_size();
   for (int position = operation.next_stage; position < end_stage; ++position) {
     for (const auto& key : operation.program->stage_keys[task.stages(position)]) {
-      uint32_t& limb_count = operation.keys[key.digest];
-      limb_count = std::max(limb_count, task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYS
-                                            ? key.manifest_limb_count
-                                            : key.limb_count);
+      plan::KeyRequirement& leased = operation.keys[key.GetDigest()];
+      if (leased.limb_count >= key.limb_count) continue;
+      leased = task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYS ? key.GetWholeKey() : key;
     }
   }
 }
@@ -134,9 +131,9 @@ void SimulatedWorker::AdmitOperations() {
 bool SimulatedWorker::TryLease(const OperationPointer& operation) {
   std::vector<LeaseCache::Request> requests;
   requests.reserve(operation->keys.size());
-  for (const auto& [digest, limb_count] : operation->keys) {
-    requests.push_back({digest, operation->program->sizes.GetPrefixBytes(limb_count),
-                        operation->program->are_keys_expandable});
+  for (const auto& [digest, key] : operation->keys) {
+    requests.push_back({digest, std::span(key.key->prefix_bytes).first(key.limb_count),
+                        key.key->storage == ckks::KeyStorage::kAuto});
   }
   const TimePoint now = environment_.events.GetTime();
   const std::optional<LeaseCache::Reservation> reservation =
@@ -157,38 +154,36 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
 
 void SimulatedWorker::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions) {
   for (const LeaseCache::Eviction& eviction : evictions) {
-    if (eviction.depth < keys_[eviction.id].limb_count) SetLimbCount(eviction.id, eviction.depth);
+    if (HasKey(eviction.id, eviction.depth + 1)) SetLimbCount(eviction.id, eviction.depth);
   }
 }
 
 void SimulatedWorker::StartTransfers(const Operation& operation) {
   for (const uint32_t stage : operation.task.stages()) {
     for (const auto& key : operation.program->stage_keys[stage]) {
-      const auto leased = operation.keys.find(key.digest);
-      if (leased != operation.keys.end()) StartTransfer(operation, key.digest, leased->second);
+      if (operation.keys.contains(key.GetDigest())) StartTransfer(operation, key.GetDigest());
     }
   }
   if (operation.task.lease_mode() != v1::LEASE_MODE_WHOLE_KEYSET) return;
-  for (const auto& [digest, limb_count] : operation.keys)
-    StartTransfer(operation, digest, limb_count);
+  for (const auto& [digest, key] : operation.keys) StartTransfer(operation, digest);
 }
 
-void SimulatedWorker::StartTransfer(const Operation& operation, const std::string& digest,
-                                    uint32_t limb_count) {
+void SimulatedWorker::StartTransfer(const Operation& operation, const std::string& digest) {
+  const uint32_t limb_count = operation.keys.at(digest).limb_count;
   KeyState& key = keys_[digest];
+  key.descriptor = operation.keys.at(digest).key;
   if (key.is_in_transfer || key.limb_count >= limb_count) return;
-  key.identity = operation.task.header().identity();
-  key.sizes = &operation.program->sizes;
   key.is_in_transfer = true;
   const CostModel& costs = environment_.costs;
-  const KeySizes& packed = operation.program->packed_sizes;
-  const uint64_t bytes = packed.GetSliceBytes(limb_count) - packed.GetSliceBytes(key.limb_count);
+  const std::vector<uint64_t>& offsets = key.descriptor->piece_offsets;
+  const uint64_t bytes =
+      kPackedBytesPerWireByte * (offsets[limb_count + 1] - offsets[key.limb_count + 1]);
   auto finish = [this, digest, limb_count] {
     keys_[digest].is_in_transfer = false;
     SetLimbCount(digest, std::min(limb_count, key_cache_.GetDepth(digest)));
     for (const auto& [id, waiter] : std::map(operations_)) {
       if (!waiter->lease || !waiter->keys.contains(digest)) continue;
-      StartTransfer(*waiter, digest, waiter->keys.at(digest));
+      StartTransfer(*waiter, digest);
       Continue(waiter);
     }
   };
@@ -231,8 +226,8 @@ void SimulatedWorker::SetLimbCount(const std::string& digest, uint32_t limb_coun
   v1::KeyResidency& residency = *GetReport().add_keys();
   residency.set_key_digest(digest);
   residency.set_limb_count(limb_count);
-  residency.set_tenant(key.identity.tenant());
-  if (limb_count > 0) residency.set_resident_bytes(key.sizes->GetSliceBytes(limb_count));
+  residency.set_tenant(key.descriptor->identity.tenant());
+  residency.set_resident_bytes(key.descriptor->GetResidentBytes(limb_count));
 }
 
 bool SimulatedWorker::HasKey(const std::string& digest, uint32_t limb_count) const {
@@ -286,18 +281,18 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
 
 bool SimulatedWorker::HasAllKeys(const Operation& operation) const {
   return std::all_of(operation.keys.begin(), operation.keys.end(),
-                     [this](const auto& key) { return HasKey(key.first, key.second); });
+                     [this](const auto& key) { return HasKey(key.first, key.second.limb_count); });
 }
 
 bool SimulatedWorker::AreKeysReady(const Operation& operation) const {
   const v1::Task& task = operation.task;
   if (operation.has_all_keys) return true;
-  if (task.waits_for_all_keys() || task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+  if (operation.is_prefetch || task.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
     return HasAllKeys(operation);
   }
   const auto& keys = operation.program->stage_keys[task.stages(operation.next_stage)];
-  return std::all_of(keys.begin(), keys.end(), [&](const SimulatedProgram::StageKey& key) {
-    return HasKey(key.digest, operation.keys.at(key.digest));
+  return std::all_of(keys.begin(), keys.end(), [&](const plan::KeyRequirement& key) {
+    return HasKey(key.GetDigest(), operation.keys.at(key.GetDigest()).limb_count);
   });
 }
 
@@ -333,20 +328,11 @@ double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t sta
   const uint64_t bytes = operation.program->plan->stages(stage_index).constant_bytes();
   if (bytes == 0) return 0;
   const std::string& plan_digest = operation.task.plan().digest();
-  const auto report_residency = [this](const std::string& id, uint64_t resident_bytes) {
-    v1::ConstantResidency& residency = *GetReport().add_constants();
-    const size_t separator = id.find('/');
-    residency.set_stage(std::stoul(id.substr(0, separator)));
-    residency.set_plan_digest(id.substr(separator + 1));
-    residency.set_resident_bytes(resident_bytes);
-  };
   const LeaseCache::Request request{std::to_string(stage_index) + "/" + plan_digest, {&bytes, 1}};
   const bool is_cached = constant_cache_.GetDepth(request.id) > 0;
   if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
                                                        environment_.events.GetTime())) {
     constant_cache_.Release(reservation->lease_id);
-    for (const auto& eviction : reservation->evictions) report_residency(eviction.id, 0);
-    if (!is_cached) report_residency(request.id, bytes);
   }
   return is_cached ? 0 : bytes * environment_.costs.encode_s_per_byte;
 }

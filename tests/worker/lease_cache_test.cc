@@ -1,4 +1,4 @@
-#include "scheduler/lease_cache.h"
+#include "worker/memory/lease_cache.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
@@ -7,8 +7,10 @@
 #include <array>
 #include <map>
 
-namespace keylease::scheduler {
+namespace keylease::worker {
 namespace {
+
+using TimePoint = LeaseCache::TimePoint;
 
 constexpr std::array<uint64_t, 4> kPrefixBytes = {2, 6, 12, 20};
 
@@ -17,23 +19,23 @@ LeaseCache::Request MakeRequest(const std::string& id, size_t depth) {
 }
 
 std::optional<LeaseCache::Reservation> Reserve(
-    LeaseCache& cache, const std::vector<LeaseCache::Request>& requests, double time_s = 0,
+    LeaseCache& cache, const std::vector<LeaseCache::Request>& requests, int64_t time_s = 0,
     LeaseCache::Purpose purpose = LeaseCache::Purpose::kUse) {
-  return cache.Reserve(requests, 0, purpose, TimePoint(FromSeconds(time_s)));
+  return cache.Reserve(requests, 0, purpose, TimePoint(std::chrono::seconds(time_s)));
 }
 
-void UseEntry(LeaseCache& cache, const std::string& id, size_t depth, double time_s = 0) {
+void UseEntry(LeaseCache& cache, const std::string& id, size_t depth, int64_t time_s = 0) {
   cache.Release(Reserve(cache, {MakeRequest(id, depth)}, time_s).value().lease_id);
 }
 
 // Uses an expandable entry until a lease is expanded, and returns that lease.
 std::optional<LeaseCache::LeaseId> ExpandEntry(LeaseCache& cache, const std::string& id,
-                                               size_t depth, double time_s = 0) {
+                                               size_t depth, int64_t time_s = 0) {
   LeaseCache::Request request = MakeRequest(id, depth);
   request.is_expandable = true;
   for (uint32_t count = 0; count < LeaseCache::kMinExpansionUseCount; ++count) {
     const LeaseCache::LeaseId lease_id = Reserve(cache, {request}, time_s).value().lease_id;
-    if (cache.ExpandLease(lease_id, TimePoint(FromSeconds(time_s)))) return lease_id;
+    if (cache.ExpandLease(lease_id, TimePoint(std::chrono::seconds(time_s)))) return lease_id;
     cache.Release(lease_id);
   }
   return std::nullopt;
@@ -58,37 +60,13 @@ TEST(LeaseCacheTest, ChargesASharedPrefixOnce) {
   EXPECT_EQ(cache.Trim("key", 0), 2);
 }
 
-TEST(LeaseCacheTest, TrimsARarelyUsedTailBeforeAnotherEntry) {
+TEST(LeaseCacheTest, EvictsTheLeastRecentlyUsedEntry) {
   LeaseCache cache(40);
-  UseEntry(cache, "mixed", 4);
-  for (int count = 0; count < 3; ++count) {
-    UseEntry(cache, "mixed", 2);
-    UseEntry(cache, "steady", 4);
-  }
-  UseEntry(cache, "new", 3);
-  EXPECT_EQ(cache.GetDepth("mixed"), 2);
-  EXPECT_EQ(cache.GetDepth("steady"), 4);
-}
-
-TEST(LeaseCacheTest, ChoosesTheVictimByPolicy) {
-  for (const auto& [policy, expected_victim] :
-       {std::pair(v1::EVICTION_POLICY_LRU, "frequent"), {v1::EVICTION_POLICY_REUSE, "recent"}}) {
-    LeaseCache cache(40);
-    cache.SetEvictionPolicy(policy);
-    for (int count = 0; count < 5; ++count) UseEntry(cache, "frequent", 4);
-    UseEntry(cache, "recent", 4, 1);
-    UseEntry(cache, "new", 1, 10);
-    EXPECT_EQ(cache.GetDepth(expected_victim), 0);
-    EXPECT_EQ(cache.GetChargedBytes(), 22);
-  }
-}
-
-TEST(LeaseCacheTest, OldUsesStopCounting) {
-  LeaseCache cache(40);
-  for (int count = 0; count < 100; ++count) UseEntry(cache, "formerly_hot", 4);
-  UseEntry(cache, "recent", 4, 1e6);
-  UseEntry(cache, "new", 4, 1e6);
-  EXPECT_EQ(cache.GetDepth("formerly_hot"), 0);
+  for (int count = 0; count < 5; ++count) UseEntry(cache, "frequent", 4);
+  UseEntry(cache, "recent", 4);
+  UseEntry(cache, "new", 1);
+  EXPECT_EQ(cache.GetDepth("frequent"), 0);
+  EXPECT_EQ(cache.GetChargedBytes(), 22);
 }
 
 TEST(LeaseCacheTest, EvictsADemotedEntryFirstAlthoughAPeerReadsIt) {
@@ -115,7 +93,7 @@ TEST(LeaseCacheTest, EvictsAnExpansionBeforeAnySegment) {
 }
 
 TEST(LeaseCacheTest, AnExpansionEvictsOnlyIdleSegments) {
-  const double idle_s = ToSeconds(LeaseCache::kIdleTimeout);
+  const int64_t idle_s = LeaseCache::kIdleTimeout.count();
   LeaseCache cache(50);
   UseEntry(cache, "cold", 4);
   UseEntry(cache, "cold", 2, 5);
@@ -135,12 +113,12 @@ TEST(LeaseCacheTest, AFailedReservationSuspendsExpansionsSoThatItsRetrySucceeds)
   UseEntry(cache, "new", 3);
   EXPECT_EQ(cache.GetDepth("hot"), 4);
   cache.Trim("new", 0);
-  EXPECT_TRUE(ExpandEntry(cache, "hot", 4, ToSeconds(LeaseCache::kPressureDuration)));
+  EXPECT_TRUE(ExpandEntry(cache, "hot", 4, LeaseCache::kPressureDuration.count()));
 }
 
 RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
-  LeaseCache cache(*rc::gen::inRange<uint64_t>(1, 100));
-  cache.SetEvictionPolicy(static_cast<v1::EvictionPolicy>(*rc::gen::inRange(1, 4)));
+  const uint64_t budget_bytes = *rc::gen::inRange<uint64_t>(1, 100);
+  LeaseCache cache(budget_bytes);
   const auto generate_below = [](size_t end) {
     return *rc::gen::resize(100, rc::gen::inRange<size_t>(0, end));
   };
@@ -192,11 +170,11 @@ RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
       held_bytes += lease.scratch_bytes;
     }
     RC_ASSERT(held_bytes == cache.GetChargedBytes());
-    RC_ASSERT(cache.GetPeakBytes() <= cache.GetBudgetBytes());
+    RC_ASSERT(cache.GetPeakBytes() <= budget_bytes);
   }
   for (const auto& lease : leases) cache.Release(lease.first);
   RC_ASSERT(cache.GetLeasedBytes() == 0U);
 }
 
 }  // namespace
-}  // namespace keylease::scheduler
+}  // namespace keylease::worker

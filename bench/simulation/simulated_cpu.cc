@@ -1,4 +1,4 @@
-#include "scheduler/simulator/simulated_cpu.h"
+#include "bench/simulation/simulated_cpu.h"
 
 namespace keylease::scheduler {
 namespace {

@@ -1,4 +1,4 @@
-#include "scheduler/simulator/simulator.h"
+#include "bench/simulation/simulator.h"
 
 #include <fmt/format.h>
 
@@ -6,9 +6,10 @@
 #include <deque>
 
 #include "base/status.h"
+#include "bench/simulation/simulated_worker.h"
 #include "plan/plan.h"
-#include "scheduler/simulator/simulated_worker.h"
 #include "scheduler/tuning.h"
+#include "worker/worker_options.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -27,23 +28,9 @@ v1::ObjectReference MakeReference(const std::string& digest) {
 absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> plan,
                                              const v1::Manifest& manifest,
                                              ckks::KeyStorage storage) {
-  KL_RETURN_IF_ERROR(plan::CheckKeysCoverPlan(*plan, manifest));
-  SimulatedProgram program{.plan = std::move(plan),
-                           .are_keys_expandable = storage == ckks::KeyStorage::kAuto};
-  KL_ASSIGN_OR_RETURN(program.sizes, KeySizes::FromParameters(manifest.parameters(), storage));
-  KL_ASSIGN_OR_RETURN(program.packed_sizes,
-                      KeySizes::FromParameters(manifest.parameters(), ckks::KeyStorage::kPacked));
-  for (const auto& [label, entry] : IndexManifest(manifest)) {
-    program.manifest_keys[label] = {entry->key_digest(), 0, entry->slice().limb_count()};
-  }
-  for (const v1::Stage& stage : program.plan->stages()) {
-    auto& keys = program.stage_keys.emplace_back();
-    for (const v1::KeySlice& slice : stage.keys()) {
-      keys.emplace_back(program.manifest_keys.at(GetKeyLabel(slice))).limb_count =
-          slice.limb_count();
-    }
-  }
-  return program;
+  KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, storage));
+  KL_ASSIGN_OR_RETURN(StageKeys stage_keys, FindPlanKeys(*plan, keyset));
+  return SimulatedProgram{std::move(plan), std::move(stage_keys), keyset.ListKeys()};
 }
 
 class Simulation {
@@ -135,6 +122,10 @@ class Simulation {
     hello.set_incarnation(workers_.size());
     hello.set_key_budget_bytes(options_.key_budget_bytes);
     hello.set_workspace_budget_bytes(options_.key_budget_bytes / 3);
+    // Simulated tasks take no workspace.
+    hello.set_task_workspace_bytes(UINT64_MAX);
+    hello.set_max_task_workspace_bytes(UINT64_MAX);
+    hello.set_max_shared_chunk_count(worker::WorkerOptions().max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     AttachWorker(name, workers_.emplace_back(environment_, hello,
                                              [this, name](const v1::WorkerReport& report) {
@@ -220,10 +211,6 @@ class Simulation {
     const SimulatedEvent& event = events_[index];
     const SimulatedTenant& tenant = tenants_[event.tenant_index];
     const std::shared_ptr<const v1::Plan>& plan = tenant.plans[event.plan_index];
-    if (!scheduler_.CheckAdmission(tenant.name, *plan, event.record_count).ok()) {
-      ++result_.refused_job_count;
-      return;
-    }
     TenantState& state = tenant_states_[event.tenant_index];
     Generation& generation = state.generations[state.current_index];
     const auto record = std::make_shared<v1::JobRecord>();
@@ -232,6 +219,11 @@ class Simulation {
     record->mutable_header()->set_record_count(event.record_count);
     *record->mutable_plan() = MakeReference(GetPlanDigest(tenant, event.plan_index));
     *record->mutable_manifest() = generation.reference;
+    record->mutable_header()->set_plan_digest(record->plan().digest());
+    if (!scheduler_.CheckAdmission(record->header(), *plan, *generation.manifest).ok()) {
+      ++result_.refused_job_count;
+      return;
+    }
     uint64_t chunk_bytes = 0;
     for (const v1::PlanInput& input : plan->inputs()) {
       chunk_bytes += plan->values(input.value_index()).wire_bytes();

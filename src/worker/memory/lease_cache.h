@@ -1,6 +1,7 @@
 // The bookkeeping of one of a worker's memory budgets.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -9,17 +10,16 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
-#include "keylease/v1/worker.pb.h"
-#include "scheduler/time_point.h"
 
-namespace keylease::scheduler {
+namespace keylease::worker {
 
 // Decides what is charged, pinned and evicted. It holds no payload: the caller frees and loads the
 // bytes as each Reservation says. The worker and the simulator share it.
 //
 // An entry is a sequence of segments of which a prefix is charged; its depth is the length of that
 // prefix. For a key the depth is the limb count. Encoded constants and intermediates are entries
-// of depth 1. The charged bytes never exceed the budget.
+// of depth 1. The charged bytes never exceed the budget. Demoted entries are evicted first, and
+// then the least recently used, each down to its leased depth.
 //
 // An expandable entry, which is a key under KeyStorage::kAuto, can also have an expansion: a
 // shorter or equal prefix that is charged a second time. Expansions only save compute time, so they
@@ -30,6 +30,7 @@ namespace keylease::scheduler {
 class LeaseCache {
  public:
   using LeaseId = uint64_t;
+  using TimePoint = std::chrono::steady_clock::time_point;
 
   // An entry is expanded at this many uses since it was loaded or lost an expansion. Earlier, the
   // cost of writing the expansion would exceed the time that it has been shown to save.
@@ -69,9 +70,6 @@ class LeaseCache {
 
   explicit LeaseCache(uint64_t budget_bytes);
 
-  // Applies to later evictions. The default is EVICTION_POLICY_REUSE_WITH_TRIMMING.
-  void SetEvictionPolicy(v1::EvictionPolicy policy);
-
   // Whether Reserve would succeed. Lets a caller reserve in two caches or in neither.
   bool CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const;
 
@@ -99,7 +97,6 @@ class LeaseCache {
   // Zero for an unknown id.
   uint32_t GetDepth(const std::string& id) const;
 
-  uint64_t GetBudgetBytes() const { return budget_bytes_; }
   uint64_t GetChargedBytes() const { return charged_bytes_; }
   uint64_t GetLeasedBytes() const { return leased_bytes_; }
   uint64_t GetPeakBytes() const { return peak_bytes_; }
@@ -111,10 +108,7 @@ class LeaseCache {
     uint32_t lease_count = 0;
     // The expanded ones among them.
     uint32_t expansion_lease_count = 0;
-    // Logarithm of the sum of exp(time / decay time) over the uses that reached this segment.
-    // Differences between segments therefore do not change as time passes.
-    double reuse_score = 0;
-    double last_use_s = 0;
+    TimePoint last_use_time = TimePoint::min();
   };
 
   struct Entry {
@@ -142,14 +136,12 @@ class LeaseCache {
   void UnpinExpansion(Entry& entry, uint32_t depth);
   void TrimExpansion(Entry& entry, uint32_t depth);
   void RecordUse(Entry& entry, size_t depth, TimePoint now);
-  double GetRetentionScore(const Entry& entry, double now_s) const;
   void EvictExpansions(std::vector<Eviction>& evictions);
   void EvictSegments(TimePoint now, std::vector<Eviction>& evictions);
   std::optional<std::vector<Eviction>> EvictIdleSegments(uint64_t byte_count, TimePoint now);
   Eviction Evict(std::string id, uint32_t depth);
 
   uint64_t budget_bytes_;
-  v1::EvictionPolicy policy_ = v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
   absl::node_hash_map<std::string, Entry> entries_;
   absl::flat_hash_map<LeaseId, Lease> leases_;
   LeaseId next_lease_id_ = 1;
@@ -161,4 +153,4 @@ class LeaseCache {
   TimePoint next_idle_scan_time_;
 };
 
-}  // namespace keylease::scheduler
+}  // namespace keylease::worker

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/simulation/cost_model.h"
 #include "scheduler/scheduler.h"
-#include "scheduler/simulator/cost_model.h"
 
 namespace keylease::scheduler {
 

@@ -11,30 +11,23 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
-#include "scheduler/key_depths.h"
-#include "scheduler/lease_cache.h"
-#include "scheduler/simulator/cost_model.h"
-#include "scheduler/simulator/simulated_cpu.h"
+#include "bench/simulation/cost_model.h"
+#include "bench/simulation/simulated_cpu.h"
+#include "keylease/v1/worker.pb.h"
+#include "scheduler/stage_groups.h"
+#include "worker/memory/lease_cache.h"
 
 namespace keylease::scheduler {
+
+using worker::LeaseCache;
 
 class SimulatedWorker;
 
 // A plan under one manifest, prepared once for all workers.
 struct SimulatedProgram {
-  struct StageKey {
-    std::string digest;
-    uint32_t limb_count = 0;
-    uint32_t manifest_limb_count = 0;
-  };
-
   std::shared_ptr<const v1::Plan> plan;
-  bool are_keys_expandable = false;
-  KeySizes sizes;
-  // Transfers are counted in these, whatever the workers' storage.
-  KeySizes packed_sizes;
-  std::vector<std::vector<StageKey>> stage_keys;
-  std::map<KeyLabel, StageKey> manifest_keys;
+  StageKeys stage_keys;
+  std::vector<plan::KeyRequirement> manifest_keys;
 };
 
 // What the workers of one simulation share.
@@ -74,8 +67,7 @@ class SimulatedWorker {
 
  private:
   struct KeyState {
-    v1::GenerationIdentity identity;
-    const KeySizes* sizes = nullptr;
+    std::shared_ptr<const plan::KeyDescriptor> descriptor;
     uint32_t limb_count = 0;
     bool is_in_transfer = false;
   };
@@ -85,8 +77,8 @@ class SimulatedWorker {
     v1::Task task;
     const SimulatedProgram* program = nullptr;
     bool is_prefetch = false;
-    // The limb counts that the current lease covers, by digest.
-    std::map<std::string, uint32_t> keys;
+    // What the current lease covers, by digest.
+    std::map<std::string, plan::KeyRequirement> keys;
     std::optional<LeaseCache::LeaseId> lease;
     bool has_all_keys = false;
     bool has_inputs = false;
@@ -106,7 +98,7 @@ class SimulatedWorker {
   bool TryLease(const OperationPointer& operation);
   void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void StartTransfers(const Operation& operation);
-  void StartTransfer(const Operation& operation, const std::string& digest, uint32_t limb_count);
+  void StartTransfer(const Operation& operation, const std::string& digest);
   SimulatedWorker* FindPeer(const v1::Task& task, const std::string& digest, uint32_t limb_count);
   void SetLimbCount(const std::string& digest, uint32_t limb_count);
   bool HasKey(const std::string& digest, uint32_t limb_count) const;

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <map>
 
-#include "scheduler/simulator/event_queue.h"
+#include "bench/simulation/event_queue.h"
 
 namespace keylease::scheduler {
 

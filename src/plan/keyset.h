@@ -1,39 +1,43 @@
-// A manifest, indexed for leasing.
+// A manifest, indexed for placement and leasing.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <string>
-#include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "ckks/keys/resident_key.h"
+#include "keylease/v1/plan.pb.h"
 
-namespace keylease::worker {
+namespace keylease::plan {
 
-// All that is needed to charge, fetch and verify one key. Immutable.
+// All that is needed to charge, fetch and verify one key. A key is a sequence of segments, of which
+// a lease takes a prefix; KeySlice.limb_count is the length of that prefix. Immutable.
 struct KeyDescriptor {
   uint64_t GetResidentBytes(uint32_t limb_count) const {
     return limb_count == 0 ? 0 : prefix_bytes[limb_count - 1];
   }
 
-  std::shared_ptr<const ckks::Context> context;
+  // The identity that the key's header must have.
   v1::GenerationIdentity identity;
   v1::ManifestEntry entry;
   ckks::KeyStorage storage = ckks::kDefaultKeyStorage;
-  // Element i is the resident size at i + 1 limbs.
+  // Element i is the resident size of i + 1 segments.
   std::vector<uint64_t> prefix_bytes;
-  // Piece 0 is the header and piece k the segment for k limbs. Piece i is the range
+  // Piece 0 is the header and piece k is segment k. Piece i is the range
   // [piece_offsets[i], piece_offsets[i + 1]) of the object.
   std::vector<uint64_t> piece_offsets;
-  // The resident size of this key if it had every limb of the parameter set.
+  // The resident size of a conventional key, which has every limb of the parameter set.
   uint64_t top_level_bytes = 0;
 };
 
+// A prefix of one key.
 struct KeyRequirement {
   const std::string& GetDigest() const { return key->entry.key_digest(); }
   uint64_t GetResidentBytes() const { return key->GetResidentBytes(limb_count); }
+  KeyRequirement GetWholeKey() const { return {key, key->entry.slice().limb_count()}; }
+  v1::KeySlice GetSlice() const;
 
   std::shared_ptr<const KeyDescriptor> key;
   uint32_t limb_count = 0;
@@ -44,16 +48,24 @@ void MergeRequirement(const KeyRequirement& requirement, std::vector<KeyRequirem
 
 uint64_t SumResidentBytes(const std::vector<KeyRequirement>& requirements);
 
+// The form in which workers hold keys unless the tuning selects one. The baseline placement
+// policies hold them packed, as a conventional system does.
+ckks::KeyStorage GetDefaultKeyStorage(std::string_view policy);
+
 // Immutable.
 class Keyset {
  public:
-  static absl::StatusOr<Keyset> Parse(std::string_view manifest_bytes, ckks::KeyStorage storage);
+  // Sizes are those of a worker with the setting `storage`.
+  static absl::StatusOr<Keyset> Create(const v1::Manifest& manifest, ckks::KeyStorage storage);
 
   const v1::GenerationIdentity& GetIdentity() const { return identity_; }
-  const std::shared_ptr<const ckks::Context>& GetContext() const { return context_; }
 
+  // Returns PLAN_MISMATCH unless the generation has a secret for `parameters`.
+  absl::Status CheckParameters(const ckks::Parameters& parameters) const;
   // Returns MISSING_KEY if the manifest has no such key with enough limbs.
   absl::StatusOr<KeyRequirement> FindKey(const v1::KeySlice& slice) const;
+  // The slices that `stage` reads, in order of first use.
+  absl::StatusOr<std::vector<KeyRequirement>> FindStageKeys(const v1::Stage& stage) const;
   // Every key, to its depth in the manifest.
   std::vector<KeyRequirement> ListKeys() const;
 
@@ -61,9 +73,10 @@ class Keyset {
   using KeyName = std::tuple<v1::KeyRole, uint32_t, std::string>;
 
   v1::GenerationIdentity identity_;
-  std::shared_ptr<const ckks::Context> context_;
+  std::string parameters_name_;
+  std::string parameters_digest_;
   // The deepest entry of each role, Galois element and target.
   std::map<KeyName, KeyRequirement> keys_;
 };
 
-}  // namespace keylease::worker
+}  // namespace keylease::plan

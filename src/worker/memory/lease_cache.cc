@@ -1,36 +1,17 @@
-#include "scheduler/lease_cache.h"
+#include "worker/memory/lease_cache.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
-#include <queue>
 #include <tuple>
 
-namespace keylease::scheduler {
+namespace keylease::worker {
 namespace {
 
-// A use counts 1/e as much after this time.
-constexpr double kReuseDecaySeconds = 10;
-// Uses come in bursts, and a prefetch precedes one, so the last use briefly counts as many.
-constexpr double kBurstDecaySeconds = 0.5;
-constexpr double kBurstUseCount = 100;
 // A search for idle segments visits every entry, so one that fails is not repeated at once.
 constexpr std::chrono::seconds kIdleScanInterval{1};
-constexpr double kNoReuse = std::numeric_limits<double>::lowest();
-
-// Returns log(exp(left) + exp(right)).
-double AddLogarithms(double left, double right) {
-  const auto [low, high] = std::minmax(left, right);
-  return high + std::log1p(std::exp(low - high));
-}
 
 }  // namespace
 
 LeaseCache::LeaseCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
-
-void LeaseCache::SetEvictionPolicy(v1::EvictionPolicy policy) {
-  if (policy != v1::EVICTION_POLICY_UNSPECIFIED) policy_ = policy;
-}
 
 bool LeaseCache::CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const {
   uint64_t available_bytes = budget_bytes_ - leased_bytes_;
@@ -128,9 +109,7 @@ uint32_t LeaseCache::Trim(const std::string& id, uint32_t depth) {
 
 void LeaseCache::Demote(const std::string& id) {
   const auto found = entries_.find(id);
-  if (found == entries_.end()) return;
-  found->second.is_demoted = true;
-  for (Segment& segment : found->second.segments) segment.reuse_score = kNoReuse;
+  if (found != entries_.end()) found->second.is_demoted = true;
 }
 
 uint32_t LeaseCache::GetDepth(const std::string& id) const {
@@ -143,7 +122,7 @@ uint64_t LeaseCache::GetPrefixBytes(const Entry& entry, size_t depth) {
 }
 
 bool LeaseCache::IsIdle(const Segment& segment, TimePoint now) {
-  return segment.last_use_s <= ToSeconds(now.time_since_epoch() - kIdleTimeout);
+  return segment.last_use_time <= now - kIdleTimeout;
 }
 
 LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
@@ -153,8 +132,7 @@ LeaseCache::Entry& LeaseCache::PinEntry(const Request& request) {
   charged_bytes_ -= GetPrefixBytes(entry, entry.segments.size());
   leased_bytes_ -= GetPrefixBytes(entry, entry.leased_depth);
   for (size_t index = entry.segments.size(); index < depth; ++index) {
-    entry.segments.push_back(
-        {.prefix_bytes = request.prefix_bytes[index], .reuse_score = kNoReuse});
+    entry.segments.push_back({.prefix_bytes = request.prefix_bytes[index]});
   }
   for (size_t index = 0; index < depth; ++index) ++entry.segments[index].lease_count;
   entry.leased_depth = std::max<uint32_t>(entry.leased_depth, depth);
@@ -194,31 +172,7 @@ void LeaseCache::RecordUse(Entry& entry, size_t depth, TimePoint now) {
   ++entry.use_count;
   entry.last_use = ++use_count_;
   entry.is_demoted = false;
-  const double now_s = ToSeconds(now.time_since_epoch());
-  const double use_score = now_s / kReuseDecaySeconds;
-  // Adjacent segments mostly have one history, so the logarithm is computed once for each run.
-  double previous_score = std::nan("");
-  double updated_score = 0;
-  for (Segment& segment : std::span(entry.segments).first(depth)) {
-    if (segment.reuse_score != previous_score) {
-      previous_score = segment.reuse_score;
-      updated_score = AddLogarithms(previous_score, use_score);
-    }
-    segment.reuse_score = updated_score;
-    segment.last_use_s = now_s;
-  }
-}
-
-// The time to fetch a segment again is proportional to its size, so the loss per evicted byte is
-// the rate of use alone.
-double LeaseCache::GetRetentionScore(const Entry& entry, double now_s) const {
-  if (entry.is_demoted) return kNoReuse;
-  if (policy_ == v1::EVICTION_POLICY_LRU) return static_cast<double>(entry.last_use);
-  const Segment& segment = policy_ == v1::EVICTION_POLICY_REUSE ? entry.segments[entry.leased_depth]
-                                                                : entry.segments.back();
-  return AddLogarithms(
-      segment.reuse_score - now_s / kReuseDecaySeconds,
-      std::log(kBurstUseCount) - (now_s - segment.last_use_s) / kBurstDecaySeconds);
+  for (Segment& segment : std::span(entry.segments).first(depth)) segment.last_use_time = now;
 }
 
 LeaseCache::Eviction LeaseCache::Evict(std::string id, uint32_t depth) {
@@ -275,28 +229,22 @@ std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::EvictIdleSegments(u
 
 void LeaseCache::EvictSegments(TimePoint now, std::vector<Eviction>& evictions) {
   if (charged_bytes_ <= budget_bytes_) return;
-  const double now_s = ToSeconds(now.time_since_epoch());
-  // `last_use` makes the order independent of the hash table's.
-  using Candidate = std::tuple<double, uint64_t, const std::string*>;
-  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  // `last_use` is unique, so the order does not depend on the hash table's.
+  std::vector<std::tuple<bool, uint64_t, const std::string*>> candidates;
   for (const auto& [id, entry] : entries_) {
     if (entry.segments.size() > entry.leased_depth) {
-      candidates.emplace(GetRetentionScore(entry, now_s), entry.last_use, &id);
+      candidates.emplace_back(!entry.is_demoted, entry.last_use, &id);
     }
   }
-  const bool trims_segments = policy_ == v1::EVICTION_POLICY_REUSE_WITH_TRIMMING;
-  while (charged_bytes_ > budget_bytes_) {
-    const std::string* stored_id = std::get<2>(candidates.top());
-    candidates.pop();
-    const Entry& entry = entries_.at(*stored_id);
-    const uint32_t depth = trims_segments ? entry.segments.size() - 1 : entry.leased_depth;
-    const bool remains_evictable = depth > entry.leased_depth;
-    if (!IsIdle(entry.segments[depth], now)) pressure_end_time_ = now + kPressureDuration;
-    if (evictions.empty() || evictions.back().id != *stored_id) evictions.emplace_back();
-    evictions.back() = Evict(*stored_id, depth);
-    if (remains_evictable)
-      candidates.emplace(GetRetentionScore(entry, now_s), entry.last_use, stored_id);
+  std::sort(candidates.begin(), candidates.end());
+  for (const auto& [is_retained, last_use, id] : candidates) {
+    if (charged_bytes_ <= budget_bytes_) return;
+    const Entry& entry = entries_.at(*id);
+    if (!IsIdle(entry.segments[entry.leased_depth], now)) {
+      pressure_end_time_ = now + kPressureDuration;
+    }
+    evictions.push_back(Evict(*id, entry.leased_depth));
   }
 }
 
-}  // namespace keylease::scheduler
+}  // namespace keylease::worker

@@ -1,0 +1,23 @@
+# Bit flips in a worker's memory
+
+## Problem
+
+Of 64 flips in a cached bias or weight, 24 gave a silently wrong result in a full ciphertext, where the client has no
+known answer. A flip in a resident key made the client reject that job and 74 of 74 later ones, and nothing repaired it.
+
+The two differ. A plan holds numbers before encoding, so a flip changes a result by a plausible amount. Keys and encoded
+constants are residues in NTT form, where any change spreads over all coefficients and decrypts to noise.
+
+## Decision
+
+| Item | Options | Choice |
+|---|---|---|
+| Plan | Hash the fields that the executor reads, which must follow every change of the format; serialize the parsed message into a checksum | The second, after every task and after every error |
+| Plaintexts that plans share | Rely on the plan's check, which comes after another tenant's task may have used the plaintext and reported | Check the source constant right after encoding it |
+| Encoded constants | Read them again after every task; only periodically | After every task without room for a known answer, and otherwise at a use after 30 s. A count of corruptions fails the other tasks that used the set |
+| Keys | In the task, which adds a pass over up to a gigabyte to every job of a cold tenant; all keys periodically, which costs an idle worker | In the background after a use, at most every 30 s. Tasks that hold the key fail, and it is fetched again |
+
+Any permanent error also drops the task's cached plan and manifest, since a flipped digest would otherwise fail every
+later task on that worker.
+
+`tests/worker/corruption_test.cc` flips the bits through `/proc/self/mem`.

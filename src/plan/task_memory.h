@@ -1,0 +1,43 @@
+// The workspace that a worker needs to run some stages of a plan on one part of a job. Admission,
+// placement and the worker all use these figures, so a job that is accepted also fits.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "absl/types/span.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::plan {
+
+// A payload briefly exists twice: while it is parsed or assembled, or read from a second replica.
+inline constexpr uint64_t kTransferCopyCount = 2;
+
+struct TaskMemory {
+  // What the task holds until it has computed, if its largest step takes `step_bytes`. The second
+  // copy of the input part is freed before the first step.
+  uint64_t GetScratchBytes(uint64_t step_bytes) const {
+    return input_part_bytes + value_bytes + std::max(input_part_bytes, step_bytes);
+  }
+  // With one thread, one chunk and one stage at a time, and no cached constants.
+  uint64_t GetMinBytes() const { return GetScratchBytes(min_step_bytes) + output_bytes; }
+
+  // A bound on the size of the input part, which allows for ciphertexts without seeds. Zero if the
+  // stages read no circuit input.
+  uint64_t input_part_bytes = 0;
+  // The serialized values of earlier tasks, and the sums over chunks and parts.
+  uint64_t value_bytes = 0;
+  // The result and the values for later tasks, which outlive the computation.
+  uint64_t output_bytes = 0;
+  // The largest GetStepBytes of a single stage, with its constants.
+  uint64_t min_step_bytes = 0;
+};
+
+// `stages` is ascending and not empty.
+TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages,
+                         uint32_t chunk_count);
+
+// The memory of one executor call for consecutive `stages` on one chunk, without their constants.
+uint64_t GetStepBytes(const v1::Plan& plan, absl::Span<const uint32_t> stages);
+
+}  // namespace keylease::plan

@@ -1,0 +1,38 @@
+// What a task requires of a worker, and what a worker offers.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <span>
+
+#include "absl/status/status.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::scheduler {
+
+// A worker below either figure cannot run the task, even by streaming its keys.
+struct TaskNeeds {
+  // The keys of its largest stage.
+  uint64_t stage_key_bytes = 0;
+  uint64_t workspace_bytes = 0;
+};
+
+struct WorkerBudgets {
+  // NOLINTNEXTLINE(modernize-use-nullptr): the check flags the implicit comparison with 0.
+  auto operator<=>(const WorkerBudgets&) const = default;
+
+  bool CanHold(const TaskNeeds& needs) const {
+    return needs.stage_key_bytes <= key_bytes && needs.workspace_bytes <= max_task_workspace_bytes;
+  }
+
+  uint64_t key_bytes = 0;
+  // What its tasks share, and what one task can get by running alone.
+  uint64_t task_workspace_bytes = 0;
+  uint64_t max_task_workspace_bytes = 0;
+};
+
+// The EXCEEDS_BUDGET for a job of `plan` whose `needs` none of `budgets` holds.
+absl::Status MakeBudgetError(const v1::Plan& plan, const TaskNeeds& needs,
+                             std::span<const WorkerBudgets> budgets);
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,161 @@
+// A bit that flips in a worker's cached plan, constants or keys gives no silent error (P1).
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "absl/strings/escaping.h"
+#include "plan/executor.h"
+#include "tests/support/wait_until.h"
+#include "tests/worker/test_worker.h"
+
+namespace keylease::test {
+namespace {
+
+// Every chunk is full, so the client has no known answer.
+constexpr size_t kFullRecordCount = 16;
+
+template <typename Element>
+std::string EncodeAsHex(std::span<const Element> elements) {
+  return absl::BytesToHexString(
+      {reinterpret_cast<const char*>(elements.data()), elements.size_bytes()});
+}
+
+// Flips a bit in the byte at `offset` of every copy of a pattern on this process's heap. The
+// pattern is in hexadecimal, so that the caller holds no copy. Returns the number of copies.
+size_t FlipBitInEveryCopy(const std::string& pattern_hex, size_t offset) {
+  constexpr size_t kBlockBytes = 1 << 20;
+  constexpr uint64_t kMaxRegionBytes = uint64_t{1} << 34;
+  const std::string pattern = absl::HexStringToBytes(pattern_hex);
+  std::string block(kBlockBytes + pattern.size() - 1, '\0');
+  const auto is_inside = [](uint64_t address, const std::string& bytes) {
+    return address - reinterpret_cast<uint64_t>(bytes.data()) < bytes.size();
+  };
+  std::vector<uint64_t> addresses;
+  std::ifstream maps("/proc/self/maps");
+  std::fstream memory("/proc/self/mem", std::ios::in | std::ios::out | std::ios::binary);
+  for (std::string line; std::getline(maps, line);) {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    char separator = 0;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end;
+    if (line.find(" rw-p 00000000 00:00 0") == std::string::npos || line.ends_with("[stack]") ||
+        end - begin > kMaxRegionBytes) {
+      continue;
+    }
+    for (; begin < end; begin += kBlockBytes) {
+      memory.clear();
+      memory.seekg(begin).read(block.data(), std::min<uint64_t>(block.size(), end - begin));
+      const std::string_view bytes(block.data(), memory.gcount());
+      for (size_t index = bytes.find(pattern); index != std::string_view::npos;
+           index = bytes.find(pattern, index + 1)) {
+        const uint64_t address = begin + index;
+        if (!is_inside(address, pattern) && !is_inside(address, block))
+          addresses.push_back(address);
+      }
+    }
+  }
+  memory.clear();
+  for (const uint64_t address : addresses) {
+    memory.seekp(address + offset).put(static_cast<char>(pattern[offset] ^ 1)).flush();
+  }
+  return addresses.size();
+}
+
+class CorruptionTest : public WorkerTest {
+ protected:
+  // Flips a bit in the workers' copies, and keeps the stored `object` intact.
+  void FlipCachedBit(const v1::ObjectReference& object, const std::string& pattern_hex,
+                     size_t offset) {
+    const std::string object_hex = absl::BytesToHexString(stores_->Get(object).value());
+    EXPECT_GT(FlipBitInEveryCopy(pattern_hex, offset), 0);
+    stores_->ReplaceContent(object, absl::HexStringToBytes(object_hex));
+  }
+
+  // Changes a weight by about 3%.
+  void FlipWeightBit() {
+    const auto& weights = tenant_.GetPlan().constants(0).values();
+    FlipCachedBit(tenant_.CreatePrefetch().plan(), EncodeAsHex(std::span(weights.data(), 4)), 6);
+  }
+
+  void FlipKeyBit() {
+    const v1::ManifestEntry& entry = tenant_.GetManifest().keys(0);
+    FlipCachedBit(
+        entry.object(),
+        absl::BytesToHexString(stores_->Get(entry.object())->substr(entry.header_size(), 32)), 0);
+  }
+
+  void ExpectOneFailureAndRepair(TestWorker& worker, const TestJob& job) {
+    ExpectFailure(worker.RunTask(tenant_.CreateTask(job)), ErrorCode::kDataLoss);
+    tenant_.ExpectCorrect(job, {worker.RunTask(tenant_.CreateTask(job))});
+  }
+
+  static bool WaitForEviction(const TestWorker& worker) {
+    return WaitUntil([&] {
+      const v1::WorkerReport report = worker.GetReport();
+      return std::ranges::any_of(report.keys(),
+                                 [](const auto& key) { return key.limb_count() == 0; });
+    });
+  }
+};
+
+TEST_F(CorruptionTest, AChangedPlanFailsOneTaskAndIsReadAgain) {
+  TestWorker& worker = StartWorker();
+  const TestJob job = tenant_.CreateJob(kFullRecordCount);
+  RunJob(worker, tenant_);
+  FlipWeightBit();
+  ExpectOneFailureAndRepair(worker, job);
+}
+
+TEST_F(CorruptionTest, AChangedWeightIsNeverEncodedForAnotherTenant) {
+  TestWorker& worker = StartWorker();
+  v1::Prefetch prefetch = tenant_.CreatePrefetch();
+  prefetch.clear_stages();
+  worker.RunPrefetch(prefetch);
+  FlipWeightBit();
+  worker.RunPrefetch(tenant_.CreatePrefetch());
+  // The same constants in another plan.
+  std::string circuit = MakeNetworkCircuit();
+  circuit.replace(circuit.find("\"test\""), 6, "\"copy\"");
+  RunJob(worker, TestTenant(*stores_, "south", circuit));
+}
+
+TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
+  const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();
+  const std::string pattern_hex = [&] {
+    ckks::Plaintext plaintext =
+        plan::EncodeConstant(*context, tenant_.GetPlan().constants(0)).value();
+    return EncodeAsHex<uint64_t>(plaintext.polynomial.GetLimb(0).first(4));
+  }();
+  for (const auto& [record_count, scrub_interval_s] :
+       {std::pair<size_t, uint32_t>(kFullRecordCount, 3600), {1, 0}}) {
+    TestWorker& worker = StartWorker({.scrub_interval_s = scrub_interval_s});
+    RunJob(worker, tenant_);
+    EXPECT_GT(FlipBitInEveryCopy(pattern_hex, 0), 0);
+    ExpectOneFailureAndRepair(worker, tenant_.CreateJob(record_count));
+  }
+}
+
+TEST_F(CorruptionTest, AChangedKeyIsDroppedAfterItsNextUse) {
+  TestWorker& worker = StartWorker({.scrub_interval_s = 0});
+  RunJob(worker, tenant_);
+  FlipKeyBit();
+  worker.RunTask(tenant_.CreateTask(tenant_.CreateJob(1)));
+  ASSERT_TRUE(WaitForEviction(worker));
+  RunJob(worker, tenant_);
+}
+
+TEST_F(CorruptionTest, AChangedKeyIsNotServedToAPeer) {
+  TestWorker& peer = StartWorker();
+  RunJob(peer, tenant_);
+  FlipKeyBit();
+  const TestJob job = tenant_.CreateJob(kRecordCount);
+  v1::Task task = tenant_.CreateTask(job);
+  *task.add_key_sources() = tenant_.MakeKeySource(peer.GetAddress());
+  tenant_.ExpectCorrect(job, {StartWorker().RunTask(task)});
+  ASSERT_TRUE(WaitForEviction(peer));
+  RunJob(peer, tenant_);
+}
+
+}  // namespace
+}  // namespace keylease::test

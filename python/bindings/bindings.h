@@ -7,23 +7,27 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
 #include <exception>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "client/fork_guard.h"
+#include "python/bindings/gil.h"
 
 namespace keylease::python {
 
 namespace nb = nanobind;
 
 using InputMatrix = nb::ndarray<const double, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
-using ReleaseGil = nb::call_guard<nb::gil_scoped_release>;
+using ReleaseGil = nb::call_guard<ScopedGilRelease>;
 
 // Becomes the subclass of keylease.KeyleaseError for its code.
 struct StatusError : std::exception {
@@ -50,6 +54,16 @@ nb::ndarray<nb::numpy, Element> MoveToArray(std::vector<Element> elements) {
   return {owned->data(), {owned->size()}, owner};
 }
 
+// For an object with threads or connections. A forked child leaks it, because its destructor would
+// wait for threads that exist only in the parent.
+template <typename Object>
+std::shared_ptr<Object> LeakInForkedChild(std::unique_ptr<Object> object) {
+  return {object.release(), [](const Object* pointer) {
+            if (!client::IsNetworkInherited()) delete pointer;
+          }};
+}
+
+void BindBatches(nb::module_& module);
 void BindCircuits(nb::module_& module);
 void BindClient(nb::module_& module);
 void BindCluster(nb::module_& module);

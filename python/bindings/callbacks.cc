@@ -19,11 +19,13 @@ static_assert(kPhaseNames.size() == static_cast<size_t>(client::Phase::kDecrypti
 
 template <typename Call>
 auto Callbacks::CallPython(Call call) -> decltype(call()) {
-  const nb::gil_scoped_acquire acquire;
+  const ScopedGilAcquire acquire;
   try {
     if (PyErr_CheckSignals() != 0) throw nb::python_error();
     return call();
   } catch (...) {
+    // Only the unwinding of pthread_exit is not a C++ exception.
+    if (!std::current_exception()) SuspendThread();
     if (!exception_) exception_ = std::current_exception();
     return MakeError(ErrorCode::kCancelled, "a Python callback raised an exception");
   }

@@ -1,4 +1,5 @@
 // Parameters, circuits and plans.
+#include "base/digest.h"
 #include "client/bound_plan.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
@@ -45,7 +46,7 @@ std::vector<ValueLayout> DescribeValues(
 nb::list EvaluateCircuit(const Circuit& circuit, const std::vector<InputMatrix>& inputs) {
   std::vector<compiler::Records> records;
   {
-    const nb::gil_scoped_release release;
+    const ScopedGilRelease release;
     for (const InputMatrix& input : inputs) {
       records.emplace_back(input.data(), input.data() + input.size());
     }
@@ -95,6 +96,8 @@ void BindPlan(nb::module_& module) {
       .def_prop_ro("error_bound", [](const BoundPlan& self) { return self.plan->error_bound(); })
       .def_prop_ro("records_per_ciphertext",
                    [](const BoundPlan& self) { return self.plan->records_per_chunk(); })
+      .def_prop_ro("circuit_digest",
+                   [](const BoundPlan& self) { return EncodeHex(self.plan->circuit_digest()); })
       .def_prop_ro("is_per_batch", [](const BoundPlan& self) { return self.plan->is_per_batch(); })
       .def_prop_ro("key_bytes",
                    [](const BoundPlan& self) {
@@ -141,10 +144,7 @@ void BindCircuits(nb::module_& module) {
                          [&self](size_t index) { return DescribeNode(self.nodes[index]); });
                      return layouts;
                    })
-      .def("is_source_of",
-           [](const Circuit& self, const BoundPlan& bound) {
-             return self.digest == bound.plan->circuit_digest();
-           })
+      .def_prop_ro("digest", [](const Circuit& self) { return EncodeHex(self.digest); })
       .def("evaluate", EvaluateCircuit)
       .def(
           "compile",

@@ -1,6 +1,7 @@
-// The service client, with its batches, jobs and keys.
+// The service client, with its jobs and keys.
 #include <future>
 
+#include "base/digest.h"
 #include "client/key_generator.h"
 #include "client/seal/seal_generation.h"
 #include "python/bindings/callbacks.h"
@@ -23,16 +24,17 @@ struct PendingJob {
   std::future<absl::StatusOr<JobResult>> outcome;
 };
 
-std::unique_ptr<Client> OpenClient(const std::filesystem::path& home,
+std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds unavailable_timeout,
                                    milliseconds overloaded_timeout, size_t thread_count) {
-  return Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count}));
+  return LeakInForkedChild(
+      Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count})));
 }
 
 KeyReport GenerateKeys(Client& client, const ckks::Parameters& parameters,
-                       const std::optional<std::vector<int64_t>>& steps, bool immediate,
+                       const std::optional<std::vector<int64_t>>& steps, client::KeyOptions options,
                        Callbacks& callbacks) {
-  client::KeyOptions options{.immediate = immediate, .progress = callbacks.MakeProgressCallback()};
+  options.progress = callbacks.MakeProgressCallback();
   if (steps) options.slices = client::ListWholeKeys(parameters, *steps);
   return callbacks.Unwrap(client.GetKeyService().Generate(parameters, options));
 }
@@ -57,15 +59,15 @@ std::vector<int64_t> ListSealSteps(Client& client, const ckks::Parameters& param
 }
 
 KeyReport ImportSealKeys(Client& client, const ckks::Parameters& parameters,
-                         const std::vector<nb::bytes>& saved_keys, bool extend, bool immediate,
-                         Callbacks& callbacks) {
+                         const std::vector<nb::bytes>& saved_keys, bool extend,
+                         client::KeyOptions options, Callbacks& callbacks) {
+  options.progress = callbacks.MakeProgressCallback();
   std::vector<std::string_view> views;
   views.reserve(saved_keys.size());
   for (const nb::bytes& bytes : saved_keys) views.emplace_back(bytes.c_str(), bytes.size());
-  const nb::gil_scoped_release release;
+  const ScopedGilRelease release;
   return callbacks.Unwrap(client::ImportSealGeneration(
-      client, parameters, views, callbacks.MakeSealCallbacks(),
-      {extend, {.immediate = immediate, .progress = callbacks.MakeProgressCallback()}}));
+      client, parameters, views, callbacks.MakeSealCallbacks(), {extend, std::move(options)}));
 }
 
 // The batch refers to `matrices` and `callbacks`.
@@ -87,8 +89,14 @@ std::unique_ptr<Batch> Encrypt(Client& client, const BoundPlan& plan,
       callbacks.OpenCipher(client, plan)));
 }
 
-v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {
-  return callbacks.Unwrap(client.GetJobService().Submit(batch, callbacks.MakeProgressCallback()));
+// `is_repeatable` says that the caller keeps the batch, and so needs its labels after a refusal.
+v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks, bool is_repeatable) {
+  absl::StatusOr<v1::JobRecord> job =
+      client.GetJobService().Submit(batch, callbacks.MakeProgressCallback());
+  if (!job.ok() && !is_repeatable && batch.GetLabels()) {
+    client.GetLabelService().ReleaseLabels(batch.GetHeader().job_id(), job.status());
+  }
+  return callbacks.Unwrap(std::move(job));
 }
 
 JobResult SubmitAndWait(Client& client, const Batch& batch, Callbacks& callbacks) {
@@ -123,7 +131,7 @@ nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks)
   BoundPlan plan;
   client::ResultRows rows;
   {
-    const nb::gil_scoped_release release;
+    const ScopedGilRelease release;
     plan = Unwrap(client.GetJobPlan(result.job.header()));
     callbacks.Unwrap(client.Decrypt(result, client::MakeCollectingSink(rows),
                                     callbacks.MakeProgressCallback(),
@@ -132,38 +140,25 @@ nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks)
   return nb::make_tuple(plan, MoveToArray(std::move(rows.values)));
 }
 
-void BindBatches(nb::module_& module) {
-  nb::class_<Batch>(module, "Batch")
-      .def_prop_ro("job_id", [](const Batch& self) { return self.GetHeader().job_id(); })
-      .def_prop_ro("record_count",
-                   [](const Batch& self) { return self.GetHeader().record_count(); })
-      .def_prop_ro("generation",
-                   [](const Batch& self) { return self.GetHeader().identity().generation(); });
-  nb::class_<MemoryBatch, Batch>(module, "EncryptedBatch", "The encrypted inputs of one job.")
-      .def_static(
-          "load",
-          [](const std::filesystem::path& path) {
-            return Unwrap(MemoryBatch::Load(*Unwrap(client::OpenBatchFile(path))));
-          },
-          nb::arg("path"), ReleaseGil())
-      .def_static(
-          "merge",
-          [](const std::vector<MemoryBatch>& batches) {
-            return Unwrap(MemoryBatch::Merge(batches));
-          },
-          nb::arg("batches"), ReleaseGil())
-      .def(
-          "save",
-          [](const MemoryBatch& self, const std::filesystem::path& path) {
-            Unwrap(client::WriteBatchFile(self, path));
-          },
-          nb::arg("path"), ReleaseGil());
-  module.def(
-      "load_batch",
-      [](const Batch& batch, Callbacks& callbacks) {
-        return callbacks.Unwrap(MemoryBatch::Load(batch));
-      },
-      ReleaseGil());
+void BindRowLabels(Client& client, Batch& batch, std::vector<client::LabelColumn> columns) {
+  Unwrap(client.GetLabelService().BindLabels(
+      batch, std::make_shared<client::RowLabels>(client::RowLabels{std::move(columns)})));
+}
+
+// In a read-only home directory the labels stay in the caller's objects only, and a later process
+// is refused a labelled result.
+void SaveLabels(Client& client, const Batch& batch) {
+  const absl::Status status = client.GetLabelService().SaveLabels(batch);
+  if (!HasErrorCode(status, ErrorCode::kIoError)) Unwrap(status);
+}
+
+client::SharedLabels FindLabels(Client& client, const JobResult& result) {
+  return Unwrap(client.GetLabelService().FindLabels(result.job.header()));
+}
+
+void CheckLabels(Client& client, const JobResult& result,
+                 std::vector<client::LabelColumn> columns) {
+  Unwrap(client.GetLabelService().CheckLabels(result.job.header(), {std::move(columns)}));
 }
 
 void BindRecords(nb::module_& module) {
@@ -171,6 +166,8 @@ void BindRecords(nb::module_& module) {
   nb::class_<JobRecord>(module, "JobStatus", "A job as the service last reported it.")
       .def_prop_ro("job_id", [](const JobRecord& self) { return self.header().job_id(); })
       .def_prop_ro("circuit_name", [](const JobRecord& self) { return self.circuit_name(); })
+      .def_prop_ro("circuit_digest",
+                   [](const JobRecord& self) { return EncodeHex(self.circuit_digest()); })
       .def_prop_ro("state",
                    [](const JobRecord& self) { return client::GetJobStateName(self.state()); })
       .def_prop_ro("generation",
@@ -181,6 +178,17 @@ void BindRecords(nb::module_& module) {
       .def_prop_ro("error_message", [](const JobRecord& self) { return self.error().message(); });
   nb::class_<JobResult>(module, "EncryptedResult").def_ro("status", &JobResult::job);
   nb::class_<PendingJob>(module, "PendingJob").def("take_result", TakeResult, ReleaseGil());
+  nb::class_<client::KeyOptions>(module, "KeyOptions")
+      .def(
+          "__init__",
+          [](client::KeyOptions* self, bool immediate, bool allow_insecure_parameters,
+             bool leave_seal) {
+            new (self) client::KeyOptions{.immediate = immediate,
+                                          .allow_insecure_parameters = allow_insecure_parameters,
+                                          .leave_seal = leave_seal};
+          },
+          nb::arg("immediate"), nb::arg("allow_insecure_parameters"),
+          nb::arg("leave_seal") = false);
   nb::class_<KeyReport>(module, "KeyReport", "The outcome of a key upload.")
       .def_prop_ro("generation",
                    [](const KeyReport& self) { return self.manifest.identity().generation(); })
@@ -195,7 +203,6 @@ void BindRecords(nb::module_& module) {
 void BindClient(nb::module_& module) {
   nb::class_<Callbacks>(module, "Callbacks")
       .def(nb::init<nb::object, nb::object>(), nb::arg().none(), nb::arg().none());
-  BindBatches(module);
   BindRecords(module);
   using Text = const std::string&;
   nb::class_<Client>(module, "Client")
@@ -211,6 +218,12 @@ void BindClient(nb::module_& module) {
       .def(
           "get_plan", [](Client& self, Text name) { return Unwrap(self.GetPlan(name)); },
           ReleaseGil())
+      .def(
+          "get_version_plan",
+          [](Client& self, const compiler::Circuit& circuit, std::string_view json) {
+            return Unwrap(self.GetPlan(client::CircuitVersion{circuit.name, circuit.digest, json}));
+          },
+          ReleaseGil())
       .def("generate_keys", GenerateKeys, ReleaseGil())
       .def("extend_keys", ExtendKeys, ReleaseGil())
       .def(
@@ -221,6 +234,10 @@ void BindClient(nb::module_& module) {
       .def("import_seal_keys", ImportSealKeys)
       .def("encrypt", Encrypt, nb::arg(), nb::arg().noconvert(), nb::arg(), nb::arg(),
            nb::keep_alive<0, 3>(), nb::keep_alive<0, 4>(), ReleaseGil())
+      .def("bind_labels", BindRowLabels, ReleaseGil())
+      .def("save_labels", SaveLabels, ReleaseGil())
+      .def("find_labels", FindLabels, ReleaseGil())
+      .def("check_labels", CheckLabels, ReleaseGil())
       .def("submit", Submit, ReleaseGil())
       .def("submit_and_wait", SubmitAndWait, ReleaseGil())
       .def("start_job", StartJob, ReleaseGil())

@@ -9,20 +9,22 @@ namespace {
 
 using deployment::LocalCluster;
 
-std::unique_ptr<LocalCluster> StartCluster(const std::filesystem::path& directory,
+std::shared_ptr<LocalCluster> StartCluster(const std::filesystem::path& directory,
                                            const std::filesystem::path& daemon_path,
                                            std::optional<uint32_t> worker_count,
                                            const std::optional<std::string>& key_budget,
                                            bool allow_insecure_parameters) {
+  Unwrap(client::ClaimNetwork());
   deployment::LocalClusterOptions options{.worker_count = worker_count};
   if (key_budget) options.key_budget_bytes = Unwrap(ParseByteSize(*key_budget));
   options.settings.set_allow_insecure_parameters(allow_insecure_parameters);
-  return Unwrap(LocalCluster::Start(directory, options,
-                                    {.daemon_path = daemon_path, .exit_with_caller = true}));
+  return LeakInForkedChild(Unwrap(LocalCluster::Start(
+      directory, options, {.daemon_path = daemon_path, .exit_with_caller = true})));
 }
 
 void CreateTenant(const LocalCluster& cluster, const std::string& name,
                   const std::filesystem::path& home) {
+  Unwrap(client::ClaimNetwork());
   Unwrap(deployment::CreateTenant(cluster.GetClient(), name, home));
 }
 

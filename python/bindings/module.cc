@@ -25,8 +25,14 @@ void TranslateStatusError(const std::exception_ptr& exception, void* /*payload*/
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the macro declares the parameter.
 NB_MODULE(_core, module) {
   nanobind::register_exception_translator(keylease::python::TranslateStatusError);
+  // Daemon threads and forked children hold objects until the process ends.
+  nanobind::set_leak_warnings(false);
+  keylease::python::InstallExitHandler();
+  module.def("is_network_inherited", keylease::client::IsNetworkInherited);
+  module.def("claim_network", [] { keylease::python::Unwrap(keylease::client::ClaimNetwork()); });
   module.attr("__version__") = KEYLEASE_VERSION;
   keylease::python::BindCircuits(module);
+  keylease::python::BindBatches(module);
   keylease::python::BindClient(module);
   keylease::python::BindCluster(module);
 }

@@ -1,6 +1,7 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
-from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan, __version__
+from keylease._core import JobStatus, KeyReport, Parameters, Plan, __version__
+from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit
 from keylease.client import Client, Job
 from keylease.cluster import LocalCluster
@@ -30,9 +31,10 @@ from keylease.errors import (
     VerificationFailedError,
 )
 from keylease.estimators import convert_sklearn
+from keylease.inputs import Input
 from keylease.result import Result
 from keylease.seal import SealSecret
-from keylease.values import Input, Value, exp, sigmoid, tanh
+from keylease.values import Value, exp, sigmoid, tanh
 
 __all__ = [
     "AlreadyExistsError",

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
 
@@ -13,19 +14,29 @@ from keylease import _core
 from keylease._core import Parameters, Plan
 from keylease._records import Inputs, convert_inputs, split_elements
 from keylease.errors import InvalidCircuitError, InvalidInputError
-from keylease.values import Input, Value
+from keylease.values import Node, Value
 
 DEFAULT_MAX_ERROR = 0.001
 
 
 class Circuit:
-    """A function of encrypted records, in the JSON language that the command line also reads."""
+    """A function of encrypted records, in the JSON language that the command line also reads.
+
+    Attributes:
+        name: The name under which it is registered.
+        digest: Identifies this version: the hexadecimal SHA-256 of `json_text`.
+        json_text: Its source.
+    """
 
     def __init__(self, json_text: str) -> None:
         """Parse and validate `json_text`."""
         self._parsed = _core.Circuit.parse(json_text)
         self.json_text = json_text
         self.name = self._parsed.name
+        self.digest = self._parsed.digest
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.json_text,)
 
     @classmethod
     def from_outputs(
@@ -65,17 +76,17 @@ class Circuit:
 
     def is_source_of(self, plan: Plan) -> bool:
         """Return whether `plan` was compiled from this circuit."""
-        return self._parsed.is_source_of(plan)
+        return self.digest == plan.circuit_digest
 
     def evaluate(self, inputs: Inputs) -> dict[str, NDArray[Any]]:
         """Return the exact outputs for cleartext `inputs`, with one row per record."""
-        matrices = convert_inputs(inputs, self._parsed.inputs)
+        matrices = convert_inputs(inputs, self._parsed.inputs).matrices
         names = [layout.name for layout in self._parsed.inputs]
         if len(matrices) != len(names):
             raise InvalidInputError(f"the circuit has the inputs {names}, but got {list(matrices)}")
         outputs = self._parsed.evaluate([matrices[name] for name in names])
         return {
-            layout.name: split_elements(columns, layout)
+            layout.name: split_elements(columns, layout.length, layout.is_complex)
             for layout, columns in zip(self._parsed.outputs, outputs, strict=True)
         }
 
@@ -88,55 +99,48 @@ def resolve_parameters(parameters: str | Parameters) -> Parameters:
     return Parameters.from_name(parameters) if isinstance(parameters, str) else parameters
 
 
-def _sort_topologically(outputs: Iterable[Value]) -> list[Value]:
-    ordered: dict[int, Value] = {}
+def _sort_topologically(outputs: Iterable[Node]) -> list[Node]:
+    ordered: dict[Node, None] = {}
     stack = list(outputs)[::-1]
     while stack:
-        unvisited = [operand for operand in stack[-1].operands if id(operand) not in ordered]
+        unvisited = [operand for operand in stack[-1].operands if operand not in ordered]
         if unvisited:
             stack.extend(reversed(unvisited))
         else:
-            value = stack.pop()
-            ordered[id(value)] = value
-    return list(ordered.values())
+            ordered[stack.pop()] = None
+    return list(ordered)
 
 
 def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, object]:
+    # A node has one name, so an input or a repeated output gets a copy.
+    names: dict[Node, object] = {}
     for name, value in outputs.items():
         if not isinstance(value, Value):
             raise InvalidCircuitError(f"output {name!r} is a {type(value).__name__}, not a Value")
-    # A node has one name, so an input or a repeated output gets a copy.
-    named_values: dict[int, tuple[str, Value]] = {}
-    for name, value in outputs.items():
-        is_named = id(value) in named_values or (isinstance(value, Input) and value.name != name)
-        node = _copy_value(value) if is_named else value
-        named_values[id(node)] = (name, node)
-    values = _sort_topologically(node for _, node in named_values.values())
-    names = {id(value): value.name for value in values if isinstance(value, Input)}
-    names |= {key: name for key, (name, _) in named_values.items()}
+        if value.node.operation == "input" and value.node.fields["name"] != name:
+            names[value.rotate(0).node] = name
+        else:
+            names[replace(value.node) if value.node in names else value.node] = name
+    nodes = _sort_topologically(names)
+    inputs = [node for node in nodes if node.operation == "input"]
+    names |= {node: node.fields["name"] for node in inputs}
     reserved_names = set(names.values())
     numbers = itertools.count(1)
-    for value in values:
-        candidates = (f"{value.operation}_{number}" for number in numbers)
-        if id(value) not in names:
-            names[id(value)] = next(name for name in candidates if name not in reserved_names)
+    for node in nodes:
+        candidates = (f"{node.operation}_{number}" for number in numbers)
+        if node not in names:
+            names[node] = next(name for name in candidates if name not in reserved_names)
     return {
-        "inputs": [value.fields for value in values if isinstance(value, Input)],
+        "inputs": [node.fields for node in inputs],
         "nodes": [
             {
-                "name": names[id(value)],
-                "op": value.operation,
-                "inputs": [names[id(operand)] for operand in value.operands],
-                **value.fields,
+                "name": names[node],
+                "op": node.operation,
+                "inputs": [names[operand] for operand in node.operands],
+                **node.fields,
             }
-            for value in values
-            if not isinstance(value, Input)
+            for node in nodes
+            if node.operation != "input"
         ],
         "outputs": list(outputs),
     }
-
-
-def _copy_value(value: Value) -> Value:
-    if isinstance(value, Input):
-        return value.rotate(0)
-    return Value(value.operation, value.operands, value.length, **value.fields)

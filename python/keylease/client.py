@@ -8,30 +8,29 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeAlias
+from typing import Self, TypeAlias
 
 from keylease import _core
-from keylease._core import EncryptedBatch, JobStatus, KeyReport, Parameters, Plan
-from keylease._records import Floats, Inputs, convert_inputs, get_row_labels
+from keylease._core import JobStatus, KeyReport, Parameters, Plan
+from keylease._records import ConvertedInputs, Inputs, convert_inputs
+from keylease._row_labels import LabelTexts, convert_index, encode_index, is_row_numbering
+from keylease._tables import RowIndex
+from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit, resolve_parameters
-from keylease.errors import CancelledError, InvalidArgumentError, PlanMismatchError
+from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError
 from keylease.result import Result
 from keylease.seal import LockedSealSecret, SealSecret
 
-if TYPE_CHECKING:
-    import pandas as pd
-
 # Takes the phase, such as "encrypting", the completed count and the total count.
 ProgressCallback: TypeAlias = Callable[[str, int, int], object]
-_RowLabels: TypeAlias = "pd.Index[Any] | None"
 
 
 class Client:
     """Registers circuits, manages keys and runs jobs. Thread-safe; it releases the GIL.
 
-    A `circuit` argument is the name of a registered circuit, or a `Circuit`, which the client
-    registers at its first use. `inputs` is an array or data frame with one row per record, or a
-    mapping of input names to those.
+    A `circuit` argument is the name of a registered circuit, or a `Circuit`, which runs as that
+    version and is registered only if its name is free. `inputs` is an array or table with one row
+    per record, or a mapping of input names to those.
     """
 
     def __init__(
@@ -63,7 +62,6 @@ class Client:
         self.progress = progress
         self._thread_count = thread_count
         self._seal_lock = threading.Lock()
-        self._registered_names: set[str] = set()
         self._open_connection: _core.Client | None = _core.Client.open(
             home,
             timedelta(seconds=unavailable_timeout),
@@ -74,7 +72,7 @@ class Client:
     def close(self) -> None:
         """End the calls in progress with `CancelledError`. Accepted jobs continue."""
         connection, self._open_connection = self._open_connection, None
-        if connection is not None:
+        if connection is not None and not _core.is_network_inherited():
             connection.close()
 
     def __enter__(self) -> Self:
@@ -86,7 +84,6 @@ class Client:
     def register_circuit(self, circuit: Circuit) -> None:
         """Register `circuit`, replacing one of the same name."""
         self._connection.register_circuit(circuit.json_text)
-        self._registered_names.add(circuit.name)
 
     def get_circuit(self, name: str) -> Circuit:
         """Return a registered circuit."""
@@ -96,18 +93,7 @@ class Client:
         """Return the plan that a job would run with the current keys."""
         if isinstance(circuit, str):
             return self._connection.get_plan(circuit)
-        # Another process may have replaced the circuit, and its plan must not run in place of this.
-        if circuit.name in self._registered_names:
-            plan = self._connection.get_plan(circuit.name)
-            if circuit.is_source_of(plan):
-                return plan
-        self.register_circuit(circuit)
-        plan = self._connection.get_plan(circuit.name)
-        if not circuit.is_source_of(plan):
-            raise PlanMismatchError(
-                f"circuit {circuit.name!r} was replaced concurrently; try again"
-            )
-        return plan
+        return self._connection.get_version_plan(circuit._parsed, circuit.json_text)
 
     def generate_keys(
         self,
@@ -115,6 +101,8 @@ class Client:
         *,
         steps: Iterable[int] | None = None,
         immediate: bool = False,
+        allow_insecure_parameters: bool = False,
+        leave_seal: bool = False,
     ) -> KeyReport:
         """Create the next key generation, and return once it is acknowledged.
 
@@ -123,11 +111,13 @@ class Client:
             steps: Whole keys for these rotations, in slots, and for relinearization. By default,
                 the key slices that the registered circuits need.
             immediate: Fails the previous generation's jobs instead of letting them finish.
+            allow_insecure_parameters: Accepts custom parameters below 128-bit security.
+            leave_seal: Creates the secret in the home although the current one is in SEAL.
         """
         return self._connection.generate_keys(
             resolve_parameters(parameters),
             None if steps is None else list(steps),
-            immediate,
+            _core.KeyOptions(immediate, allow_insecure_parameters, leave_seal),
             self._make_callbacks(),
         )
 
@@ -153,6 +143,7 @@ class Client:
         *,
         extend: bool = False,
         immediate: bool = False,
+        allow_insecure_parameters: bool = False,
     ) -> KeyReport:
         """Check SEAL's keys through `seal_secret`, and make them the next generation.
 
@@ -161,6 +152,7 @@ class Client:
             saved_keys: Saved `RelinKeys` and any number of saved `GaloisKeys`.
             extend: Adds to the current generation, which must have the same secret key.
             immediate: Fails the previous generation's jobs instead of letting them finish.
+            allow_insecure_parameters: Accepts custom parameters below 128-bit security.
         """
         if self.seal_secret is None:
             raise InvalidArgumentError("set seal_secret first: the keys are checked through it")
@@ -168,16 +160,18 @@ class Client:
             resolve_parameters(parameters),
             list(saved_keys),
             extend,
-            immediate,
+            _core.KeyOptions(immediate, allow_insecure_parameters),
             self._make_callbacks(),
         )
 
     def run(self, circuit: Circuit | str, inputs: Inputs) -> Result:
         """Encrypt, submit, wait, and return the decrypted and verified result."""
         callbacks = self._make_callbacks()
-        batch = self._prepare_batch(self.get_plan(circuit), inputs, callbacks)
+        plan = self.get_plan(circuit)
+        records = convert_inputs(inputs, plan.inputs)
+        batch = self._prepare_batch(plan, records, callbacks)
         encrypted_result = self._connection.submit_and_wait(batch, callbacks)
-        return self._decrypt(encrypted_result, get_row_labels(inputs), callbacks)
+        return self._decrypt(encrypted_result, records.row_index, callbacks)
 
     def run_many(
         self, circuit: Circuit | str, batches: Iterable[Inputs], *, max_in_flight: int = 64
@@ -195,14 +189,14 @@ class Client:
             if is_stopped.is_set():
                 raise CancelledError("the iteration has ended")
 
-        def start_job(matrices: dict[str, Floats]) -> _core.PendingJob:
+        def start_job(records: ConvertedInputs) -> _core.PendingJob:
             callbacks = self._make_callbacks(check_stopped)
-            batch = self._connection.encrypt(plan, matrices, callbacks, False)
-            return self._connection.start_job(_core.load_batch(batch, callbacks))
+            batch = self._prepare_batch(plan, records, callbacks)
+            return self._connection.start_job(batch.load_parts(callbacks))
 
-        def finish_job(job: Future[_core.PendingJob], row_labels: _RowLabels) -> Result:
+        def finish_job(job: Future[_core.PendingJob], row_index: "RowIndex | None") -> Result:
             callbacks = self._make_callbacks(check_stopped)
-            return self._decrypt(job.result().take_result(callbacks), row_labels, callbacks)
+            return self._decrypt(job.result().take_result(callbacks), row_index, callbacks)
 
         # Separate pools, so that threads that wait for results never delay encryption.
         starters, finishers = (ThreadPoolExecutor(self._thread_count or None) for _ in range(2))
@@ -210,9 +204,9 @@ class Client:
         try:
             for inputs in batches:
                 # Copied, because `batches` may reuse its arrays.
-                matrices = copy.deepcopy(convert_inputs(inputs, plan.inputs))
-                job = starters.submit(start_job, matrices)
-                results.append(finishers.submit(finish_job, job, get_row_labels(inputs)))
+                records = copy.deepcopy(convert_inputs(inputs, plan.inputs))
+                job = starters.submit(start_job, records)
+                results.append(finishers.submit(finish_job, job, records.row_index))
                 if len(results) == max_in_flight:
                     yield results.popleft().result()
             while results:
@@ -225,20 +219,27 @@ class Client:
     def submit(self, circuit: Circuit | str, inputs: Inputs) -> "Job":
         """Encrypt and submit, and return once the job is accepted."""
         callbacks = self._make_callbacks()
-        batch = self._prepare_batch(self.get_plan(circuit), inputs, callbacks)
-        return Job(self, self._connection.submit(batch, callbacks).job_id, get_row_labels(inputs))
+        plan = self.get_plan(circuit)
+        records = convert_inputs(inputs, plan.inputs)
+        batch = self._prepare_batch(plan, records, callbacks)
+        self._connection.save_labels(batch)
+        return Job(self, self._connection.submit(batch, callbacks, False).job_id, records.row_index)
 
     def encrypt(self, circuit: Circuit | str, inputs: Inputs) -> EncryptedBatch:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
         callbacks = self._make_callbacks()
-        batch = self._prepare_batch(
-            self.get_plan(circuit), inputs, callbacks, allow_missing_inputs=True
-        )
-        return _core.load_batch(batch, callbacks)
+        plan = self.get_plan(circuit)
+        records = convert_inputs(inputs, plan.inputs)
+        batch = self._prepare_batch(plan, records, callbacks, allow_missing_inputs=True)
+        loaded_batch = batch.load_parts(callbacks)
+        self._connection.save_labels(loaded_batch)
+        return EncryptedBatch(loaded_batch, records.row_index)
 
     def submit_batch(self, batch: EncryptedBatch) -> "Job":
         """Submit `batch`. Submitting it again returns the same job."""
-        return Job(self, self._connection.submit(batch, self._make_callbacks()).job_id)
+        self._connection.save_labels(batch._batch)
+        status = self._connection.submit(batch._batch, self._make_callbacks(), True)
+        return Job(self, status.job_id, batch._row_index)
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for a job that any process of this tenant submitted."""
@@ -249,11 +250,12 @@ class Client:
         return self._connection.list_jobs()
 
     def delete_jobs(self, job_ids: Iterable[str]) -> None:
-        """Delete jobs and their results, cancelling unfinished ones."""
+        """Delete jobs, their results and their saved row labels, cancelling unfinished ones."""
         self._connection.delete_jobs(list(job_ids))
 
     @property
     def _connection(self) -> _core.Client:
+        _core.claim_network()
         connection = self._open_connection
         if connection is None:
             raise CancelledError("the client is closed")
@@ -269,41 +271,69 @@ class Client:
     def _prepare_batch(
         self,
         plan: Plan,
-        inputs: Inputs,
+        records: ConvertedInputs,
         callbacks: _core.Callbacks,
         *,
         allow_missing_inputs: bool = False,
     ) -> _core.Batch:
-        matrices = convert_inputs(inputs, plan.inputs)
-        return self._connection.encrypt(plan, matrices, callbacks, allow_missing_inputs)
+        batch = self._connection.encrypt(plan, records.matrices, callbacks, allow_missing_inputs)
+        if records.row_index is not None:
+            self._connection.bind_labels(batch, encode_index(records.row_index))
+            # A merge compares these labels too, but no result needs them saved.
+            if plan.is_per_batch or is_row_numbering(records.row_index):
+                batch.drop_labels()
+        return batch
 
     def _decrypt(
         self,
         encrypted_result: _core.EncryptedResult,
-        row_labels: _RowLabels,
+        row_index: "RowIndex | None",
         callbacks: _core.Callbacks,
     ) -> Result:
+        """`row_index` is the one that the batch was bound to, or None for the saved labels."""
         plan, values = self._connection.decrypt(encrypted_result, callbacks)
-        return Result(encrypted_result.status, plan, values, row_labels)
+        status = encrypted_result.status
+        if row_index is not None:
+            return Result(status, plan, values, row_index, {})
+        try:
+            saved = self._connection.find_labels(encrypted_result)
+        except KeyleaseError as error:
+            return Result(status, plan, values, error.with_traceback(None), {})
+        if saved is None:
+            return Result(status, plan, values, None, {})
+        columns = [
+            LabelTexts(column.name, column.type, column.get_texts()) for column in saved.columns
+        ]
+        return Result(status, plan, values, columns or None, saved.skip_reasons)
 
 
 class Job:
     """An accepted job. It continues if this object or its process ends."""
 
-    def __init__(self, client: Client, job_id: str, row_labels: _RowLabels = None) -> None:
+    def __init__(self, client: Client, job_id: str, row_index: "RowIndex | None" = None) -> None:
         self._client = client
-        self._row_labels = row_labels
+        self._row_index = row_index
         self.job_id = job_id
 
-    def get_result(self, timeout: float | None = None) -> Result:
-        """Wait for up to `timeout` seconds, and return the decrypted and verified result."""
+    def get_result(
+        self, timeout: float | None = None, *, index: Iterable[object] | None = None
+    ) -> Result:
+        """Wait for up to `timeout` seconds, and return the decrypted and verified result.
+
+        `index` supplies the row labels where the home directory lacks them. It is refused unless
+        it equals the index of the encrypted records.
+        """
         callbacks = self._client._make_callbacks()
         encrypted_result = self._client._connection.wait(
             self.job_id,
             None if timeout is None else timedelta(seconds=timeout),
             callbacks,
         )
-        return self._client._decrypt(encrypted_result, self._row_labels, callbacks)
+        row_index = self._row_index
+        if index is not None:
+            row_index = convert_index(index)
+            self._client._connection.check_labels(encrypted_result, encode_index(row_index))
+        return self._client._decrypt(encrypted_result, row_index, callbacks)
 
     def get_status(self) -> JobStatus:
         """Return the job's current state."""

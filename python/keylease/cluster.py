@@ -34,6 +34,8 @@ class LocalCluster:
             key_budget: Each worker's memory for keys: a byte count, or a value such as "2GB".
             allow_insecure_parameters: Accepts the "model-N" parameter sets, for tests.
         """
+        # A forked child that leaves the `with` block must not stop its parent's cluster.
+        self._owner_pid = os.getpid()
         self._is_temporary = directory is None
         self.directory = Path(directory or tempfile.mkdtemp(prefix="keylease-")).absolute()
         self._clients: list[Client] = []
@@ -64,6 +66,8 @@ class LocalCluster:
 
     def stop(self) -> None:
         """Close the clients from `create_tenant` and stop the nodes."""
+        if os.getpid() != self._owner_pid:
+            return
         for client in self._clients:
             client.close()
         if self._core is not None:

@@ -1,12 +1,17 @@
 """Decrypted results."""
 
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from keylease._core import JobStatus, Plan
-from keylease._records import Floats, split_elements
+from keylease._numbers import Floats
+from keylease._records import split_elements
+from keylease._row_labels import LabelTexts, decode_index
+from keylease._tables import RowIndex
+from keylease.errors import KeyleaseError, make_error
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -20,30 +25,45 @@ class Result:
         columns: The name of each column of `values`.
         error_bound: Bounds the absolute error of every value.
         error_bounds: The same for each output.
+        skipped: By row index, why a row of the input was not encrypted. Its values are NaN.
         job_id: Identifies the stored result, which stays until it is deleted.
         generation: The key generation under which the job ran.
+        circuit_digest: The `digest` of the circuit that the job ran.
     """
 
     def __init__(
-        self, status: JobStatus, plan: Plan, values: Floats, row_labels: "pd.Index[Any] | None"
+        self,
+        status: JobStatus,
+        plan: Plan,
+        values: Floats,
+        row_labels: "RowIndex | list[LabelTexts] | KeyleaseError | None",
+        skipped: Mapping[int, str],
     ) -> None:
-        self._layouts = plan.outputs
+        """`row_labels` is an index, its saved form, or the reason that it is unavailable."""
+        layouts = plan.outputs
         self._row_labels = None if plan.is_per_batch else row_labels
-        self.columns = [column for layout in self._layouts for column in layout.columns]
+        self._outputs = {}
+        self.columns: list[str] = []
+        for layout in layouts:
+            columns = slice(len(self.columns), len(self.columns) + len(layout.columns))
+            self._outputs[layout.name] = (columns, layout.length, layout.is_complex)
+            self.columns += layout.columns
         self.values = values.reshape(-1, len(self.columns))
+        if skipped and not plan.is_per_batch:
+            positions = np.array(sorted(skipped)) - np.arange(len(skipped))
+            self.values = np.insert(self.values, positions, np.nan, axis=0)
+        self.skipped = dict(skipped)
         self.error_bound = plan.error_bound
-        self.error_bounds = {layout.name: layout.error_bound for layout in self._layouts}
+        self.error_bounds = {layout.name: layout.error_bound for layout in layouts}
         self.job_id = status.job_id
         self.generation = status.generation
+        self.circuit_digest = plan.circuit_digest
 
     def __getitem__(self, name: str) -> NDArray[Any]:
-        begin = 0
-        for layout in self._layouts:
-            end = begin + len(layout.columns)
-            if layout.name == name:
-                return split_elements(self.values[:, begin:end], layout)
-            begin = end
-        raise KeyError(f"no output {name!r}; the outputs are {list(self.error_bounds)}")
+        if name not in self._outputs:
+            raise KeyError(f"no output {name!r}; the outputs are {list(self._outputs)}")
+        columns, length, is_complex = self._outputs[name]
+        return split_elements(self.values[:, columns], length, is_complex)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
@@ -54,10 +74,18 @@ class Result:
             f"{list(self.error_bounds)}, error_bound {self.error_bound:.3g}>"
         )
 
-    def to_frame(self) -> "pd.DataFrame":
-        """Return `values` as a data frame, with the index of the submitted data frame if any."""
+    def to_frame(self, *, ignore_index: bool = False) -> "pd.DataFrame":
+        """Return `values` as a data frame, with the row labels of the submitted records if any.
+
+        Raises an error if those labels are unavailable. `ignore_index` numbers the rows instead.
+        """
         import pandas as pd
 
-        frame = pd.DataFrame(self.values, index=self._row_labels, columns=self.columns)
+        labels = None if ignore_index else self._row_labels
+        if isinstance(labels, KeyleaseError):
+            remedy = "pass them to get_result(index=...), or call to_frame(ignore_index=True)"
+            raise make_error(labels.code, f"{labels}; {remedy}", 0)
+        index = decode_index(labels) if isinstance(labels, list) else labels
+        frame = pd.DataFrame(self.values, index=index, columns=self.columns)
         frame.attrs["error_bound"] = self.error_bound
         return frame

@@ -1,19 +1,43 @@
 """Symbolic vectors, from which circuits are written with NumPy-style operators."""
 
 import operator
-from collections.abc import Callable, Sequence
+import weakref
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from keylease._records import Floats, Records, convert_numbers, is_data_frame, select_columns
+from keylease._constants import Constant, convert_constant
+from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
 
-Operand: TypeAlias = "Value | ArrayLike"
+ConstantLike: TypeAlias = "ArrayLike | Mapping[str, float]"
+Operand: TypeAlias = "Value | ConstantLike"
 
-# The fraction of a column's observed width that is added to each end of its range.
-DEFAULT_MARGIN = 0.25
+# Far above the compiler's limit on the degree. It bounds the list of coefficients.
+_MAX_EXPONENT = 1 << 16
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Node:
+    """An operation of the circuit language, or an input.
+
+    Attributes:
+        fields: The operation's other JSON fields.
+        names: The name of each element, by which labelled constants are matched.
+        is_selection: Whether the user chose the elements' order, by indexing.
+        is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
+    """
+
+    operation: str
+    operands: tuple["Node", ...]
+    length: int
+    fields: dict[str, object] = field(default_factory=dict)
+    names: tuple[str, ...] | None = None
+    is_selection: bool = False
+    is_scalar: bool = False
 
 
 class Value:
@@ -22,26 +46,37 @@ class Value:
     # Makes pandas objects defer to the reflected operators.
     __pandas_priority__ = 5000
 
-    def __init__(
-        self, operation: str, operands: Sequence["Value"], length: int, /, **fields: object
-    ) -> None:
-        """Describe a node of the circuit language. Users start from `Input` instead."""
-        self.operation = operation
-        self.operands = tuple(operands)
-        self.length = length
-        self.fields = fields
+    def __init__(self, node: Node) -> None:
+        """Refer to `node`, until an in-place operator replaces it. Users start from `Input`."""
+        self.node = node
+        # This value and its slices, which would share their memory in NumPy.
+        self._aliases = weakref.WeakValueDictionary({id(self): self})
 
     def __len__(self) -> int:
-        return self.length
+        return self.node.length
 
     def __repr__(self) -> str:
-        return f"<keylease.Value {self.operation} of length {self.length}>"
+        return f"<keylease.Value {self.node.operation} of length {len(self)}>"
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name != "_aliases"}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        Value.__init__(self, state["node"])
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an encrypted value has no truth value: circuits cannot branch")
 
     def __eq__(self, other: object) -> NoReturn:
         raise TypeError("encrypted values cannot be compared")
+
+    def __array__(self, *_arguments: object, **_options: object) -> NoReturn:
+        raise TypeError(
+            "an encrypted value cannot be an element of a NumPy array; select elements with "
+            "x[[0, 1]], combine values with operators, as in (a + b) / 2, and put a data frame "
+            "or series on the right of @"
+        )
 
     def __add__(self, other: Operand) -> "Value":
         return self._combine("add", other)
@@ -52,43 +87,88 @@ class Value:
     def __mul__(self, other: Operand) -> "Value":
         return self._combine("multiply", other)
 
-    def __radd__(self, other: ArrayLike) -> "Value":
+    def __radd__(self, other: ConstantLike) -> "Value":
         return self + other
 
-    def __rsub__(self, other: ArrayLike) -> "Value":
+    def __rsub__(self, other: ConstantLike) -> "Value":
         return -self + other
 
-    def __rmul__(self, other: ArrayLike) -> "Value":
+    def __rmul__(self, other: ConstantLike) -> "Value":
         return self * other
 
     def __neg__(self) -> "Value":
         return self * -1
 
-    def __truediv__(self, divisor: ArrayLike) -> "Value":
-        divisors = _convert_constant(divisor, "divisor")
-        if not divisors.all():
+    def __truediv__(self, divisor: ConstantLike) -> "Value":
+        divisors = convert_constant(divisor, "divisor")
+        if not divisors.numbers.all():
             raise InvalidCircuitError("divisor contains zero")
-        return self * (1 / divisors)
+        return self._combine_constant("multiply", replace(divisors, numbers=1 / divisors.numbers))
 
     def __pow__(self, exponent: int) -> "Value":
-        if not isinstance(exponent, int | np.integer) or exponent < 1:
-            raise InvalidCircuitError(f"exponent is {exponent!r}, expected a positive integer")
-        return self.evaluate_polynomial(np.eye(1, exponent + 1, exponent)[0])
+        is_integer = isinstance(exponent, int | np.integer) and hasattr(exponent, "__index__")
+        if not is_integer or not 1 <= int(exponent) <= _MAX_EXPONENT:
+            raise InvalidCircuitError(
+                f"exponent is {exponent!r}, expected a positive integer of at most {_MAX_EXPONENT}"
+            )
+        return self.evaluate_polynomial([0] * int(exponent) + [1])
 
     def __matmul__(self, other: Operand) -> "Value":
         if isinstance(other, Value):
-            if other.length != self.length:
-                raise InvalidCircuitError(f"lengths {self.length} and {other.length} differ")
+            if len(other) != len(self):
+                raise InvalidCircuitError(f"lengths {len(self)} and {len(other)} differ")
             return (self * other).sum()
-        return self.apply_affine(_convert_constant(other, "weights").T)
+        return self._apply_weights(convert_constant(other, "weights", max_ndim=2).transpose(), 0)
 
-    def __rmatmul__(self, other: ArrayLike) -> "Value":
+    def __rmatmul__(self, other: ConstantLike) -> "Value":
         return self.apply_affine(other)
 
+    def __iadd__(self, other: Operand) -> "Value":
+        return self._assign(self + other)
+
+    def __isub__(self, other: Operand) -> "Value":
+        return self._assign(self - other)
+
+    def __imul__(self, other: Operand) -> "Value":
+        return self._assign(self * other)
+
+    def __itruediv__(self, divisor: ConstantLike) -> "Value":
+        return self._assign(self / divisor)
+
+    def __ipow__(self, exponent: int) -> "Value":
+        return self._assign(self**exponent)
+
+    def __imatmul__(self, other: Operand) -> "Value":
+        return self._assign(self @ other)
+
     def __getitem__(self, key: int | slice | Sequence[int]) -> "Value":
-        indexes = np.atleast_1d(np.arange(self.length)[key]).tolist()
+        is_supported = type(key) in (int, slice, list, range, np.ndarray, type(...))
+        selected = (
+            np.arange(len(self))[key] if is_supported or isinstance(key, np.integer) else None
+        )
+        if selected is None or selected.ndim > 1:
+            raise TypeError(
+                f"the index {key!r:.80} is not an integer, a slice, or a list or array of integers "
+                "or booleans; a value has one dimension"
+            )
+        indexes = np.atleast_1d(selected).tolist()
         entries = [[row, column, 1] for row, column in enumerate(indexes)]
-        return Value("affine", [self], len(indexes), row_count=len(indexes), entries=entries)
+        names = self.node.names if selected.ndim == 1 else None
+        value = Value(
+            Node(
+                "affine",
+                (self.node,),
+                len(indexes),
+                {"row_count": len(indexes), "entries": entries},
+                names=None if names is None else tuple(names[index] for index in indexes),
+                is_selection=True,
+                is_scalar=selected.ndim == 0,
+            )
+        )
+        if type(key) in (slice, type(...)):
+            value._aliases = self._aliases
+            value._aliases[id(value)] = value
+        return value
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         if method != "__call__" or options:
@@ -106,170 +186,164 @@ class Value:
             return NotImplemented
         return _ARRAY_FUNCTIONS[function](*arguments, **options)
 
-    def apply_affine(self, weights: ArrayLike, bias: ArrayLike = 0) -> "Value":
+    def apply_affine(self, weights: ConstantLike, bias: ConstantLike = 0) -> "Value":
         """Return `weights @ self + bias`."""
-        matrix = np.atleast_2d(_convert_constant(weights, "weights"))
-        if matrix.ndim != 2 or matrix.shape[1] != self.length:
-            raise InvalidCircuitError(
-                f"weights of shape {matrix.shape} do not fit a vector of length {self.length}"
-            )
-        offsets = _convert_constant(bias, "bias").tolist()
-        return Value("affine", [self], len(matrix), weights=matrix.tolist(), bias=offsets)
+        return self._apply_weights(convert_constant(weights, "weights", max_ndim=2), bias)
 
     def sum(self) -> "Value":
         """Return the sum of each record's elements, as a vector of length 1."""
-        return Value("sum", [self], 1)
+        return Value(Node("sum", (self.node,), 1, is_scalar=True))
 
     def mean(self) -> "Value":
         """Return the mean of each record's elements, as a vector of length 1."""
-        return self.sum() / self.length
+        return self.sum() / len(self)
 
     def sum_records(self) -> "Value":
         """Return the element-wise sum over the batch. The circuit must set `max_records`."""
-        return Value("sum_records", [self], self.length)
+        return _map_elements("sum_records", self)
 
     def rotate(self, steps: int) -> "Value":
         """Return y with `y[i] = self[(i + steps) % len(self)]`, as `np.roll(self, -steps)`."""
-        return Value("rotate", [self], self.length, steps=operator.index(steps))
+        return Value(Node("rotate", (self.node,), len(self), {"steps": operator.index(steps)}))
 
     def rolling_sum(self, window: int) -> "Value":
         """Return the sum of each complete window of `window` elements."""
         window = operator.index(window)
-        return Value("rolling_sum", [self], self._count_windows(window), window=window)
+        length = self._count_windows(window)
+        return Value(Node("rolling_sum", (self.node,), length, {"window": window}))
 
     def convolve(self, kernel: ArrayLike, dilation: int = 1) -> "Value":
         """Return y with `y[i] = sum(kernel[k] * self[i + k * dilation])`, as `np.correlate`."""
-        taps = np.atleast_1d(_convert_constant(kernel, "kernel"))
+        taps = np.atleast_1d(convert_constant(kernel, "kernel").align())
         dilation = operator.index(dilation)
         length = self._count_windows((len(taps) - 1) * dilation + 1)
-        return Value("convolve", [self], length, kernel=taps.tolist(), dilation=dilation)
+        fields = {"kernel": taps.tolist(), "dilation": dilation}
+        return Value(Node("convolve", (self.node,), length, fields))
 
-    def evaluate_polynomial(self, coefficients: ArrayLike) -> "Value":
-        """Apply a polynomial to each element. `coefficients` start with the lowest degree."""
-        numbers = _convert_constant(coefficients, "coefficients").tolist()
-        return Value("polynomial", [self], self.length, coefficients=numbers)
+    def evaluate_polynomial(
+        self, coefficients: "ArrayLike | np.poly1d | np.polynomial.Polynomial"
+    ) -> "Value":
+        """Apply a polynomial to each element. A list or array starts with the lowest degree."""
+        if isinstance(coefficients, np.poly1d):
+            return self.evaluate_polynomial(coefficients.coefficients[::-1])
+        if isinstance(coefficients, np.polynomial.Polynomial):
+            offset, scale = coefficients.mapparms()
+            return (self * float(scale) + float(offset)).evaluate_polynomial(coefficients.coef)
+        numbers = convert_constant(coefficients, "coefficients").align()
+        return _map_elements("polynomial", self, coefficients=numbers.tolist())
 
     def conjugate(self) -> "Value":
         """Return the complex conjugate."""
-        return Value("conjugate", [self], self.length)
+        return _map_elements("conjugate", self)
 
     def switch_key(self, target: str) -> "Value":
         """Return this value under the named secret `target`. Valid only as an output."""
-        return Value("switch_key", [self], self.length, target=target)
+        return _map_elements("switch_key", self, target=target)
 
     def _count_windows(self, window: int) -> int:
-        if not 1 <= window <= self.length:
-            raise InvalidCircuitError(f"window is {window}, expected 1 to {self.length}")
-        return self.length - window + 1
+        if not 1 <= window <= len(self):
+            raise InvalidCircuitError(f"window is {window}, expected 1 to {len(self)}")
+        return len(self) - window + 1
 
-    def _broadcast(self, length: int) -> "Value":
-        if self.length == length:
-            return self
-        if self.length != 1:
-            raise InvalidCircuitError(f"lengths {self.length} and {length} cannot be broadcast")
-        return self[[0] * length]
+    def _assign(self, result: "Value") -> "Value":
+        """Complete an in-place operator. As in NumPy, it changes a vector but not a scalar."""
+        if self.node.is_scalar:
+            return result
+        if len(self._aliases) > 1:
+            raise TypeError(
+                "an in-place operator would also change a slice of this value, or the value that "
+                "it is a slice of; write a = a + b instead of a += b"
+            )
+        if len(result) != len(self):
+            raise TypeError(
+                f"an in-place operator cannot change the length from {len(self)} to {len(result)}"
+            )
+        self.node = replace(result.node, is_scalar=False)
+        return self
+
+    def _apply_weights(self, weights: Constant, bias: ConstantLike) -> "Value":
+        matrix: Floats = np.atleast_2d(weights.align(self.node.names))
+        if matrix.shape[1] != len(self):
+            raise InvalidCircuitError(
+                f"weights of shape {matrix.shape} do not fit a vector of length {len(self)}"
+            )
+        names = weights.get_names(-2)
+        offsets = convert_constant(bias, "bias").align(names)
+        fields = {"weights": matrix.tolist(), "bias": offsets.tolist()}
+        is_scalar = weights.numbers.ndim == 1 and offsets.ndim == 0
+        return Value(Node("affine", (self.node,), len(matrix), fields, names, is_scalar=is_scalar))
+
+    def _broadcast(self, length: int) -> Node:
+        if len(self) == length:
+            return self.node
+        if len(self) != 1:
+            raise InvalidCircuitError(f"lengths {len(self)} and {length} cannot be broadcast")
+        return replace(self[[0] * length].node, names=None, is_selection=False)
 
     def _combine(self, operation: str, other: Operand) -> "Value":
-        if isinstance(other, Value):
-            length = max(self.length, other.length)
-            return Value(operation, [self._broadcast(length), other._broadcast(length)], length)
-        constant = _convert_constant(other, "constant")
-        if constant.size == 1:
-            return Value(operation, [self], self.length, constant=constant.item())
-        operand = self._broadcast(constant.size)
-        return Value(operation, [operand], operand.length, constant=constant.tolist())
-
-
-class Input(Value):
-    """An encrypted input, with the range that the client enforces and the error bound assumes."""
-
-    def __init__(
-        self,
-        name: str,
-        length: int | None = None,
-        *,
-        minimum: ArrayLike,
-        maximum: ArrayLike,
-        columns: Sequence[str] | None = None,
-        is_complex: bool = False,
-    ) -> None:
-        """Declare an input.
-
-        Args:
-            name: The input's name in the circuit.
-            length: The elements per record. By default, what `columns` and the ranges imply.
-            minimum: The smallest valid value: one number, or one per element.
-            maximum: The largest valid value: one number, or one per element.
-            columns: The names by which the columns of a data frame or CSV file are matched.
-            is_complex: Whether elements are complex. The range then applies to both parts.
-        """
-        lower = _convert_constant(minimum, "minimum")
-        upper = _convert_constant(maximum, "maximum")
-        if length is None:
-            named_length = 0 if columns is None else len(columns) // (2 if is_complex else 1)
-            length = max(lower.size, upper.size, named_length)
-        length = operator.index(length)
-        fields = {"name": name, "length": length, "min": lower.tolist(), "max": upper.tolist()}
-        if columns is not None:
-            fields["columns"] = list(columns)
-        if is_complex:
-            fields["type"] = "complex"
-        super().__init__("input", [], length, **fields)
-        self.name = name
-        self.minimum = lower
-        self.maximum = upper
-
-    @classmethod
-    def from_samples(
-        cls,
-        name: str,
-        samples: Records,
-        *,
-        margin: float = DEFAULT_MARGIN,
-        columns: Sequence[str] | None = None,
-    ) -> "Input":
-        """Declare a real input whose ranges are those of `samples`, widened by `margin`.
-
-        The ranges become part of the circuit, which the service can read. A data frame's column
-        names are the default `columns`.
-        """
-        if is_data_frame(samples):
-            if columns is None and all(isinstance(label, str) for label in samples.columns):
-                columns = list(samples.columns)
-            if columns is not None:
-                samples = select_columns(samples, columns)
-        matrix = convert_numbers(samples, "samples")
-        if matrix.ndim != 2 or matrix.size == 0 or np.isnan(matrix).all(axis=0).any():
-            raise InvalidCircuitError(
-                f"samples of shape {matrix.shape} must be a matrix with a number in each column"
+        if not isinstance(other, Value):
+            return self._combine_constant(operation, convert_constant(other, "constant"))
+        length = max(len(self), len(other))
+        left, right = self._broadcast(length), other._broadcast(length)
+        return Value(
+            Node(
+                operation,
+                (left, right),
+                length,
+                names=_combine_names(left, right),
+                is_selection=left.is_selection or right.is_selection,
+                is_scalar=left.is_scalar and right.is_scalar,
             )
-        if not margin >= 0:
-            raise InvalidCircuitError(f"margin is {margin}, expected at least 0")
-        lower, upper = np.nanmin(matrix, axis=0), np.nanmax(matrix, axis=0)
-        slack = margin * np.where(upper > lower, upper - lower, np.maximum(np.abs(upper), 1))
-        return cls(name, minimum=lower - slack, maximum=upper + slack, columns=columns)
+        )
+
+    def _combine_constant(self, operation: str, constant: Constant) -> "Value":
+        names = constant.get_names(-1) if self.node.is_scalar else self.node.names
+        numbers = constant.align(names)
+        operand = self.node if numbers.size == 1 else self._broadcast(numbers.size)
+        return Value(
+            replace(
+                operand,
+                operation=operation,
+                operands=(operand,),
+                fields={"constant": numbers.item() if numbers.size == 1 else numbers.tolist()},
+                names=names if names and len(names) == operand.length else None,
+                is_scalar=operand.is_scalar and numbers.ndim == 0,
+            )
+        )
 
 
 def sigmoid(value: Value) -> Value:
     """Return `1 / (1 + exp(-value))`, element-wise."""
-    return Value("sigmoid", [value], value.length)
+    return _map_elements("sigmoid", value)
 
 
 def tanh(value: Value) -> Value:
     """Return the hyperbolic tangent, element-wise."""
-    return Value("tanh", [value], value.length)
+    return _map_elements("tanh", value)
 
 
 def exp(value: Value) -> Value:
     """Return the exponential, element-wise."""
-    return Value("exp", [value], value.length)
+    return _map_elements("exp", value)
 
 
-def _convert_constant(constant: object, description: str) -> Floats:
-    array = np.asarray(None if isinstance(constant, Value) else constant)
-    if array.dtype.kind not in "biuf" or not np.isfinite(array).all():
-        raise InvalidCircuitError(f"{description} must be finite real numbers, got {constant!r}")
-    return array.astype(np.float64)
+def _map_elements(operation: str, value: Value, **fields: object) -> Value:
+    """Apply an operation that keeps the length and the names."""
+    if not isinstance(value, Value):
+        raise TypeError(f"{operation} takes a keylease.Value, but got a {type(value).__name__}")
+    return Value(replace(value.node, operation=operation, operands=(value.node,), fields=fields))
+
+
+def _combine_names(left: Node, right: Node) -> tuple[str, ...] | None:
+    """Return the names of an element-wise result. Two values are combined by position."""
+    if left.names is None or right.names is None or left.names == right.names:
+        return left.names or right.names
+    if set(left.names) == set(right.names) and not (left.is_selection or right.is_selection):
+        raise InvalidCircuitError(
+            f"the operands have the same columns in different orders, {list(left.names)!s:.120} "
+            f"and {list(right.names)!s:.120}; declare them in one order, or reorder one by indexing"
+        )
+    return None
 
 
 _UNARY_UFUNCS: dict[str, Callable[[Value], Value]] = {
@@ -292,8 +366,10 @@ _BINARY_UFUNCS = {
 }
 
 _ARRAY_FUNCTIONS: dict[object, Callable[..., Value]] = {
-    np.dot: operator.matmul,
+    np.dot: lambda left, right: (
+        left @ right if isinstance(left, Value) else right.apply_affine(left)
+    ),
     np.mean: Value.mean,
-    np.roll: lambda value, shift: value.rotate(-shift),
+    np.roll: lambda value, shift: value.rotate(-operator.index(shift)),
     np.sum: Value.sum,
 }

@@ -1,7 +1,10 @@
 """Converted models against scikit-learn's own predictions. No cluster runs."""
 
+import json
+
 import numpy as np
 import pytest
+import sklearn.pipeline
 from sklearn.compose import make_column_transformer
 from sklearn.datasets import load_wine
 from sklearn.decomposition import PCA
@@ -89,3 +92,65 @@ def test_ranges_from_the_caller():
 def test_unconvertible_model_is_refused(model, options, message):
     with pytest.raises(keylease.InvalidCircuitError, match=message):
         keylease.convert_sklearn(model, "model", **options)
+
+
+class Pipeline(sklearn.pipeline.Pipeline):
+    def predict_proba(self, records):
+        return super().predict_proba(records) * [1, 0.1]
+
+
+def test_classifier_with_its_own_probability_is_refused():
+    steps = [("scale", StandardScaler()), ("classify", LogisticRegression())]
+    with pytest.raises(keylease.InvalidCircuitError, match="no subclass"):
+        keylease.convert_sklearn(
+            Pipeline(steps).fit(FEATURES, IS_FIRST_CLASS), "m", samples=FEATURES
+        )
+    model = sklearn.pipeline.Pipeline(steps).fit(FEATURES, IS_FIRST_CLASS)
+    predict_proba = model[-1].predict_proba
+    model[-1].predict_proba = lambda records: predict_proba(records) * [1, 0.1]
+    with pytest.raises(keylease.InvalidCircuitError, match="differs from the model"):
+        keylease.convert_sklearn(model, "model", samples=FEATURES)
+
+
+def test_pipeline_may_start_with_passthrough():
+    selector = make_column_transformer((StandardScaler(), ["hue"]), remainder="passthrough")
+    model = make_pipeline("passthrough", selector, Ridge()).fit(FEATURES, CLASSES)
+    assert_converts(model, "prediction", model.predict(FEATURES))
+
+
+def test_dropped_columns_are_not_inputs():
+    patients = FEATURES.assign(
+        record_number=range(7_654_321, 7_654_321 + len(FEATURES)), note="text"
+    )
+    inner = make_column_transformer((StandardScaler(), [0]))
+    selector = make_column_transformer(
+        (inner, ["hue", "record_number"]), ("passthrough", ["ash"]), ("drop", ["note"])
+    )
+    model = make_pipeline(selector, Ridge()).fit(patients, CLASSES)
+    for ranges in ({"samples": patients}, {"minimum": 0, "maximum": patients.max()}):
+        circuit = keylease.convert_sklearn(model, "model", **ranges)
+        assert json.loads(circuit.json_text)["inputs"][0]["columns"] == ["ash", "hue"]
+        actual = circuit.evaluate(patients)["prediction"][:, 0]
+        np.testing.assert_allclose(actual, model.predict(patients), atol=1e-9)
+
+
+def test_dropped_column_of_an_array_keeps_its_position_but_not_its_range(client):
+    records = np.column_stack([7_654_321 + np.arange(len(FEATURES)), FEATURES["hue"]])
+    model = make_pipeline(make_column_transformer((StandardScaler(), [1])), Ridge())
+    circuit = keylease.convert_sklearn(model.fit(records, CLASSES), "model", samples=records)
+    assert "7654" not in circuit.json_text
+    client.register_circuit(circuit)
+    client.generate_keys("model-512")
+    result = client.run(circuit, records)
+    np.testing.assert_allclose(result.values[:, 0], model.predict(records), atol=result.error_bound)
+
+
+def test_sampled_ranges_do_not_determine_the_extreme_samples():
+    for generator in map(np.random.default_rng, range(50)):
+        samples = generator.normal(
+            generator.normal(0, 1000), 10 ** generator.uniform(-3, 3), (30, 1)
+        )
+        x = keylease.Input.from_samples("x", samples, margin=0)
+        width = np.ptp(samples)
+        assert samples.min() - width / 10 <= x.minimum < samples.min()
+        assert samples.max() < x.maximum <= samples.max() + width / 10

@@ -4,6 +4,7 @@ TenSEAL's binding is used because it can save SEAL's seeded forms. It compresses
 """
 
 import numpy as np
+import pandas as pd
 import pytest
 from tenseal import sealapi as seal
 
@@ -93,6 +94,16 @@ def test_job_runs_without_a_secret_outside_seal(client, tmp_path, parameters, is
     saved_keys = set_up_secret(client, parameters, tmp_path, is_seeded=is_seeded)
     assert client.import_seal_keys(parameters, saved_keys).generation == 1
     assert_runs_within_bound(client)
+    assert not (client.home / "secrets").exists()
+
+
+def test_row_labels_are_bound_without_a_secret_outside_seal(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    job_id = client.run(POWER, pd.DataFrame(SPECTRA[:2], ["p2", "p1"])).job_id
+    job = keylease.Client(client.home, seal_secret=client.seal_secret).get_job(job_id)
+    assert list(job.get_result(index=["p2", "p1"]).to_frame().index) == ["p2", "p1"]
+    with pytest.raises(keylease.InvalidInputError, match="differ"):
+        job.get_result(index=["p1", "p2"])
     assert not (client.home / "secrets").exists()
 
 

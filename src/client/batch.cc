@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/digest.h"
@@ -53,12 +54,15 @@ absl::StatusOr<std::string> MergePart(const std::vector<MemoryBatch>& batches, s
 }
 
 // The earliest creation time, so that the submission window starts with the oldest input, then a
-// hash of all identifiers. The order of `batches` does not matter.
+// hash of all identifiers.
 std::string DeriveMergedJobId(const std::vector<MemoryBatch>& batches) {
-  std::multiset<std::string> job_ids;
-  for (const MemoryBatch& batch : batches) job_ids.insert(batch.GetHeader().job_id());
-  const std::string job_id = FormatJobIdPrefix(GetJobCreationTime(*job_ids.begin())) +
-                             EncodeHex(ComputeDigest(fmt::format("{}", fmt::join(job_ids, ""))));
+  uint64_t creation_unix_ms = UINT64_MAX;
+  Hasher hasher;
+  for (const MemoryBatch& batch : batches) {
+    creation_unix_ms = std::min(creation_unix_ms, GetJobCreationTime(batch.GetHeader().job_id()));
+    hasher.Update(batch.GetHeader().job_id());
+  }
+  const std::string job_id = FormatJobIdPrefix(creation_unix_ms) + EncodeHex(hasher.Finish());
   return job_id.substr(0, kJobIdSize);
 }
 
@@ -70,7 +74,7 @@ absl::Status CheckSameLabels(const v1::LabelBinding& expected, const v1::LabelBi
                          "them again"
                        : "the row labels of the batches cannot be compared, because they were "
                          "bound under different keys; encrypt them with copies of one home "
-                         "directory that has secrets/home.seed");
+                         "directory that has home.seed");
 }
 
 absl::Status MergeLabels(const std::vector<MemoryBatch>& batches, MemoryBatch& merged) {

@@ -6,6 +6,7 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
+#include "client/fork_guard.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -60,6 +61,7 @@ absl::Status CheckCircuitDigest(const Request& request, const std::string& actua
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path& home_directory,
                                                      const ClientOptions& options) {
+  KL_RETURN_IF_ERROR(ClaimNetwork());
   std::error_code ignored;
   const std::filesystem::path absolute_home = std::filesystem::absolute(home_directory, ignored);
   KL_ASSIGN_OR_RETURN(const v1::ClientConfig config, ReadClientConfig(absolute_home));

@@ -45,7 +45,6 @@ absl::Status CreateSeedFile(const std::filesystem::path& path) {
   content += seed.secret_key_id;
   content.append(seed.bytes.begin(), seed.bytes.end());
   content += ComputeDigest(content);
-  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), 0700));
   KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kPrivateFileMode));
   KL_RETURN_IF_ERROR(file->Append(content));
   return file->CommitNew();
@@ -54,7 +53,7 @@ absl::Status CreateSeedFile(const std::filesystem::path& path) {
 }  // namespace
 
 absl::StatusOr<SecretSeed> LoadHomeSeed(const std::filesystem::path& home_directory) {
-  const std::filesystem::path path = home_directory / "secrets" / "home.seed";
+  const std::filesystem::path path = home_directory / "home.seed";
   absl::StatusOr<SecretSeed> seed = ReadSeedFile(path);
   if (!HasErrorCode(seed.status(), ErrorCode::kNotFound)) return seed;
   // Of concurrent creators, all use the seed of the first.

@@ -1,4 +1,4 @@
-// The random seed in TENANT_DIR/secrets/home.seed. It keys what a generation's secret would key,
+// The random seed in TENANT_DIR/home.seed. It keys what a generation's secret would key,
 // where the keyring does not hold that secret, as with SEAL.
 #pragma once
 

@@ -74,7 +74,7 @@ absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLab
       fmt::format("the row labels, or their order, differ from those of job {}{}", header.job_id(),
                   key.secret_key_id == header.identity().secret_key_id()
                       ? ""
-                      : ", or it was encrypted with another secrets/home.seed"));
+                      : ", or it was encrypted with another home.seed"));
 }
 
 absl::StatusOr<SecretSeed> LabelService::LoadKey(const v1::GenerationIdentity& identity) const {

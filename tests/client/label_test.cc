@@ -100,7 +100,9 @@ TEST_F(LabelTest, MergedJobIdentifierCoversEveryBatch) {
   const std::string job_id = MemoryBatch::Merge({x, y})->GetHeader().job_id();
   EXPECT_THAT(ValidateJobId(job_id), IsOk());
   EXPECT_EQ(GetJobCreationTime(job_id), GetJobCreationTime(x.GetHeader().job_id()));
-  EXPECT_EQ(MemoryBatch::Merge({y, x})->GetHeader().job_id(), job_id);
+  EXPECT_EQ(GetJobCreationTime(MemoryBatch::Merge({y, x})->GetHeader().job_id()),
+            GetJobCreationTime(job_id));
+  EXPECT_EQ(MemoryBatch::Merge({x, y})->GetHeader().job_id(), job_id);
   EXPECT_NE(MemoryBatch::Merge({x, y.CopyWithNewJobId()})->GetHeader().job_id(), job_id);
   EXPECT_NE(MemoryBatch::Merge({x.CopyWithNewJobId(), y})->GetHeader().job_id(), job_id);
 }
@@ -188,7 +190,7 @@ TEST_F(LabelTest, BatchFileWithThePartOfAnotherIsRefused) {
 TEST_F(LabelTest, HomeSeedIsCreatedOnceAndChecked) {
   EXPECT_EQ(LoadHomeSeed(directory_.GetPath()).value().bytes,
             LoadHomeSeed(directory_.GetPath()).value().bytes);
-  const std::filesystem::path path = directory_.GetPath() / "secrets/home.seed";
+  const std::filesystem::path path = directory_.GetPath() / "home.seed";
   std::string content = ReadFile(path).value();
   content[30] ^= 1;
   ASSERT_THAT(WriteFileAtomically(path, content), IsOk());

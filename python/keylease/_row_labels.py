@@ -1,0 +1,109 @@
+"""Conversion of a pandas index to and from the label columns of the C++ library."""
+
+import datetime
+import decimal
+import uuid
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from keylease._core import LabelColumn
+from keylease._tables import RowIndex
+from keylease.errors import NotFoundError
+
+# The types of a column. Any other is the name of a NumPy or pandas dtype, or one of _PARSERS.
+_TEXT = ""
+_MIXED = "mixed"
+
+# By class name: the inverse of `str`.
+_PARSERS: dict[str, Callable[[str], object]] = {
+    "Decimal": decimal.Decimal,
+    "UUID": uuid.UUID,
+    "bool": lambda text: text == "True",
+    "date": datetime.date.fromisoformat,
+    "float": float,
+    "int": int,
+}
+
+
+class LabelTexts(NamedTuple):
+    """A `LabelColumn` that can be pickled."""
+
+    name: str
+    type: str
+    texts: list[str]
+
+
+def convert_index(labels: Any) -> RowIndex:
+    """Return a caller's sequence of labels as an index."""
+    import pandas as pd
+
+    index: RowIndex = labels if isinstance(labels, pd.Index) else pd.Index(labels)
+    return index
+
+
+def is_row_numbering(index: RowIndex) -> bool:
+    """Return whether `index` is the default one, which a result has without saved labels."""
+    import pandas as pd
+
+    return (
+        index.name is None and index.dtype.kind == "i" and index.equals(pd.RangeIndex(len(index)))
+    )
+
+
+def encode_index(index: RowIndex) -> list[LabelColumn]:
+    """Return one column per level. Equal labels have equal text, whatever their dtype."""
+    return [_encode_level(index.get_level_values(level)) for level in range(index.nlevels)]
+
+
+def decode_index(columns: Sequence[LabelTexts]) -> RowIndex:
+    """Invert `encode_index`. Labels from the command line are text."""
+    import pandas as pd
+
+    levels = [_decode_level(column).rename(column.name or None) for column in columns]
+    return levels[0] if len(levels) == 1 else pd.MultiIndex.from_arrays(levels)
+
+
+def _encode_level(level: Any) -> LabelColumn:
+    name = "" if level.name is None else str(level.name)
+    if level.dtype == "category" and not level.hasnans:
+        level = level.astype(level.categories.dtype)
+    if level.dtype.kind == "i" and not level.hasnans:
+        return LabelColumn.from_integers(name, "int64", np.ascontiguousarray(level, np.int64))
+    if level.dtype.kind == "M" and hasattr(level, "tz"):
+        if level.tz is None:
+            texts = np.datetime_as_string(level.to_numpy(), "auto").tolist()
+        else:
+            texts = np.datetime_as_string(level.tz_convert(None).to_numpy(), "auto", "UTC").tolist()
+        return LabelColumn.from_texts(name, str(level.dtype), texts)
+    labels = level.to_numpy(object).tolist()
+    types = set(map(type, labels))
+    if all(issubclass(label_type, str) for label_type in types):
+        return LabelColumn.from_texts(name, _TEXT, labels)
+    if len(types) == 1 and (type_name := types.pop().__name__) in _PARSERS:
+        return LabelColumn.from_texts(name, type_name, list(map(str, labels)))
+    texts = [label if isinstance(label, str) else f"<{label!r}>" for label in labels]
+    return LabelColumn.from_texts(name, _MIXED, texts)
+
+
+def _decode_level(column: LabelTexts) -> RowIndex:
+    import pandas as pd
+
+    texts = column.texts
+    if column.type == _TEXT:
+        return pd.Index(texts)
+    if column.type == "int64":
+        return pd.Index(np.fromiter(map(int, texts), np.int64, len(texts)))
+    if column.type in _PARSERS:
+        return pd.Index(list(map(_PARSERS[column.type], texts)))
+    try:
+        dtype = pd.api.types.pandas_dtype(column.type)
+    except TypeError:
+        raise NotFoundError(
+            "the saved row labels have a type that cannot be restored from text; pass the "
+            "submitted index to get_result(index=...)"
+        ) from None
+    has_zone = isinstance(dtype, pd.DatetimeTZDtype)
+    times: RowIndex = pd.to_datetime(texts, format="ISO8601", utc=has_zone).astype(dtype)
+    return times

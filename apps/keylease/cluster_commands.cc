@@ -5,7 +5,6 @@
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
-#include "base/file_io.h"
 #include "base/status.h"
 #include "deployment/local_cluster.h"
 #include "deployment/topology.h"
@@ -103,8 +102,7 @@ CommandResult RunStart(const ClusterOptions& options) {
 }
 
 CommandResult RunConfigure(const ClusterOptions& options) {
-  v1::Topology topology;
-  KL_RETURN_IF_ERROR(ReadProtoJson(options.topology_path, topology));
+  KL_ASSIGN_OR_RETURN(v1::Topology topology, deployment::ReadTopology(options.topology_path));
   if (topology.data_root().empty()) topology.set_data_root("/var/lib/keylease");
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory,
                       ClusterDirectory::Configure(options.directory, topology));

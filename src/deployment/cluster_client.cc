@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <list>
 #include <thread>
 
 #include "absl/algorithm/container.h"
@@ -41,7 +42,6 @@ struct StatusCall {
   std::unique_ptr<v1::NodeService::Stub> stub;
   grpc::ClientContext context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<v1::NodeStatus>> reader;
-  grpc::Status result;
 };
 
 std::string DescribeWaitingNodes(const std::vector<NodeReport>& reports) {
@@ -84,32 +84,39 @@ std::shared_ptr<grpc::Channel> ClusterClient::GetChannel(const v1::NodeDescripti
 std::vector<NodeReport> ClusterClient::GetNodeReports(
     const std::vector<v1::NodeDescription>& nodes) const {
   std::vector<NodeReport> reports(nodes.size());
-  grpc::CompletionQueue queue;
-  std::vector<StatusCall> calls(nodes.size());
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    StatusCall& call = calls[index];
-    call.stub = v1::NodeService::NewStub(GetChannel(nodes[index]));
-    // Each new connection costs a handshake on this thread.
-    SetTimeout(call.context, kStatusTimeout + nodes.size() * std::chrono::milliseconds(10));
-    call.reader = call.stub->AsyncGetNodeStatus(&call.context, {}, &queue);
-    call.reader->Finish(&reports[index].status, &call.result, &call);
+  std::vector<grpc::Status> results(nodes.size(), {grpc::StatusCode::UNAVAILABLE, ""});
+  // gRPC may start a handshake while another channel is still loading their shared certificates,
+  // and then fails it at once. A second attempt tells that apart from a node that is down.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    grpc::CompletionQueue queue;
+    std::list<StatusCall> calls;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (results[index].error_code() != grpc::StatusCode::UNAVAILABLE) continue;
+      StatusCall& call = calls.emplace_back();
+      call.stub = v1::NodeService::NewStub(GetChannel(nodes[index]));
+      // Each new connection costs a handshake on this thread.
+      SetTimeout(call.context, kStatusTimeout + nodes.size() * std::chrono::milliseconds(10));
+      call.reader = call.stub->AsyncGetNodeStatus(&call.context, {}, &queue);
+      call.reader->Finish(&reports[index].status, &results[index], &call);
+    }
+    void* tag = nullptr;
+    bool ok = false;
+    for (size_t count = 0; count < calls.size(); ++count) queue.Next(&tag, &ok);
   }
-  void* tag = nullptr;
-  bool ok = false;
-  for (size_t count = 0; count < nodes.size(); ++count) queue.Next(&tag, &ok);
 
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeReport& report = reports[index];
     report.description = nodes[index];
-    if (calls[index].result.ok()) {
+    if (results[index].ok()) {
       report.state = report.status.serving() ? NodeState::kServing : NodeState::kRecovering;
     } else if (const auto pid = FindPidFileHolder(directory_.GetPidPath(nodes[index].name()))) {
       report.state = NodeState::kRecovering;
       report.status.set_pid(*pid);
-      report.status.set_detail("the process is running but does not answer");
+      report.status.set_detail("the process is running but does not respond: " +
+ results[index].error_message());
     } else {
       report.status.set_detail(directory_.IsLocal() ? "not running"
-                                                    : calls[index].result.error_message());
+                                                    : results[index].error_message());
     }
   }
   return reports;
@@ -159,6 +166,7 @@ absl::Status ClusterClient::RegisterStoreGroups() const {
   v1::NodeConfig config;
   config.mutable_peers()->Add(directory_.GetNodes().begin(), directory_.GetNodes().end());
   const std::vector<v1::StoreGroup> groups = GetStoreGroups(config);
+  KL_RETURN_IF_ERROR(directory_.MarkStoreGroupsRegistered());
   for (size_t index = cell.cell().store_groups_size(); index < groups.size(); ++index) {
     KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
   }

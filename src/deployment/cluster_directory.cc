@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/numbers.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -19,6 +20,8 @@ constexpr char kAuthorityDirectory[] = "authority";
 constexpr char kAuthorityIdentityFile[] = "authority/identity.pem";
 constexpr char kAuthorityCertificateFile[] = "authority/certificate.pem";
 constexpr char kInitializedFile[] = "initialized";
+// Exists while the topology's last store groups are not registered, and holds the first one's index.
+constexpr char kUnregisteredGroupFile[] = "first-unregistered-store-group";
 
 bool FileExists(const std::filesystem::path& path) {
   std::error_code ignored;
@@ -37,6 +40,24 @@ v1::TlsFiles GetNodeTlsFiles(const std::filesystem::path& node_directory) {
   return files;
 }
 
+uint32_t CountStoreGroups(const ClusterDirectory& directory) {
+  return directory.GetNodes(Role::kStore).size() / kReplicaCount;
+}
+
+uint32_t CountRegisteredStoreGroups(const ClusterDirectory& directory) {
+  const std::string text = ReadFile(directory.GetPath() / kUnregisteredGroupFile).value_or("");
+  uint32_t count = 0;
+  return absl::SimpleAtoi(text, &count) ? count : CountStoreGroups(directory);
+}
+
+// Returns the nodes of `role`, kMetadata or kStore, that may hold data.
+std::vector<v1::NodeDescription> GetDurableNodes(const ClusterDirectory& directory, Role role) {
+  std::vector<v1::NodeDescription> nodes = directory.GetNodes(role);
+  const uint32_t group_count = CountRegisteredStoreGroups(directory);
+  std::erase_if(nodes, [&](const auto& node) { return node.store_group() >= group_count; });
+  return nodes;
+}
+
 // The addresses and order of the durable nodes are recorded in etcd.
 absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const ClusterDirectory& after) {
   if (before.GetTopology().data_root() != after.GetTopology().data_root()) {
@@ -46,8 +67,10 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
                                  QuoteText(after.GetTopology().data_root())));
   }
   for (const Role role : {Role::kMetadata, Role::kStore}) {
-    const std::vector<v1::NodeDescription> old_nodes = before.GetNodes(role);
-    const std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);
+    const std::vector<v1::NodeDescription> old_nodes = GetDurableNodes(before, role);
+    std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);
+    const uint32_t group_count = CountRegisteredStoreGroups(before);
+    std::erase_if(new_nodes, [&](const auto& node) { return node.store_group() >= group_count; });
     for (size_t index = 0; index < old_nodes.size(); ++index) {
       const v1::NodeDescription& node = old_nodes[index];
       if (index >= new_nodes.size() || new_nodes[index].name() != node.name() ||
@@ -88,25 +111,41 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Open(const std::filesystem::p
                                  "cluster up` or `keylease cluster configure`",
                                  QuoteText(path.string())));
   }
-  v1::Topology topology;
-  KL_RETURN_IF_ERROR(ReadProtoJson(path / kTopologyFile, topology));
+  KL_ASSIGN_OR_RETURN(const v1::Topology topology, ReadTopology(path / kTopologyFile));
   return Create(path, topology);
 }
 
 absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesystem::path& path,
                                                              const v1::Topology& topology) {
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, Create(path, topology));
+  const std::string topology_json = FormatProtoJson(topology);
+  if (topology_json.size() > kMaxTopologyBytes) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the topology has {} bytes when it is indented; the limit is {}",
+                                 topology_json.size(), kMaxTopologyBytes));
+  }
   ClusterDirectory previous;
+  std::set<std::string> durable_names;
   if (Exists(path)) {
     KL_ASSIGN_OR_RETURN(previous, Open(path));
-    if (previous.IsInitialized()) KL_RETURN_IF_ERROR(CheckDurableNodesKept(previous, directory));
-  } else {
-    KL_RETURN_IF_ERROR(directory.CreateAuthority());
+  }
+  const bool is_initialized = Exists(path) && previous.IsInitialized();
+  if (is_initialized) {
+    KL_RETURN_IF_ERROR(CheckDurableNodesKept(previous, directory));
+    for (const Role role : {Role::kMetadata, Role::kStore}) {
+      for (const auto& node : GetDurableNodes(previous, role)) durable_names.insert(node.name());
+    }
+  }
+  KL_RETURN_IF_ERROR(CheckReplicaHosts(topology, durable_names));
+  if (!Exists(path)) KL_RETURN_IF_ERROR(directory.CreateAuthority());
+  if (is_initialized && CountStoreGroups(directory) > CountRegisteredStoreGroups(previous)) {
+    KL_RETURN_IF_ERROR(WriteIfChanged(path / kUnregisteredGroupFile,
+                                      fmt::format("{}\n", CountRegisteredStoreGroups(previous))));
   }
   for (size_t index = 0; index < directory.nodes_.size(); ++index) {
     KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
   }
-  KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, FormatProtoJson(topology)));
+  KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, topology_json));
   for (const v1::NodeDescription& node : previous.nodes_) {
     if (directory.FindNode(node.name()).ok()) continue;
     std::error_code ignored;
@@ -217,6 +256,13 @@ bool ClusterDirectory::IsInitialized() const { return FileExists(path_ / kInitia
 absl::Status ClusterDirectory::MarkInitialized() const {
   return WriteFileAtomically(path_ / kInitializedFile,
                              "While this file exists, no new metadata cluster is created.\n");
+}
+
+absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
+  std::error_code error;
+  const bool existed = std::filesystem::remove(path_ / kUnregisteredGroupFile, error);
+  if (error) return MakeFileError("remove", path_ / kUnregisteredGroupFile, error.value());
+  return existed ? SyncDirectory(path_) : absl::OkStatus();
 }
 
 absl::StatusOr<Credential> ClusterDirectory::IssueIdentity(const CertificateRequest& request,

@@ -50,6 +50,9 @@ class ClusterDirectory {
   // Whether the metadata cluster has been created. It is created only once.
   bool IsInitialized() const;
   absl::Status MarkInitialized() const;
+  // Call it before the coordinator learns of added store groups. Until then they hold no data, and
+  // Configure may change or remove them.
+  absl::Status MarkStoreGroupsRegistered() const;
 
   // Writes the authority's certificate and a new identity to the paths in `files`.
   absl::StatusOr<Credential> IssueIdentity(const CertificateRequest& request,

@@ -2,13 +2,18 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <map>
 #include <regex>
 #include <set>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/strip.h"
 #include "base/byte_size.h"
+#include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -27,6 +32,16 @@ bool IsIpAddress(const std::string& host) {
   in6_addr address{};
   return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
          inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+// Returns equal strings for the spellings of one host name or IP address.
+std::string NormalizeHost(const std::string& host) {
+  in6_addr address{};
+  if (inet_pton(AF_INET6, host.c_str(), &address) == 1 ||
+      inet_pton(AF_INET6, ("::ffff:" + host).c_str(), &address) == 1) {
+    return {reinterpret_cast<const char*>(&address), sizeof(address)};
+  }
+  return absl::AsciiStrToLower(absl::StripSuffix(host, "."));
 }
 
 // The roles have ten ports each, from 7400.
@@ -157,6 +172,23 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
 
 }  // namespace
 
+absl::StatusOr<v1::Topology> ReadTopology(const std::filesystem::path& path) {
+  KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(path, kMaxTopologyBytes));
+  // The parser allocates hundreds of bytes for each object or array, of which a node has three.
+  constexpr ptrdiff_t kMaxBracketCount = ptrdiff_t{4} * kMaxNodeCount;
+  const ptrdiff_t bracket_count = std::ranges::count(json, '{') + std::ranges::count(json, '[');
+  if (bracket_count > kMaxBracketCount) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("{} has {} objects and arrays, but a topology has at most {} nodes",
+                                 QuoteText(path.string()), bracket_count, kMaxNodeCount));
+  }
+  v1::Topology topology;
+  const auto status = google::protobuf::util::JsonStringToMessage(json, &topology);
+  if (status.ok()) return topology;
+  return MakeTopologyError(fmt::format("{} is not a valid Topology: {:.1000}",
+                                       QuoteText(path.string()), status.message().ToString()));
+}
+
 uint32_t GetPortCount(Role role) { return role == Role::kMetadata ? 4 : 2; }
 
 std::string FormatAddress(const std::string& host, uint32_t port) {
@@ -186,6 +218,29 @@ absl::StatusOr<std::vector<v1::NodeDescription>> DescribeNodes(const v1::Topolog
   KL_RETURN_IF_ERROR(CheckUniqueness(topology));
   KL_RETURN_IF_ERROR(CheckNodeCounts(topology));
   return nodes;
+}
+
+absl::Status CheckReplicaHosts(const v1::Topology& topology,
+                               const std::set<std::string>& exempt_names) {
+  std::set<std::string> hosts;
+  for (const v1::TopologyNode& node : topology.nodes()) hosts.insert(NormalizeHost(node.host()));
+  if (hosts.size() == 1) return absl::OkStatus();
+  std::map<std::tuple<Role, uint32_t, std::string>, std::string> replica_names;
+  for (const v1::TopologyNode& node : topology.nodes()) {
+    const Role role = *ParseRole(node.role());
+    if ((role != Role::kStore && role != Role::kMetadata) || exempt_names.contains(node.name())) {
+      continue;
+    }
+    const auto [replica, is_new] = replica_names.try_emplace(
+        {role, node.store_group(), NormalizeHost(node.host())}, node.name());
+    if (!is_new) {
+      return MakeTopologyError(
+          fmt::format("{} and {} replicate the same data but share the host {}, whose failure "
+                      "could then lose acknowledged writes; put each on its own host",
+                      replica->second, node.name(), node.host()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 std::string GetListenAddress(const v1::TopologyNode& node) {

@@ -20,10 +20,7 @@ constexpr int kStoreIndex = 5;
 constexpr int kWorkerIndex = 10;
 
 v1::Topology ReadExample() {
-  v1::Topology topology;
-  EXPECT_EQ(ReadProtoJson(KEYLEASE_SOURCE_DIRECTORY "/deploy/topology.json", topology),
-            absl::OkStatus());
-  return topology;
+  return ReadTopology(KEYLEASE_SOURCE_DIRECTORY "/deploy/topology.json").value();
 }
 
 TEST(TopologyTest, ErrorsNameTheCause) {
@@ -78,6 +75,17 @@ class ClusterDirectoryTest : public testing::Test {
     return ReadFile(path_ / "nodes" / path).value();
   }
 
+  // Adds group 1 on the hosts of group 0.
+  void AddStoreGroup() {
+    for (int slot = 0; slot < 3; ++slot) {
+      v1::TopologyNode node = topology_.nodes(kStoreIndex + slot);
+      node.set_name(node.name() + "-added");
+      node.set_store_group(1);
+      node.set_port(20'000 + 10 * slot);
+      *topology_.add_nodes() = node;
+    }
+  }
+
   const test::TemporaryDirectory root_;
   const std::filesystem::path path_ = root_.GetPath() / "cluster";
   v1::Topology topology_ = ReadExample();
@@ -110,6 +118,61 @@ TEST_F(ClusterDirectoryTest, ReconfiguringKeepsCertificatesAndDurableNodes) {
 
   topology_.mutable_nodes()->SwapElements(kStoreIndex, kStoreIndex + 1);
   EXPECT_THAT(Configure().ToString(), HasSubstr("store-0a holds data"));
+}
+
+TEST_F(ClusterDirectoryTest, RefusesReplicasThatShareOneOfSeveralHosts) {
+  const std::vector<std::tuple<int, std::string, std::string>> cases = {
+      {kStoreIndex, "disk-a.example.org", "disk-a.example.org"},
+      {kStoreIndex, "disk-a.example.org", "DISK-A.example.org."},
+      {kStoreIndex, "fd00::1", "fd00:0::0001"},
+      {kStoreIndex, "127.0.0.2", "::ffff:127.0.0.2"},
+      {0, "core-a.example.org", "core-a.example.org"}};
+  for (const auto& [index, first_host, second_host] : cases) {
+    topology_ = ReadExample();
+    topology_.mutable_nodes(index)->set_host(first_host);
+    topology_.mutable_nodes(index + 2)->set_host(second_host);
+    topology_.mutable_nodes(index + 2)->set_port(9000);
+    EXPECT_THAT(Configure().ToString(), HasSubstr("share the host")) << second_host;
+    EXPECT_FALSE(std::filesystem::exists(path_));
+  }
+}
+
+TEST_F(ClusterDirectoryTest, AcceptsSharedHostsOnlyForOneMachineAndForExistingReplicas) {
+  uint32_t port = 9000;
+  for (v1::TopologyNode& node : *topology_.mutable_nodes()) {
+    node.set_host("only.example.org");
+    node.set_port(port += 10);
+  }
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  ASSERT_EQ(ClusterDirectory::Open(path_)->MarkInitialized(), absl::OkStatus());
+  topology_.mutable_nodes(kWorkerIndex)->set_host("second.example.org");
+  EXPECT_EQ(Configure(), absl::OkStatus());
+  AddStoreGroup();
+  EXPECT_THAT(Configure().ToString(), HasSubstr("share the host"));
+}
+
+TEST_F(ClusterDirectoryTest, RemovesAStoreGroupUntilItIsRegistered) {
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  ASSERT_EQ(ClusterDirectory::Open(path_)->MarkInitialized(), absl::OkStatus());
+  for (const bool is_registered : {false, true}) {
+    AddStoreGroup();
+    ASSERT_EQ(Configure(), absl::OkStatus());
+    ASSERT_EQ(Configure(), absl::OkStatus());
+    if (is_registered) {
+      ASSERT_EQ(ClusterDirectory::Open(path_)->MarkStoreGroupsRegistered(), absl::OkStatus());
+    }
+    topology_ = ReadExample();
+    EXPECT_EQ(Configure().ok(), !is_registered);
+  }
+}
+
+TEST_F(ClusterDirectoryTest, RefusesHugeTopologyFilesBeforeParsingThem) {
+  const std::filesystem::path file = root_.GetPath() / "huge.json";
+  for (const std::string& content :
+       {std::string(kMaxTopologyBytes + 1, ' '), R"({"nodes":)" + std::string(1'000'000, '[')}) {
+    ASSERT_EQ(WriteFileAtomically(file, content), absl::OkStatus());
+    EXPECT_TRUE(HasErrorCode(ReadTopology(file).status(), ErrorCode::kLimitExceeded));
+  }
 }
 
 TEST_F(ClusterDirectoryTest, RefusesADirectoryWithOtherFiles) {

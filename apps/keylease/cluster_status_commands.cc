@@ -51,13 +51,14 @@ Json DescribeNodeAsJson(const deployment::ClusterDirectory& directory, const Nod
     json["peak_key_bytes"] = status.peak_key_bytes();
     json["key_budget_bytes"] = node.key_budget_bytes();
   }
-  if (report.state != NodeState::kServing) json["detail"] = status.detail();
+  if (report.state != NodeState::kServing || !status.detail().empty())
+    json["detail"] = status.detail();
   return json;
 }
 
 std::string SummarizeNode(const NodeReport& report) {
   const v1::NodeStatus& status = report.status;
-  if (report.state != NodeState::kServing) return status.detail();
+  if (report.state != NodeState::kServing || !status.detail().empty()) return status.detail();
   const Role role = *ParseRole(report.description.role());
   if (role == Role::kCoordinator) return status.leader() ? "leader" : "standby";
   if (role == Role::kMetadata) return status.leader() ? "leader" : "follower";

@@ -53,12 +53,17 @@ class HttpEndpoint::RequestHandler final : public CivetHandler {
     }
     if (path != "/health")
       return FormatResponse("404 Not Found", "the paths are /metrics and /health\n");
+    if (status.is_degraded()) {
+      return FormatResponse(kUnavailable, "degraded: " + status.detail() + "\n");
+    }
     return status.serving() ? FormatResponse("200 OK", "serving\n")
                             : FormatResponse(kUnavailable, "recovering: " + status.detail() + "\n");
   }
 
   void UpdateProcessMetrics(const v1::NodeStatus& status) const {
     GetGauge("node_serving", "1 while the node serves, 0 while it recovers.").Set(status.serving());
+    GetGauge("node_degraded", "1 while the node serves but cannot do all of its job.")
+        .Set(status.is_degraded());
     GetGauge("node_leader", "1 on the active coordinator and the etcd leader.")
         .Set(status.leader());
     GetGauge("process_cpu_seconds", "User and system time of the process.")

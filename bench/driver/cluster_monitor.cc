@@ -73,7 +73,7 @@ void ClusterMonitor::TakeSample(double time_s, bool includes_cell) {
 void ClusterMonitor::AddNodeReport(const deployment::NodeReport& report, ClusterSample& sample) {
   double& role_cpu_seconds = sample.cpu_seconds_by_role[report.description.role()];
   NodeHistory& node = nodes_[report.description.name()];
-  node.is_serving = report.state == deployment::NodeState::kServing;
+  node.is_serving = report.status.serving();
   const v1::NodeStatus& status = report.status;
   if (status.name().empty()) return;
   if (samples_.empty()) node.status = status;

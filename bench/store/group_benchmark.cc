@@ -74,7 +74,7 @@ nlohmann::ordered_json MeasureKeyReads(TestGroup& group, bool is_verified,
 }  // namespace
 
 nlohmann::ordered_json MeasureGroup(const std::string& workload, const LoadOptions& options) {
-  TestGroup group({});
+  TestGroup group({.check_access = AllowAllAccess});
   group.StartAllNodes();
   return workload == "jobs" ? MeasureJobs(group.GetClient(), options)
                             : MeasureKeyReads(group, workload == "verified-keys", options);

@@ -1,9 +1,12 @@
 
 
+#include <rocksdb/db.h>
+
 #include "bench/store/benchmarks.h"
 #include "bench/store/collector.h"
 #include "runtime/await.h"
-#include "store/disk/local_store.h"
+#include "store/disk/posix_disk.h"
+#include "store/replica/committer.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -28,7 +31,7 @@ std::string GetName(uint64_t index) { return GetIndexedName("input-", index); }
 class SegmentLayout final : public Layout {
  public:
   explicit SegmentLayout(const fs::path& directory)
-      : store_(LocalStore::Open(DataDirectory(directory), 0, 1).value()) {}
+      : store_(LocalStore::Open(DataDirectory(CreatePosixDisk(), directory), 0, 1).value()) {}
 
   void Put(const std::string& name, const std::string& content) override {
     v1::StoredObject object;
@@ -36,24 +39,24 @@ class SegmentLayout final : public Layout {
     object.set_size(content.size());
     object.set_digest(std::string(kDigestSize, 'd'));
     ThrowIfError(AwaitResult<absl::Status>([&](auto done) {
-      store_->PutAsync(object, content, ConflictPolicy::kKeepExisting, done);
+      committer_.CommitAsync(ObjectWrite{object, std::make_shared<std::string>(content)}, done);
     }));
   }
 
   std::string Get(const std::string& name) override {
     const v1::ObjectEntry entry = store_->GetIndex().FindName("inputs/" + name)->entry.value();
-    return store_->ReadContent(entry).value();
+    return store_->ReadContent(entry, 0, entry.size()).value();
   }
 
   void DeleteObjects(uint64_t begin, uint64_t end) override {
     ThrowIfError(AwaitResult<absl::Status>([&](auto done) {
-      store_->DeleteRangeAsync(MakeRange("inputs/" + GetName(begin), "inputs/" + GetName(end)),
-                               done);
+      committer_.CommitAsync(MakeRange("inputs/" + GetName(begin), "inputs/" + GetName(end)), done);
     }));
   }
 
  private:
   const std::unique_ptr<LocalStore> store_;
+  Committer committer_{*store_};
 };
 
 // One file per object, without the index that it would also need.

@@ -49,13 +49,6 @@ std::string GetResultPrefix(std::string_view tenant, std::string_view job_id) {
   return fmt::format("{}{}/", GetTenantResultPrefix(tenant), job_id);
 }
 
-bool IsJobPayloadName(std::string_view name) {
-  constexpr std::string_view kTenantRoot = "tenants/";
-  if (!name.starts_with(kTenantRoot)) return name.starts_with(kInputRoot);
-  const size_t tenant_end = name.find('/', kTenantRoot.size());
-  return tenant_end != std::string_view::npos && name.substr(tenant_end).starts_with("/results/");
-}
-
 std::string GetJobRecordPrefix(std::string_view tenant) {
   return fmt::format("tenants/{}/jobs/", tenant);
 }

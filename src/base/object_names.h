@@ -31,9 +31,6 @@ std::string GetTenantResultPrefix(std::string_view tenant);
 // Followed by a suffix that is unique to the part and the attempt.
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
 
-// Returns whether `name` is that of an input or a result.
-bool IsJobPayloadName(std::string_view name);
-
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);
 

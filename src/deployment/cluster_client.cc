@@ -57,7 +57,7 @@ std::string DescribeWaitingNodes(const std::vector<NodeReport>& reports) {
 }  // namespace
 
 std::string_view GetNodeStateName(NodeState state) {
-  constexpr std::array kNames = {"serving", "recovering", "down"};
+  constexpr std::array kNames = {"serving", "degraded", "recovering", "down"};
   return kNames[static_cast<size_t>(state)];
 }
 
@@ -109,11 +109,12 @@ std::vector<NodeReport> ClusterClient::GetNodeReports(
     report.description = nodes[index];
     if (results[index].ok()) {
       report.state = report.status.serving() ? NodeState::kServing : NodeState::kRecovering;
+      if (report.status.is_degraded()) report.state = NodeState::kDegraded;
     } else if (const auto pid = FindPidFileHolder(directory_.GetPidPath(nodes[index].name()))) {
       report.state = NodeState::kRecovering;
       report.status.set_pid(*pid);
       report.status.set_detail("the process is running but does not respond: " +
- results[index].error_message());
+                               results[index].error_message());
     } else {
       report.status.set_detail(directory_.IsLocal() ? "not running"
                                                     : results[index].error_message());
@@ -127,7 +128,7 @@ absl::Status ClusterClient::WaitUntilServing(const std::vector<v1::NodeDescripti
   std::vector<v1::NodeDescription> waiting_nodes = nodes;
   return RetryUntilTimeout(timeout, [&] {
     std::vector<NodeReport> reports = GetNodeReports(waiting_nodes);
-    std::erase_if(reports, [](const auto& report) { return report.state == NodeState::kServing; });
+    std::erase_if(reports, [](const auto& report) { return report.status.serving(); });
     waiting_nodes.clear();
     for (const NodeReport& report : reports) {
       const std::string& name = report.description.name();
@@ -179,7 +180,7 @@ absl::StatusOr<Response> ClusterClient::CallCoordinator(
     const Request& request) const {
   const std::vector<v1::NodeDescription> coordinators = directory_.GetNodes(Role::kCoordinator);
   absl::StatusOr<Response> response;
-  const absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
+  absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
     bool is_any_running = !directory_.IsLocal();
     for (size_t count = 0; count < coordinators.size(); ++count, ++coordinator_index_) {
       const v1::NodeDescription& node = coordinators[coordinator_index_ % coordinators.size()];

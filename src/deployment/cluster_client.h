@@ -17,7 +17,8 @@
 
 namespace keylease::deployment {
 
-enum class NodeState { kServing, kRecovering, kDown };
+// A degraded node serves, but cannot do all of its job.
+enum class NodeState { kServing, kDegraded, kRecovering, kDown };
 
 std::string_view GetNodeStateName(NodeState state);
 

@@ -20,7 +20,8 @@ constexpr char kAuthorityDirectory[] = "authority";
 constexpr char kAuthorityIdentityFile[] = "authority/identity.pem";
 constexpr char kAuthorityCertificateFile[] = "authority/certificate.pem";
 constexpr char kInitializedFile[] = "initialized";
-// Exists while the topology's last store groups are not registered, and holds the first one's index.
+// Exists while the topology's last store groups are not registered, and holds the first one's
+// index.
 constexpr char kUnregisteredGroupFile[] = "first-unregistered-store-group";
 
 bool FileExists(const std::filesystem::path& path) {
@@ -117,7 +118,7 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Open(const std::filesystem::p
 
 absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesystem::path& path,
                                                              const v1::Topology& topology) {
-  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, Create(path, topology));
+  KL_ASSIGN_OR_RETURN(ClusterDirectory directory, Create(path, topology));
   const std::string topology_json = FormatProtoJson(topology);
   if (topology_json.size() > kMaxTopologyBytes) {
     return MakeError(ErrorCode::kLimitExceeded,

@@ -95,7 +95,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
   const bool is_new = !ClusterDirectory::Exists(path);
   KL_RETURN_IF_ERROR(ConfigureLocally(path, options));
   KL_ASSIGN_OR_RETURN(std::unique_ptr<LocalCluster> cluster, Open(path, launch));
-  const absl::Status status = cluster->StartAllNodes();
+  absl::Status status = cluster->StartAllNodes();
   if (status.ok()) return cluster;
   if (is_new) cluster->StopAllNodes().IgnoreError();
   return status;
@@ -186,12 +186,14 @@ absl::Status LocalCluster::ReplaceStore(const std::string& name) const {
                      fmt::format("{} is a {} node, not a store", name, store.role()));
   }
   for (const NodeReport& peer : client_->GetNodeReports(GetDirectory().GetNodes(Role::kStore))) {
-    if (peer.description.store_group() == store.store_group() && peer.description.name() != name &&
-        peer.state != NodeState::kServing) {
-      return MakeError(ErrorCode::kFailedPrecondition,
-                       fmt::format("{} is {}, so erasing {} could lose data; start it first",
-                                   peer.description.name(), GetNodeStateName(peer.state), name));
+    if (peer.description.store_group() != store.store_group() || peer.description.name() == name ||
+        (peer.status.serving() && !peer.status.lacks_objects())) {
+      continue;
     }
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("{} is {} ({}), so erasing {} could lose data", peer.description.name(),
+                    GetNodeStateName(peer.state), peer.status.detail(), name));
   }
   KL_RETURN_IF_ERROR(StopNodes({name}));
   std::error_code error;

@@ -178,9 +178,10 @@ absl::StatusOr<v1::Topology> ReadTopology(const std::filesystem::path& path) {
   constexpr ptrdiff_t kMaxBracketCount = ptrdiff_t{4} * kMaxNodeCount;
   const ptrdiff_t bracket_count = std::ranges::count(json, '{') + std::ranges::count(json, '[');
   if (bracket_count > kMaxBracketCount) {
-    return MakeError(ErrorCode::kLimitExceeded,
-                     fmt::format("{} has {} objects and arrays, but a topology has at most {} nodes",
-                                 QuoteText(path.string()), bracket_count, kMaxNodeCount));
+    return MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("{} has {} objects and arrays, but a topology has at most {} nodes",
+                    QuoteText(path.string()), bracket_count, kMaxNodeCount));
   }
   v1::Topology topology;
   const auto status = google::protobuf::util::JsonStringToMessage(json, &topology);

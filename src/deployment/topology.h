@@ -34,8 +34,8 @@ std::string FormatAddress(const std::string& host, uint32_t port);
 // the order of the topology.
 absl::StatusOr<std::vector<v1::NodeDescription>> DescribeNodes(const v1::Topology& topology);
 
-// Fails if `topology` has several hosts and two metadata nodes, or two stores of a group, share one.
-// The nodes in `exempt_names` already hold data, so they cannot be moved.
+// Fails if `topology` has several hosts and two metadata nodes, or two stores of a group, share
+// one. The nodes in `exempt_names` already hold data, so they cannot be moved.
 absl::Status CheckReplicaHosts(const v1::Topology& topology,
                                const std::set<std::string>& exempt_names);
 

@@ -69,7 +69,7 @@ std::unique_ptr<store::StoreClient> OpenStores(const TestCluster& cluster) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster.GetScratchDirectory() / "store-reader.pem");
-  cluster.GetDirectory().IssueIdentity({Role::kGateway, "store-reader"}, files).value();
+  cluster.GetDirectory().IssueIdentity({Role::kOperator, "store-reader"}, files).value();
   auto stores = store::CreateStoreClient(files).value();
   const v1::CellRecord cell = cluster.GetClient().GetCell().value().cell();
   stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});

@@ -4,9 +4,10 @@
 
 #include <fstream>
 
-#include "runtime/await.h"
+#include "base/object_names.h"
 #include "store/disk/index_batch.h"
 #include "store/disk/local_store.h"
+#include "store/disk/posix_disk.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -42,49 +43,63 @@ TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
   const v1::ObjectReference reference = group.PutEverywhere("kept", content_);
   absl::Status status;
   for (int index = 0; status.ok(); ++index) {
-    status = client.Put(0, fmt::format("bulk/{}", index), content_).status();
+    status = client.Put(0, fmt::format("cells/{}", index), content_).status();
   }
   EXPECT_EQ(GetOutcome(status), "DISK_FULL");
 
   FillDisk();
   EXPECT_TRUE(client.Get(reference).value() == content_);
-  EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "bulk/", "bulk0").ok(); }));
+  EXPECT_TRUE(WaitUntil([&] { return client.DeleteRange(0, "cells/", "cells0").ok(); }));
   EXPECT_TRUE(WaitUntil([&] { return client.Put(0, "new", content_).ok(); }));
   EXPECT_TRUE(client.Get(reference).value() == content_);
 }
 
-TEST_F(FullDiskTest, FailedWriteOfAPayloadIsNotAcknowledged) {
-  const auto store = LocalStore::Open(DataDirectory(disk_.GetPath() / "store"), 0, 1).value();
-  const auto put_payload = [&](const std::string& name) {
-    v1::StoredObject object;
-    object.set_name(name);
-    object.set_size(content_.size());
-    object.set_digest(ComputeDigest(content_));
-    return AwaitResult<absl::Status>([&](auto done) {
-      store->PutPayloadAsync(object, std::make_shared<std::string>(content_), /*expects_read=*/true,
-                             done, Urgency::kUrgent);
-    });
-  };
-  // After this write the store does not query the free space for several more.
-  ASSERT_EQ(put_payload("first"), absl::OkStatus());
-  FillDisk();
-  // It succeeds only if the store has just removed its reserve file.
-  const absl::Status status = put_payload("second");
-  const std::optional<v1::ObjectEntry> entry = store->GetIndex().FindName("second").value().entry;
-  EXPECT_EQ(GetOutcome(status), entry ? "OK" : "DISK_FULL");
-  EXPECT_EQ(store->GetPayloadCache().Take("second", ComputeDigest(content_)) != nullptr,
-            status.ok());
-  EXPECT_TRUE(!entry || store->VerifyContent(*entry).ok());
+TEST_F(FullDiskTest, FullStoresRestartAndServeWhatOneOfThemLacks) {
+  TestGroup group(kFastBackgroundRepair, disk_.GetPath());
+  group.StartAllNodes();
+  StoreClient& client = group.GetClient();
+  group.StopNode(2);
+  const std::string prefix = GetResultPrefix("tenant", "job");
+  const v1::ObjectReference reference = client.Put(0, prefix + "kept", content_).value();
+  for (int index = 0; client.Put(0, fmt::format("{}{}", prefix, index), content_).ok(); ++index) {
+  }
+  // Records have a reserve of their own, because no other group can take them.
+  EXPECT_EQ(GetOutcome(client.Put(0, GetJobRecordPrefix("tenant") + "job", "record")), "OK");
+  EXPECT_TRUE(WaitUntil([&] {
+    const v1::NodeStatus status = group.GetStatus(0);
+    return status.is_degraded() && status.detail().starts_with("the disk is full");
+  }));
 
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) group.StopNode(slot);
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    std::filesystem::remove(group.GetDataDirectory(slot) / "reserve");
+  }
+  FillDisk();
+  group.StartAllNodes();
+  EXPECT_TRUE(WaitUntil([&] { return group.GetStatus(2).lacks_objects(); }));
+  EXPECT_TRUE(client.GetByName(0, reference.name()).value().content == content_);
+  ASSERT_EQ(client.DeleteRange(0, prefix, reference.name()), absl::OkStatus());
+  EXPECT_TRUE(WaitUntil([&] { return group.ReplicaHas(2, reference.name(), content_); }));
+  EXPECT_TRUE(WaitUntil([&] { return !group.GetStatus(2).is_degraded(); }));
+}
+
+TEST_F(FullDiskTest, FailedWriteOfASegmentIsReportedAndLaterOnesSucceed) {
+  const auto disk = CreatePosixDisk();
+  const auto index = ObjectIndex::Open(*disk, disk_.GetPath() / "index", 1).value();
+  const auto segments = SegmentFiles::Open(*disk, disk_.GetPath() / "segments", *index, 1).value();
+  const std::array<AppendRequest, 1> requests = {{{ObjectKind::kResult, content_}}};
+  ASSERT_EQ(GetOutcome(segments->Append(requests).front()), "OK");
+  FillDisk();
+  EXPECT_EQ(GetOutcome(segments->Append(requests).front()), "DISK_FULL");
   std::filesystem::remove(filler_path_);
-  ASSERT_EQ(put_payload("third"), absl::OkStatus());
-  EXPECT_EQ(store->VerifyContent(*store->GetIndex().FindName("third")->entry), absl::OkStatus());
+  const Extent extent = segments->Append(requests).front().value().extent;
+  EXPECT_EQ(segments->HashExtent(extent).value(), ComputeDigest(content_));
 }
 
 // A new limit makes RocksDB write its manifest and an options file.
 TEST_F(FullDiskTest, IndexKeepsItsCommitsIfTheLogCannotBeTrimmed) {
   const std::filesystem::path directory = disk_.GetPath() / "index";
-  auto index = ObjectIndex::Open(directory, 1).value();
+  auto index = ObjectIndex::Open(*CreatePosixDisk(), directory, 1).value();
   {
     IndexBatch batch(*index);
     ASSERT_EQ(batch.DeleteRange(MakeRange("name")), absl::OkStatus());
@@ -95,13 +110,13 @@ TEST_F(FullDiskTest, IndexKeepsItsCommitsIfTheLogCannotBeTrimmed) {
   index = nullptr;
 
   std::filesystem::remove(filler_path_);
-  index = ObjectIndex::Open(directory, 2).value();
+  index = ObjectIndex::Open(*CreatePosixDisk(), directory, 2).value();
   EXPECT_TRUE(index->FindName("name")->is_deleted);
 }
 
 TEST_F(FullDiskTest, IndexFailsCleanlyAndKeepsItsCommitsWhenReopened) {
   const std::filesystem::path directory = disk_.GetPath() / "index";
-  auto index = ObjectIndex::Open(directory, 1).value();
+  auto index = ObjectIndex::Open(*CreatePosixDisk(), directory, 1).value();
   FillDisk();
   absl::Status status;
   int commit_count = 0;
@@ -114,11 +129,11 @@ TEST_F(FullDiskTest, IndexFailsCleanlyAndKeepsItsCommitsWhenReopened) {
   index = nullptr;
   for (int attempt = 0; attempt < 3; ++attempt) {
     FillDisk();
-    EXPECT_EQ(GetOutcome(ObjectIndex::Open(directory, 2)), "DISK_FULL");
+    EXPECT_EQ(GetOutcome(ObjectIndex::Open(*CreatePosixDisk(), directory, 2)), "DISK_FULL");
   }
 
   std::filesystem::remove(filler_path_);
-  index = ObjectIndex::Open(directory, 3).value();
+  index = ObjectIndex::Open(*CreatePosixDisk(), directory, 3).value();
   for (int commit_index = 0; commit_index < commit_count; ++commit_index) {
     EXPECT_TRUE(index->FindName(std::to_string(commit_index))->is_deleted);
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "store/disk/index_batch.h"
+#include "store/disk/posix_disk.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -90,7 +91,7 @@ class IndexChecker {
 
 TEST(ObjectIndexTest, BatchesKeepTombstonesDisjointAndReleaseEachExtentOnce) {
   const test::TemporaryDirectory directory;
-  const auto index = ObjectIndex::Open(directory.GetPath(), 1).value();
+  const auto index = ObjectIndex::Open(*CreatePosixDisk(), directory.GetPath(), 1).value();
   uint64_t segment = 0;
   EXPECT_TRUE(rc::check([&] {
     IndexChecker checker(*index, ++segment);
@@ -103,7 +104,7 @@ TEST(ObjectIndexTest, BatchesKeepTombstonesDisjointAndReleaseEachExtentOnce) {
 
 TEST(ObjectIndexTest, LogDoesNotContinueFromAnEntryOfAnotherIncarnation) {
   const test::TemporaryDirectory directory;
-  const auto index = ObjectIndex::Open(directory.GetPath(), 1).value();
+  const auto index = ObjectIndex::Open(*CreatePosixDisk(), directory.GetPath(), 1).value();
   v1::ReadLogRequest request;
   *request.mutable_after() = index->GetLogHead();
   IndexBatch batch(*index);
@@ -117,7 +118,7 @@ TEST(ObjectIndexTest, LogDoesNotContinueFromAnEntryOfAnotherIncarnation) {
 
 TEST(ObjectIndexTest, TrimmingKeepsTheLogEntriesThatAPeerNeeds) {
   const test::TemporaryDirectory directory;
-  const auto index = ObjectIndex::Open(directory.GetPath(), 1).value();
+  const auto index = ObjectIndex::Open(*CreatePosixDisk(), directory.GetPath(), 1).value();
   const auto read_log = [&](const v1::LogPosition& position) {
     v1::ReadLogRequest request;
     *request.mutable_after() = position;

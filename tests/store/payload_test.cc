@@ -1,13 +1,12 @@
 // Inputs and results, which bypass the page cache and have a cache of their own.
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <future>
 #include <latch>
 
 #include "base/object_names.h"
-#include "store/disk/direct_io.h"
-#include "store/disk/payload_cache.h"
+#include "store/disk/posix_disk.h"
+#include "store/replica/payload_cache.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -22,13 +21,6 @@ class PayloadTest : public testing::Test {
   const std::string name_ = GetResultPrefix("tenant", "job") + "0";
   const std::string content_ = GenerateRandomBytes(50'000);
 };
-
-TEST(PayloadNameTest, MatchesOnlyInputsAndResults) {
-  EXPECT_TRUE(IsJobPayloadName(GetInputPrefix("cell", "admission_number", "tenant", "job") + "0"));
-  EXPECT_TRUE(IsJobPayloadName(GetResultPrefix("tenant", "job") + "0"));
-  EXPECT_FALSE(IsJobPayloadName(GetKeyName("results", "secret", "key")));
-  EXPECT_FALSE(IsJobPayloadName("tenants/tenant"));
-}
 
 TEST_F(PayloadTest, ConcurrentWritesOfEverySizeSurviveARestart) {
   constexpr std::array kSizes = {0,       2048,          2049, 4096,    4097,
@@ -116,14 +108,16 @@ TEST_F(PayloadTest, DeferredWritesCommitWithoutAnUrgentOne) {
 
 TEST(DirectIoTest, UsesThePageCacheForAnAlignmentThatTheDeviceRefuses) {
   const test::TemporaryDirectory directory;
-  const FileDescriptor file(open((directory.GetPath() / "file").c_str(), O_RDWR | O_CREAT, 0600));
-  EnableDirectIo(file);
-  ASSERT_EQ(WriteAt(file, 1, "abc"), 0);
-  EnableDirectIo(file);
+  const auto disk = CreatePosixDisk();
+  const auto writer = disk->OpenFile(directory.GetPath() / "file", OpenMode::kCreateNew).value();
+  writer->EnableDirectIo();
+  ASSERT_EQ(writer->Write(1, "abc"), absl::OkStatus());
+  const auto reader = disk->OpenFile(directory.GetPath() / "file", OpenMode::kRead).value();
+  reader->EnableDirectIo();
   std::string bytes(3, '\0');
-  ASSERT_EQ(ReadAt(file, 1, bytes, bytes.size()), 0);
+  ASSERT_EQ(reader->Read(1, bytes, bytes.size()), absl::OkStatus());
   EXPECT_EQ(bytes, "abc");
-  EXPECT_EQ(ReadAt(file, 2, bytes, bytes.size()), ENODATA);
+  EXPECT_EQ(GetOutcome(reader->Read(2, bytes, bytes.size())), "IO_ERROR");
 }
 
 TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {

@@ -21,6 +21,13 @@ void CorruptFiles(const std::filesystem::path& directory) {
   }
 }
 
+void FlipBit(const std::filesystem::path& path, uint64_t bit_index) {
+  std::string bytes = ReadFile(path).value();
+  char& byte = bytes.at(bit_index / 8);
+  byte = static_cast<char>(byte ^ (1 << bit_index % 8));
+  std::ofstream(path, std::ios::in | std::ios::binary) << bytes;
+}
+
 uint64_t GetAllocatedBytes(const std::filesystem::path& directory) {
   uint64_t byte_count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
@@ -83,12 +90,16 @@ std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds t
 }
 
 absl::Status TestGroup::PutAtReplica(size_t slot, const std::string& name,
-                                     const std::string& content) {
+                                     const std::string& content, const std::string& digest) {
   v1::StoreRequest request;
   request.mutable_put()->set_name(name);
   request.mutable_put()->set_size(content.size());
-  request.mutable_put()->set_digest(ComputeDigest(content));
+  request.mutable_put()->set_digest(digest.empty() ? ComputeDigest(content) : digest);
   return CallReplica(slot, request, content).status;
+}
+
+uint64_t TestGroup::GetIncarnation(size_t slot) {
+  return CallReplica(slot, {}, "").response.incarnations(static_cast<int>(slot));
 }
 
 absl::Status TestGroup::DeleteAtReplica(size_t slot, const std::string& name) {
@@ -113,8 +124,8 @@ v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std:
   return client_->Stat(0, name).value();
 }
 
-Reply TestGroup::CallReplica(size_t slot, const v1::StoreRequest& request,
-                             const std::string& payload) {
+Reply TestGroup::CallReplica(size_t slot, v1::StoreRequest request, const std::string& payload) {
+  request.set_slot(slot);
   net::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
   return AwaitResult<Reply>([&](auto done) {
     const absl::Status status =

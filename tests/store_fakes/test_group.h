@@ -28,18 +28,28 @@ std::string GetOutcome(const absl::StatusOr<Value>& result) {
 // Inverts every 1000th byte of the files below `directory`.
 void CorruptFiles(const std::filesystem::path& directory);
 
+void FlipBit(const std::filesystem::path& path, uint64_t bit_index);
+
 // Returns the bytes of the disk blocks that the files below `directory` occupy.
 uint64_t GetAllocatedBytes(const std::filesystem::path& directory);
+
+// Lets one client play every role.
+inline absl::Status AllowAllAccess(const Identity& /*caller*/,
+                                   const v1::StoreRequest& /*request*/) {
+  return absl::OkStatus();
+}
 
 // Without anti-entropy and scrubbing, so that a test controls what each replica has.
 inline constexpr StoreOptions kNoBackgroundRepair{
     .anti_entropy_delay = std::chrono::hours(1),
     .anti_entropy_interval = std::chrono::milliseconds(50),
-    .scrub_interval = std::chrono::hours(1)};
+    .scrub_interval = std::chrono::hours(1),
+    .check_access = AllowAllAccess};
 inline constexpr StoreOptions kFastBackgroundRepair{
     .anti_entropy_delay = std::chrono::milliseconds(0),
     .anti_entropy_interval = std::chrono::milliseconds(50),
-    .scrub_interval = std::chrono::milliseconds(100)};
+    .scrub_interval = std::chrono::milliseconds(100),
+    .check_access = AllowAllAccess};
 
 class TestGroup {
  public:
@@ -60,8 +70,11 @@ class TestGroup {
   std::unique_ptr<StoreClient> CreateClient(std::chrono::milliseconds timeout,
                                             Role role = Role::kGateway) const;
 
-  // These four bypass the quorum.
-  absl::Status PutAtReplica(size_t slot, const std::string& name, const std::string& content);
+  // These bypass the quorum. The default of `digest` is that of `content`.
+  absl::Status PutAtReplica(size_t slot, const std::string& name, const std::string& content,
+                            const std::string& digest = {});
+  // Returns 0 while the store has no open replica.
+  uint64_t GetIncarnation(size_t slot);
   absl::Status DeleteAtReplica(size_t slot, const std::string& name);
   // Returns whether the replica returns exactly `content`, without asking it for a repair.
   bool ReplicaHas(size_t slot, const std::string& name, const std::string& content);
@@ -69,7 +82,7 @@ class TestGroup {
   v1::ObjectReference PutEverywhere(const std::string& name, const std::string& content);
 
  private:
-  Reply CallReplica(size_t slot, const v1::StoreRequest& request, const std::string& payload);
+  Reply CallReplica(size_t slot, v1::StoreRequest request, const std::string& payload);
 
   const StoreOptions options_;
   const test::TestAuthority authority_;

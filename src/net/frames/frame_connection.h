@@ -63,6 +63,12 @@ class FrameConnection {
   // Reading pauses while more than `max_unsent_bytes` wait to be sent.
   absl::Status Run(TlsSession& session, size_t max_unsent_bytes, const FrameHandler& handle_frame);
 
+  // Only for a FrameHandler, on a connection whose peer has an identity.
+  const Identity& GetPeer() {
+    if (!peer_) peer_ = running_session_->GetPeerIdentity();
+    return *peer_;
+  }
+
  private:
   // Small frames are appended to one `prefix`, so that they share TLS records.
   struct OutputBlock {
@@ -110,6 +116,7 @@ class FrameConnection {
   std::mutex session_mutex_;
   // Set during Run.
   TlsSession* running_session_ = nullptr;
+  std::optional<Identity> peer_;
   Clock::time_point next_direct_write_time_;
   std::deque<OutputBlock> output_blocks_;
   size_t output_offset_ = 0;

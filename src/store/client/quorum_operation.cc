@@ -56,6 +56,7 @@ void QuorumOperation::Fail(const absl::Status& status) {
 }
 
 void QuorumOperation::SendTo(size_t slot, bool is_spare) {
+  request_.header.set_slot(slot);
   request_.header.set_is_deferrable(is_spare || request_.is_background);
   const absl::Status status = group_->Send(slot, request_.header, request_.payload,
                                            [self = shared_from_this(), slot](Reply reply) {
@@ -104,7 +105,10 @@ void QuorumOperation::ReceiveReply(size_t slot, Reply reply) {
         .RecordLatency(GetByteCount(), Clock::now() - replicas_[slot].send_time);
   }
   replicas_[slot] = {.last_error = error};
-  if (HasErrorCode(error, ErrorCode::kInvalidArgument)) return Finish(lock, MakeFailure(error));
+  if (HasErrorCode(error, ErrorCode::kInvalidArgument) ||
+      HasErrorCode(error, ErrorCode::kPermissionDenied)) {
+    return Finish(lock, MakeFailure(error));
+  }
   if (const Completion completion = HandleReply(slot, std::move(reply))) {
     return Finish(lock, completion);
   }

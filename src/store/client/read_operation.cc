@@ -10,9 +10,7 @@ bool ReadOperation::VerifyPayload(const Reply& reply) const {
   const v1::ReadObjectRequest& request = GetHeader().read();
   if (reply.payload.size() != request.length()) return false;
   if (verify_) return verify_(reply.payload);
-  // The digest detects a corrupt disk. A writer's copy has not been on one, and TLS has
-  // authenticated it on both links.
-  return reply.response.is_writer_copy() || ComputeDigest(reply.payload) == request.digest();
+  return ComputeDigest(reply.payload) == request.digest();
 }
 
 QuorumOperation::Completion ReadOperation::HandleReply(size_t slot, Reply reply) {

@@ -51,6 +51,7 @@ absl::Status ReplicaGroup::Send(size_t slot, const v1::StoreRequest& request, Sh
 void ReplicaGroup::RequestRepair(size_t slot, const std::string& name) {
   v1::StoreRequest request;
   request.set_group(description_.index());
+  request.set_slot(slot);
   request.set_repair(name);
   Send(slot, request, nullptr, [](const Reply&) {}).IgnoreError();
 }
@@ -82,6 +83,7 @@ void ReplicaGroup::MaybeProbe(size_t slot) {
   next_probe_times_[slot] = now + kProbeInterval;
   v1::StoreRequest request;
   request.set_group(description_.index());
+  request.set_slot(slot);
   Send(slot, request, nullptr, [](const Reply&) {}).IgnoreError();
 }
 

@@ -75,8 +75,8 @@ class StoreClient {
   virtual v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
                                        Callback<v1::ObjectReference> done) = 0;
 
-  // Returns the content from one replica, verified against `reference.digest` unless the replica
-  // still had it in memory from its write. Fails with DELETED, with NOT_FOUND, or with DATA_LOSS if
+  // Returns the content from one replica, verified against `reference.digest`.
+  // Fails with DELETED, with NOT_FOUND, or with DATA_LOSS if
   // no replica has content with that digest. A replica that missed a deletion may still return the
   // content.
   virtual void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;

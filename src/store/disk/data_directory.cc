@@ -1,96 +1,168 @@
 #include "store/disk/data_directory.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <bit>
 
-#include "base/file_descriptor.h"
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
+#include "base/logging.h"
 #include "keylease/v1/store.pb.h"
 
 namespace keylease::store {
 namespace {
 
-constexpr uint64_t kMaxReservedBytes = uint64_t{256} << 20;
+constexpr char kIdentityFile[] = "replica.json";
+constexpr char kProbeFile[] = "probe";
+constexpr char kReserveFile[] = "reserve";
+constexpr char kStartupReserveFile[] = "startup-reserve";
+constexpr char kDamagedDirectory[] = "damaged";
+constexpr uint64_t kMaxIdentitySize = 4096;
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 
-struct DiskSpace {
-  uint64_t free_bytes;
-  uint64_t reserved_bytes;
-};
+std::string FormatIdentity(uint32_t group) {
+  v1::ReplicaIdentity identity;
+  identity.set_format_version(kReplicaIdentityVersion);
+  identity.set_group(group);
+  identity.set_checksum(EncodeHex(ComputeDigest(identity.SerializeAsString())));
+  return FormatProtoJson(identity);
+}
 
-// If the file system cannot be queried, it appears to have no limit, and writes report the error.
-DiskSpace GetDiskSpace(const std::filesystem::path& path) {
-  std::error_code ignored;
-  const std::filesystem::space_info space = std::filesystem::space(path, ignored);
-  return {space.available, std::min<uint64_t>(kMaxReservedBytes, space.capacity / 8)};
+bool DiffersInOneBit(std::string_view left, std::string_view right) {
+  if (left.size() != right.size()) return false;
+  int bit_count = 0;
+  for (size_t index = 0; index < left.size(); ++index) {
+    bit_count += std::popcount(static_cast<uint8_t>(left[index] ^ right[index]));
+  }
+  return bit_count == 1;
+}
+
+// Returns nothing if `content` is corrupt. The file of another group or version has another
+// checksum, so it is far from `expected_content`.
+std::optional<v1::ReplicaIdentity> ParseIdentity(const std::string& content,
+                                                 std::string_view expected_content) {
+  // A later release may add fields, and its directory must be refused, never rebuilt.
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  v1::ReplicaIdentity identity;
+  if (DiffersInOneBit(content, expected_content) ||
+      !google::protobuf::util::JsonStringToMessage(content, &identity, options).ok() ||
+      identity.format_version() == 0) {
+    return std::nullopt;
+  }
+  return identity;
 }
 
 }  // namespace
 
+uint64_t GetWritableBytes(const DiskSpace& space, ObjectKind kind) {
+  const uint64_t reserved_bytes = IsRelocatable(kind)
+                                      ? std::min(space.capacity_bytes / 8, 1024 * kMebibyte)
+                                      : std::min(space.capacity_bytes / 16, 256 * kMebibyte);
+  return space.free_bytes - std::min(space.free_bytes, reserved_bytes);
+}
+
 absl::Status DataDirectory::Prepare(uint32_t group) const {
-  KL_RETURN_IF_ERROR(CreateDirectories(path_));
-  UpdateReserveFile();
-  v1::ReplicaIdentity identity;
-  // Another release may have added fields, and its directory must be refused, never rebuilt.
-  absl::Status status = ReadProtoJson(GetIdentityPath(), identity, UnknownFields::kIgnore);
-  if (HasErrorCode(status, ErrorCode::kNotFound)) {
-    identity.set_format_version(kReplicaIdentityVersion);
-    identity.set_group(group);
-    KL_RETURN_IF_ERROR(WriteFileAtomically(GetIdentityPath(), FormatProtoJson(identity)));
-  } else if (HasErrorCode(status, ErrorCode::kIoError)) {
-    return status;
-  } else if (!status.ok() || identity.format_version() == 0) {
-    return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
+  KL_RETURN_IF_ERROR(disk_->CreateDirectories(path_));
+  UpdateReserveFiles();
+  const std::string expected_content = FormatIdentity(group);
+  const Path identity_path = path_ / kIdentityFile;
+  if (!Exists(identity_path)) return WriteIdentity(expected_content);
+  KL_ASSIGN_OR_RETURN(const std::string content, ReadIdentity());
+  if (content == expected_content) return absl::OkStatus();
+  if (const auto identity = ParseIdentity(content, expected_content); !identity) {
+    LogEvent(LogLevel::kWarning, "store_identity_repaired", {{"path", identity_path.string()}});
+  } else {
+    KL_RETURN_IF_ERROR(CheckFormatVersion(identity_path.string(), identity->format_version(),
+                                          kReplicaIdentityVersion));
+    if (identity->group() != group) {
+      return MakeError(
+          ErrorCode::kFailedPrecondition,
+          fmt::format("{} holds store group {}, but this node is in group {}; give the "
+                      "node its own or an empty data directory",
+                      path_.string(), identity->group(), group));
+    }
   }
-  KL_RETURN_IF_ERROR(CheckFormatVersion(GetIdentityPath().string(), identity.format_version(),
-                                        kReplicaIdentityVersion));
-  if (identity.group() == group) return CreateDirectories(GetIndexPath());
-  return MakeError(ErrorCode::kFailedPrecondition,
-                   fmt::format("{} holds store group {}, but this node is in group {}; give the "
-                               "node its own or an empty data directory",
-                               path_.string(), identity.group(), group));
+  return WriteIdentity(expected_content);
 }
 
-absl::Status DataDirectory::CheckPresence() const {
-  if (access(GetIdentityPath().c_str(), F_OK) == 0) return absl::OkStatus();
-  return MakeFileError("find", GetIdentityPath(), errno);
+absl::Status DataDirectory::Probe() const {
+  KL_RETURN_IF_ERROR(disk_->GetFileSize(path_ / kIdentityFile).status());
+  const Path path = path_ / kProbeFile;
+  const auto file = disk_->OpenFile(path, Exists(path) ? OpenMode::kWrite : OpenMode::kCreateNew);
+  absl::Status status = file.status();
+  if (status.ok()) status = (*file)->Write(0, "\n");
+  if (status.ok()) status = (*file)->Sync();
+  return HasErrorCode(status, ErrorCode::kDiskFull) ? absl::OkStatus() : status;
 }
 
-absl::Status DataDirectory::RemoveContents() const {
-  for (const std::filesystem::path& path : {GetIndexPath(), GetSegmentPath(), GetIdentityPath()}) {
-    std::error_code error;
-    std::filesystem::remove_all(path, error);
-    if (error) return MakeFileError("remove", path, error.value());
+absl::Status DataDirectory::SetIndexAside() const {
+  KL_ASSIGN_OR_RETURN(const Path destination, CreateNextPath(path_ / kDamagedDirectory));
+  return Exists(GetIndexPath()) ? disk_->Rename(GetIndexPath(), destination)
+                                : disk_->CreateDirectories(destination);
+}
+
+absl::StatusOr<std::vector<DataDirectory::Path>> DataDirectory::ListDamagedIndexes() const {
+  KL_ASSIGN_OR_RETURN(const auto names, disk_->ListDirectory(path_ / kDamagedDirectory));
+  std::vector<Path> paths;
+  paths.reserve(names.size());
+  for (const std::string& name : names) paths.push_back(path_ / kDamagedDirectory / name);
+  return paths;
+}
+
+absl::Status DataDirectory::RemoveDamagedIndexes() const {
+  return disk_->Remove(path_ / kDamagedDirectory);
+}
+
+absl::Status DataDirectory::QuarantineDamagedIndexes() const {
+  if (!Exists(path_ / kDamagedDirectory)) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const Path destination, CreateNextPath(GetQuarantinePath()));
+  LogEvent(LogLevel::kError, "store_index_quarantined", {{"path", destination.string()}});
+  return disk_->Rename(path_ / kDamagedDirectory, destination);
+}
+
+void DataDirectory::UpdateReserveFiles() const {
+  const DiskSpace space = GetSpace();
+  const uint64_t file_size = std::min(space.capacity_bytes / 64, 32 * kMebibyte);
+  if (space.free_bytes < file_size) disk_->Remove(path_ / kReserveFile).IgnoreError();
+  if (GetWritableBytes(space, ObjectKind::kOther) < 2 * file_size) return;
+  for (const char* name : {kStartupReserveFile, kReserveFile}) {
+    if (Exists(path_ / name)) continue;
+    const auto file = disk_->OpenFile(path_ / name, OpenMode::kCreateNew);
+    if (file.ok()) (*file)->AllocateBlocks(file_size);
   }
-  return SyncDirectory(path_);
 }
 
-uint64_t DataDirectory::GetWritableBytes() const {
-  const DiskSpace space = GetDiskSpace(path_);
-  return space.free_bytes - std::min(space.free_bytes, space.reserved_bytes);
+void DataDirectory::ReleaseStartupReserve() const {
+  disk_->Remove(path_ / kStartupReserveFile).IgnoreError();
 }
 
-absl::Status DataDirectory::CheckFreeSpace(uint64_t size) const {
-  const DiskSpace space = GetDiskSpace(path_);
-  if (space.free_bytes >= space.reserved_bytes + size) return absl::OkStatus();
-  return MakeError(ErrorCode::kDiskFull,
-                   fmt::format("a store cannot write {} bytes: its disk has {} free, of which {} "
-                               "are reserved; delete results or add a store group",
-                               size, space.free_bytes, space.reserved_bytes));
+absl::StatusOr<std::string> DataDirectory::ReadIdentity() const {
+  KL_ASSIGN_OR_RETURN(const uint64_t size, disk_->GetFileSize(path_ / kIdentityFile));
+  KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(path_ / kIdentityFile, OpenMode::kRead));
+  std::string content(std::min(size, kMaxIdentitySize), '\0');
+  KL_RETURN_IF_ERROR(file->Read(0, content, content.size()));
+  return content;
 }
 
-void DataDirectory::UpdateReserveFile() const {
-  const std::filesystem::path path = path_ / "reserve";
-  const DiskSpace space = GetDiskSpace(path_);
-  const uint64_t file_size = space.reserved_bytes / 8;
-  if (space.free_bytes < file_size) {
-    unlink(path.c_str());
-  } else if (space.free_bytes > space.reserved_bytes) {
-    const FileDescriptor file(
-        open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kPrivateFileMode));
-    if (file.IsOpen()) fallocate(file.Get(), 0, 0, static_cast<off_t>(file_size));
+absl::Status DataDirectory::WriteIdentity(std::string_view content) const {
+  const Path temporary_path = path_ / "replica.json.new";
+  KL_RETURN_IF_ERROR(disk_->Remove(temporary_path));
+  KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(temporary_path, OpenMode::kCreateNew));
+  KL_RETURN_IF_ERROR(file->Write(0, content));
+  KL_RETURN_IF_ERROR(file->Sync());
+  return disk_->Rename(temporary_path, path_ / kIdentityFile);
+}
+
+absl::StatusOr<DataDirectory::Path> DataDirectory::CreateNextPath(const Path& parent) const {
+  KL_RETURN_IF_ERROR(disk_->CreateDirectories(parent));
+  KL_ASSIGN_OR_RETURN(const auto names, disk_->ListDirectory(parent));
+  for (size_t number = names.size();; ++number) {
+    Path path = parent / fmt::format("{:06}", number);
+    if (!Exists(path)) return path;
   }
 }
 

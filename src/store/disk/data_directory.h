@@ -1,45 +1,66 @@
 // The layout, identity and free space of a replica's data directory.
 #pragma once
 
-#include <filesystem>
-#include <utility>
+#include <memory>
+#include <vector>
 
-#include "absl/status/statusor.h"
+#include "store/client/object_kind.h"
+#include "store/disk/disk.h"
 
 namespace keylease::store {
+
+// Returns how many bytes objects of `kind` may still use. Inputs, keys and results stop first,
+// because another group can take them. The last reserve is for the index's deletions.
+uint64_t GetWritableBytes(const DiskSpace& space, ObjectKind kind);
 
 // Thread-safe, as it has no state besides its path.
 class DataDirectory {
  public:
-  explicit DataDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  using Path = Disk::Path;
 
-  std::filesystem::path GetIndexPath() const { return path_ / "index"; }
-  std::filesystem::path GetSegmentPath() const { return path_ / "segments"; }
+  DataDirectory(std::shared_ptr<Disk> disk, Path path)
+      : disk_(std::move(disk)), path_(std::move(path)) {}
 
-  // Records `group` in a new directory. Fails with FAILED_PRECONDITION if the directory has another
-  // group or format version, and with DATA_LOSS if its identity file is corrupt.
+  Disk& GetDisk() const { return *disk_; }
+  DiskSpace GetSpace() const { return disk_->GetSpace(path_); }
+  Path GetIndexPath() const { return path_ / "index"; }
+  // Where an index is built from damaged ones, before it is renamed to GetIndexPath.
+  Path GetSalvagePath() const { return path_ / "salvaged-index"; }
+  Path GetSegmentPath() const { return path_ / "segments"; }
+  Path GetQuarantinePath() const { return path_ / "quarantine"; }
+
+  // Records `group` in a new directory, and rewrites a corrupt identity file. Fails with
+  // FAILED_PRECONDITION if the directory has another group or format version.
   absl::Status Prepare(uint32_t group) const;
+  // Fails if the directory was emptied after Prepare, or if the disk cannot complete a write.
+  absl::Status Probe() const;
 
-  // Fails if the directory was emptied after Prepare.
-  absl::Status CheckPresence() const;
+  // Moves the index, or an empty directory if it is missing, to the damaged indexes.
+  absl::Status SetIndexAside() const;
+  // Oldest first.
+  absl::StatusOr<std::vector<Path>> ListDamagedIndexes() const;
+  absl::Status RemoveDamagedIndexes() const;
+  // Moves the damaged indexes to GetQuarantinePath, which only an operator removes.
+  absl::Status QuarantineDamagedIndexes() const;
+  bool HasQuarantine() const { return Exists(GetQuarantinePath()); }
 
-  // Removes the replica's files, so that it is rebuilt from its peers.
-  absl::Status RemoveContents() const;
-
-  // Returns the bytes that writes may still use.
-  uint64_t GetWritableBytes() const;
-
-  // Fails with DISK_FULL if `size` more bytes would use the space reserved for deletions.
-  absl::Status CheckFreeSpace(uint64_t size) const;
-
-  // Keeps a file of unused blocks while there is space, and removes it when another program fills
-  // the disk, so that the index can still record deletions.
-  void UpdateReserveFile() const;
+  // Keeps two files of unused blocks while there is space. It removes one when another program
+  // fills the disk, so that the index can still record deletions.
+  void UpdateReserveFiles() const;
+  // Removes the other, for an index that cannot be opened otherwise.
+  void ReleaseStartupReserve() const;
 
  private:
-  std::filesystem::path GetIdentityPath() const { return path_ / "replica.json"; }
+  bool Exists(const Path& path) const {
+    return !HasErrorCode(disk_->GetFileSize(path).status(), ErrorCode::kNotFound);
+  }
+  absl::StatusOr<std::string> ReadIdentity() const;
+  absl::Status WriteIdentity(std::string_view content) const;
+  // Returns a path in `parent` that sorts after its present entries.
+  absl::StatusOr<Path> CreateNextPath(const Path& parent) const;
 
-  const std::filesystem::path path_;
+  const std::shared_ptr<Disk> disk_;
+  const Path path_;
 };
 
 }  // namespace keylease::store

@@ -7,7 +7,7 @@
 namespace keylease::store {
 
 IndexBatch::IndexBatch(ObjectIndex& index)
-    : index_(index), stored_tombstones_(index.CreateIterator(ObjectIndex::kTombstones)) {}
+    : index_(index), stored_tombstones_(index.CreateIterator(Table::kTombstones)) {}
 
 absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entry,
                                    ConflictPolicy policy) {
@@ -17,17 +17,14 @@ absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entr
 
   KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> existing, FindEntry(name));
   if (existing && existing->digest() == entry.digest()) {
-    if (entry.segment() == 0 && entry.inline_content().empty()) return absl::OkStatus();
+    if (!HasContent(entry)) return absl::OkStatus();
   } else if (existing && policy == ConflictPolicy::kKeepExisting) {
     return MakeObjectError(ErrorCode::kAlreadyExists, name, "exists with other content");
   } else {
     *log_entry_.add_objects() = DescribeObject(name, entry);
   }
-  if (existing) ReleaseExtent(*existing);
-  if (entry.segment() != 0) {
-    batch_.Put(index_.tables_[ObjectIndex::kExtents], GetExtentKey(entry),
-               ObjectIndex::EncodeNumber(entry.size()));
-  }
+  if (existing) ReleaseExtent(name, *existing);
+  AddExtent(name, entry);
   changed_objects_[name] = std::move(entry);
   return absl::OkStatus();
 }
@@ -37,19 +34,17 @@ absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
   // Only the gaps between tombstones hold objects, so a growing range costs what it adds.
   std::string merged_begin = range.begin();
   std::string gap_begin = range.begin();
-  rocksdb::Iterator& stored = *stored_tombstones_;
-  for (stored.Seek(range.begin()); stored.Valid() && stored.value().compare(range.end()) <= 0;
-       stored.Next()) {
-    const std::string stored_begin = stored.value().ToString();
-    if (stored_begin <= range.begin() && stored.key().compare(range.end()) >= 0) {
-      return absl::OkStatus();
-    }
+  TableIterator& stored = *stored_tombstones_;
+  for (stored.Seek(range.begin()); stored.IsValid() && stored.GetValue() <= range.end();
+       stored.Advance()) {
+    const std::string stored_begin(stored.GetValue());
+    if (stored_begin <= range.begin() && stored.GetKey() >= range.end()) return absl::OkStatus();
     KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, stored_begin));
-    batch_.Delete(index_.tables_[ObjectIndex::kTombstones], stored.key());
     merged_begin = std::min(merged_begin, stored_begin);
-    gap_begin = stored.key().ToString();
+    gap_begin = stored.GetKey();
+    mutations_.push_back({Table::kTombstones, gap_begin});
   }
-  KL_RETURN_IF_ERROR(index_.CheckStatus(stored.status()));
+  KL_RETURN_IF_ERROR(index_.RecordFailure(stored.GetStatus()));
   KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, range.end()));
   DeleteNewObjects(range.begin(), range.end());
   AddTombstone(std::move(merged_begin), std::max(gap_begin, range.end()));
@@ -58,35 +53,31 @@ absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
 }
 
 void IndexBatch::SetPeerCursor(size_t slot, const v1::LogPosition& position) {
-  batch_.Put(index_.tables_[ObjectIndex::kCursors], ObjectIndex::EncodeNumber(slot),
-             position.SerializeAsString());
+  mutations_.push_back(
+      {Table::kCursors, ObjectIndex::EncodeNumber(slot), position.SerializeAsString()});
 }
 
 absl::Status IndexBatch::Commit() {
   KL_RETURN_IF_ERROR(index_.GetFailure());
-  rocksdb::ColumnFamilyHandle* objects = index_.tables_[ObjectIndex::kObjects];
   for (const auto& [name, entry] : changed_objects_) {
-    entry ? batch_.Put(objects, name, entry->SerializeAsString()) : batch_.Delete(objects, name);
+    mutations_.push_back({Table::kObjects, name});
+    if (entry) mutations_.back().value = entry->SerializeAsString();
   }
   for (const auto& [end, begin] : new_tombstones_) {
-    batch_.Put(index_.tables_[ObjectIndex::kTombstones], end, begin);
+    mutations_.push_back({Table::kTombstones, end, begin});
   }
-  uint64_t last_sequence = index_.GetLogHead().sequence();
-  // Only cursors can be lost without harm.
-  const bool must_sync = log_entry_.ByteSizeLong() > 0 || !changed_objects_.empty();
-  if (log_entry_.ByteSizeLong() > 0) {
+  uint64_t last_sequence = index_.last_sequence_;
+  const bool has_log_entry = log_entry_.ByteSizeLong() > 0;
+  if (has_log_entry) {
     log_entry_.set_incarnation(index_.incarnation_);
-    batch_.Put(index_.tables_[ObjectIndex::kLog], ObjectIndex::EncodeNumber(++last_sequence),
-               log_entry_.SerializeAsString());
+    mutations_.push_back(
+        {Table::kLog, ObjectIndex::EncodeNumber(++last_sequence), log_entry_.SerializeAsString()});
   }
-  if (batch_.Count() == 0) return absl::OkStatus();
-
-  rocksdb::WriteOptions options;
-  options.sync = must_sync;
-  options.memtable_insert_hint_per_batch = true;
-  KL_RETURN_IF_ERROR(index_.CheckStatus(index_.database_->Write(options, &batch_)));
+  if (mutations_.empty()) return absl::OkStatus();
+  // Only cursors can be lost without harm.
+  const bool must_sync = has_log_entry || !changed_objects_.empty();
+  KL_RETURN_IF_ERROR(index_.RecordFailure(index_.database_->Write(mutations_, must_sync)));
   index_.recent_changes_.AddChanges(log_entry_);
-  const std::lock_guard lock(index_.mutex_);
   index_.last_sequence_ = last_sequence;
   return absl::OkStatus();
 }
@@ -105,28 +96,28 @@ bool IndexBatch::IsCoveredByNewTombstone(const v1::NameRange& range) const {
 
 absl::Status IndexBatch::DeleteStoredObjects(const std::string& begin, const std::string& end) {
   if (begin >= end) return absl::OkStatus();
-  const auto delete_object = [this](std::string name, const v1::ObjectEntry& entry) {
+  const auto delete_object = [this](std::string_view name, const v1::ObjectEntry& entry) {
     // A name that the batch has changed has released its stored extent already.
-    if (changed_objects_.try_emplace(std::move(name)).second) ReleaseExtent(entry);
+    if (changed_objects_.try_emplace(std::string(name)).second) ReleaseExtent(name, entry);
   };
   if (end == GetNameSuccessor(begin)) {
     KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> entry, index_.FindEntry(begin));
     if (entry) delete_object(begin, *entry);
     return absl::OkStatus();
   }
-  const rocksdb::Slice upper_bound(end);
-  const auto objects = index_.CreateIterator(ObjectIndex::kObjects, &upper_bound);
-  for (objects->Seek(begin); objects->Valid(); objects->Next()) {
-    KL_ASSIGN_OR_RETURN(const auto entry, index_.ParseValue<v1::ObjectEntry>(objects->value()));
-    delete_object(objects->key().ToString(), entry);
+  const auto objects = index_.CreateIterator(Table::kObjects, end);
+  for (objects->Seek(begin); objects->IsValid(); objects->Advance()) {
+    KL_ASSIGN_OR_RETURN(const auto entry, index_.ParseValue<v1::ObjectEntry>(objects->GetValue()));
+    delete_object(objects->GetKey(), entry);
   }
-  return index_.CheckStatus(objects->status());
+  return index_.RecordFailure(objects->GetStatus());
 }
 
 void IndexBatch::DeleteNewObjects(const std::string& begin, const std::string& end) {
   for (auto changed = changed_objects_.lower_bound(begin);
        changed != changed_objects_.end() && changed->first < end; ++changed) {
-    if (changed->second) ReleaseExtent(*std::exchange(changed->second, std::nullopt));
+    if (changed->second)
+      ReleaseExtent(changed->first, *std::exchange(changed->second, std::nullopt));
   }
 }
 
@@ -140,14 +131,22 @@ void IndexBatch::AddTombstone(std::string begin, std::string end) {
   new_tombstones_.emplace(std::move(end), std::move(begin));
 }
 
-void IndexBatch::ReleaseExtent(const v1::ObjectEntry& entry) {
+void IndexBatch::AddExtent(std::string_view name, const v1::ObjectEntry& entry) {
+  if (entry.segment() == 0 && HasContent(entry)) return;
+  mutations_.push_back(
+      {Table::kExtents, GetExtentKey(name, entry), ObjectIndex::EncodeNumber(entry.size())});
+}
+
+void IndexBatch::ReleaseExtent(std::string_view name, const v1::ObjectEntry& entry) {
+  if (entry.segment() == 0 && HasContent(entry)) return;
+  mutations_.push_back({Table::kExtents, GetExtentKey(name, entry)});
   if (entry.segment() == 0) return;
-  batch_.Delete(index_.tables_[ObjectIndex::kExtents], GetExtentKey(entry));
   released_extents_.push_back({entry.segment(), entry.offset(), entry.size()});
 }
 
-std::string IndexBatch::GetExtentKey(const v1::ObjectEntry& entry) {
-  return ObjectIndex::EncodeNumber(entry.segment()) + ObjectIndex::EncodeNumber(entry.offset());
+std::string IndexBatch::GetExtentKey(std::string_view name, const v1::ObjectEntry& entry) {
+  return ObjectIndex::EncodeNumber(entry.segment()) +
+         (entry.segment() == 0 ? std::string(name) : ObjectIndex::EncodeNumber(entry.offset()));
 }
 
 }  // namespace keylease::store

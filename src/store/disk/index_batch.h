@@ -1,8 +1,6 @@
 // Changes to an ObjectIndex that become durable together.
 #pragma once
 
-#include <rocksdb/write_batch.h>
-
 #include <map>
 #include <memory>
 #include <optional>
@@ -42,13 +40,15 @@ class IndexBatch {
   void DeleteNewObjects(const std::string& begin, const std::string& end);
   // Adds [begin, end) to `new_tombstones_`, merged with those that it overlaps or adjoins.
   void AddTombstone(std::string begin, std::string end);
-  void ReleaseExtent(const v1::ObjectEntry& entry);
-  static std::string GetExtentKey(const v1::ObjectEntry& entry);
+  // These two maintain Table::kExtents.
+  void AddExtent(std::string_view name, const v1::ObjectEntry& entry);
+  void ReleaseExtent(std::string_view name, const v1::ObjectEntry& entry);
+  static std::string GetExtentKey(std::string_view name, const v1::ObjectEntry& entry);
 
   ObjectIndex& index_;
-  const std::unique_ptr<rocksdb::Iterator> stored_tombstones_;
-  rocksdb::WriteBatch batch_;
-  // Commit adds these three to `batch_`. An empty entry deletes the object.
+  const std::unique_ptr<TableIterator> stored_tombstones_;
+  std::vector<Mutation> mutations_;
+  // Commit adds these three to `mutations_`. An empty entry deletes the object.
   std::map<std::string, std::optional<v1::ObjectEntry>> changed_objects_;
   // Each begin by its end. They include the stored tombstones that they replace.
   std::map<std::string, std::string> new_tombstones_;

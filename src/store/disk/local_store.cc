@@ -1,118 +1,198 @@
 #include "store/disk/local_store.h"
 
-#include <map>
+#include <fmt/format.h>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
-#include "base/metrics.h"
-#include "runtime/periodic_thread.h"
+#include "base/logging.h"
 
 namespace keylease::store {
 namespace {
 
 // Content of at most this size is stored in the index.
 constexpr size_t kMaxInlineSize = 2048;
-constexpr int64_t kUncheckedAllowance = int64_t{8} << 20;
-constexpr int64_t kEntryOverhead = 4096;
-constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
-// Bounds the payload bytes that wait for the next commit.
-constexpr size_t kMaxUnwrittenBytes = size_t{32} << 20;
-// Bounds the size of a log entry.
-constexpr ptrdiff_t kMaxCommitChangeCount = 4096;
-constexpr std::chrono::milliseconds kReclaimInterval{500};
-// Lets reads in progress end, and lets most segments empty completely before holes are punched.
-constexpr std::chrono::seconds kReclaimDelay{1};
+// The space that an object needs besides its content.
+constexpr uint64_t kEntryOverhead = 4096;
+constexpr uint64_t kMinUsefulWritableBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaintenanceCountPerProbe = 4;
+constexpr size_t kSalvagedRowsPerCommit = 4096;
+
+// Builds a new index from the damaged ones. Its rows were all committed here at some time, and it
+// has no cursors, so the replica treats it like an old disk and compares every name with its peers.
+absl::Status SalvageIndex(const DataDirectory& directory, uint64_t incarnation) {
+  Disk& disk = directory.GetDisk();
+  KL_RETURN_IF_ERROR(disk.Remove(directory.GetSalvagePath()));
+  {
+    KL_ASSIGN_OR_RETURN(const auto index,
+                        ObjectIndex::Open(disk, directory.GetSalvagePath(), incarnation));
+    std::optional<IndexBatch> batch(std::in_place, *index);
+    size_t row_count = 0;
+    const auto add_row = [&](Table table, std::string_view key, std::string_view value) {
+      // A failure of the new index also fails its commit.
+      if (table == Table::kTombstones) {
+        batch->DeleteRange(MakeRange(std::string(value), std::string(key))).IgnoreError();
+      } else if (v1::ObjectEntry entry; entry.ParseFromString(std::string(value))) {
+        batch->PutObject(std::string(key), std::move(entry), ConflictPolicy::kReplaceExisting)
+            .IgnoreError();
+      }
+      if (++row_count % kSalvagedRowsPerCommit != 0) return absl::OkStatus();
+      absl::Status status = batch->Commit();
+      batch.emplace(*index);
+      return status;
+    };
+    KL_ASSIGN_OR_RETURN(const std::vector<Disk::Path> paths, directory.ListDamagedIndexes());
+    for (const Disk::Path& path : paths) KL_RETURN_IF_ERROR(disk.SalvageRows(path, add_row));
+    KL_RETURN_IF_ERROR(batch->Commit());
+    LogEvent(LogLevel::kWarning, "store_index_salvaged", {{"row_count", row_count}});
+  }
+  KL_RETURN_IF_ERROR(disk.Remove(directory.GetIndexPath()));
+  return disk.Rename(directory.GetSalvagePath(), directory.GetIndexPath());
+}
+
+absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& directory,
+                                                      uint64_t incarnation) {
+  Disk& disk = directory.GetDisk();
+  KL_ASSIGN_OR_RETURN(const auto index_files, disk.ListDirectory(directory.GetIndexPath()));
+  KL_ASSIGN_OR_RETURN(const auto damaged_indexes, directory.ListDamagedIndexes());
+  if (index_files.empty() && !damaged_indexes.empty()) {
+    KL_RETURN_IF_ERROR(SalvageIndex(directory, incarnation));
+  } else if (index_files.empty()) {
+    KL_ASSIGN_OR_RETURN(const auto segment_files, disk.ListDirectory(directory.GetSegmentPath()));
+    if (!segment_files.empty()) {
+      return MakeError(ErrorCode::kDataLoss, directory.GetIndexPath().string() + " is missing");
+    }
+  }
+  KL_ASSIGN_OR_RETURN(auto index, ObjectIndex::Open(disk, directory.GetIndexPath(), incarnation));
+  KL_ASSIGN_OR_RETURN(auto segments,
+                      SegmentFiles::Open(disk, directory.GetSegmentPath(), *index, incarnation));
+  return std::make_unique<LocalStore>(directory, std::move(index), std::move(segments),
+                                      index_files.empty() || !damaged_indexes.empty());
+}
+
+absl::Status ApplyChange(const Change& change, IndexBatch& batch) {
+  if (const auto* range = std::get_if<v1::NameRange>(&change)) return batch.DeleteRange(*range);
+  if (const auto* cursor = std::get_if<PeerCursor>(&change)) {
+    batch.SetPeerCursor(cursor->slot, cursor->position);
+    return absl::OkStatus();
+  }
+  const auto& write = std::get<ObjectWrite>(change);
+  v1::ObjectEntry entry;
+  entry.set_size(write.object.size());
+  entry.set_digest(write.object.digest());
+  entry.set_segment(write.location.extent.segment);
+  entry.set_offset(write.location.extent.offset);
+  if (write.content && !write.location.segment) entry.set_inline_content(*write.content);
+  return batch.PutObject(write.object.name(), std::move(entry), write.policy);
+}
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<LocalStore>> LocalStore::Open(const DataDirectory& directory,
-                                                             uint32_t group, uint64_t incarnation) {
-  KL_RETURN_IF_ERROR(directory.Prepare(group));
-  KL_ASSIGN_OR_RETURN(auto index, ObjectIndex::Open(directory.GetIndexPath(), incarnation));
-  KL_ASSIGN_OR_RETURN(auto segments, SegmentFiles::Open(directory.GetSegmentPath(), *index));
-  return std::make_unique<LocalStore>(directory, std::move(index), std::move(segments));
+                                                             uint32_t group, uint64_t incarnation,
+                                                             bool is_index_corrupt) {
+  const auto open_directory = [&]() -> absl::StatusOr<std::unique_ptr<LocalStore>> {
+    KL_RETURN_IF_ERROR(directory.Prepare(group));
+    if (!is_index_corrupt) {
+      auto store = OpenFiles(directory, incarnation);
+      if (!HasErrorCode(store.status(), ErrorCode::kDataLoss)) return store;
+      LogEvent(LogLevel::kError, "store_index_corrupt", {{"error", store.status()}});
+    }
+    KL_RETURN_IF_ERROR(directory.SetIndexAside());
+    is_index_corrupt = false;
+    return OpenFiles(directory, incarnation);
+  };
+  auto store = open_directory();
+  if (!HasErrorCode(store.status(), ErrorCode::kDiskFull)) return store;
+  directory.ReleaseStartupReserve();
+  return open_directory();
 }
 
 LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> index,
-                       std::unique_ptr<SegmentFiles> segments)
+                       std::unique_ptr<SegmentFiles> segments, bool has_lost_data)
     : directory_(std::move(directory)),
       index_(std::move(index)),
       segments_(std::move(segments)),
-      payloads_(kPayloadCacheBytes),
-      commit_thread_([this](const std::stop_token& stop) { RunCommits(stop); }),
-      reclaim_thread_(StartPeriodicThread([this](const std::stop_token&) {
-        MaintainDiskSpace();
-        payloads_.RemoveExpired(Clock::now());
-        return kReclaimInterval;
-      })) {}
+      has_lost_data_(has_lost_data) {}
 
-void LocalStore::PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
-                          ConflictPolicy policy, StatusCallback done, Urgency urgency) {
-  const absl::Status space_status = CheckFreeSpace(object.size());
-  if (!space_status.ok()) return done(space_status);
-  const std::string_view bytes = content.value_or("");
-  if (bytes.size() <= kMaxInlineSize) {
-    return EnqueuePut(object, bytes, policy, {.done = std::move(done), .urgency = urgency});
+absl::Status LocalStore::WriteDedicatedSegment(ObjectWrite& write) {
+  KL_RETURN_IF_ERROR(CheckFreeSpace(write.object));
+  pending_bytes_ += write.object.size();
+  const absl::Cleanup subtract_size = [&] { pending_bytes_ -= write.object.size(); };
+  KL_ASSIGN_OR_RETURN(write.location, segments_->WriteDedicatedSegment(*write.content));
+  return absl::OkStatus();
+}
+
+std::vector<absl::Status> LocalStore::Commit(std::span<Change> changes) {
+  std::vector<absl::Status> statuses(changes.size());
+  AppendContents(changes, statuses);
+  IndexBatch batch(*index_);
+  std::vector<Extent> unused_extents;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    if (statuses[index].ok()) statuses[index] = ApplyChange(changes[index], batch);
+    const auto* write = std::get_if<ObjectWrite>(&changes[index]);
+    if (!statuses[index].ok() && write != nullptr && write->location.segment) {
+      unused_extents.push_back(write->location.extent);
+    }
   }
-  absl::StatusOr<AppendedContent> appended = segments_->Append(object.name(), bytes);
-  if (!appended.ok()) return done(appended.status());
-  EnqueuePut(object, "", policy,
-             {.done = std::move(done), .urgency = urgency, .content = *std::move(appended)});
-}
-
-void LocalStore::PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
-                                 bool expects_read, StatusCallback done, Urgency urgency) {
-  payloads_.Insert(object.name(), object.digest(), content);
-  StatusCallback finish = [this, object, expects_read,
-                           done = std::move(done)](const absl::Status& status) {
-    if (!status.ok() || !expects_read) payloads_.Take(object.name(), object.digest());
-    done(status);
-  };
-  if (content->size() <= kMaxInlineSize || content->size() >= SegmentFiles::kMinDedicatedSize) {
-    return PutAsync(object, *content, ConflictPolicy::kKeepExisting, std::move(finish), urgency);
+  segments_->Release(unused_extents);
+  if (const absl::Status status = batch.Commit(); status.ok()) {
+    segments_->Release(batch.GetReleasedExtents());
+  } else {
+    // The commit may still be in the write-ahead log, so its content stays until the next Open.
+    std::ranges::fill(statuses, status);
   }
-  std::unique_lock lock(mutex_);
-  changes_taken_.wait(lock, [this] { return unwritten_byte_count_ < kMaxUnwrittenBytes; });
-  lock.unlock();
-  const absl::Status space_status = CheckFreeSpace(object.size());
-  if (!space_status.ok()) return finish(space_status);
-  absl::StatusOr<AppendedContent> allocated =
-      segments_->AllocateDirectExtent(object.name(), content->size());
-  if (!allocated.ok()) return finish(allocated.status());
-  EnqueuePut(object, "", ConflictPolicy::kKeepExisting,
-             {.done = std::move(finish),
-              .urgency = urgency,
-              .content = *std::move(allocated),
-              .unwritten_content = content});
+  return statuses;
 }
 
-void LocalStore::DeleteRangeAsync(v1::NameRange range, StatusCallback done, Urgency urgency) {
-  EnqueueChange({[range = std::move(range)](IndexBatch& batch) { return batch.DeleteRange(range); },
-                 std::move(done), urgency});
-}
-
-void LocalStore::SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done) {
-  EnqueueChange({[slot, position = std::move(position)](IndexBatch& batch) {
-                   batch.SetPeerCursor(slot, position);
-                   return absl::OkStatus();
-                 },
-                 std::move(done)});
-}
-
-absl::StatusOr<StreamedPayload> LocalStore::OpenContent(const v1::ObjectEntry& entry,
-                                                        uint64_t offset, uint64_t length) const {
-  if (entry.segment() != 0) {
-    return segments_->OpenExtent({entry.segment(), entry.offset() + offset, length});
+void LocalStore::AppendContents(std::span<Change> changes, std::vector<absl::Status>& statuses) {
+  std::optional<DiskSpace> space;
+  std::vector<AppendRequest> requests;
+  std::vector<size_t> change_indexes;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const auto* write = std::get_if<ObjectWrite>(&changes[index]);
+    if (write == nullptr || !write->content || write->location.segment) continue;
+    if (!space) space = directory_.GetSpace();
+    statuses[index] = ReserveSpace(*space, write->object);
+    if (!statuses[index].ok() || write->object.size() <= kMaxInlineSize) continue;
+    requests.push_back({GetObjectKind(write->object.name()), *write->content});
+    change_indexes.push_back(index);
   }
-  if (entry.inline_content().size() != entry.size()) {
+  std::vector<absl::StatusOr<AppendedContent>> outcomes = segments_->Append(requests);
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    statuses[change_indexes[index]] = outcomes[index].status();
+    if (!outcomes[index].ok()) continue;
+    std::get<ObjectWrite>(changes[change_indexes[index]]).location = *std::move(outcomes[index]);
+  }
+}
+
+absl::Status LocalStore::CheckFreeSpace(const v1::StoredObject& object) {
+  DiskSpace space = directory_.GetSpace();
+  return ReserveSpace(space, object);
+}
+
+absl::Status LocalStore::ReserveSpace(DiskSpace& space, const v1::StoredObject& object) {
+  const uint64_t size = object.size() + kEntryOverhead;
+  const uint64_t writable_bytes = GetWritableBytes(space, GetObjectKind(object.name()));
+  if (size + pending_bytes_ <= writable_bytes) {
+    space.free_bytes -= size;
+    return absl::OkStatus();
+  }
+  last_refused_size_ = size;
+  return MakeError(ErrorCode::kDiskFull,
+                   fmt::format("a store cannot write {} bytes: its disk has {} free, of which {} "
+                               "are reserved; delete results or add a store group",
+                               object.size(), space.free_bytes, space.free_bytes - writable_bytes));
+}
+
+absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                                    uint64_t length) const {
+  if (!HasContent(entry)) {
     return MakeError(ErrorCode::kDataLoss, "this replica has no copy of the content");
   }
-  return StreamBytes(std::make_shared<std::string>(entry.inline_content()), offset, length);
-}
-
-absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry) const {
-  KL_ASSIGN_OR_RETURN(const StreamedPayload content, OpenContent(entry, 0, entry.size()));
-  std::string bytes(content.size, '\0');
-  content.read_piece(0, bytes);
+  if (entry.segment() == 0) return entry.inline_content().substr(offset, length);
+  std::string bytes(length, '\0');
+  KL_RETURN_IF_ERROR(
+      segments_->ReadExtent({entry.segment(), entry.offset() + offset, length}, bytes));
   return bytes;
 }
 
@@ -122,124 +202,38 @@ absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {
                           ? segments_->HashExtent({entry.segment(), entry.offset(), entry.size()})
                           : ComputeDigest(entry.inline_content()));
   if (digest == entry.digest()) return absl::OkStatus();
-  return MakeError(ErrorCode::kDataLoss, "the content does not match its digest");
+  return MakeError(ErrorCode::kDataLoss, fmt::format("the content has digest {} instead of {}",
+                                                     EncodeHex(digest), EncodeHex(entry.digest())));
 }
 
 void LocalStore::EvictFromPageCache(const v1::ObjectEntry& entry) const {
   if (entry.segment() == 0) return;
-  segments_->EvictFromCache({entry.segment(), entry.offset(), entry.size()});
+  segments_->EvictFromPageCache({entry.segment(), entry.offset(), entry.size()});
 }
 
-absl::Status LocalStore::CheckFreeSpace(uint64_t size) {
-  const int64_t cost = static_cast<int64_t>(size) + kEntryOverhead;
-  if (unchecked_allowance_.fetch_sub(cost) >= cost) return absl::OkStatus();
-  if (directory_.GetWritableBytes() < size + kUncheckedAllowance) {
-    return directory_.CheckFreeSpace(size);
-  }
-  unchecked_allowance_ = kUncheckedAllowance;
-  return absl::OkStatus();
-}
-
-absl::Status LocalStore::CheckHealth() const {
+absl::StatusOr<DiskReport> LocalStore::MaintainDisk(const GroupState& group) {
+  directory_.UpdateReserveFiles();
   KL_RETURN_IF_ERROR(index_->GetFailure());
-  return directory_.CheckPresence();
-}
-
-void LocalStore::MaintainDiskSpace() {
-  static prometheus::Gauge& writable_bytes =
-      GetGauge("store_writable_bytes", "Free disk space that writes may still use");
-  // Only the index can fail here, and CheckHealth reports that.
-  segments_->ReclaimSpace(kReclaimDelay).IgnoreError();
-  index_->TrimLog(first_needed_sequence_).IgnoreError();
-  directory_.UpdateReserveFile();
-  writable_bytes.Set(static_cast<double>(directory_.GetWritableBytes()));
-}
-
-void LocalStore::EnqueuePut(const v1::StoredObject& object, std::string_view inline_content,
-                            ConflictPolicy policy, Change change) {
-  v1::ObjectEntry entry;
-  entry.set_size(object.size());
-  entry.set_digest(object.digest());
-  entry.set_inline_content(inline_content.data(), inline_content.size());
-  entry.set_segment(change.content.extent.segment);
-  entry.set_offset(change.content.extent.offset);
-  change.apply = [name = object.name(), entry = std::move(entry),
-                  policy](IndexBatch& batch) mutable {
-    return batch.PutObject(name, std::move(entry), policy);
-  };
-  EnqueueChange(std::move(change));
-}
-
-void LocalStore::EnqueueChange(Change change) {
-  std::unique_lock lock(mutex_);
-  if (change.unwritten_content) unwritten_byte_count_ += change.unwritten_content->size();
-  const bool is_urgent =
-      change.urgency == Urgency::kUrgent || unwritten_byte_count_ >= kMaxUnwrittenBytes;
-  const bool must_wake = changes_.empty() || (is_urgent && !has_urgent_change_);
-  has_urgent_change_ |= is_urgent;
-  changes_.push_back(std::move(change));
-  lock.unlock();
-  if (must_wake) changes_added_.notify_one();
-}
-
-void LocalStore::RunCommits(const std::stop_token& stop) {
-  prometheus::Histogram& durations =
-      GetDurationHistogram("store_commit_seconds", "Duration of a group commit");
-  prometheus::Counter& change_count =
-      GetCounter("store_changes_total", "Writes and deletions in group commits");
-  std::unique_lock lock(mutex_);
-  while (changes_added_.wait(lock, stop, [this] { return !changes_.empty(); })) {
-    changes_added_.wait_for(lock, stop, kMaxDeferral, [this] {
-      return has_urgent_change_ || std::ssize(changes_) >= kMaxCommitChangeCount;
-    });
-    const auto end = changes_.begin() + std::min(std::ssize(changes_), kMaxCommitChangeCount);
-    std::vector<Change> changes(std::make_move_iterator(changes_.begin()),
-                                std::make_move_iterator(end));
-    changes_.erase(changes_.begin(), end);
-    has_urgent_change_ = !changes_.empty();
-    for (const Change& change : changes) {
-      if (change.unwritten_content) unwritten_byte_count_ -= change.unwritten_content->size();
-    }
-    lock.unlock();
-    changes_taken_.notify_all();
-    const Clock::time_point start_time = Clock::now();
-    WritePayloads(changes);
-    CommitChanges(changes);
-    durations.Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
-    change_count.Increment(static_cast<double>(changes.size()));
-    for (const Change& change : changes) change.done(change.status);
-    changes.clear();
-    lock.lock();
+  KL_RETURN_IF_ERROR(index_->CheckFiles());
+  if (maintenance_count_++ % kMaintenanceCountPerProbe == 0) KL_RETURN_IF_ERROR(directory_.Probe());
+  // Content that the index does not refer to may be the last copy of an object until the peers
+  // have been copied, and also afterwards if one of them has lost data too.
+  if (group.is_caught_up && !has_finished_recovery_) {
+    KL_RETURN_IF_ERROR(group.has_rebuilt_peer ? directory_.QuarantineDamagedIndexes()
+                                              : directory_.RemoveDamagedIndexes());
+    has_finished_recovery_ = true;
   }
-}
-
-void LocalStore::WritePayloads(const std::vector<Change>& changes) {
-  std::vector<DirectWrite> writes;
-  for (const Change& change : changes) {
-    if (change.unwritten_content) writes.push_back({change.content, *change.unwritten_content});
+  DiskReport report{.has_quarantine = directory_.HasQuarantine()};
+  if (has_finished_recovery_ && !report.has_quarantine) {
+    KL_RETURN_IF_ERROR(segments_->ReclaimInheritedSpace());
   }
-  segments_->WriteDirectly(std::move(writes));
-}
-
-void LocalStore::CommitChanges(std::vector<Change>& changes) {
-  IndexBatch batch(*index_);
-  std::map<const WritableSegment*, absl::Status> sync_statuses;
-  std::vector<Extent> unused_extents;
-  for (Change& change : changes) {
-    WritableSegment* segment = change.content.segment.get();
-    if (segment != nullptr) {
-      const auto [entry, is_new] = sync_statuses.try_emplace(segment);
-      if (is_new) entry->second = segment->Sync();
-      change.status = entry->second;
-    }
-    if (change.status.ok()) change.status = change.apply(batch);
-    if (segment != nullptr && !change.status.ok()) unused_extents.push_back(change.content.extent);
-  }
-  segments_->Release(unused_extents);
-  const absl::Status status = batch.Commit();
-  if (status.ok()) return segments_->Release(batch.GetReleasedExtents());
-  // A failed commit may still be in the write-ahead log, so its content stays until the next Open.
-  for (Change& change : changes) change.status = status;
+  KL_RETURN_IF_ERROR(segments_->ReclaimReleasedSpace());
+  KL_RETURN_IF_ERROR(index_->TrimLog(group.first_needed_sequence));
+  KL_ASSIGN_OR_RETURN(report.lost_segments, segments_->FindLostSegments());
+  report.writable_bytes = GetWritableBytes(directory_.GetSpace(), ObjectKind::kResult);
+  if (report.writable_bytes >= last_refused_size_) last_refused_size_ = 0;
+  report.is_full = last_refused_size_ > 0 || report.writable_bytes < kMinUsefulWritableBytes;
+  return report;
 }
 
 }  // namespace keylease::store

@@ -1,110 +1,110 @@
-// The objects of one replica: an index, content files and group commit.
+// The objects of one replica: an index and content files.
 #pragma once
 
-#include <condition_variable>
-#include <functional>
+#include <atomic>
 #include <memory>
-#include <mutex>
-#include <thread>
-#include <vector>
+#include <set>
+#include <span>
+#include <variant>
 
+#include "store/client/protocol.h"
 #include "store/disk/data_directory.h"
 #include "store/disk/index_batch.h"
-#include "store/disk/payload_cache.h"
 #include "store/disk/segment_files.h"
 
 namespace keylease::store {
 
-// A deferrable change waits a little for the commit of an urgent one, which saves its own.
-enum class Urgency { kUrgent, kDeferrable };
+struct ObjectWrite {
+  // Its digest is trusted. Readers and the scrubber verify it.
+  v1::StoredObject object;
+  // Without content, the replica records only that the object exists, even on a full disk.
+  SharedBytes content;
+  ConflictPolicy policy = ConflictPolicy::kKeepExisting;
+  // Set once the content is in a segment.
+  AppendedContent location;
+};
 
-// Thread-safe. The `done` of a change runs once the change is durable or has failed, on the commit
-// thread or the caller's. Changes commit in the order of their calls.
+struct PeerCursor {
+  size_t slot = 0;
+  v1::LogPosition position;
+};
+
+// A NameRange is deleted.
+using Change = std::variant<ObjectWrite, v1::NameRange, PeerCursor>;
+
+// What a replica knows about its group when it maintains its disk.
+struct GroupState {
+  // The peers have applied the change log up to here.
+  uint64_t first_needed_sequence = 0;
+  bool is_caught_up = false;
+  // Whether a peer was itself recovering lost data while this replica caught up with it.
+  bool has_rebuilt_peer = false;
+};
+
+struct DiskReport {
+  // What inputs, keys and results may still use.
+  uint64_t writable_bytes = 0;
+  // Whether such an object of 1 MiB, or of the size that was refused last, does not fit.
+  bool is_full = false;
+  bool has_quarantine = false;
+  // The files that have disappeared since the last report.
+  std::set<uint64_t> lost_segments;
+};
+
+// All methods block. Thread-safe, except as stated.
 class LocalStore {
  public:
-  using StatusCallback = StoreClient::StatusCallback;
+  // Content of this size gets its own file. Write it before its commit, to keep commits short.
+  static constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
 
-  // Fails with DATA_LOSS if `directory` is corrupt.
+  // A corrupt index is set aside, and a new one is built from its intact rows. That also happens
+  // if `is_index_corrupt`, which means that CheckHealth has failed with DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<LocalStore>> Open(const DataDirectory& directory,
-                                                          uint32_t group, uint64_t incarnation);
+                                                          uint32_t group, uint64_t incarnation,
+                                                          bool is_index_corrupt = false);
   LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> index,
-             std::unique_ptr<SegmentFiles> segments);
+             std::unique_ptr<SegmentFiles> segments, bool has_lost_data);
 
-  // Writes `content` on the calling thread and trusts `object.digest`. Without `content`, it
-  // records only that the object exists.
-  void PutAsync(const v1::StoredObject& object, std::optional<std::string_view> content,
-                ConflictPolicy policy, StatusCallback done, Urgency urgency = Urgency::kUrgent);
-  // Like PutAsync with kKeepExisting, for an input or a result. The commit writes it without the
-  // page cache, and this blocks while many bytes wait for that. The payload cache has the content
-  // until the commit, and also afterwards if `expects_read`.
-  void PutPayloadAsync(const v1::StoredObject& object, const SharedBytes& content,
-                       bool expects_read, StatusCallback done, Urgency urgency);
-  void DeleteRangeAsync(v1::NameRange range, StatusCallback done,
-                        Urgency urgency = Urgency::kUrgent);
-  void SetPeerCursorAsync(size_t slot, v1::LogPosition position, StatusCallback done);
+  // Sets `write.location`.
+  absl::Status WriteDedicatedSegment(ObjectWrite& write);
+  // Makes `changes` durable, in order, and returns their outcomes. Besides the errors of
+  // IndexBatch, a write may fail with DISK_FULL. One thread may call it at a time.
+  std::vector<absl::Status> Commit(std::span<Change> changes);
+  // Fails with DISK_FULL unless `object` fits.
+  absl::Status CheckFreeSpace(const v1::StoredObject& object);
 
-  // Lets the change log drop the entries before `sequence`.
-  void SetFirstNeededSequence(uint64_t sequence) { first_needed_sequence_ = sequence; }
-
-  // These two return unverified bytes of the object with `entry`, or DATA_LOSS.
-  absl::StatusOr<StreamedPayload> OpenContent(const v1::ObjectEntry& entry, uint64_t offset,
-                                              uint64_t length) const;
-  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry) const;
+  // Returns unverified bytes of the object with `entry`, or DATA_LOSS.
+  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                          uint64_t length) const;
   // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
-
   // Makes the next read of the object with `entry` use the disk.
   void EvictFromPageCache(const v1::ObjectEntry& entry) const;
 
-  // Its objects may be deleted, or not durable yet.
-  PayloadCache& GetPayloadCache() { return payloads_; }
-  const ObjectIndex& GetIndex() const { return *index_; }
-  // Fails with DISK_FULL unless `size` more bytes fit.
-  absl::Status CheckFreeSpace(uint64_t size);
-  bool HasMissingFiles() const { return segments_->HasMissingFiles(); }
+  // Returns unused space and looks for lost files. One thread calls it about twice a second. After
+  // an error the store must be reopened.
+  absl::StatusOr<DiskReport> MaintainDisk(const GroupState& group);
 
-  // After an error the store must be reopened; after DATA_LOSS, rebuilt.
-  absl::Status CheckHealth() const;
+  const ObjectIndex& GetIndex() const { return *index_; }
+  // Whether the index was new or salvaged at Open, so that acknowledged objects may be missing.
+  bool HasLostData() const { return has_lost_data_; }
 
  private:
-  struct Change {
-    std::function<absl::Status(IndexBatch&)> apply;
-    StatusCallback done;
-    Urgency urgency = Urgency::kUrgent;
-    // Its segment is null unless the change refers to new content.
-    AppendedContent content;
-    // What the commit still has to write to `content`, or null.
-    SharedBytes unwritten_content;
-    absl::Status status;
-  };
-
-  // Completes `change`, whose `content` says where the object is unless it is inline.
-  void EnqueuePut(const v1::StoredObject& object, std::string_view inline_content,
-                  ConflictPolicy policy, Change change);
-  void MaintainDiskSpace();
-  void EnqueueChange(Change change);
-  void RunCommits(const std::stop_token& stop);
-  void WritePayloads(const std::vector<Change>& changes);
-  void CommitChanges(std::vector<Change>& changes);
+  absl::Status ReserveSpace(DiskSpace& space, const v1::StoredObject& object);
+  // Sets the `location` of the writes that need one, or their status.
+  void AppendContents(std::span<Change> changes, std::vector<absl::Status>& statuses);
 
   const DataDirectory directory_;
   const std::unique_ptr<ObjectIndex> index_;
   const std::unique_ptr<SegmentFiles> segments_;
-  // How many bytes may be written before the file system is queried again.
-  std::atomic<int64_t> unchecked_allowance_ = 0;
-  PayloadCache payloads_;
-  std::atomic<uint64_t> first_needed_sequence_ = 0;
+  const bool has_lost_data_;
+  // The sizes of the calls of WriteDedicatedSegment in progress.
+  std::atomic<uint64_t> pending_bytes_ = 0;
+  std::atomic<uint64_t> last_refused_size_ = 0;
 
-  std::condition_variable_any changes_added_;
-  std::condition_variable changes_taken_;
-  // Guards the next three members.
-  std::mutex mutex_;
-  std::vector<Change> changes_;
-  size_t unwritten_byte_count_ = 0;
-  bool has_urgent_change_ = false;
-
-  std::jthread commit_thread_;
-  std::jthread reclaim_thread_;
+  // Only for MaintainDisk.
+  uint64_t maintenance_count_ = 0;
+  bool has_finished_recovery_ = false;
 };
 
 }  // namespace keylease::store

@@ -1,18 +1,15 @@
-// A replica's names, tombstones and change log, in RocksDB.
+// A replica's names, tombstones and change log.
 #pragma once
 
-#include <rocksdb/db.h>
-
-#include <array>
-#include <filesystem>
+#include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "absl/status/statusor.h"
+#include "absl/synchronization/mutex.h"
 #include "keylease/v1/store.pb.h"
+#include "store/disk/disk.h"
 #include "store/disk/recent_changes.h"
 
 namespace keylease::store {
@@ -39,29 +36,38 @@ struct NameState {
 
 v1::StoredObject DescribeObject(std::string name, const v1::ObjectEntry& entry);
 
+// False if the replica knows only that the object exists.
+inline bool HasContent(const v1::ObjectEntry& entry) {
+  return entry.segment() != 0 || entry.inline_content().size() == entry.size();
+}
+
 // Invariants: tombstones are disjoint and not adjacent, and no object lies inside one.
 //
-// Thread-safe. Reads see only synchronized changes. A failure of RocksDB is DATA_LOSS if the
-// database is corrupt, DISK_FULL or IO_ERROR, and the index must then be reopened.
+// Thread-safe. Reads see only synchronized changes. After a failure of the database, the index must
+// be reopened.
 class ObjectIndex {
  public:
   // Appends a log entry that carries `incarnation`, as every later entry does.
-  static absl::StatusOr<std::unique_ptr<ObjectIndex>> Open(const std::filesystem::path& directory,
+  static absl::StatusOr<std::unique_ptr<ObjectIndex>> Open(Disk& disk, const Disk::Path& directory,
                                                            uint64_t incarnation);
-  ~ObjectIndex();
 
   absl::StatusOr<NameState> FindName(std::string_view name) const;
   absl::StatusOr<bool> IsRangeDeleted(const v1::NameRange& range) const;
+  // An object that is deleted during the call may be returned together with its tombstone.
   absl::StatusOr<IndexPage> Scan(const v1::NameRange& range, size_t object_limit) const;
+  // Returns at most `limit` names from `begin` on.
+  absl::StatusOr<std::vector<std::string>> ListNamesWithoutContent(std::string_view begin,
+                                                                   size_t limit) const;
 
+  // These three do not block.
   const RecentChanges& GetRecentChanges() const { return recent_changes_; }
   v1::LogPosition GetLogHead() const;
+  // Returns the first failure of the database, or OK.
+  absl::Status GetFailure() const;
+
   // Fails with FAILED_PRECONDITION if the log has no entry at `request.after`, because it was
   // truncated or the disk was replaced.
   absl::StatusOr<v1::StorePage> ReadLog(const v1::ReadLogRequest& request) const;
-  // Limits the log to the entries from `first_needed_sequence` on, plus 32 to 48 MiB, and to 512
-  // MiB in all. The oldest entries are dropped in the background. One thread may call it at a time.
-  absl::Status TrimLog(uint64_t first_needed_sequence);
   // Returns the position up to which the log of the replica in `slot` has been applied.
   absl::StatusOr<v1::LogPosition> GetPeerCursor(size_t slot) const;
 
@@ -69,50 +75,39 @@ class ObjectIndex {
   absl::StatusOr<std::vector<Extent>> ListExtents(uint64_t segment, size_t limit) const;
   absl::StatusOr<std::vector<uint64_t>> ListSegments() const;
 
-  // Returns the first failure of RocksDB, or OK.
-  absl::Status GetFailure() const;
+  // As the methods of Database.
+  absl::Status TrimLog(uint64_t first_needed_sequence);
+  absl::Status CheckFiles() { return RecordFailure(database_->CheckFiles()); }
+  absl::Status VerifyChecksums() const { return RecordFailure(database_->VerifyChecksums()); }
 
  private:
   friend class IndexBatch;
 
-  // Keys and values. Numbers in keys are big-endian.
-  enum Table {
-    kObjects,     // name: ObjectEntry
-    kTombstones,  // end: begin
-    kExtents,     // segment and offset: size
-    kLog,         // sequence: LogEntry
-    kCursors,     // slot: LogPosition
-    kTableCount
-  };
-
   static std::string EncodeNumber(uint64_t number);
-  static uint64_t DecodeNumber(const rocksdb::Slice& bytes, size_t index = 0);
+  static uint64_t DecodeNumber(std::string_view bytes, size_t index = 0);
   absl::StatusOr<std::optional<v1::ObjectEntry>> FindEntry(std::string_view name) const;
-  // `tombstones` iterates over kTombstones.
-  absl::StatusOr<bool> IsCovered(rocksdb::Iterator& tombstones, const v1::NameRange& range) const;
-  // Converts `status`, and records a failure.
-  absl::Status CheckStatus(const rocksdb::Status& status) const;
+  // `tombstones` iterates over Table::kTombstones.
+  absl::StatusOr<bool> IsCovered(TableIterator& tombstones, const v1::NameRange& range) const;
+  // Returns `status`.
+  absl::Status RecordFailure(const absl::Status& status) const;
   template <typename Message>
-  absl::StatusOr<Message> ParseValue(const rocksdb::Slice& value) const {
+  absl::StatusOr<Message> ParseValue(std::string_view value) const {
     Message message;
     if (message.ParseFromArray(value.data(), static_cast<int>(value.size()))) return message;
-    return CheckStatus(rocksdb::Status::Corruption("malformed " + message.GetTypeName()));
+    return RecordFailure(MakeError(ErrorCode::kDataLoss,
+                                   "the object index has a malformed " + message.GetTypeName()));
   }
-  std::unique_ptr<rocksdb::Iterator> CreateIterator(
-      Table table, const rocksdb::Slice* upper_bound = nullptr,
-      const rocksdb::Snapshot* snapshot = nullptr) const;
+  std::unique_ptr<TableIterator> CreateIterator(Table table, std::string end = {}) const {
+    return database_->CreateIterator(table, std::move(end));
+  }
 
-  std::unique_ptr<rocksdb::DB> database_;
-  std::vector<rocksdb::ColumnFamilyHandle*> tables_;
+  std::unique_ptr<Database> database_;
   uint64_t incarnation_ = 0;
   RecentChanges recent_changes_;
-  // The limit that TrimLog has set, or 0.
-  uint64_t log_limit_bytes_ = 0;
+  std::atomic<uint64_t> last_sequence_ = 0;
 
-  // Guards the members below.
-  mutable std::mutex mutex_;
-  uint64_t last_sequence_ = 0;
-  mutable absl::Status failure_;
+  mutable absl::Mutex mutex_;
+  mutable absl::Status failure_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace keylease::store

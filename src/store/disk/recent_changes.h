@@ -3,9 +3,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <string_view>
 #include <vector>
 
-#include "absl/hash/hash.h"
 #include "keylease/v1/store.pb.h"
 
 namespace keylease::store {
@@ -27,13 +28,18 @@ class RecentChanges {
   }
 
  private:
-  static constexpr size_t kSlotCount = size_t{1} << 20;
+  static constexpr size_t kSlotCount = size_t{1} << 18;
 
+  // Equal in every process, unlike absl::Hash, so that a simulation replays.
+  static uint64_t HashPair(std::string_view first, std::string_view second) {
+    const std::hash<std::string_view> hash;
+    return hash(first) * 0x9e3779b97f4a7c15 + hash(second);
+  }
   static uint64_t GetFingerprint(const v1::StoredObject& object) {
-    return absl::HashOf(true, object.name(), object.digest());
+    return HashPair(object.name(), object.digest());
   }
   static uint64_t GetFingerprint(const v1::NameRange& tombstone) {
-    return absl::HashOf(false, tombstone.begin(), tombstone.end());
+    return ~HashPair(tombstone.begin(), tombstone.end());
   }
   void Add(uint64_t fingerprint) {
     slots_[fingerprint % kSlotCount].store(fingerprint, std::memory_order_relaxed);

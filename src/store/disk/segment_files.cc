@@ -1,118 +1,123 @@
 #include "store/disk/segment_files.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/digest.h"
-#include "base/file_io.h"
-#include "base/identifiers.h"
 
 namespace keylease::store {
 namespace {
 
+// A segment takes no further commit once it has this size.
 constexpr uint64_t kSegmentSize = uint64_t{64} << 20;
-// The writeback of such content starts at once, on the caller's thread.
-constexpr uint64_t kMinEarlyWritebackSize = uint64_t{256} << 10;
-constexpr size_t kInheritedSegmentsPerPass = 256;
+constexpr size_t kSegmentsPerPass = 256;
 
-FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
-  return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, kPrivateFileMode));
-}
-
-// If the file system cannot punch holes, the space returns when the file is removed.
-void PunchHoles(const std::filesystem::path& path, std::vector<Extent> extents) {
-  std::sort(extents.begin(), extents.end(),
-            [](const Extent& left, const Extent& right) { return left.offset < right.offset; });
-  const FileDescriptor file = OpenFile(path, O_WRONLY);
-  for (size_t index = 0; file.IsOpen() && index < extents.size();) {
-    const uint64_t begin = extents[index].offset;
-    uint64_t end = begin;
-    for (; index < extents.size() && extents[index].offset == end; ++index) {
-      end += AlignToBlock(extents[index].size);
-    }
-    fallocate(file.Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(begin),
-              static_cast<off_t>(end - begin));
-  }
+absl::Status MakeUnreadableError(const absl::Status& cause) {
+  return MakeError(ErrorCode::kDataLoss, std::string(cause.message()));
 }
 
 }  // namespace
 
-absl::Status WritableSegment::Sync() {
-  if (error_number_ == 0 && fdatasync(file_.Get()) != 0) error_number_ = errno;
-  return error_number_ == 0 ? absl::OkStatus() : MakeFileError("write", path_, error_number_);
-}
+// One huge page where the system has them, which the kernel pins and maps for direct I/O at once.
+class SegmentFiles::AlignedBuffer {
+ public:
+  static constexpr size_t kSize = size_t{2} << 20;
 
-absl::StatusOr<std::unique_ptr<SegmentFiles>> SegmentFiles::Open(
-    const std::filesystem::path& directory, const ObjectIndex& index) {
-  KL_RETURN_IF_ERROR(CreateDirectories(directory));
-  auto files = std::make_unique<SegmentFiles>(directory, index);
-  std::vector<uint64_t>& segments = files->inherited_segments_;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    const std::string stem = entry.path().stem();
+  AlignedBuffer() { madvise(page_.get(), kSize, MADV_HUGEPAGE); }
+  std::span<char> GetBytes() { return page_->bytes; }
+
+ private:
+  struct alignas(kSize) Page {
+    char bytes[kSize];
+  };
+  const std::unique_ptr<Page> page_ = std::make_unique_for_overwrite<Page>();
+};
+
+absl::StatusOr<std::unique_ptr<SegmentFiles>> SegmentFiles::Open(Disk& disk, Disk::Path directory,
+                                                                 const ObjectIndex& index,
+                                                                 uint64_t incarnation) {
+  KL_RETURN_IF_ERROR(disk.CreateDirectories(directory));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(directory));
+  auto files = std::make_unique<SegmentFiles>(disk, std::move(directory), index, incarnation);
+  for (const std::string& name : names) {
     uint64_t segment = 0;
-    std::from_chars(stem.data(), stem.data() + stem.size(), segment, 16);
-    if (files->GetPath(segment) == entry.path()) segments.push_back(segment);
+    std::from_chars(name.data(), name.data() + name.size(), segment, 16);
+    if (segment != 0 && files->GetPath(segment).filename() == name) {
+      files->inherited_segments_.insert(segment);
+    }
   }
-  if (error) return MakeFileError("list", directory, error.value());
-  std::sort(segments.begin(), segments.end());
-  KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> indexed, index.ListSegments());
-  files->has_missing_files_ =
-      !std::includes(segments.begin(), segments.end(), indexed.begin(), indexed.end());
+  KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> indexed_segments, index.ListSegments());
+  for (const uint64_t segment : indexed_segments) {
+    if (!files->inherited_segments_.contains(segment))
+      files->segments_lost_at_open_.insert(segment);
+  }
+  const absl::MutexLock lock(&files->mutex_);
+  files->existing_segments_ = files->inherited_segments_;
   return files;
 }
 
-absl::StatusOr<AppendedContent> SegmentFiles::Append(std::string_view name,
-                                                     std::string_view content) {
-  std::unique_lock lock(mutex_);
-  KL_ASSIGN_OR_RETURN(AppendedContent appended, AllocateExtent(name, content.size(), kBuffered));
-  lock.unlock();
-  WritableSegment& segment = *appended.segment;
-  const int error_number = WriteAt(segment.file_, appended.extent.offset, content);
-  absl::Status status;
-  if (error_number != 0) status = MakeFileError("write", segment.path_, error_number);
-  if (status.ok() && content.size() >= kMinDedicatedSize) status = segment.Sync();
-  if (status.ok() && content.size() >= kMinEarlyWritebackSize) {
-    sync_file_range(segment.file_.Get(), static_cast<off_t>(appended.extent.offset),
-                    static_cast<off_t>(content.size()), SYNC_FILE_RANGE_WRITE);
-  }
-  if (status.ok()) return appended;
-  Release({appended.extent});
-  return status;
-}
+SegmentFiles::SegmentFiles(Disk& disk, Disk::Path directory, const ObjectIndex& index,
+                           uint64_t incarnation)
+    : disk_(disk),
+      directory_(std::move(directory)),
+      index_(index),
+      write_buffer_(std::make_unique<AlignedBuffer>()),
+      next_segment_(incarnation) {}
 
-absl::StatusOr<AppendedContent> SegmentFiles::AllocateDirectExtent(std::string_view name,
-                                                                   size_t size) {
-  const std::lock_guard lock(mutex_);
-  return AllocateExtent(name, size, kDirect);
-}
+SegmentFiles::~SegmentFiles() = default;
 
-void SegmentFiles::WriteDirectly(std::vector<DirectWrite> writes) {
-  std::sort(writes.begin(), writes.end(), [](const DirectWrite& left, const DirectWrite& right) {
-    return std::tie(left.destination.extent.segment, left.destination.extent.offset) <
-           std::tie(right.destination.extent.segment, right.destination.extent.offset);
-  });
-  const std::span<char> buffer = write_buffer_.GetBytes();
-  // The first `buffered_size` bytes of `buffer` belong at `offset` of `segment`.
-  WritableSegment* segment = nullptr;
-  uint64_t offset = 0;
-  size_t buffered_size = 0;
-  const auto flush_buffer = [&] {
-    if (buffered_size == 0) return;
-    const int error_number = WriteAt(segment->file_, offset, {buffer.data(), buffered_size});
-    if (error_number != 0) segment->error_number_ = error_number;
-    offset += std::exchange(buffered_size, 0);
+std::vector<absl::StatusOr<AppendedContent>> SegmentFiles::Append(
+    std::span<const AppendRequest> requests) {
+  const auto get_stream = [](const AppendRequest& request) {
+    if (request.kind == ObjectKind::kInput) return kInputs;
+    return request.kind == ObjectKind::kResult ? kResults : kOtherObjects;
   };
-  for (auto& [destination, content] : writes) {
-    if (destination.segment.get() != segment ||
-        destination.extent.offset != offset + buffered_size) {
-      flush_buffer();
-      segment = destination.segment.get();
-      offset = destination.extent.offset;
+  std::array<std::vector<std::string_view>, kStreamCount> contents;
+  for (const AppendRequest& request : requests) {
+    contents[get_stream(request)].push_back(request.content);
+  }
+  std::array<absl::StatusOr<AppendedContent>, kStreamCount> next_outcomes;
+  for (const Stream stream : {kInputs, kResults, kOtherObjects}) {
+    if (contents[stream].empty()) continue;
+    next_outcomes[stream] = AppendToStream(stream, contents[stream]);
+    // Another program may have removed the file, in which case a new one works.
+    if (HasErrorCode(next_outcomes[stream].status(), ErrorCode::kIoError)) {
+      next_outcomes[stream] = AppendToStream(stream, contents[stream]);
     }
+  }
+  std::vector<absl::StatusOr<AppendedContent>> outcomes;
+  outcomes.reserve(requests.size());
+  for (const AppendRequest& request : requests) {
+    absl::StatusOr<AppendedContent>& next = next_outcomes[get_stream(request)];
+    if (next.ok()) next->extent.size = request.content.size();
+    outcomes.push_back(next);
+    if (next.ok()) next->extent.offset += AlignToBlock(request.content.size());
+  }
+  return outcomes;
+}
+
+absl::StatusOr<AppendedContent> SegmentFiles::AppendToStream(
+    Stream stream, const std::vector<std::string_view>& contents) {
+  // A segment is not used again after a failure, because the kernel reports a lost write only once.
+  std::shared_ptr<WritableSegment> segment = std::move(active_segments_[stream]);
+  if (!segment || segment->allocated_size >= kSegmentSize) {
+    KL_ASSIGN_OR_RETURN(segment, CreateSegment());
+    if (stream != kOtherObjects) segment->file->EnableDirectIo();
+  }
+  const Extent first_extent{segment->id, segment->allocated_size};
+  const std::span<char> buffer = write_buffer_->GetBytes();
+  size_t buffered_size = 0;
+  absl::Status status;
+  const auto flush_buffer = [&] {
+    if (status.ok()) {
+      status = segment->file->Write(segment->allocated_size, {buffer.data(), buffered_size});
+    }
+    segment->allocated_size += std::exchange(buffered_size, 0);
+  };
+  for (std::string_view content : contents) {
     while (!content.empty()) {
       char* const piece = buffer.data() + buffered_size;
       const size_t size = content.copy(piece, buffer.size() - buffered_size);
@@ -123,56 +128,59 @@ void SegmentFiles::WriteDirectly(std::vector<DirectWrite> writes) {
     }
   }
   flush_buffer();
+  if (status.ok()) status = segment->file->Sync();
+  if (!status.ok()) {
+    Release({{segment->id, first_extent.offset, segment->allocated_size - first_extent.offset}});
+    return status;
+  }
+  active_segments_[stream] = segment;
+  return AppendedContent{std::move(segment), first_extent};
 }
 
-absl::StatusOr<StreamedPayload> SegmentFiles::OpenExtent(const Extent& extent) const {
-  KL_ASSIGN_OR_RETURN(FileDescriptor file, OpenForReading(extent.segment));
-  return StreamedPayload{extent.size,
-                         [file = std::make_shared<FileDescriptor>(std::move(file)),
-                          begin = extent.offset](size_t offset, std::span<char> piece) {
-                           if (ReadAt(*file, begin + offset, piece, piece.size()) != 0) {
-                             std::fill(piece.begin(), piece.end(), '\0');
-                           }
-                         }};
+absl::StatusOr<AppendedContent> SegmentFiles::WriteDedicatedSegment(std::string_view content) {
+  KL_ASSIGN_OR_RETURN(const std::shared_ptr<WritableSegment> segment, CreateSegment());
+  KL_RETURN_IF_ERROR(segment->file->Write(0, content));
+  KL_RETURN_IF_ERROR(segment->file->Sync());
+  return AppendedContent{segment, {segment->id, 0, content.size()}};
+}
+
+absl::Status SegmentFiles::ReadExtent(const Extent& extent, std::span<char> destination) const {
+  KL_ASSIGN_OR_RETURN(const auto file, OpenForReading(extent.segment));
+  const absl::Status status = file->Read(extent.offset, destination, extent.size);
+  return status.ok() ? status : MakeUnreadableError(status);
 }
 
 absl::StatusOr<std::string> SegmentFiles::HashExtent(const Extent& extent) const {
-  KL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenForReading(extent.segment));
-  EnableDirectIo(file);
-  thread_local DirectIoBuffer buffer;
+  KL_ASSIGN_OR_RETURN(const auto file, OpenForReading(extent.segment));
+  file->EnableDirectIo();
+  thread_local AlignedBuffer buffer;
   Hasher hasher;
-  for (uint64_t offset = 0; offset < extent.size; offset += DirectIoBuffer::kSize) {
-    const size_t size = std::min(DirectIoBuffer::kSize, extent.size - offset);
+  for (uint64_t offset = 0; offset < extent.size; offset += AlignedBuffer::kSize) {
+    const size_t size = std::min(AlignedBuffer::kSize, extent.size - offset);
     const std::span<char> blocks = buffer.GetBytes().first(AlignToBlock(size));
-    if (const int error_number = ReadAt(file, extent.offset + offset, blocks, size)) {
-      const absl::Status status = MakeFileError("read", GetPath(extent.segment), error_number);
-      return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
-    }
+    const absl::Status status = file->Read(extent.offset + offset, blocks, size);
+    if (!status.ok()) return MakeUnreadableError(status);
     hasher.Update({blocks.data(), size});
   }
   return hasher.Finish();
 }
 
-void SegmentFiles::EvictFromCache(const Extent& extent) const {
-  posix_fadvise(OpenFile(GetPath(extent.segment), O_RDONLY).Get(),
-                static_cast<off_t>(extent.offset), static_cast<off_t>(AlignToBlock(extent.size)),
-                POSIX_FADV_DONTNEED);
+void SegmentFiles::EvictFromPageCache(const Extent& extent) const {
+  const auto file = disk_.OpenFile(GetPath(extent.segment), OpenMode::kRead);
+  if (file.ok()) (*file)->EvictFromPageCache(extent.offset, AlignToBlock(extent.size));
 }
 
 void SegmentFiles::Release(const std::vector<Extent>& extents) {
-  const std::lock_guard lock(mutex_);
-  const Clock::time_point now = Clock::now();
-  for (const Extent& extent : extents) released_extents_.emplace_back(now, extent);
+  const absl::MutexLock lock(&mutex_);
+  released_extents_[0].insert(released_extents_[0].end(), extents.begin(), extents.end());
 }
 
-absl::Status SegmentFiles::ReclaimSpace(Clock::duration delay) {
+absl::Status SegmentFiles::ReclaimReleasedSpace() {
   std::map<uint64_t, std::vector<Extent>> extents_by_segment;
   {
-    const std::lock_guard lock(mutex_);
-    const Clock::time_point cutoff = Clock::now() - delay;
-    for (; !released_extents_.empty() && released_extents_.front().first <= cutoff;
-         released_extents_.pop_front()) {
-      const Extent& extent = released_extents_.front().second;
+    const absl::MutexLock lock(&mutex_);
+    std::ranges::rotate(released_extents_, released_extents_.end() - 1);
+    for (const Extent& extent : std::exchange(released_extents_[0], {})) {
       extents_by_segment[extent.segment].push_back(extent);
     }
     std::erase_if(writable_segments_, [&](const auto& entry) {
@@ -184,83 +192,101 @@ absl::Status SegmentFiles::ReclaimSpace(Clock::duration delay) {
   for (auto& [segment, extents] : extents_by_segment) {
     KL_RETURN_IF_ERROR(ReclaimSegment(segment, std::move(extents)));
   }
-  for (size_t count = 0; count < kInheritedSegmentsPerPass && !inherited_segments_.empty();
-       ++count, inherited_segments_.pop_back()) {
-    KL_RETURN_IF_ERROR(ReclaimInheritedSegment(inherited_segments_.back()));
+  return absl::OkStatus();
+}
+
+absl::Status SegmentFiles::ReclaimInheritedSpace() {
+  for (size_t count = 0; count < kSegmentsPerPass && !inherited_segments_.empty(); ++count) {
+    const uint64_t segment = inherited_segments_.extract(inherited_segments_.begin()).value();
+    KL_ASSIGN_OR_RETURN(std::vector<Extent> occupied, index_.ListExtents(segment, SIZE_MAX));
+    occupied.push_back({segment, AlignToBlock(disk_.GetFileSize(GetPath(segment)).value_or(0))});
+    std::vector<Extent> gaps;
+    uint64_t offset = 0;
+    for (const Extent& extent : occupied) {
+      if (extent.offset > offset) gaps.push_back({segment, offset, extent.offset - offset});
+      offset = std::max(offset, extent.offset + AlignToBlock(extent.size));
+    }
+    KL_RETURN_IF_ERROR(ReclaimSegment(segment, std::move(gaps)));
   }
   return absl::OkStatus();
 }
 
-std::filesystem::path SegmentFiles::GetPath(uint64_t segment) const {
+absl::StatusOr<std::set<uint64_t>> SegmentFiles::FindLostSegments() {
+  std::vector<uint64_t> segments;
+  {
+    const absl::MutexLock lock(&mutex_);
+    auto segment = existing_segments_.upper_bound(last_examined_segment_);
+    for (; segment != existing_segments_.end() && segments.size() < kSegmentsPerPass; ++segment) {
+      segments.push_back(*segment);
+    }
+    last_examined_segment_ = segment == existing_segments_.end() ? 0 : segments.back();
+  }
+  std::set<uint64_t> lost_segments = std::exchange(segments_lost_at_open_, {});
+  for (const uint64_t segment : segments) {
+    if (!HasErrorCode(disk_.GetFileSize(GetPath(segment)).status(), ErrorCode::kNotFound)) continue;
+    KL_ASSIGN_OR_RETURN(const std::vector<Extent> occupied, index_.ListExtents(segment, 1));
+    if (occupied.empty()) continue;
+    lost_segments.insert(segment);
+    const absl::MutexLock lock(&mutex_);
+    existing_segments_.erase(segment);
+  }
+  return lost_segments;
+}
+
+Disk::Path SegmentFiles::GetPath(uint64_t segment) const {
   return directory_ / fmt::format("{:016x}.segment", segment);
 }
 
-absl::StatusOr<FileDescriptor> SegmentFiles::OpenForReading(uint64_t segment) const {
-  const std::filesystem::path path = GetPath(segment);
-  FileDescriptor file = OpenFile(path, O_RDONLY);
-  if (file.IsOpen()) return file;
-  const int error_number = errno;
-  const absl::Status status = MakeFileError("open", path, error_number);
-  if (error_number == EMFILE || error_number == ENFILE) return status;
-  return MakeError(ErrorCode::kDataLoss, std::string(status.message()));
+absl::StatusOr<std::unique_ptr<File>> SegmentFiles::OpenForReading(uint64_t segment) const {
+  auto file = disk_.OpenFile(GetPath(segment), OpenMode::kRead);
+  // Other errors, such as the limit on open files, do not imply that the content is lost.
+  if (HasErrorCode(file.status(), ErrorCode::kNotFound)) return MakeUnreadableError(file.status());
+  return file;
 }
 
 absl::StatusOr<std::shared_ptr<WritableSegment>> SegmentFiles::CreateSegment() {
-  // Random, so that an index restored from an old disk never refers to a newer file.
-  const uint64_t id = GenerateNonzeroNumber();
-  const std::filesystem::path path = GetPath(id);
-  FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (!file.IsOpen()) return MakeFileError("create", path, errno);
-  auto segment = std::make_shared<WritableSegment>(id, path, std::move(file));
-  writable_segments_[id] = segment;
-  KL_RETURN_IF_ERROR(SyncDirectory(directory_));
+  auto segment = std::make_shared<WritableSegment>();
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (next_segment_ == 0) ++next_segment_;
+    segment->id = next_segment_++;
+    writable_segments_[segment->id] = segment;
+    existing_segments_.insert(segment->id);
+  }
+  KL_RETURN_IF_ERROR(disk_.CreateDirectories(directory_));
+  KL_ASSIGN_OR_RETURN(segment->file, disk_.OpenFile(GetPath(segment->id), OpenMode::kCreateNew));
+  KL_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
   return segment;
 }
 
-absl::StatusOr<AppendedContent> SegmentFiles::AllocateExtent(std::string_view name, size_t size,
-                                                             WriteMode mode) {
-  std::shared_ptr<WritableSegment> dedicated_segment;
-  const size_t stream_hash = std::hash<std::string_view>()(name.substr(0, name.find('/')));
-  std::shared_ptr<WritableSegment>& segment =
-      size >= kMinDedicatedSize
-          ? dedicated_segment
-          : active_segments_[mode][stream_hash % active_segments_[mode].size()];
-  if (!segment || segment->error_number_ != 0 || segment->allocated_size_ + size > kSegmentSize) {
-    KL_ASSIGN_OR_RETURN(segment, CreateSegment());
-    if (mode == kDirect) EnableDirectIo(segment->file_);
-  }
-  const Extent extent{segment->id_, segment->allocated_size_, size};
-  segment->allocated_size_ += AlignToBlock(size);
-  return AppendedContent{segment, extent};
-}
-
-absl::Status SegmentFiles::ReclaimSegment(uint64_t segment, std::vector<Extent> released_extents) {
+absl::Status SegmentFiles::ReclaimSegment(uint64_t segment, std::vector<Extent> unused_extents) {
   // Writers are checked before the index, because only a writer can add an extent.
-  std::unique_lock lock(mutex_);
-  const bool is_writable = writable_segments_.contains(segment);
-  lock.unlock();
-  KL_ASSIGN_OR_RETURN(const std::vector<Extent> occupied, index_.ListExtents(segment, 1));
-  if (occupied.empty() && !is_writable) {
-    unlink(GetPath(segment).c_str());
-  } else if (!released_extents.empty()) {
-    PunchHoles(GetPath(segment), std::move(released_extents));
+  bool is_removable = !inherited_segments_.contains(segment);
+  {
+    const absl::MutexLock lock(&mutex_);
+    is_removable = is_removable && !writable_segments_.contains(segment);
+  }
+  if (is_removable) {
+    KL_ASSIGN_OR_RETURN(const std::vector<Extent> occupied, index_.ListExtents(segment, 1));
+    if (occupied.empty()) {
+      disk_.Remove(GetPath(segment)).IgnoreError();
+      const absl::MutexLock lock(&mutex_);
+      existing_segments_.erase(segment);
+      return absl::OkStatus();
+    }
+  }
+  if (unused_extents.empty()) return absl::OkStatus();
+  std::ranges::sort(unused_extents, {}, &Extent::offset);
+  const auto file = disk_.OpenFile(GetPath(segment), OpenMode::kWrite);
+  for (size_t index = 0; file.ok() && index < unused_extents.size();) {
+    const uint64_t begin = unused_extents[index].offset;
+    uint64_t end = begin;
+    for (; index < unused_extents.size() && unused_extents[index].offset == end; ++index) {
+      end += AlignToBlock(unused_extents[index].size);
+    }
+    (*file)->PunchHole(begin, end - begin);
   }
   return absl::OkStatus();
-}
-
-absl::Status SegmentFiles::ReclaimInheritedSegment(uint64_t segment) {
-  KL_ASSIGN_OR_RETURN(std::vector<Extent> occupied, index_.ListExtents(segment, SIZE_MAX));
-  std::error_code error;
-  const uint64_t file_size = std::filesystem::file_size(GetPath(segment), error);
-  if (!error) occupied.push_back({segment, AlignToBlock(file_size), 0});
-  std::vector<Extent> gaps;
-  uint64_t gap_offset = 0;
-  for (const Extent& extent : occupied) {
-    if (extent.offset > gap_offset)
-      gaps.push_back({segment, gap_offset, extent.offset - gap_offset});
-    gap_offset = std::max(gap_offset, extent.offset + AlignToBlock(extent.size));
-  }
-  return ReclaimSegment(segment, std::move(gaps));
 }
 
 }  // namespace keylease::store

@@ -29,6 +29,7 @@ void Peer::FetchAsync(const v1::StoredObject& object, StoreClient::Callback<std:
 
 void Peer::CallAsync(v1::StoreRequest request, const std::function<void(Reply)>& done) {
   request.set_group(group_);
+  request.set_slot(slot_);
   const absl::Status status = SendRequest(channel_, request, nullptr, done);
   if (!status.ok()) done({status});
 }

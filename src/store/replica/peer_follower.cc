@@ -20,7 +20,7 @@ class CallWindow {
   ~CallWindow() { WaitForAll().IgnoreError(); }
 
   // Waits for space and returns the callback of a new call.
-  LocalStore::StatusCallback AddCall(uint64_t byte_count) {
+  Committer::StatusCallback AddCall(uint64_t byte_count) {
     std::unique_lock lock(mutex_);
     call_ended_.wait(lock, [this] { return byte_count_ < kMaxInFlightBytes; });
     byte_count_ += byte_count + 1;
@@ -75,11 +75,15 @@ absl::Status PeerFollower::RunRound() {
   KL_ASSIGN_OR_RETURN(const v1::StoreResponse response, peer_.Call({}));
   const uint64_t incarnation = response.incarnations(static_cast<int>(peer_.GetSlot()));
   if (peer_incarnation_.exchange(incarnation) != incarnation) observed_heads_.clear();
-  RecordPeerProgress(response);
+  if (response.applied_sequences_size() == kReplicaCount) {
+    context_.applied_sequences[peer_.GetSlot()] =
+        response.applied_sequences(static_cast<int>(context_.slot));
+  }
   if (is_caught_up_) {
     const std::optional<v1::LogPosition> head = TakeDelayedHead(response.log_head());
     return head ? FollowLog(*head) : absl::OkStatus();
   }
+  if (response.is_rebuilding()) context_.has_rebuilt_peer = true;
   // What the peer commits after this head is acknowledged with the present incarnation, so a client
   // does not count it together with an acknowledgment of an earlier process in this slot.
   if (response.incarnations(static_cast<int>(context_.slot)) != context_.incarnation) {
@@ -88,17 +92,6 @@ absl::Status PeerFollower::RunRound() {
   KL_RETURN_IF_ERROR(FollowLog(response.log_head()));
   is_caught_up_ = true;
   return absl::OkStatus();
-}
-
-void PeerFollower::RecordPeerProgress(const v1::StoreResponse& response) {
-  // A wrong value costs time only: a peer that finds its cursor trimmed compares every name.
-  auto& sequences = context_.applied_sequences;
-  sequences[peer_.GetSlot()] = response.applied_sequences_size() == kReplicaCount
-                                   ? response.applied_sequences(static_cast<int>(context_.slot))
-                                   : 0;
-  context_.store.SetFirstNeededSequence(
-      std::min(sequences[(context_.slot + 1) % kReplicaCount].load(),
-               sequences[(context_.slot + 2) % kReplicaCount].load()));
 }
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {
@@ -156,7 +149,7 @@ absl::Status PeerFollower::ApplyPage(const v1::StorePage& page) {
   for (const v1::NameRange& tombstone : page.tombstones()) {
     if (recent_changes.Contains(tombstone)) continue;
     KL_ASSIGN_OR_RETURN(const bool is_known, context_.store.GetIndex().IsRangeDeleted(tombstone));
-    if (!is_known) context_.store.DeleteRangeAsync(tombstone, window.AddCall(0));
+    if (!is_known) context_.committer.CommitAsync(tombstone, window.AddCall(0));
   }
   KL_RETURN_IF_ERROR(window.WaitForAll());
 
@@ -168,44 +161,46 @@ absl::Status PeerFollower::ApplyPage(const v1::StorePage& page) {
       if (local.entry->digest() != object.digest()) context_.repairer.RequestRepair(object.name());
     } else if (!local.is_deleted) {
       KL_RETURN_IF_ERROR(window.GetFirstError());
-      KL_RETURN_IF_ERROR(context_.store.CheckFreeSpace(object.size()));
       CopyObjectAsync(object, window.AddCall(object.size()));
     }
   }
   return window.WaitForAll();
 }
 
-void PeerFollower::CopyObjectAsync(const v1::StoredObject& object,
-                                   LocalStore::StatusCallback done) {
+void PeerFollower::CopyObjectAsync(const v1::StoredObject& object, Committer::StatusCallback done) {
   static prometheus::Counter& copied_bytes =
       GetCounter("store_copied_bytes_total", "Content bytes fetched by catch-up and anti-entropy");
-  peer_.FetchAsync(
-      object, [this, object, done = std::move(done)](const absl::StatusOr<std::string>& content) {
-        if (HasErrorCode(content.status(), ErrorCode::kDeleted)) {
-          return context_.store.DeleteRangeAsync(MakeRange(object.name()), done);
-        }
-        // The peer has replaced the content, and a later log entry says so.
-        if (HasErrorCode(content.status(), ErrorCode::kNotFound)) return done(absl::OkStatus());
-        // A corrupt copy must not stop catch-up, and the name must not appear unused.
-        const bool is_corrupt = HasErrorCode(content.status(), ErrorCode::kDataLoss);
-        if (!content.ok() && !is_corrupt) return done(content.status());
-        std::optional<std::string_view> bytes;
-        if (content.ok()) bytes = *content;
-        copied_bytes.Increment(static_cast<double>(bytes.value_or("").size()));
-        context_.store.PutAsync(
-            object, bytes, ConflictPolicy::kKeepExisting,
-            [this, name = object.name(), is_corrupt, done](const absl::Status& status) {
-              const bool is_conflict = HasErrorCode(status, ErrorCode::kAlreadyExists);
-              if (is_corrupt || is_conflict) context_.repairer.RequestRepair(name);
-              done(is_conflict || HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus()
-                                                                            : status);
-            });
-      });
+  const auto store_object = [this, object, done](SharedBytes content) {
+    const bool has_content = content != nullptr;
+    context_.committer.CommitAsync(
+        ObjectWrite{object, std::move(content)},
+        [this, name = object.name(), has_content, done](const absl::Status& status) {
+          const bool is_conflict = HasErrorCode(status, ErrorCode::kAlreadyExists);
+          if (!has_content || is_conflict) context_.repairer.RequestRepair(name);
+          done(is_conflict || HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus()
+                                                                        : status);
+        });
+  };
+  // Neither a full disk nor a corrupt copy stops catch-up, and the name must not appear unused.
+  if (!context_.store.CheckFreeSpace(object).ok()) return store_object(nullptr);
+  peer_.FetchAsync(object, [this, object, store_object,
+                            done = std::move(done)](absl::StatusOr<std::string> content) {
+    if (HasErrorCode(content.status(), ErrorCode::kDeleted)) {
+      return context_.committer.CommitAsync(MakeRange(object.name()), done);
+    }
+    // The peer has replaced the content, and a later log entry says so.
+    if (HasErrorCode(content.status(), ErrorCode::kNotFound)) return done(absl::OkStatus());
+    if (HasErrorCode(content.status(), ErrorCode::kDataLoss)) return store_object(nullptr);
+    if (!content.ok()) return done(content.status());
+    copied_bytes.Increment(static_cast<double>(content->size()));
+    store_object(std::make_shared<std::string>(*std::move(content)));
+  });
 }
 
 absl::Status PeerFollower::SaveCursor(const v1::LogPosition& position) {
-  return AwaitResult<absl::Status>(
-      [&](auto done) { context_.store.SetPeerCursorAsync(peer_.GetSlot(), position, done); });
+  return AwaitResult<absl::Status>([&](auto done) {
+    context_.committer.CommitAsync(PeerCursor{peer_.GetSlot(), position}, done);
+  });
 }
 
 }  // namespace keylease::store

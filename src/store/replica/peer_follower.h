@@ -21,6 +21,7 @@ class PeerFollower {
   // Shared by a replica's two followers, which it must outlive.
   struct Context {
     LocalStore& store;
+    Committer& committer;
     Repairer& repairer;
     size_t slot;
     uint64_t incarnation;
@@ -29,6 +30,7 @@ class PeerFollower {
     std::mutex copy_mutex;
     // By slot: how far each peer last said it had applied this replica's log, or 0.
     std::array<std::atomic<uint64_t>, kReplicaCount> applied_sequences{};
+    std::atomic<bool> has_rebuilt_peer = false;
   };
 
   PeerFollower(Context& context, Peer& peer);
@@ -42,15 +44,13 @@ class PeerFollower {
 
  private:
   absl::Status RunRound();
-  // Lets the local log drop what both peers have applied.
-  void RecordPeerProgress(const v1::StoreResponse& response);
   // Returns the newest observed head that is older than the anti-entropy delay, if any.
   std::optional<v1::LogPosition> TakeDelayedHead(const v1::LogPosition& head);
   absl::Status FollowLog(const v1::LogPosition& head);
   absl::Status CompareAllNames(const v1::LogPosition& head);
   absl::StatusOr<v1::StorePage> RequestPage(v1::StoreRequest request);
   absl::Status ApplyPage(const v1::StorePage& page);
-  void CopyObjectAsync(const v1::StoredObject& object, LocalStore::StatusCallback done);
+  void CopyObjectAsync(const v1::StoredObject& object, Committer::StatusCallback done);
   absl::Status SaveCursor(const v1::LogPosition& position);
 
   Context& context_;

@@ -29,8 +29,10 @@ absl::StatusOr<std::optional<v1::StoredObject>> FindAtPeer(Peer& peer, const std
 
 }  // namespace
 
-Repairer::Repairer(LocalStore& store, std::array<Peer*, 2> peers, const StoreOptions& options)
+Repairer::Repairer(LocalStore& store, Committer& committer, std::array<Peer*, 2> peers,
+                   const StoreOptions& options)
     : store_(store),
+      committer_(committer),
       peers_(peers),
       options_(options),
       repair_thread_(StartPeriodicThread([this](const std::stop_token& stop) {
@@ -38,9 +40,8 @@ Repairer::Repairer(LocalStore& store, std::array<Peer*, 2> peers, const StoreOpt
         return kRepairInterval;
       })),
       scrub_thread_(StartPeriodicThread([this](const std::stop_token& stop) {
-        const bool is_urgent = std::exchange(is_first_pass_, false) && store_.HasMissingFiles();
-        // Only the index can fail here, and LocalStore::CheckHealth reports that.
-        ScrubAllObjects(stop, !is_urgent).IgnoreError();
+        // Only the index can fail here, and LocalStore::MaintainDisk reports that.
+        ScrubAllObjects(stop).IgnoreError();
         return options_.scrub_interval;
       })) {}
 
@@ -49,7 +50,33 @@ void Repairer::RequestRepair(const std::string& name) {
   if (requested_names_.size() < kMaxRequestedNameCount) requested_names_.insert(name);
 }
 
+void Repairer::ReportLostSegments(const std::set<uint64_t>& segments) {
+  const std::lock_guard lock(mutex_);
+  lost_segments_.insert(segments.begin(), segments.end());
+  if (!segments.empty()) lacks_objects_ = true;
+}
+
+absl::Status Repairer::RequestKnownRepairs() {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      store_.GetIndex().ListNamesWithoutContent("", kMaxListLimit));
+  for (const std::string& name : names) RequestRepair(name);
+  std::unique_lock lock(mutex_);
+  const std::set<uint64_t> segments = std::exchange(lost_segments_, {});
+  lock.unlock();
+  if (!names.empty()) lacks_objects_ = true;
+  v1::NameRange range = MakeRange("", GetPrefixEnd(""));
+  while (!segments.empty() && range.begin() < range.end()) {
+    KL_ASSIGN_OR_RETURN(const IndexPage page, store_.GetIndex().Scan(range, kMaxListLimit));
+    for (const auto& [name, entry] : page.objects) {
+      if (segments.contains(entry.segment())) RequestRepair(name);
+    }
+    range.set_begin(page.end);
+  }
+  return absl::OkStatus();
+}
+
 void Repairer::RepairRequestedObjects(const std::stop_token& stop) {
+  RequestKnownRepairs().IgnoreError();
   std::unique_lock lock(mutex_);
   const std::set<std::string> names = std::exchange(requested_names_, {});
   lock.unlock();
@@ -57,13 +84,11 @@ void Repairer::RepairRequestedObjects(const std::stop_token& stop) {
   for (const std::string& name : names) {
     if (stop.stop_requested()) return;
     const absl::Status status = RepairObject(name);
-    if (IsRetryable(status) || HasErrorCode(status, ErrorCode::kDiskFull)) {
-      RequestRepair(name);
-      has_retries = true;
-    } else if (!status.ok() && !HasErrorCode(status, ErrorCode::kDeleted)) {
-      LogEvent(LogLevel::kError, "object_repair_failed", {{"object", name}, {"error", status}});
-    }
+    if (status.ok() || HasErrorCode(status, ErrorCode::kDeleted)) continue;
+    RequestRepair(name);
+    has_retries = true;
   }
+  if (!has_retries) lacks_objects_ = false;
   if (has_retries) SleepUnlessStopped(kRepairRetryDelay, stop);
 }
 
@@ -73,6 +98,7 @@ absl::Status Repairer::RepairObject(const std::string& name) {
   // A reader may have found bytes that are corrupt only in the page cache.
   if (local.entry) store_.EvictFromPageCache(*local.entry);
   if (local.entry && HasErrorCode(store_.VerifyContent(*local.entry), ErrorCode::kDataLoss)) {
+    lacks_objects_ = true;
     return CopyFromAnyPeer(DescribeObject(name, *local.entry), ConflictPolicy::kKeepExisting);
   }
 
@@ -97,16 +123,19 @@ absl::Status Repairer::RepairObject(const std::string& name) {
 absl::Status Repairer::CopyFromAnyPeer(const v1::StoredObject& object, ConflictPolicy policy) {
   static prometheus::Counter& repair_count =
       GetCounter("store_repairs_total", "Missing or corrupt objects fetched again from a peer");
+  KL_RETURN_IF_ERROR(store_.CheckFreeSpace(object));
   absl::Status status;
   for (Peer* peer : peers_) {
-    const auto content = AwaitResult<absl::StatusOr<std::string>>(
+    auto content = AwaitResult<absl::StatusOr<std::string>>(
         [&](auto done) { peer->FetchAsync(object, done); });
     if (!content.ok()) {
       if (!IsRetryable(status)) status = content.status();
       continue;
     }
-    KL_RETURN_IF_ERROR(AwaitResult<absl::Status>(
-        [&](auto done) { store_.PutAsync(object, *content, policy, done); }));
+    KL_RETURN_IF_ERROR(AwaitResult<absl::Status>([&](auto done) {
+      committer_.CommitAsync(
+          ObjectWrite{object, std::make_shared<std::string>(*std::move(content)), policy}, done);
+    }));
     repair_count.Increment();
     LogEvent(LogLevel::kWarning, "object_repaired", {{"object", object.name()}});
     return absl::OkStatus();
@@ -114,9 +143,10 @@ absl::Status Repairer::CopyFromAnyPeer(const v1::StoredObject& object, ConflictP
   return status;
 }
 
-absl::Status Repairer::ScrubAllObjects(const std::stop_token& stop, bool is_throttled) {
+absl::Status Repairer::ScrubAllObjects(const std::stop_token& stop) {
   static prometheus::Counter& scrubbed_bytes =
       GetCounter("store_scrubbed_bytes_total", "Content bytes verified by scrubbing");
+  KL_RETURN_IF_ERROR(store_.GetIndex().VerifyChecksums());
   v1::NameRange range = MakeRange("", GetPrefixEnd(""));
   while (range.begin() < range.end() && !stop.stop_requested()) {
     KL_ASSIGN_OR_RETURN(const IndexPage page, store_.GetIndex().Scan(range, kScrubPageSize));
@@ -124,7 +154,7 @@ absl::Status Repairer::ScrubAllObjects(const std::stop_token& stop, bool is_thro
       // RepairObject reads the entry again, so an object deleted meanwhile is not reported.
       if (!store_.VerifyContent(entry).ok()) RequestRepair(name);
       scrubbed_bytes.Increment(static_cast<double>(entry.size()));
-      const uint64_t cost = is_throttled ? std::max(entry.size(), kMinScrubCostBytes) : 0;
+      const uint64_t cost = std::max(entry.size(), kMinScrubCostBytes);
       const std::chrono::nanoseconds pause(cost * std::nano::den / options_.scrub_bytes_per_second);
       if (!SleepUnlessStopped(pause, stop)) break;
     }

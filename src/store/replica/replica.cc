@@ -5,11 +5,13 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
 #include "runtime/await.h"
+#include "store/disk/posix_disk.h"
 
 namespace keylease::store {
 namespace {
+
+constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
 
 // Returns the peer whose slot is `distance` after this replica's.
 Peer MakePeer(const ReplicaConfig& config, size_t distance) {
@@ -26,20 +28,23 @@ void CountReadBytes(uint64_t byte_count) {
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<Replica>> Replica::Open(const ReplicaConfig& config) {
+absl::StatusOr<std::shared_ptr<Replica>> Replica::Open(const ReplicaConfig& config,
+                                                       bool is_index_corrupt) {
   const uint64_t incarnation = GenerateNonzeroNumber();
-  KL_ASSIGN_OR_RETURN(auto store, LocalStore::Open(DataDirectory(config.data_directory),
-                                                   config.group.index(), incarnation));
+  KL_ASSIGN_OR_RETURN(auto store,
+                      LocalStore::Open(DataDirectory(CreatePosixDisk(), config.data_directory),
+                                       config.group.index(), incarnation, is_index_corrupt));
   return std::make_shared<Replica>(config, incarnation, std::move(store));
 }
 
 Replica::Replica(const ReplicaConfig& config, uint64_t incarnation,
                  std::unique_ptr<LocalStore> store)
-    : group_(config.group.index()),
-      store_(std::move(store)),
+    : store_(std::move(store)),
+      payloads_(kPayloadCacheBytes),
+      committer_(*store_),
       peers_{MakePeer(config, 1), MakePeer(config, 2)},
-      repairer_(*store_, {&peers_[0], &peers_[1]}, config.options),
-      follower_context_{*store_, repairer_, config.slot, incarnation, config.options},
+      repairer_(*store_, committer_, {&peers_[0], &peers_[1]}, config.options),
+      follower_context_{*store_, committer_, repairer_, config.slot, incarnation, config.options},
       followers_{PeerFollower(follower_context_, peers_[0]),
                  PeerFollower(follower_context_, peers_[1])} {}
 
@@ -47,7 +52,7 @@ Replica::~Replica() {
   for (Peer& peer : peers_) peer.Close();
   // The callbacks of the clients' changes use the followers, and changes commit in order.
   AwaitResult<absl::Status>([this](auto done) {
-    store_->DeleteRangeAsync({}, done);
+    committer_.CommitAsync(v1::NameRange(), done);
   }).IgnoreError();
 }
 
@@ -67,7 +72,7 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
     const Urgency urgency = request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent;
     return request.has_put()
                ? PutObject(request.put(), std::move(payload), std::move(done), urgency)
-               : store_->DeleteRangeAsync(request.delete_range(), std::move(done), urgency);
+               : committer_.CommitAsync(request.delete_range(), std::move(done), urgency);
   }
   if (request.has_read()) return HandleRead(request.read(), is_serving, std::move(respond));
   if (request.has_scan() || request.has_read_log()) {
@@ -88,7 +93,49 @@ void Replica::HandleRequest(const v1::StoreRequest& request, std::string payload
   respond(response, {});
 }
 
+void Replica::FillStatus(v1::NodeStatus& status) const {
+  const absl::Status serving = CheckServing();
+  status.set_serving(serving.ok());
+  status.set_lacks_objects(repairer_.LacksObjects());
+  status.set_is_degraded(serving.ok() && (is_full_ || status.lacks_objects()));
+  if (!serving.ok()) {
+    status.set_detail(std::string(serving.message()));
+  } else if (is_full_) {
+    status.set_detail("the disk is full; delete results or add a store group");
+  } else if (status.lacks_objects()) {
+    status.set_detail("some objects are missing or corrupt, and not repaired yet");
+  } else if (has_quarantine_) {
+    status.set_detail(
+        "two stores of the group lost data at once; content without a name is kept until the "
+        "directory `quarantine` is removed");
+  }
+}
+
+absl::Status Replica::MaintainDisk() {
+  static prometheus::Gauge& writable_bytes =
+      GetGauge("store_writable_bytes", "Free disk space that writes may still use");
+  const auto& sequences = follower_context_.applied_sequences;
+  maintenance_start_time_ = Clock::now();
+  // A wrong sequence costs time only: a peer that finds its cursor trimmed compares every name.
+  const absl::StatusOr<DiskReport> report = store_->MaintainDisk(
+      {std::min(sequences[peers_[0].GetSlot()].load(), sequences[peers_[1].GetSlot()].load()),
+       IsServing(), follower_context_.has_rebuilt_peer});
+  maintenance_start_time_ = Clock::time_point::max();
+  KL_RETURN_IF_ERROR(report.status());
+  payloads_.RemoveExpired(Clock::now());
+  repairer_.ReportLostSegments(report->lost_segments);
+  writable_bytes.Set(static_cast<double>(report->writable_bytes));
+  is_full_ = report->is_full;
+  has_quarantine_ = report->has_quarantine;
+  return absl::OkStatus();
+}
+
 absl::Status Replica::CheckServing() const {
+  const std::chrono::milliseconds disk_timeout = follower_context_.options.disk_timeout;
+  if (maintenance_start_time_.load() < Clock::now() - disk_timeout) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("the disk has not responded for {} ms", disk_timeout.count()));
+  }
   for (size_t index = 0; index < followers_.size(); ++index) {
     if (followers_[index].IsCaughtUp()) continue;
     const std::string task = fmt::format("catching up with slot {}", peers_[index].GetSlot());
@@ -102,6 +149,7 @@ v1::StoreResponse Replica::MakeResponse(const absl::Status& status, bool is_serv
   v1::StoreResponse response;
   if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
   response.set_is_serving(is_serving);
+  response.set_is_rebuilding(!is_serving && store_->HasLostData());
   response.mutable_incarnations()->Resize(kReplicaCount, follower_context_.incarnation);
   for (size_t index = 0; index < peers_.size(); ++index) {
     response.set_incarnations(static_cast<int>(peers_[index].GetSlot()),
@@ -111,11 +159,6 @@ v1::StoreResponse Replica::MakeResponse(const absl::Status& status, bool is_serv
 }
 
 absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const {
-  if (request.group() != group_) {
-    return MakeError(ErrorCode::kUnavailable,
-                     fmt::format("a request for store group {} reached a store of group {}",
-                                 request.group(), group_));
-  }
   if (request.has_delete_range()) return ValidateRange(request.delete_range());
   if (request.has_repair()) return ValidateObjectName(request.repair());
   if (request.has_scan()) return ValidateListLimit(request.scan().limit());
@@ -130,34 +173,34 @@ absl::Status Replica::ValidateRequest(const v1::StoreRequest& request, size_t pa
 }
 
 void Replica::PutObject(const v1::StoredObject& object, std::string content,
-                        LocalStore::StatusCallback done, Urgency urgency) {
-  if (!IsJobPayloadName(object.name())) {
-    return store_->PutAsync(object, content, ConflictPolicy::kKeepExisting, std::move(done),
-                            urgency);
+                        Committer::StatusCallback done, Urgency urgency) {
+  const SharedBytes bytes = std::make_shared<std::string>(std::move(content));
+  if (IsPayload(GetObjectKind(object.name()))) {
+    payloads_.Insert(object.name(), object.digest(), bytes);
+    const bool expects_read = HashName(object.name()) % kReplicaCount == follower_context_.slot;
+    done = [this, object, expects_read, done = std::move(done)](const absl::Status& status) {
+      if (!status.ok() || !expects_read) payloads_.Take(object.name(), object.digest());
+      done(status);
+    };
   }
-  const bool expects_read = HashName(object.name()) % kReplicaCount == follower_context_.slot;
-  store_->PutPayloadAsync(object, std::make_shared<std::string>(std::move(content)), expects_read,
-                          std::move(done), urgency);
+  committer_.CommitAsync(ObjectWrite{object, bytes}, std::move(done), urgency);
 }
 
 void Replica::HandleRead(const v1::ReadObjectRequest& request, bool is_serving, Responder respond) {
-  PayloadCache& cache = store_->GetPayloadCache();
   // Taken first, because a commit adds the object to the index before it drops this copy.
-  const SharedBytes writer_copy = cache.Take(request.name(), request.digest());
+  const SharedBytes writer_copy = payloads_.Take(request.name(), request.digest());
   absl::StatusOr<StreamedPayload> bytes = ReadObject(request, writer_copy);
   v1::StoreResponse response = MakeResponse(bytes.status(), is_serving);
   if (!request.awaits_put() || !HasErrorCode(bytes.status(), ErrorCode::kNotFound)) {
-    response.set_is_writer_copy(writer_copy && writer_copy->size() == request.length());
     return respond(response, std::move(bytes).value_or(StreamedPayload()));
   }
-  cache.TakeAsync(request.name(), request.digest(),
-                  [response, respond = std::move(respond)](const SharedBytes& content) mutable {
-                    if (!content) return respond(response, {});
-                    response.clear_error();
-                    response.set_is_writer_copy(true);
-                    CountReadBytes(content->size());
-                    respond(response, StreamBytes(content, 0, content->size()));
-                  });
+  payloads_.TakeAsync(request.name(), request.digest(),
+                      [response, respond = std::move(respond)](const SharedBytes& content) mutable {
+                        if (!content) return respond(response, {});
+                        response.clear_error();
+                        CountReadBytes(content->size());
+                        respond(response, StreamBytes(content, 0, content->size()));
+                      });
 }
 
 absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest& request,
@@ -170,12 +213,12 @@ absl::StatusOr<StreamedPayload> Replica::ReadObject(const v1::ReadObjectRequest&
   KL_RETURN_IF_ERROR(ValidateByteRange(request.name(),
                                        payload ? payload->size() : state.entry->size(),
                                        request.offset(), request.length()));
-  absl::StatusOr<StreamedPayload> bytes =
-      payload ? StreamBytes(payload, request.offset(), request.length())
-              : store_->OpenContent(*state.entry, request.offset(), request.length());
-  if (!bytes.ok()) repairer_.RequestRepair(request.name());
   CountReadBytes(request.length());
-  return bytes;
+  if (payload) return StreamBytes(payload, request.offset(), request.length());
+  auto bytes = store_->ReadContent(*state.entry, request.offset(), request.length());
+  if (!bytes.ok()) repairer_.RequestRepair(request.name());
+  KL_RETURN_IF_ERROR(bytes.status());
+  return StreamBytes(std::make_shared<std::string>(*std::move(bytes)), 0, request.length());
 }
 
 absl::StatusOr<v1::StorePage> Replica::ScanObjects(const v1::ScanRequest& request) {
@@ -191,7 +234,7 @@ absl::StatusOr<v1::StorePage> Replica::ScanObjects(const v1::ScanRequest& reques
     object = DescribeObject(name, entry);
     if (request.include_content() && entry.size() <= kMaxListedContentSize) {
       // The client verifies the content, and asks for the repair of what is missing or corrupt.
-      object.set_content(store_->ReadContent(entry).value_or(""));
+      object.set_content(store_->ReadContent(entry, 0, entry.size()).value_or(""));
     }
   }
   return page;

@@ -4,7 +4,7 @@
 #include <array>
 #include <memory>
 
-#include "store/disk/local_store.h"
+#include "store/replica/payload_cache.h"
 #include "store/replica/peer_follower.h"
 #include "store/replica/repairer.h"
 
@@ -13,6 +13,7 @@ namespace keylease::store {
 struct ReplicaConfig {
   v1::StoreGroup group;
   size_t slot = 0;
+  std::set<std::string> member_names;
   std::filesystem::path data_directory;
   std::shared_ptr<net::TlsCredentials> credentials;
   StoreOptions options;
@@ -25,32 +26,40 @@ class Replica {
  public:
   using Responder = std::function<void(const v1::StoreResponse&, StreamedPayload payload)>;
 
-  // Fails with DATA_LOSS if the data directory is corrupt.
-  static absl::StatusOr<std::shared_ptr<Replica>> Open(const ReplicaConfig& config);
+  // `is_index_corrupt` is as for LocalStore::Open.
+  static absl::StatusOr<std::shared_ptr<Replica>> Open(const ReplicaConfig& config,
+                                                       bool is_index_corrupt);
   Replica(const ReplicaConfig& config, uint64_t incarnation, std::unique_ptr<LocalStore> store);
   ~Replica();
 
   // Blocks for disk reads and writes, but not for a commit.
   void HandleRequest(const v1::StoreRequest& request, std::string payload, Responder respond);
 
-  // Returns why the replica does not serve, or OK.
-  absl::Status CheckServing() const;
-  absl::Status CheckHealth() const { return store_->CheckHealth(); }
+  void FillStatus(v1::NodeStatus& status) const;
+  // One thread calls it periodically. After an error the replica must be reopened.
+  absl::Status MaintainDisk();
 
  private:
+  // Returns why the replica does not serve, or OK.
+  absl::Status CheckServing() const;
   bool IsServing() const { return followers_[0].IsCaughtUp() && followers_[1].IsCaughtUp(); }
   v1::StoreResponse MakeResponse(const absl::Status& status, bool is_serving) const;
   absl::Status ValidateRequest(const v1::StoreRequest& request, size_t payload_size) const;
   void PutObject(const v1::StoredObject& object, std::string content,
-                 LocalStore::StatusCallback done, Urgency urgency);
+                 Committer::StatusCallback done, Urgency urgency);
   void HandleRead(const v1::ReadObjectRequest& request, bool is_serving, Responder respond);
   // `payload` is the object's content, or null to read it from the disk.
   absl::StatusOr<StreamedPayload> ReadObject(const v1::ReadObjectRequest& request,
                                              const SharedBytes& payload);
   absl::StatusOr<v1::StorePage> ScanObjects(const v1::ScanRequest& request);
 
-  const uint32_t group_;
   const std::unique_ptr<LocalStore> store_;
+  PayloadCache payloads_;
+  std::atomic<bool> is_full_ = false;
+  std::atomic<bool> has_quarantine_ = false;
+  // When the running call of MaintainDisk started.
+  std::atomic<Clock::time_point> maintenance_start_time_ = Clock::time_point::max();
+  Committer committer_;
   std::array<Peer, 2> peers_;
   Repairer repairer_;
   PeerFollower::Context follower_context_;

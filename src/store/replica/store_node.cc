@@ -13,7 +13,7 @@
 namespace keylease::store {
 namespace {
 
-constexpr std::chrono::milliseconds kHealthInterval{200};
+constexpr std::chrono::milliseconds kHealthInterval{500};
 constexpr std::chrono::milliseconds kReleasePollInterval{1};
 
 absl::StatusOr<ReplicaConfig> MakeReplicaConfig(const v1::NodeConfig& config,
@@ -31,6 +31,9 @@ absl::StatusOr<ReplicaConfig> MakeReplicaConfig(const v1::NodeConfig& config,
         fmt::format("peers lists {} stores of group {}, but must list {}, among them {}",
                     addresses.size(), config.node().store_group(), kReplicaCount,
                     config.node().address()));
+  }
+  for (const v1::NodeDescription& peer : GetPeers(config, Role::kStore)) {
+    if (peer.store_group() == replica.group.index()) replica.member_names.insert(peer.name());
   }
   KL_ASSIGN_OR_RETURN(replica.credentials, net::TlsCredentials::Load(config.tls()));
   return replica;
@@ -64,9 +67,8 @@ class StoreNode final : public Node {
 
   void FillStatus(v1::NodeStatus& status) const override {
     const auto replica = GetReplica();
-    const absl::Status serving = replica.ok() ? (*replica)->CheckServing() : replica.status();
-    status.set_serving(serving.ok());
-    status.set_detail(std::string(serving.message()));
+    if (replica.ok()) return (*replica)->FillStatus(status);
+    status.set_detail(std::string(replica.status().message()));
   }
 
  private:
@@ -83,30 +85,34 @@ class StoreNode final : public Node {
   }
 
   absl::Status OpenReplica() {
-    ReplicaOrError replica = Replica::Open(config_);
-    if (HasErrorCode(replica.status(), ErrorCode::kDataLoss)) {
-      KL_RETURN_IF_ERROR(DiscardCorruptData(replica.status()));
-      replica = Replica::Open(config_);
-    }
+    const ReplicaOrError replica = Replica::Open(config_, std::exchange(is_index_corrupt_, false));
     SetReplica(replica);
     return replica.status();
   }
 
-  absl::Status DiscardCorruptData(const absl::Status& cause) const {
-    LogEvent(LogLevel::kError, "store_rebuilding", {{"error", cause}});
-    return DataDirectory(config_.data_directory).RemoveContents();
+  absl::Status CheckRequest(const Identity& caller, const v1::StoreRequest& request) const {
+    if (request.group() != config_.group.index() || request.slot() != config_.slot) {
+      return MakeError(
+          ErrorCode::kUnavailable,
+          fmt::format("a request for slot {} of store group {} reached slot {} of group {}",
+                      request.slot(), request.group(), config_.slot, config_.group.index()));
+    }
+    if (caller.role == Role::kStore && !config_.member_names.contains(caller.name)) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       fmt::format("{} is not in store group {}", caller.name, request.group()));
+    }
+    return config_.options.check_access(caller, request);
   }
 
   void MaybeReopenReplica() {
     if (ReplicaOrError replica = GetReplica(); replica.ok()) {
-      absl::Status health = (*replica)->CheckHealth();
+      const absl::Status health = (*replica)->MaintainDisk();
       if (health.ok()) return;
       LogEvent(LogLevel::kError, "store_reopening", {{"error", health}});
       SetReplica(health);
       while (replica->use_count() > 1) std::this_thread::sleep_for(kReleasePollInterval);
       replica->reset();
-      // A failure here shows again when the replica is opened.
-      if (HasErrorCode(health, ErrorCode::kDataLoss)) DiscardCorruptData(health).IgnoreError();
+      is_index_corrupt_ = HasErrorCode(health, ErrorCode::kDataLoss);
     }
     // FillStatus reports a failure, and the next health check retries.
     OpenReplica().IgnoreError();
@@ -121,19 +127,21 @@ class StoreNode final : public Node {
     v1::StoreRequest request;
     if (!request.ParseFromString(frame.header)) return connection->Close();
     const auto replica = GetReplica();
-    if (replica.ok()) {
+    absl::Status status = CheckRequest(connection->GetPeer(), request);
+    if (status.ok() && replica.ok()) {
       return (*replica)->HandleRequest(request, std::move(frame.payload), std::move(respond));
     }
-    v1::StoreResponse response;
     const bool is_disk_full = HasErrorCode(replica.status(), ErrorCode::kDiskFull);
-    *response.mutable_error() =
-        ToErrorProto(MakeError(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
-                               std::string(replica.status().message())));
+    status.Update(MakeError(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
+                            std::string(replica.status().message())));
+    v1::StoreResponse response;
+    *response.mutable_error() = ToErrorProto(status);
     response.mutable_incarnations()->Resize(kReplicaCount, 0);
     respond(response, {});
   }
 
   const ReplicaConfig config_;
+  bool is_index_corrupt_ = false;
   mutable std::mutex mutex_;
   // Guarded by `mutex_`.
   ReplicaOrError replica_;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "net/node.h"
-#include "store/disk/store_options.h"
+#include "store/replica/store_options.h"
 
 namespace keylease::store {
 

@@ -94,15 +94,8 @@ void AddSecretPatterns(const std::shared_ptr<const ckks::Context>& context,
 
 std::unique_ptr<store::StoreClient> OpenStores(const fs::path& cluster_directory) {
   const auto cluster = RequireValue(deployment::ClusterClient::Open(cluster_directory));
-  // Stores accept only the servers' certificates.
-  const fs::path node_directory =
-      cluster->GetDirectory()
-          .GetConfigPath(cluster->GetDirectory().GetNodes(Role::kGateway).front().name())
-          .parent_path();
-  v1::TlsFiles files;
-  files.set_authority_certificate(node_directory / "authority.pem");
-  files.set_identity(node_directory / "identity.pem");
-  auto stores = RequireValue(store::CreateStoreClient(files));
+  auto stores =
+      RequireValue(store::CreateStoreClient(cluster->GetDirectory().GetOperatorTlsFiles()));
   const v1::CellRecord cell = RequireValue(cluster->GetCell()).cell();
   stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
   return stores;

@@ -1,8 +1,10 @@
-// The timing of a store's background work.
+// What tests vary in a store.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
+
+#include "store/replica/access_policy.h"
 
 namespace keylease::store {
 
@@ -15,6 +17,9 @@ struct StoreOptions {
   uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   // The pause between two passes over all objects.
   std::chrono::milliseconds scrub_interval{30'000};
+  // A store whose disk takes longer for one operation reports that it does not serve.
+  std::chrono::milliseconds disk_timeout{5000};
+  absl::Status (*check_access)(const Identity&, const v1::StoreRequest&) = CheckAccess;
 };
 
 }  // namespace keylease::store

@@ -1,4 +1,4 @@
-#include "store/disk/payload_cache.h"
+#include "store/replica/payload_cache.h"
 
 #include <vector>
 

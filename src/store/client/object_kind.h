@@ -1,0 +1,31 @@
+// What an object holds, according to its name (base/object_names.h).
+#pragma once
+
+#include <string_view>
+
+namespace keylease::store {
+
+enum class ObjectKind {
+  kInput,
+  kResult,
+  kKey,
+  // A manifest or one of its entries.
+  kManifest,
+  kCircuit,
+  kPlan,
+  kJobRecord,
+  kOther,
+};
+
+// `name` may also be a prefix that ends after the component which determines the kind.
+ObjectKind GetObjectKind(std::string_view name);
+
+// Payloads are written once, usually read once soon afterwards, and deleted early.
+inline bool IsPayload(ObjectKind kind) {
+  return kind == ObjectKind::kInput || kind == ObjectKind::kResult;
+}
+
+// Whether such objects may be in any group. All others have one group in which readers look.
+inline bool IsRelocatable(ObjectKind kind) { return IsPayload(kind) || kind == ObjectKind::kKey; }
+
+}  // namespace keylease::store

@@ -1,0 +1,338 @@
+#include "store/disk/rocksdb_database.h"
+
+#include <fmt/format.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/sst_file_reader.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/file_io.h"
+#include "base/logging.h"
+
+namespace keylease::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kSalvagedTables = {Table::kTombstones, Table::kObjects};
+// A peer that is further behind than this compares every name instead.
+constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
+// The log's size limit is a multiple of this, the size of a write buffer.
+constexpr uint64_t kLogLimitStepBytes = uint64_t{16} << 20;
+
+// Replaces RocksDB's log file, whose writer aborts the process on a full disk (RocksDB 7.8 with
+// assertions, as Debian builds it).
+class EventLogger final : public rocksdb::Logger {
+ public:
+  EventLogger() : Logger(rocksdb::WARN_LEVEL) {}
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    LogEvent(LogLevel::kWarning, "rocksdb_message", {{"message", message.data()}});
+  }
+};
+
+// The store reopens a failed index itself, as a new incarnation.
+class RecoveryDisabler final : public rocksdb::EventListener {
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+};
+
+rocksdb::DBOptions MakeDatabaseOptions() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // If write-ahead logs are lost, all tables return to one state, so no cursor is ahead of the
+  // data.
+  options.atomic_flush = true;
+  options.track_and_verify_wals_in_manifest = true;
+  options.allow_fallocate = false;
+  options.allow_concurrent_memtable_write = false;
+  options.max_open_files = 256;
+  options.max_background_jobs = 4;
+  options.max_total_wal_size = uint64_t{128} << 20;
+  options.max_manifest_file_size = uint64_t{16} << 20;
+  options.info_log = std::make_shared<EventLogger>();
+  options.listeners.push_back(std::make_shared<RecoveryDisabler>());
+  options.max_bgerror_resume_count = 0;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// In the order of Table.
+std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.block_cache = rocksdb::NewLRUCache(size_t{32} << 20);
+  rocksdb::ColumnFamilyOptions options;
+  options.write_buffer_size = size_t{16} << 20;
+  options.max_write_buffer_number = 4;
+  // Names repeat most of their bytes. LZ4 is cheap enough for the files that are soon replaced.
+  options.compression = rocksdb::kLZ4Compression;
+  options.bottommost_compression = rocksdb::kZSTD;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+
+  rocksdb::ColumnFamilyOptions log_options = options;
+  log_options.compaction_style = rocksdb::kCompactionStyleFIFO;
+  log_options.compaction_options_fifo.max_table_files_size = kMaxLogBytes;
+  log_options.level_compaction_dynamic_level_bytes = false;
+  log_options.bottommost_compression = rocksdb::kDisableCompressionOption;
+  // RocksDB would use the default of the second as the first, and then refuse TrimLog's change.
+  log_options.ttl = 0;
+  log_options.periodic_compaction_seconds = 0;
+
+  // Seeks must skip deletion markers, so files with long runs of them are compacted early.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/16384,
+                                                    /*deletion_trigger=*/16000));
+  rocksdb::ColumnFamilyOptions object_options = options;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  object_options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  object_options.memtable_whole_key_filtering = true;
+  object_options.memtable_prefix_bloom_size_ratio = 0.02;
+  return {{rocksdb::kDefaultColumnFamilyName, object_options},
+          {"tombstones", options},
+          {"extents", options},
+          {"log", log_options},
+          {"cursors", options}};
+}
+
+absl::Status ConvertStatus(const rocksdb::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  // RocksDB reports missing files in several ways. InvalidArgument is not among them: it means
+  // other column families or unsupported options, as after a change of release.
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
+  const ErrorCode other_code = status.IsNoSpace() ? ErrorCode::kDiskFull : ErrorCode::kIoError;
+  return MakeError(is_corrupt ? ErrorCode::kDataLoss : other_code,
+                   "the object index failed: " + status.ToString());
+}
+
+class RocksIterator final : public TableIterator {
+ public:
+  RocksIterator(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* table, std::string end)
+      : end_(std::move(end)) {
+    rocksdb::ReadOptions options;
+    if (!end_.empty()) options.iterate_upper_bound = &upper_bound_;
+    iterator_.reset(database.NewIterator(options, table));
+  }
+
+  void Seek(std::string_view key) override { iterator_->Seek(key); }
+  void SeekToLast() override { iterator_->SeekToLast(); }
+  void Advance() override { iterator_->Next(); }
+  bool IsValid() const override { return iterator_->Valid(); }
+  std::string_view GetKey() const override { return iterator_->key().ToStringView(); }
+  std::string_view GetValue() const override { return iterator_->value().ToStringView(); }
+  absl::Status GetStatus() const override { return ConvertStatus(iterator_->status()); }
+
+ private:
+  const std::string end_;
+  const rocksdb::Slice upper_bound_{end_};
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+class RocksDatabase final : public Database {
+ public:
+  explicit RocksDatabase(fs::path directory) : directory_(std::move(directory)) {}
+  ~RocksDatabase() override {
+    for (rocksdb::ColumnFamilyHandle* table : tables_) delete table;
+  }
+
+  absl::Status Open(const rocksdb::DBOptions& options) {
+    rocksdb::DB* database = nullptr;
+    KL_RETURN_IF_ERROR(ConvertStatus(
+        rocksdb::DB::Open(options, directory_, DescribeTables(), &tables_, &database)));
+    database_.reset(database);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::optional<std::string>> Get(Table table, std::string_view key) override {
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, GetHandle(table), key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    KL_RETURN_IF_ERROR(ConvertStatus(status));
+    return value;
+  }
+
+  std::unique_ptr<TableIterator> CreateIterator(Table table, std::string end) override {
+    return std::make_unique<RocksIterator>(*database_, GetHandle(table), std::move(end));
+  }
+
+  absl::Status Write(std::span<const Mutation> mutations, bool must_sync) override {
+    rocksdb::WriteBatch batch;
+    for (const auto& [table, key, value] : mutations) {
+      value ? batch.Put(GetHandle(table), key, *value) : batch.Delete(GetHandle(table), key);
+    }
+    rocksdb::WriteOptions options;
+    options.sync = must_sync;
+    options.memtable_insert_hint_per_batch = true;
+    return ConvertStatus(database_->Write(options, &batch));
+  }
+
+  absl::Status VerifyChecksums() override { return ConvertStatus(database_->VerifyChecksum()); }
+
+  absl::Status TrimLog(std::string_view first_needed_key) override {
+    rocksdb::ColumnFamilyMetaData log;
+    database_->GetColumnFamilyMetaData(GetHandle(Table::kLog), &log);
+    uint64_t needed_bytes = 0;
+    for (const rocksdb::SstFileMetaData& file : log.levels.front().files) {
+      if (file.largestkey >= first_needed_key) needed_bytes += file.size;
+    }
+    // Two whole steps are spare, for the flushes before the next call.
+    const uint64_t limit =
+        std::min((needed_bytes / kLogLimitStepBytes + 3) * kLogLimitStepBytes, kMaxLogBytes);
+    if (std::exchange(log_limit_bytes_, limit) == limit) return absl::OkStatus();
+    return ConvertStatus(database_->SetOptions(
+        GetHandle(Table::kLog),
+        {{"compaction_options_fifo", fmt::format("{{max_table_files_size={}}}", limit)}}));
+  }
+
+  absl::Status CheckFiles() override {
+    // RocksDB may have just removed a file itself, in which case it no longer lists it.
+    const std::set<std::string> suspects = FindLostFiles();
+    if (suspects.empty()) return absl::OkStatus();
+    for (const std::string& name : FindLostFiles()) {
+      if (!suspects.contains(name)) continue;
+      // This saves the rows of a lost write-ahead log.
+      database_->Flush({}, tables_).PermitUncheckedError();
+      return MakeError(ErrorCode::kDataLoss, fmt::format("{}{} was removed or replaced while open",
+                                                         directory_.string(), name));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  rocksdb::ColumnFamilyHandle* GetHandle(Table table) const {
+    return tables_[static_cast<size_t>(table)];
+  }
+
+  // Returns the files in use that are missing, and those being appended to that have a new inode.
+  std::set<std::string> FindLostFiles() {
+    std::set<std::string> lost_names;
+    std::vector<std::string> names;
+    uint64_t manifest_size = 0;
+    database_->GetLiveFiles(names, &manifest_size, /*flush_memtable=*/false).PermitUncheckedError();
+    std::unique_ptr<rocksdb::LogFile> log;
+    const rocksdb::Status log_status = database_->GetCurrentWalFile(&log);
+    if (log_status.ok()) {
+      names.push_back(log->PathName());
+    } else if (log_status.IsPathNotFound()) {
+      lost_names.insert("/*.log");
+    }
+    std::map<std::string, ino_t> inodes;
+    for (const std::string& name : names) {
+      struct stat attributes{};
+      if (name.starts_with("/OPTIONS")) continue;
+      if (stat((directory_.string() + name).c_str(), &attributes) != 0) {
+        if (errno == ENOENT) lost_names.insert(name);
+      } else if (name.ends_with(".log") || name.starts_with("/MANIFEST")) {
+        inodes[name] = inodes_by_name_.try_emplace(name, attributes.st_ino).first->second;
+        if (inodes[name] != attributes.st_ino) lost_names.insert(name);
+      }
+    }
+    inodes_by_name_ = std::move(inodes);
+    return lost_names;
+  }
+
+  const fs::path directory_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::ColumnFamilyHandle*> tables_;
+  // The limit that TrimLog has set, or 0.
+  uint64_t log_limit_bytes_ = 0;
+  std::map<std::string, ino_t> inodes_by_name_;
+};
+
+// Reads from both ends of the file, so that one corrupt block loses only its own rows.
+absl::Status SalvageTableFile(const fs::path& path, const Disk::RowVisitor& visit) {
+  rocksdb::SstFileReader reader({});
+  if (!reader.Open(path).ok()) return absl::OkStatus();
+  const auto table = static_cast<Table>(reader.GetTableProperties()->column_family_id);
+  if (std::ranges::count(kSalvagedTables, table) == 0) return absl::OkStatus();
+  std::unique_ptr<rocksdb::Iterator> rows(reader.NewIterator({}));
+  for (rows->SeekToFirst(); rows->Valid(); rows->Next()) {
+    KL_RETURN_IF_ERROR(visit(table, rows->key().ToStringView(), rows->value().ToStringView()));
+  }
+  if (rows->status().ok()) return absl::OkStatus();
+  rows.reset(reader.NewIterator({}));
+  for (rows->SeekToLast(); rows->Valid(); rows->Prev()) {
+    KL_RETURN_IF_ERROR(visit(table, rows->key().ToStringView(), rows->value().ToStringView()));
+  }
+  return absl::OkStatus();
+}
+
+// RocksDB reads a write-ahead log only as part of a database, so a copy joins an empty one.
+absl::Status SalvageWriteAheadLog(const fs::path& path, const fs::path& scratch_directory,
+                                  const Disk::RowVisitor& visit) {
+  rocksdb::DBOptions options = MakeDatabaseOptions();
+  options.track_and_verify_wals_in_manifest = false;
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
+  std::error_code error;
+  fs::remove_all(scratch_directory, error);
+  KL_RETURN_IF_ERROR(RocksDatabase(scratch_directory).Open(options));
+  fs::copy_file(path, scratch_directory / "001000.log", error);
+  if (error) return MakeFileError("copy", path, error.value());
+  RocksDatabase database(scratch_directory);
+  if (const absl::Status status = database.Open(options); !status.ok()) {
+    return HasErrorCode(status, ErrorCode::kDataLoss) ? absl::OkStatus() : status;
+  }
+  for (const Table table : kSalvagedTables) {
+    const std::unique_ptr<TableIterator> rows = database.CreateIterator(table, "");
+    for (rows->Seek(""); rows->IsValid(); rows->Advance()) {
+      KL_RETURN_IF_ERROR(visit(table, rows->GetKey(), rows->GetValue()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Database>> OpenRocksDatabase(const fs::path& directory) {
+  // RocksDB would start a new database and remove the files of the old one.
+  std::error_code ignored;
+  if (fs::exists(directory, ignored) && !fs::is_empty(directory, ignored) &&
+      !fs::exists(directory / "CURRENT", ignored)) {
+    return MakeError(ErrorCode::kDataLoss, (directory / "CURRENT").string() + " is missing");
+  }
+  auto database = std::make_unique<RocksDatabase>(directory);
+  rocksdb::DBOptions options = MakeDatabaseOptions();
+  // A store whose disk is nearly full must be able to start.
+  options.avoid_flush_during_recovery =
+      fs::space(directory.parent_path(), ignored).available < options.max_total_wal_size;
+  KL_RETURN_IF_ERROR(database->Open(options));
+  KL_RETURN_IF_ERROR(database->CheckFiles());
+  return database;
+}
+
+absl::Status SalvageRocksDatabase(const fs::path& directory, const Disk::RowVisitor& visit) {
+  std::error_code error;
+  // Later files mostly have later versions of a row.
+  const std::set<fs::path> paths(fs::directory_iterator(directory, error), {});
+  if (error) return MakeFileError("list", directory, error.value());
+  for (const fs::path& path : paths) {
+    if (path.extension() == ".sst") KL_RETURN_IF_ERROR(SalvageTableFile(path, visit));
+  }
+  for (const fs::path& path : paths) {
+    if (path.extension() != ".log") continue;
+    const absl::Status status = SalvageWriteAheadLog(path, directory / "scratch", visit);
+    fs::remove_all(directory / "scratch", error);
+    KL_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,108 @@
+#include "store/replica/access_policy.h"
+
+#include <fmt/format.h>
+
+#include "base/identifiers.h"
+#include "base/object_names.h"
+#include "store/client/object_kind.h"
+#include "store/client/store_client.h"
+
+namespace keylease::store {
+namespace {
+
+using enum ObjectKind;
+
+// One bit per ObjectKind.
+using KindSet = uint32_t;
+
+template <typename... Kinds>
+constexpr KindSet MakeKindSet(Kinds... kinds) {
+  return ((KindSet{1} << static_cast<int>(kinds)) | ...);
+}
+
+constexpr KindSet kAllKinds = ~KindSet{0};
+
+struct Permissions {
+  KindSet readable = 0;
+  // Names, sizes and digests.
+  KindSet listable = 0;
+  KindSet writable = 0;
+  bool may_delete = false;
+  bool may_read_log = false;
+};
+
+Permissions GetPermissions(Role role) {
+  constexpr KindSet kDefinitions = MakeKindSet(kCircuit, kPlan, kManifest);
+  switch (role) {
+    case Role::kGateway:
+      return {.readable = kDefinitions | MakeKindSet(kResult),
+              .listable = kDefinitions | MakeKindSet(kResult, kKey),
+              .writable = kDefinitions | MakeKindSet(kInput, kKey)};
+    case Role::kWorker:
+      return {.readable = MakeKindSet(kInput, kKey, kPlan, kManifest),
+              .listable = MakeKindSet(kPlan, kManifest),
+              .writable = MakeKindSet(kResult)};
+    case Role::kCoordinator:
+      return {.readable = kDefinitions | MakeKindSet(kJobRecord, kOther),
+              .listable = kAllKinds,
+              .writable = MakeKindSet(kJobRecord, kOther),
+              .may_delete = true};
+    // Replicas fetch from each other, and never write to each other.
+    case Role::kStore:
+      return {.readable = kAllKinds, .listable = kAllKinds, .may_read_log = true};
+    case Role::kOperator:
+      return {.readable = kAllKinds, .listable = kAllKinds};
+    default:
+      return {};
+  }
+}
+
+KindSet GetKinds(std::string_view name) { return MakeKindSet(GetObjectKind(name)); }
+
+// Returns a superset of the kinds of the names in `range`.
+KindSet GetKinds(const v1::NameRange& range) {
+  if (range.end() == GetNameSuccessor(range.begin())) return GetKinds(range.begin());
+  const std::string directory = range.begin().substr(0, range.begin().rfind('/') + 1);
+  const bool may_contain_other_kinds = GetObjectKind(directory) == kOther &&
+                                       (directory.empty() || directory.starts_with("tenants/"));
+  return may_contain_other_kinds || range.end() > GetPrefixEnd(directory) ? kAllKinds
+                                                                          : GetKinds(directory);
+}
+
+}  // namespace
+
+absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request) {
+  const Permissions permissions = GetPermissions(caller.role);
+  const auto require = [&](bool is_allowed, std::string_view action, std::string_view name) {
+    if (is_allowed) return absl::OkStatus();
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("{} {} may not {} {}", GetRoleName(caller.role), caller.name,
+                                 action, QuoteText(name)));
+  };
+  const auto require_kind = [&](KindSet allowed, std::string_view action, std::string_view name) {
+    return require((GetKinds(name) & allowed) != 0, action, name);
+  };
+  switch (request.operation_case()) {
+    case v1::StoreRequest::kPut:
+      return require_kind(permissions.writable, "write", request.put().name());
+    case v1::StoreRequest::kDeleteRange:
+      return require(permissions.may_delete, "delete from", request.delete_range().begin());
+    case v1::StoreRequest::kRead:
+      return require_kind(permissions.readable, "read", request.read().name());
+    case v1::StoreRequest::kScan: {
+      const v1::ScanRequest& scan = request.scan();
+      const KindSet allowed =
+          permissions.listable & (scan.include_content() ? permissions.readable : kAllKinds);
+      return require((GetKinds(scan.range()) & ~allowed) == 0, "list from", scan.range().begin());
+    }
+    case v1::StoreRequest::kRepair:
+      return require_kind(permissions.readable | permissions.listable, "repair", request.repair());
+    case v1::StoreRequest::kReadLog:
+      return require(permissions.may_read_log, "read", "the change log");
+    case v1::StoreRequest::OPERATION_NOT_SET:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::store

@@ -3,6 +3,7 @@
 
 #include "apps/keylease/commands.h"
 #include "apps/keylease/tenant/session.h"
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "compiler/compiler.h"
@@ -38,11 +39,16 @@ CommandResult RunRegister(const CircuitOptions& options) {
   KL_ASSIGN_OR_RETURN(const std::string name, session.client->RegisterCircuit(json));
   CommandOutput output{.json = {{"name", name}}, .text = fmt::format("Registered {}.\n", name)};
   // The circuit is registered whether or not the current keys can run it.
-  const absl::Status plan_status = session.client->GetPlan(name).status();
+  const absl::Status plan_status =
+      session.client->GetPlan(client::CircuitVersion{name, ComputeDigest(json), json}).status();
   output.json["ready"] = plan_status.ok();
   if (!plan_status.ok()) {
     output.json["not_ready_reason"] = std::string(plan_status.message());
     output.text += fmt::format("It cannot run yet: {}\n", std::string(plan_status.message()));
+    KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
+    output.json["pending"] = tenant.pending_circuit_digests().contains(name);
+    if (output.json["pending"])
+      output.text += "Until it can, the name runs the previous version.\n";
   }
   return output;
 }

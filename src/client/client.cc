@@ -93,6 +93,7 @@ absl::StatusOr<v1::GetTenantResponse> Client::GetTenant() {
 absl::StatusOr<std::string> Client::RegisterCircuit(std::string_view circuit_json) {
   v1::RegisterCircuitRequest request;
   request.set_circuit_json(std::string(circuit_json));
+  request.set_wait_for_keys(true);
   KL_ASSIGN_OR_RETURN(const auto response,
                       gateways_->Call(&Calls::RegisterCircuit, std::move(request)));
   return response.circuit_name();

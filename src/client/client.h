@@ -55,7 +55,8 @@ class Client {
 
   absl::StatusOr<v1::GetTenantResponse> GetTenant();
 
-  // Makes this version the meaning of the circuit's name, and returns the name.
+  // Makes this version the meaning of the circuit's name, and returns the name. If the current
+  // keys run the previous version but not this one, that happens once KeyService has added keys.
   absl::StatusOr<std::string> RegisterCircuit(std::string_view circuit_json);
   absl::StatusOr<std::string> GetCircuit(const std::string& circuit_name);
   // The version that `plan` was compiled from, whatever its name means now.

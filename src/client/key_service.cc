@@ -22,6 +22,7 @@ using Calls = GatewayPool::Calls;
 constexpr size_t kUploadMessageBytes = 256 << 10;
 // Each holds a whole key in memory.
 constexpr size_t kMaxConcurrentKeys = 16;
+constexpr int kMaxReselectionCount = 3;
 
 // Returns the slices that `stored_keys` lack, and adds the digests of the others to `commit`.
 std::vector<v1::KeySlice> SkipStoredKeys(const std::vector<v1::KeySlice>& slices,
@@ -136,10 +137,6 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
     }
     KL_RETURN_IF_ERROR(keyring_.WithdrawTargets(std::move(targets)));
   }
-  KL_ASSIGN_OR_RETURN(const KeySelection selection,
-                      options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
-                                     : SelectKeys(parameters));
-  const std::vector<v1::KeySlice>& slices = selection.slices;
   // Whatever compromised the current secret may have compromised a pending one too.
   for (bool allow_resume = !options.immediate;; allow_resume = false) {
     KL_ASSIGN_OR_RETURN(
@@ -151,15 +148,34 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
       if (tenant.manifest().identity().generation() >= identity.generation()) continue;
     }
     identity.set_secret_key_id(secret.seed.secret_key_id);
-    KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
-                        MakeKeyFactory(identity, parameters, secret.seed, slices));
-    absl::StatusOr<KeyReport> report = Install(identity, parameters, slices, make_key, options);
-    if (report.ok()) report->skipped_circuit_errors = selection.skipped_circuit_errors;
+    absl::StatusOr<KeyReport> report =
+        InstallGeneration(identity, parameters, secret.seed, options);
+    // A circuit has got its keys during the upload. The keys that are stored already stay.
+    for (int count = 0; count < kMaxReselectionCount && !options.slices &&
+                        HasErrorCode(report.status(), ErrorCode::kMissingKey);
+         ++count) {
+      report = InstallGeneration(identity, parameters, secret.seed, options);
+    }
     // The service refuses a secret whose abandoned upload it has collected.
     if (!secret.is_resumed || !HasErrorCode(report.status(), ErrorCode::kGenerationConflict)) {
       return report;
     }
   }
+}
+
+absl::StatusOr<KeyReport> KeyService::InstallGeneration(const v1::GenerationIdentity& identity,
+                                                        const ckks::Parameters& parameters,
+                                                        const SecretSeed& seed,
+                                                        const KeyOptions& options) const {
+  KL_ASSIGN_OR_RETURN(const KeySelection selection,
+                      options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
+                                     : SelectKeys(parameters));
+  KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
+                      MakeKeyFactory(identity, parameters, seed, selection.slices));
+  KL_ASSIGN_OR_RETURN(KeyReport report,
+                      Install(identity, parameters, selection.slices, make_key, options));
+  report.skipped_circuit_errors = selection.skipped_circuit_errors;
+  return report;
 }
 
 absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
@@ -227,7 +243,6 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
                                               const std::vector<v1::KeySlice>& slices,
                                               const KeyFactory& make_key,
                                               const KeyOptions& options) const {
-  const bool is_extension = !keyring_.GetHistory().IsPending(identity.secret_key_id());
   v1::BeginKeyUploadRequest begin;
   v1::CommitKeysRequest commit;
   *begin.mutable_identity() = *commit.mutable_identity() = identity;
@@ -266,7 +281,7 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   const GenerationHistory& history = keyring_.GetHistory();
   KL_RETURN_IF_ERROR(history.ClearPending(identity.secret_key_id()));
   KL_ASSIGN_OR_RETURN(report.manifest, Commit(commit, options.progress));
-  if (!is_extension) KL_RETURN_IF_ERROR(history.MarkAcknowledged(identity.generation()));
+  KL_RETURN_IF_ERROR(history.MarkAcknowledged(identity.generation()));
   return report;
 }
 
@@ -276,10 +291,15 @@ absl::StatusOr<v1::GetTenantResponse> KeyService::GetTenant() const {
 
 absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
     const v1::GetTenantResponse& tenant) const {
-  std::vector<compiler::Circuit> circuits;
+  std::vector<v1::GetCircuitRequest> requests;
   for (const std::string& name : tenant.circuit_names()) {
-    v1::GetCircuitRequest request;
-    request.set_circuit_name(name);
+    requests.emplace_back().set_circuit_name(name);
+    if (!tenant.pending_circuit_digests().contains(name)) continue;
+    requests.emplace_back().set_circuit_name(name);
+    requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
+  }
+  std::vector<compiler::Circuit> circuits;
+  for (const v1::GetCircuitRequest& request : requests) {
     KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
     KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
   }

@@ -86,6 +86,10 @@ class KeyService {
   const Keyring& GetKeyring() const { return keyring_; }
 
  private:
+  absl::StatusOr<KeyReport> InstallGeneration(const v1::GenerationIdentity& identity,
+                                              const ckks::Parameters& parameters,
+                                              const SecretSeed& seed,
+                                              const KeyOptions& options) const;
   absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
   absl::StatusOr<std::vector<compiler::Circuit>> GetCircuits(
       const v1::GetTenantResponse& tenant) const;

@@ -19,8 +19,6 @@ constexpr std::chrono::minutes kAdmissionLifetime{5};
 constexpr std::chrono::hours kMaxAdmissionLifetime{24};
 constexpr std::chrono::seconds kExpiryCheckInterval{5};
 constexpr std::chrono::seconds kRetryHint{1};
-// An early start costs two more messages, so a busy event loop grants few.
-constexpr std::chrono::milliseconds kMinEarlyStartInterval{5};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
 // Bounds etcd while archival cannot keep up, as when a store group is down.
 constexpr size_t kMaxRecentJobCount = 250'000;
@@ -114,7 +112,6 @@ void AdmissionControl::AnswerRequest(Request& request, const absl::StatusOr<JobP
   v1::TenantResponse response;
   response.mutable_admission()->set_input_prefix((*admission)->input_prefix);
   *response.mutable_admission()->mutable_plan() = (*admission)->definition->plan.reference;
-  response.mutable_admission()->set_invites_early_start(InviteEarlyStart());
   response.mutable_admission()->set_is_tenant_dominant(shares_.IsDominant(tenant.name()));
   request.reply(std::move(response));
 }
@@ -139,6 +136,9 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   }
   const v1::Plan& plan = *definition->plan.message;
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, header.record_count()));
+  NoiseCharges noise_charges =
+      GetNoiseCharges(plan, *definition->manifest.message, header.record_count());
+  KL_RETURN_IF_ERROR(CheckPublishedOutputs(tenant, noise_charges));
   KL_RETURN_IF_ERROR(CheckInputQuota(request, 0));
   if (absl::Status capacity = CheckCapacity(tenant, header, plan, *definition->manifest.message);
       !capacity.ok()) {
@@ -151,8 +151,9 @@ absl::StatusOr<const AdmissionControl::Admission*> AdmissionControl::GrantAdmiss
   std::string prefix =
       GetInputPrefix(context_.GetCellName(), admission_number, key.first, key.second);
   return &(admissions_[std::move(key)] = {std::move(request.header), std::move(definition),
-                                          std::move(admission_number), std::move(prefix),
-                                          now + kAdmissionLifetime, now + kMaxAdmissionLifetime});
+                                          std::move(noise_charges), std::move(admission_number),
+                                          std::move(prefix), now + kAdmissionLifetime,
+                                          now + kMaxAdmissionLifetime});
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
@@ -203,13 +204,6 @@ absl::Status AdmissionControl::CheckInputQuota(const Request& request, uint64_t 
       kRetryHint);
 }
 
-bool AdmissionControl::InviteEarlyStart() {
-  const auto now = EventLoop::Clock::now();
-  if (now < next_early_start_time_ || !scheduler_.CanStartJobEarly()) return false;
-  next_early_start_time_ = now + kMinEarlyStartInterval;
-  return true;
-}
-
 AdmissionControl::Admissions::iterator AdmissionControl::FindAdmission(
     const v1::TenantRecord& tenant, const v1::TenantRequest::AcceptJob& request) {
   const auto entry = admissions_.find(JobKey(tenant.name(), request.header().job_id()));
@@ -218,15 +212,6 @@ AdmissionControl::Admissions::iterator AdmissionControl::FindAdmission(
     if (!input.name().starts_with(entry->second.input_prefix)) return admissions_.end();
   }
   return entry;
-}
-
-void AdmissionControl::StartJobEarly(const v1::TenantRecord& tenant,
-                                     v1::TenantRequest::AcceptJob& request) {
-  const auto entry = FindAdmission(tenant, request);
-  if (entry == admissions_.end() || !CheckGeneration(tenant, entry->second.header).ok()) return;
-  const JobDefinition& definition = *entry->second.definition;
-  scheduler_.StartJobEarly({MakeJobRecord(entry->second.header, definition, request),
-                            definition.plan.message, definition.manifest.message});
 }
 
 void AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
@@ -247,6 +232,7 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
   Admission admission = TakeAdmission(entry);
   absl::Status status = CheckGeneration(tenant, admission.header);
   status.Update(table_.CheckWatermark({tenant.name(), admission.header.job_id()}));
+  status.Update(CheckPublishedOutputs(tenant, admission.noise_charges));
   if (!status.ok()) {
     admission_numbers_.ReleaseAdmissionNumber(admission.admission_number);
     return status;
@@ -258,7 +244,7 @@ absl::StatusOr<JobPointer> AdmissionControl::StartAdmittedJob(
   const uint64_t timeout_s =
       job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;
   job->set_deadline_unix_ms(job->accepted_unix_ms() + timeout_s * 1000);
-  jobs_.StartJob(job, std::move(admission.definition));
+  jobs_.StartJob(job, std::move(admission.definition), std::move(admission.noise_charges));
   return job;
 }
 

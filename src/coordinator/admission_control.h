@@ -19,9 +19,6 @@ class AdmissionControl {
   // `payload_bytes` to the tenant's input quota. Moves the header out of `message`.
   void AdmitJob(const v1::TenantRecord& tenant, v1::TenantRequest& message, Reply reply);
 
-  // Lets an admitted job compute while its inputs are being stored. Moves them out of `request`.
-  void StartJobEarly(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request);
-
   // Replies as JobManager::ReplyWithJob does. Moves the inputs out of `request`.
   void AcceptJob(const v1::TenantRecord& tenant, v1::TenantRequest::AcceptJob& request,
                  Reply reply);
@@ -39,6 +36,7 @@ class AdmissionControl {
   struct Admission {
     v1::JobHeader header;
     JobDefinitionPointer definition;
+    NoiseCharges noise_charges;
     std::string admission_number;
     std::string input_prefix;
     EventLoop::Clock::time_point expiry;
@@ -53,7 +51,6 @@ class AdmissionControl {
                              const v1::Plan& plan, const v1::Manifest& manifest);
   // `job_bytes` are those of the job's earlier uploads.
   absl::Status CheckInputQuota(const Request& request, uint64_t job_bytes) const;
-  bool InviteEarlyStart();
   // Returns the admission under which the inputs were stored, or the end.
   Admissions::iterator FindAdmission(const v1::TenantRecord& tenant,
                                      const v1::TenantRequest::AcceptJob& request);
@@ -73,7 +70,6 @@ class AdmissionControl {
   TrafficShares shares_;
   // By tenant.
   absl::flat_hash_map<std::string, size_t> admission_counts_;
-  EventLoop::Clock::time_point next_early_start_time_;
 };
 
 }  // namespace keylease::coordinator

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "coordinator/services.h"
+#include "coordinator/takeover.h"
 #include "coordinator/term_holder.h"
 #include "metadata/cell_session.h"
 #include "store/client/quorum_client.h"
@@ -16,6 +17,7 @@ namespace {
 
 // Long enough for a standby to take over from a coordinator that cannot start its term.
 constexpr std::chrono::seconds kFailureBackoff{5};
+constexpr std::chrono::seconds kRetryBackoff{1};
 
 class CoordinatorNode final : public Node {
  public:
@@ -47,7 +49,7 @@ class CoordinatorNode final : public Node {
   }
 
  private:
-  void Run(const metadata::CampaignConfig& campaign, const std::stop_token& stop) {
+  void Run(metadata::CampaignConfig campaign, const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const absl::Status status = RunTerm(campaign, stop);
       std::unique_lock lock(mutex_);
@@ -55,12 +57,13 @@ class CoordinatorNode final : public Node {
       if (status.ok() || stop.stop_requested()) continue;
       LogEvent(LogLevel::kError, "term_failed", {{"error", status}});
       failure_ = status;
-      changed_.wait_for(lock, stop, kFailureBackoff, [] { return false; });
+      changed_.wait_for(lock, stop, IsRetryable(status) ? kRetryBackoff : kFailureBackoff,
+                        [] { return false; });
       failure_ = absl::OkStatus();
     }
   }
 
-  absl::Status RunTerm(const metadata::CampaignConfig& campaign, const std::stop_token& stop) {
+  absl::Status RunTerm(metadata::CampaignConfig& campaign, const std::stop_token& stop) {
     static auto& is_leader = GetGauge("coordinator_leader", "1 while this coordinator is active");
     const auto on_lost = [this](const absl::Status& reason) {
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
@@ -69,7 +72,10 @@ class CoordinatorNode final : public Node {
       changed_.notify_all();
     };
     KL_ASSIGN_OR_RETURN(const auto session, metadata::Campaign(campaign, on_lost, stop));
-    KL_ASSIGN_OR_RETURN(auto term, Term::Start(config_, *session, *stores_, caches_));
+    KL_ASSIGN_OR_RETURN(CellRecords records,
+                        TakeOverCell(config_, *session, *stores_, campaign.min_epoch));
+    KL_ASSIGN_OR_RETURN(auto term,
+                        Term::Start(config_, *session, *stores_, caches_, std::move(records)));
     terms_.ReplaceTerm(std::move(term));
     is_leader.Set(1);
     LogEvent(LogLevel::kInfo, "term_started", {{"epoch", session->GetEpoch()}});

@@ -20,6 +20,7 @@ constexpr milliseconds kWorkerTimeout{1000};
 constexpr milliseconds kReplyTimeout{3000};
 constexpr milliseconds kUploadLifetime = std::chrono::days(7);
 constexpr int kMaxUploadCount = 8;
+constexpr uint64_t kMaxGenerationIncrement = 1'000'000;
 // Bounds the tenant's record while uploads are abandoned faster than their keys are deleted.
 constexpr int kMaxCollectableCount = 16;
 
@@ -40,6 +41,30 @@ v1::KeyUpload* FindUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity
   return nullptr;
 }
 
+bool IsKnownIdentity(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity) {
+  return IsSameGeneration(identity, tenant.current().identity()) ||
+         FindUpload(tenant, identity) != nullptr;
+}
+
+absl::Status MakeReusedSecretError(const v1::GenerationIdentity& identity) {
+  return MakeError(ErrorCode::kGenerationConflict,
+                   fmt::format("the secret key of {} has been retired or abandoned, and cannot be "
+                               "used again; generate a new secret",
+                               DescribeGeneration(identity)));
+}
+
+void SetCurrentManifest(const v1::TenantRequest::CommitManifest& request,
+                        v1::TenantRecord& tenant) {
+  *tenant.mutable_current() = request.generation();
+  auto& pending_circuits = *tenant.mutable_pending_circuits();
+  for (const std::string& name : request.runnable_circuit_names()) {
+    if (!pending_circuits.contains(name)) continue;
+    (*tenant.mutable_circuits())[name] = pending_circuits.at(name);
+    pending_circuits.erase(name);
+  }
+  tenant.set_circuit_revision(tenant.circuit_revision() + 1);
+}
+
 // A secret key's objects share one prefix, which is deleted as a whole, so it has one use only.
 bool IsSecretKeyIdUsed(const v1::TenantRecord& tenant, const std::string& id) {
   const auto has_id = [&](const auto& record) { return record.identity().secret_key_id() == id; };
@@ -55,6 +80,7 @@ GenerationManager::GenerationManager(const JobManager::Dependencies& dependencie
                                      Registry& registry, JobManager& jobs, WorkerPool& workers,
                                      std::chrono::seconds drain_timeout)
     : context_(dependencies.context),
+      backup_(dependencies.backup),
       scheduler_(dependencies.scheduler),
       registry_(registry),
       jobs_(jobs),
@@ -70,11 +96,25 @@ void GenerationManager::Recover() {
   }
 }
 
-absl::Status GenerationManager::BeginKeyUpload(v1::TenantRecord& tenant,
-                                               const v1::GenerationIdentity& identity) {
-  if (IsSameGeneration(identity, tenant.current().identity())) return absl::OkStatus();
-  if (FindUpload(tenant, identity) != nullptr) return absl::OkStatus();
-  if (identity.generation() != tenant.current().identity().generation() + 1 ||
+void GenerationManager::BeginKeyUpload(v1::TenantRecord& tenant,
+                                       const v1::GenerationIdentity& identity,
+                                       metadata::StatusCallback done) {
+  if (IsKnownIdentity(tenant, identity)) return done(absl::OkStatus());
+  if (IsSecretKeyIdUsed(tenant, identity.secret_key_id())) {
+    return done(MakeReusedSecretError(identity));
+  }
+  // Once its objects are collected, their tombstone refuses the secret's keys and manifest for
+  // good.
+  done(AddUpload(tenant, identity));
+}
+
+absl::Status GenerationManager::AddUpload(v1::TenantRecord& tenant,
+                                          const v1::GenerationIdentity& identity) {
+  if (IsKnownIdentity(tenant, identity)) return absl::OkStatus();
+  // A client skips the generations that it has used and a loss of metadata has forgotten.
+  const uint64_t current_generation = tenant.current().identity().generation();
+  if (identity.generation() <= current_generation ||
+      identity.generation() - current_generation > kMaxGenerationIncrement ||
       IsSecretKeyIdUsed(tenant, identity.secret_key_id())) {
     return MakeConflictError(tenant, identity);
   }
@@ -119,19 +159,20 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
   if (!is_current && FindUpload(tenant, identity) == nullptr) {
     return MakeConflictError(tenant, identity);
   }
-  if (tenant.has_retiring() && request.immediate() && tenant.drain_deadline_unix_ms() != 0) {
-    tenant.set_drain_deadline_unix_ms(0);
+  if (tenant.has_retiring() && request.immediate() && tenant.is_draining()) {
+    tenant.clear_is_draining();
     registry_.CommitTenant(tenant);
     StartRetirement(tenant);
   }
 
+  if (request.generation().manifest().digest() == tenant.current().manifest().digest()) {
+    return absl::OkStatus();
+  }
+  if (request.circuit_revision() != tenant.circuit_revision()) {
+    return MakeError(ErrorCode::kUnavailable, "the circuits or keys changed during the commit");
+  }
   if (is_current) {
-    const std::string& current_digest = tenant.current().manifest().digest();
-    if (request.generation().manifest().digest() == current_digest) return absl::OkStatus();
-    if (request.base_manifest_digest() != current_digest) {
-      return MakeError(ErrorCode::kUnavailable, "another extension changed the manifest");
-    }
-    *tenant.mutable_current() = request.generation();
+    SetCurrentManifest(request, tenant);
     registry_.CommitTenant(tenant);
     return absl::OkStatus();
   }
@@ -149,11 +190,10 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
   while (!uploads.empty()) AbandonOldestUpload(tenant);
   if (tenant.has_current()) {
     *tenant.mutable_retiring() = tenant.current();
-    tenant.set_drain_deadline_unix_ms(
-        request.immediate() ? 0 : GetUnixMilliseconds() + milliseconds(drain_timeout_).count());
+    tenant.set_is_draining(!request.immediate());
     StartRetirement(tenant);
   }
-  *tenant.mutable_current() = request.generation();
+  SetCurrentManifest(request, tenant);
   registry_.CommitTenant(tenant);
   LogEvent(LogLevel::kInfo, "generation_committed",
            {{"tenant", tenant.name()}, {"generation", identity.generation()}});
@@ -161,11 +201,11 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
 }
 
 void GenerationManager::StartRetirement(const v1::TenantRecord& tenant) {
-  // The timeout bounds the drain even if this node's clock is behind.
-  const milliseconds remaining(
-      static_cast<int64_t>(tenant.drain_deadline_unix_ms() - GetUnixMilliseconds()));
-  retirements_[tenant.name()].drain_deadline =
-      Clock::now() + std::clamp<milliseconds>(remaining, {}, drain_timeout_);
+  Clock::time_point& deadline = retirements_[tenant.name()].drain_deadline;
+  deadline = Clock::now();
+  if (!tenant.is_draining()) return;
+  // Without a drain timeout, each job ends at its own deadline.
+  deadline = drain_timeout_.count() == 0 ? Clock::time_point::max() : deadline + drain_timeout_;
 }
 
 void GenerationManager::ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Waiter waiter) {
@@ -173,9 +213,7 @@ void GenerationManager::ReplyWhenAcknowledged(const v1::TenantRecord& tenant, Wa
     retirements_.at(tenant.name()).waiters.push_back(std::move(waiter));
     return;
   }
-  v1::TenantResponse response;
-  *response.mutable_tenant() = tenant;
-  context_.ReplyWhenDurable(std::move(waiter.reply), std::move(response));
+  backup_.RunWhenCopied(tenant.name(), [reply = std::move(waiter.reply)] { reply({}); });
 }
 
 void GenerationManager::AdvanceRetirements() {
@@ -190,12 +228,7 @@ bool GenerationManager::AdvanceRetirement(v1::TenantRecord& tenant, Retirement& 
   const Clock::time_point now = Clock::now();
   const uint64_t old_generation = tenant.retiring().identity().generation();
   if (!retirement.is_drained && retirement.drain_deadline <= now) {
-    jobs_.FailGeneration(
-        tenant.name(), old_generation,
-        MakeError(ErrorCode::kStaleGeneration,
-                  fmt::format("generation {} was retired before the job finished; encrypt the "
-                              "batch again under generation {}",
-                              old_generation, old_generation + 1)));
+    jobs_.FailGeneration(tenant.name(), old_generation);
   }
   const size_t open_job_count = jobs_.CountOpenJobs(tenant.name(), old_generation);
   if (open_job_count == 0 && !std::exchange(retirement.is_drained, true)) {
@@ -208,11 +241,12 @@ bool GenerationManager::AdvanceRetirement(v1::TenantRecord& tenant, Retirement& 
   if (retirement.worker_deadline &&
       (*retirement.worker_deadline <= now || workers_.IsMinimumGenerationApplied(tenant.name()))) {
     tenant.add_collectable_secret_key_ids(tenant.retiring().identity().secret_key_id());
+    EraseSecretUsage(tenant.retiring().identity().secret_key_id(), tenant);
     tenant.clear_retiring();
-    tenant.clear_drain_deadline_unix_ms();
+    tenant.clear_is_draining();
     registry_.CommitTenant(tenant);
     LogEvent(LogLevel::kInfo, "generation_acknowledged",
-             {{"tenant", tenant.name()}, {"generation", old_generation + 1}});
+             {{"tenant", tenant.name()}, {"generation", tenant.current().identity().generation()}});
     for (Waiter& waiter : retirement.waiters) ReplyWhenAcknowledged(tenant, std::move(waiter));
     return true;
   }

@@ -25,9 +25,11 @@ class GenerationManager {
   // Resumes the retirements that the registry recovered.
   void Recover();
 
-  absl::Status BeginKeyUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity);
+  // Calls `done` on the loop.
+  void BeginKeyUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity,
+                      metadata::StatusCallback done);
 
-  // Replies with the tenant once the generation is acknowledged, or with UNAVAILABLE after a few
+  // Replies once the generation is acknowledged, or with UNAVAILABLE after a few
   // seconds. Repeating the request is harmless.
   void CommitManifest(v1::TenantRecord& tenant, const v1::TenantRequest::CommitManifest& request,
                       Reply reply);
@@ -47,6 +49,7 @@ class GenerationManager {
     std::vector<Waiter> waiters;
   };
 
+  absl::Status AddUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity);
   absl::Status ApplyManifest(v1::TenantRecord& tenant,
                              const v1::TenantRequest::CommitManifest& request);
   void StartRetirement(const v1::TenantRecord& tenant);
@@ -56,6 +59,7 @@ class GenerationManager {
   void AdvanceRetirements();
 
   TermContext& context_;
+  RecordBackup& backup_;
   scheduler::Scheduler& scheduler_;
   Registry& registry_;
   JobManager& jobs_;

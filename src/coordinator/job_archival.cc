@@ -51,8 +51,10 @@ void ArchiveJob(store::StoreClient& stores, uint32_t home_group, v1::JobRecord j
   stores.PutAsync(
       home_group, std::move(name), job.SerializeAsString(),
       [finish = join.AddOperation()](const absl::StatusOr<v1::ObjectReference>& reference) {
-        // Another release may have serialized the same record differently.
-        const bool exists = HasErrorCode(reference.status(), ErrorCode::kAlreadyExists);
+        // Another release may have serialized the same record differently, and a term whose
+        // metadata was lost may have deleted the job.
+        const bool exists = HasErrorCode(reference.status(), ErrorCode::kAlreadyExists) ||
+                            HasErrorCode(reference.status(), ErrorCode::kDeleted);
         finish(exists ? absl::OkStatus() : reference.status());
       });
 }

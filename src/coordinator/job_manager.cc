@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <map>
 
+#include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/object_names.h"
 #include "base/status.h"
 
 namespace keylease::coordinator {
@@ -28,17 +30,36 @@ v1::JobState GetOutcomeState(const absl::Status& status) {
                                                      : v1::JOB_STATE_FAILED;
 }
 
+absl::Status MakeRetiredError(uint64_t generation) {
+  return MakeError(ErrorCode::kStaleGeneration,
+                   fmt::format("generation {} was retired before the job finished; encrypt the "
+                               "batch again under the current generation",
+                               generation));
+}
+
+// A worker names its results, and the archival of a deleted job deletes those names.
+absl::Status CheckResultNames(const scheduler::JobCompletion& completion) {
+  const std::string prefix = GetResultPrefix(completion.tenant, completion.job_id);
+  for (const v1::ObjectReference& result : completion.results) {
+    if (result.name().starts_with(prefix)) continue;
+    return MakeError(ErrorCode::kInternal,
+                     fmt::format("a worker reported the object {} as a result of job {}",
+                                 QuoteText(result.name()), completion.job_id));
+  }
+  return absl::OkStatus();
+}
+
 void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& references) {
   for (v1::ObjectReference& reference : references) reference.clear_digest();
 }
 
 // What a finished job adds to its tenant's `result_bytes`. Release 0.1.0 counted nothing.
-int64_t GetStoredBytes(const v1::JobRecord& job) {
+uint64_t GetStoredBytes(const v1::JobRecord& job) {
   constexpr uint64_t kRecordBytes = 1000;
   if (job.deleted() || job.finished_cell_time_ms() == 0) return 0;
   uint64_t byte_count = kRecordBytes;
   for (const v1::ObjectReference& result : job.results()) byte_count += result.size();
-  return static_cast<int64_t>(byte_count);
+  return byte_count;
 }
 
 }  // namespace
@@ -50,6 +71,7 @@ JobManager::JobManager(const Dependencies& dependencies)
       table_(dependencies.table),
       admission_numbers_(dependencies.admission_numbers),
       collector_(dependencies.collector),
+      backup_(dependencies.backup),
       scheduler_(dependencies.scheduler) {
   context_.GetLoop().PostPeriodically(kDeadlineCheckInterval, [this] { ExpireDeadlines(); });
 }
@@ -69,7 +91,19 @@ void JobManager::Recover() {
     job->set_has_losing_attempts(true);
     admission_numbers_.HoldJobAdmissionNumber(*job);
     OpenRecord(job);
-    ResumeJob(job);
+    // The first two cases follow a loss of metadata. See takeover.h.
+    const v1::TenantRecord& tenant = registry_.GetTenants().at(GetTenantName(*job));
+    const v1::GenerationIdentity& identity = job->header().identity();
+    if (!job->results().empty()) {
+      std::vector<v1::ObjectReference> results(job->results().begin(), job->results().end());
+      job->clear_results();
+      CompleteJob({tenant.name(), job->header().job_id(), absl::OkStatus(), std::move(results)});
+    } else if (!IsSameGeneration(identity, tenant.current().identity()) &&
+               !IsSameGeneration(identity, tenant.retiring().identity())) {
+      FailJob(GetJobKey(*job), MakeRetiredError(identity.generation()));
+    } else {
+      ResumeJob(job);
+    }
   }
 }
 
@@ -84,31 +118,53 @@ void JobManager::OpenRecord(const JobPointer& job) {
 
 void JobManager::ResumeJob(const JobPointer& job) {
   if (HasOutcome(*job)) return;
-  LoadJobDefinition(context_, caches_, job->plan(), job->manifest(),
-                    [this, job](const absl::StatusOr<JobDefinitionPointer>& definition) {
-                      if (definition.ok()) return ScheduleJob(job, **definition);
-                      if (!IsRetryable(definition.status())) {
-                        return FailJob(GetJobKey(*job), definition.status());
-                      }
-                      context_.GetLoop().PostAfter(kLoadRetryDelay,
-                                                   [this, job] { ResumeJob(job); });
-                    });
+  LoadJobDefinition(
+      context_, caches_, job->plan(), job->manifest(),
+      [this, job](const absl::StatusOr<JobDefinitionPointer>& definition) {
+        if (definition.ok()) {
+          return ScheduleJob(
+              job, *definition,
+              GetNoiseCharges(*(*definition)->plan.message, *(*definition)->manifest.message,
+                              job->header().record_count()));
+        }
+        if (!IsRetryable(definition.status())) {
+          return FailJob(GetJobKey(*job), definition.status());
+        }
+        context_.GetLoop().PostAfter(kLoadRetryDelay, [this, job] { ResumeJob(job); });
+      });
 }
 
-void JobManager::StartJob(const JobPointer& job, JobDefinitionPointer definition) {
+void JobManager::StartJob(const JobPointer& job, JobDefinitionPointer definition,
+                          NoiseCharges noise_charges) {
   static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
   OpenRecord(job);
-  table_.Save(job, [this, job, definition = std::move(definition)] {
-    accepted_count.Increment();
-    LogEvent(LogLevel::kDebug, "job_accepted",
-             {{"tenant", job->header().identity().tenant()}, {"job_id", job->header().job_id()}});
-    ScheduleJob(job, *definition);
-  });
+  v1::TenantRecord* changed_tenant = nullptr;
+  if (HasPublishedOutputs(noise_charges)) {
+    changed_tenant = &registry_.GetTenants().at(GetTenantName(*job));
+    ReservePublishedOutputs(noise_charges, *changed_tenant);
+  }
+  table_.Save(
+      job, changed_tenant,
+      [this, job, definition = std::move(definition), noise_charges = std::move(noise_charges)] {
+        accepted_count.Increment();
+        LogEvent(
+            LogLevel::kDebug, "job_accepted",
+            {{"tenant", job->header().identity().tenant()}, {"job_id", job->header().job_id()}});
+        ScheduleJob(job, definition, noise_charges);
+      });
 }
 
-void JobManager::ScheduleJob(const JobPointer& job, const JobDefinition& definition) {
+void JobManager::ScheduleJob(const JobPointer& job, const JobDefinitionPointer& definition,
+                             NoiseCharges noise_charges) {
   if (HasOutcome(*job)) return;
-  scheduler_.AddJob({job, definition.plan.message, definition.manifest.message});
+  const bool is_published = HasPublishedOutputs(noise_charges);
+  open_jobs_.at(GetJobKey(*job)).noise_charges = std::move(noise_charges);
+  const auto schedule = [this, job, definition] {
+    if (HasOutcome(*job)) return;
+    scheduler_.AddJob({job, definition->plan.message, definition->manifest.message});
+  };
+  // A restore of old metadata must not forget the reservation of an output that exists.
+  is_published ? backup_.RunWhenCopied(GetTenantName(*job), schedule) : schedule();
 }
 
 void JobManager::CompleteJob(scheduler::JobCompletion completion) {
@@ -118,6 +174,12 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   const auto count = open_job_counts_.find(GetGenerationKey(*job));
   if (--count->second == 0) open_job_counts_.erase(count);
   admission_numbers_.ReleaseJobAdmissionNumber(*job);
+
+  if (absl::Status status = CheckResultNames(completion); !status.ok()) {
+    completion.status = std::move(status);
+    completion.results.clear();
+    completion.has_losing_attempts = true;
+  }
 
   // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
   job->clear_plan();
@@ -130,7 +192,10 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
   for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
-  table_.Save(job, [this, job, waiters = std::move(entry.mapped().waiters)] {
+  v1::TenantRecord& tenant = registry_.GetTenants().at(completion.tenant);
+  tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
+  if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
+  table_.Save(job, &tenant, [this, job, waiters = std::move(entry.mapped().waiters)] {
     for (const Waiter& waiter : waiters) {
       waiter.reply(job->deleted() ? MakeErrorResponse(MakeDeletedError(GetJobKey(*job)))
                                   : DescribeJob(*job));
@@ -138,7 +203,6 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
     reporter_.AddOutcome(*job);
     collector_.ScheduleArchival(job);
   });
-  registry_.AddResultBytes(job->header().identity().tenant(), GetStoredBytes(*job));
 }
 
 void JobManager::FailJob(const JobKey& key, const absl::Status& error) {
@@ -160,25 +224,26 @@ void JobManager::CancelJob(const JobPointer& job) {
 void JobManager::DeleteJob(const JobPointer& job) {
   if (!HasOutcome(*job)) CancelJob(job);
   const bool was_archived = !table_.IsRecent(GetJobKey(*job));
-  registry_.AddResultBytes(job->header().identity().tenant(), -GetStoredBytes(*job));
+  v1::TenantRecord& tenant = registry_.GetTenants().at(GetTenantName(*job));
+  tenant.set_result_bytes(tenant.result_bytes() -
+                          std::min(tenant.result_bytes(), GetStoredBytes(*job)));
   job->set_deleted(true);
   job->clear_tasks();
   ClearDigests(*job->mutable_results());
   job->mutable_header()->clear_plan_digest();
   job->mutable_header()->mutable_identity()->clear_parameters_digest();
-  table_.Save(job);
+  table_.Save(job, &tenant);
   if (was_archived) collector_.ScheduleArchival(job);
 }
 
-void JobManager::FailGeneration(const std::string& tenant, uint64_t generation,
-                                const absl::Status& error) {
+void JobManager::FailGeneration(const std::string& tenant, uint64_t generation) {
   std::vector<JobKey> keys;
   for (const auto& [key, job] : open_jobs_) {
     if (key.first == tenant && job.record->header().identity().generation() == generation) {
       keys.push_back(key);
     }
   }
-  for (const JobKey& key : keys) FailJob(key, error);
+  for (const JobKey& key : keys) FailJob(key, MakeRetiredError(generation));
 }
 
 size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation) const {

@@ -9,7 +9,9 @@
 #include "coordinator/collector.h"
 #include "coordinator/job_loader.h"
 #include "coordinator/job_table.h"
+#include "coordinator/noise_usage.h"
 #include "coordinator/outcome_reporter.h"
+#include "coordinator/record_backup.h"
 #include "coordinator/registry.h"
 #include "coordinator/term_context.h"
 #include "scheduler/scheduler.h"
@@ -25,6 +27,7 @@ class JobManager {
     JobTable& table;
     AdmissionNumbers& admission_numbers;
     Collector& collector;
+    RecordBackup& backup;
     scheduler::Scheduler& scheduler;
   };
 
@@ -34,7 +37,7 @@ class JobManager {
   void Recover();
 
   // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
-  void StartJob(const JobPointer& job, JobDefinitionPointer definition);
+  void StartJob(const JobPointer& job, JobDefinitionPointer definition, NoiseCharges noise_charges);
 
   // Commits the outcome, unless the job already has one.
   void CompleteJob(scheduler::JobCompletion completion);
@@ -47,7 +50,7 @@ class JobManager {
   // `job` is what JobTable::Find has just returned.
   void DeleteJob(const JobPointer& job);
 
-  void FailGeneration(const std::string& tenant, uint64_t generation, const absl::Status& error);
+  void FailGeneration(const std::string& tenant, uint64_t generation);
 
   size_t CountOpenJobs() const { return open_jobs_.size(); }
   size_t CountOpenJobs(const std::string& tenant, uint64_t generation) const;
@@ -63,11 +66,13 @@ class JobManager {
     JobPointer record;
     Clock::time_point deadline;
     std::vector<Waiter> waiters;
+    NoiseCharges noise_charges;
   };
 
   void OpenRecord(const JobPointer& job);
   void ResumeJob(const JobPointer& job);
-  void ScheduleJob(const JobPointer& job, const JobDefinition& definition);
+  void ScheduleJob(const JobPointer& job, const JobDefinitionPointer& definition,
+                   NoiseCharges noise_charges);
   void FailJob(const JobKey& key, const absl::Status& error);
   void ExpireDeadlines();
   v1::TenantResponse DescribeJob(const v1::JobRecord& job) const;
@@ -78,6 +83,7 @@ class JobManager {
   JobTable& table_;
   AdmissionNumbers& admission_numbers_;
   Collector& collector_;
+  RecordBackup& backup_;
   scheduler::Scheduler& scheduler_;
   OutcomeReporter reporter_;
   JobMap<OpenJob> open_jobs_;

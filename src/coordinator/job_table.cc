@@ -10,17 +10,10 @@
 namespace keylease::coordinator {
 namespace {
 
-constexpr char kJobKeyPrefix[] = "jobs/";
-constexpr char kArchivedKeyPrefix[] = "archived/";
-constexpr char kWatermarkKeyPrefix[] = "horizons/";
 constexpr size_t kListPageSize = 500;
 
 // By job identifier.
 using JobPage = std::map<std::string, v1::JobRecord>;
-
-std::string FormatRecordKey(const JobKey& key) {
-  return absl::StrCat(kJobKeyPrefix, key.first, "/", key.second);
-}
 
 absl::Status MakeNotFoundError(const JobKey& key) {
   return MakeError(ErrorCode::kNotFound,
@@ -86,26 +79,14 @@ JobKey GetJobKey(const v1::JobRecord& job) {
   return {job.header().identity().tenant(), job.header().job_id()};
 }
 
-absl::Status JobTable::Recover(const metadata::Snapshot& snapshot) {
-  KL_RETURN_IF_ERROR(
-      VisitRecords(snapshot, kArchivedKeyPrefix, [this](const auto& tenant, const auto& job_id) {
-        greatest_archived_ids_[tenant] = job_id;
-        return absl::OkStatus();
-      }));
-  KL_RETURN_IF_ERROR(
-      VisitRecords(snapshot, kWatermarkKeyPrefix, [this](const auto& tenant, const auto& value) {
-        KL_ASSIGN_OR_RETURN(watermarks_[tenant],
-                            ParseVersioned<v1::WatermarkRecord, kWatermarkRecordVersion>(
-                                "watermark record", value));
-        return absl::OkStatus();
-      }));
-  return VisitRecords(snapshot, kJobKeyPrefix, [this](const auto& /*key*/, const auto& value) {
-    KL_ASSIGN_OR_RETURN(auto job,
-                        ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", value));
+JobTable::JobTable(TermContext& context, CellRecords& records)
+    : context_(context),
+      greatest_archived_ids_(std::move(records.greatest_archived_ids)),
+      watermarks_(std::move(records.watermarks)) {
+  for (v1::JobRecord& job : records.jobs) {
     JobKey key = GetJobKey(job);
     AddRecentJob(std::move(key), std::make_shared<v1::JobRecord>(std::move(job)));
-    return absl::OkStatus();
-  });
+  }
 }
 
 void JobTable::AddRecentJob(JobKey key, JobPointer job) {
@@ -155,19 +136,24 @@ void JobTable::FinishLookup(const v1::TenantRecord& tenant, const JobKey& key,
   }
 }
 
-void JobTable::Save(const JobPointer& job, EventLoop::Task on_durable) {
+void JobTable::Save(const JobPointer& job, v1::TenantRecord* tenant, EventLoop::Task on_durable) {
   JobKey key = GetJobKey(*job);
   std::vector<metadata::Mutation> mutations;
-  mutations.push_back(metadata::Mutation::Put(FormatRecordKey(key), job->SerializeAsString()));
+  mutations.push_back(PutJob(*job));
+  if (tenant != nullptr) {
+    tenant->set_revision(tenant->revision() + 1);
+    mutations.push_back(PutTenantUsage(*tenant));
+  }
   AddRecentJob(std::move(key), job);
   context_.Commit(std::move(mutations), std::move(on_durable));
 }
 
 void JobTable::RemoveArchived(const JobKey& key) {
-  std::vector<metadata::Mutation> mutations = {metadata::Mutation::Delete(FormatRecordKey(key))};
+  std::vector<metadata::Mutation> mutations = {
+      DeleteJobRecord(*recent_jobs_[key.first].at(key.second))};
   if (std::string& greatest_id = greatest_archived_ids_[key.first]; key.second > greatest_id) {
     greatest_id = key.second;
-    mutations.push_back(metadata::Mutation::Put(kArchivedKeyPrefix + key.first, greatest_id));
+    mutations.push_back(PutGreatestArchivedId(key.first, greatest_id));
   }
   context_.Commit(std::move(mutations));
   if (const auto lookup = lookups_.find(key); lookup != lookups_.end()) {
@@ -183,9 +169,7 @@ void JobTable::RemoveArchived(const JobKey& key) {
 void JobTable::SaveWatermark(const std::string& tenant, EventLoop::Task on_durable) {
   v1::WatermarkRecord& record = watermarks_[tenant];
   record.set_format_version(kWatermarkRecordVersion);
-  context_.Commit(
-      {metadata::Mutation::Put(kWatermarkKeyPrefix + tenant, record.SerializeAsString())},
-      std::move(on_durable));
+  context_.Commit({PutWatermark(tenant, record)}, std::move(on_durable));
 }
 
 absl::Status JobTable::CheckWatermark(const JobKey& key) const {

@@ -11,6 +11,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "coordinator/records.h"
 #include "coordinator/term_context.h"
 #include "keylease/v1/job.pb.h"
 #include "keylease/v1/tenant.pb.h"
@@ -25,7 +26,6 @@ using JobMap = absl::flat_hash_map<JobKey, Value>;
 
 JobKey GetJobKey(const v1::JobRecord& job);
 absl::Status MakeDeletedError(const JobKey& key);
-inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB_STATE_QUEUED; }
 
 class JobTable {
  public:
@@ -34,9 +34,8 @@ class JobTable {
   using FindCallback = std::function<void(absl::StatusOr<JobPointer>)>;
   using ListCallback = std::function<void(absl::StatusOr<std::vector<v1::JobRecord>>)>;
 
-  explicit JobTable(TermContext& context) : context_(context) {}
-
-  absl::Status Recover(const metadata::Snapshot& snapshot);
+  // Moves the jobs and watermarks out of `records`.
+  JobTable(TermContext& context, CellRecords& records);
 
   const TenantJobs& GetRecentJobs(const std::string& tenant) { return recent_jobs_[tenant]; }
   bool IsRecent(const JobKey& key) { return GetRecentJobs(key.first).contains(key.second); }
@@ -46,8 +45,10 @@ class JobTable {
   // exact at the time of that call, so `done` may accept a job that was not found.
   void Find(const v1::TenantRecord& tenant, const std::string& job_id, FindCallback done);
 
-  // Makes `job` recent if it is not, and commits its present content.
-  void Save(const JobPointer& job, EventLoop::Task on_durable = {});
+  // Makes `job` recent if it is not, and commits its present content. If the job has changed the
+  // usage of `tenant`, that is part of the same commit.
+  void Save(const JobPointer& job, v1::TenantRecord* tenant = nullptr,
+            EventLoop::Task on_durable = {});
 
   // Forgets a recent job whose record or tombstone is durable in the tenant's home group.
   void RemoveArchived(const JobKey& key);
@@ -83,9 +84,9 @@ class JobTable {
   std::unordered_map<std::string, TenantJobs> recent_jobs_;
   size_t recent_job_count_ = 0;
   // By tenant. A greater identifier is not archived, so a new job needs no store read.
-  std::unordered_map<std::string, std::string> greatest_archived_ids_;
+  std::map<std::string, std::string> greatest_archived_ids_;
   // By tenant.
-  std::unordered_map<std::string, v1::WatermarkRecord> watermarks_;
+  std::map<std::string, v1::WatermarkRecord> watermarks_;
   std::map<JobKey, Lookup> lookups_;
   // A backlog makes most lookups reach the stores, and sending them would slow the event loop more.
   EventLoop store_loop_;

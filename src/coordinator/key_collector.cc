@@ -18,8 +18,8 @@ void AbandonOldestUpload(v1::TenantRecord& tenant) {
   tenant.mutable_uploads()->DeleteSubrange(0, 1);
 }
 
-KeyCollector::KeyCollector(TermContext& context, Registry& registry)
-    : context_(context), registry_(registry) {
+KeyCollector::KeyCollector(TermContext& context, Registry& registry, RecordBackup& backup)
+    : context_(context), registry_(registry), backup_(backup) {
   context_.GetLoop().PostPeriodically(kCollectionInterval, [this] { CollectKeys(); });
 }
 
@@ -44,7 +44,7 @@ void KeyCollector::DeleteGeneration(v1::TenantRecord& tenant, const std::string&
     ids.erase(std::remove(ids.begin(), ids.end(), secret_key_id), ids.end());
     registry_.CommitTenant(tenant);
   };
-  context_.RunWhenDurable([this, prefix, on_deleted] {
+  backup_.RunWhenCopied(tenant.name(), [this, prefix, on_deleted] {
     DeleteRangeInAllGroups(context_.GetStores(), prefix, GetPrefixEnd(prefix),
                            context_.BindToLoop(on_deleted));
   });

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/record_backup.h"
 #include "coordinator/registry.h"
 #include "coordinator/term_context.h"
 
@@ -14,7 +15,7 @@ void AbandonOldestUpload(v1::TenantRecord& tenant);
 
 class KeyCollector {
  public:
-  KeyCollector(TermContext& context, Registry& registry);
+  KeyCollector(TermContext& context, Registry& registry, RecordBackup& backup);
 
  private:
   void CollectKeys();
@@ -22,6 +23,7 @@ class KeyCollector {
 
   TermContext& context_;
   Registry& registry_;
+  RecordBackup& backup_;
   // The prefixes whose deletion is in progress.
   std::set<std::string> deleting_prefixes_;
 };

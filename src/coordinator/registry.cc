@@ -12,11 +12,6 @@
 namespace keylease::coordinator {
 namespace {
 
-constexpr char kCellKey[] = "cell";
-constexpr char kTenantKeyPrefix[] = "tenants/";
-// A change of coordinator loses the uncommitted part of `result_bytes`. These two bound that part.
-constexpr uint64_t kMaxResultBytesPerCommit = 16 << 20;
-constexpr uint64_t kMinCommitsPerResultQuota = 1000;
 constexpr double kMinWeight = 0.001;
 constexpr double kMaxWeight = 1000;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
@@ -69,34 +64,17 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
 
 }  // namespace
 
-absl::Status Registry::Recover(const metadata::Snapshot& snapshot,
-                               const std::vector<v1::StoreGroup>& configured_groups) {
-  cell_.set_format_version(kCellRecordVersion);
-  if (const auto record = snapshot.find(kCellKey); record != snapshot.end()) {
-    KL_ASSIGN_OR_RETURN(
-        cell_, ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", record->second));
-  }
-  cell_time_origin_ = EventLoop::Clock::now() -
-                      std::chrono::milliseconds(std::max<uint64_t>(cell_.cell_time_ms(), 1));
-  for (const v1::StoreGroup& group : configured_groups) {
-    const auto has_index = [&](const v1::StoreGroup& known) {
-      return known.index() == group.index();
-    };
-    if (std::none_of(cell_.store_groups().begin(), cell_.store_groups().end(), has_index)) {
-      *cell_.add_store_groups() = group;
-    }
-  }
-  CommitCell();
-  return VisitRecords(snapshot, kTenantKeyPrefix, [this](const auto& name, const auto& value) {
-    v1::TenantRecord& tenant = tenants_[name];
-    KL_ASSIGN_OR_RETURN(
-        tenant, ParseVersioned<v1::TenantRecord, kTenantRecordVersion>("tenant record", value));
-    *tenant.mutable_settings() = AddDefaults(tenant.settings());
-    return absl::OkStatus();
-  });
+Registry::Registry(TermContext& context, CellRecords& records)
+    : context_(context),
+      cell_time_origin_(EventLoop::Clock::now() - std::chrono::milliseconds(std::max<uint64_t>(
+                                                      records.cell.cell_time_ms(), 1))),
+      cell_(std::move(records.cell)),
+      durable_store_groups_(cell_.store_groups()),
+      tenants_(std::move(records.tenants)) {
+  for (auto& [name, tenant] : tenants_) *tenant.mutable_settings() = AddDefaults(tenant.settings());
 }
 
-absl::Status Registry::PutStoreGroup(const v1::StoreGroup& group) {
+absl::Status Registry::AddStoreGroup(const v1::StoreGroup& group) {
   if (group.addresses_size() != 3) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("store group {} has {} addresses instead of 3", group.index(),
@@ -106,8 +84,18 @@ absl::Status Registry::PutStoreGroup(const v1::StoreGroup& group) {
   const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
     return other.index() == group.index();
   });
+  if (known != groups.end() && !std::ranges::equal(known->addresses(), group.addresses())) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("store group {} has the addresses {}, which cannot change",
+                                 group.index(), fmt::join(known->addresses(), ", ")));
+  }
   *(known == groups.end() ? groups.Add() : &*known) = group;
+  changes_.has_cell = true;
   CommitCell();
+  context_.RunWhenDurable([this, groups] {
+    durable_store_groups_ = groups;
+    context_.GetStores().SetGroups({groups.begin(), groups.end()});
+  });
   return absl::OkStatus();
 }
 
@@ -116,6 +104,7 @@ absl::Status Registry::SetWorkerDraining(const std::string& worker, bool drainin
   auto& workers = *cell_.mutable_draining_workers();
   workers.erase(std::remove(workers.begin(), workers.end(), worker), workers.end());
   if (draining) cell_.add_draining_workers(worker);
+  changes_.has_cell = true;
   CommitCell();
   return absl::OkStatus();
 }
@@ -177,25 +166,23 @@ absl::Status Registry::PutCircuit(v1::TenantRecord& tenant,
                                  "one under an existing name",
                                  tenant.name(), kMaxCircuitCount));
   }
-  (*tenant.mutable_circuits())[request.name()] = request.object();
+  if (!request.checked_manifest_digest().empty() &&
+      request.checked_manifest_digest() != tenant.current().manifest().digest()) {
+    return MakeError(ErrorCode::kUnavailable, "the keys changed during the registration");
+  }
+  tenant.mutable_pending_circuits()->erase(request.name());
+  auto& circuits =
+      request.is_pending() ? *tenant.mutable_pending_circuits() : *tenant.mutable_circuits();
+  circuits[request.name()] = request.object();
+  tenant.set_circuit_revision(tenant.circuit_revision() + 1);
   CommitTenant(tenant);
   return absl::OkStatus();
 }
 
-void Registry::CommitTenant(const v1::TenantRecord& tenant, EventLoop::Task on_durable) {
-  context_.Commit(
-      {metadata::Mutation::Put(kTenantKeyPrefix + tenant.name(), tenant.SerializeAsString())},
-      std::move(on_durable));
-}
-
-void Registry::AddResultBytes(const std::string& tenant_name, int64_t byte_count) {
-  v1::TenantRecord& tenant = tenants_.at(tenant_name);
-  const uint64_t old_bytes = tenant.result_bytes();
-  tenant.set_result_bytes(std::max<int64_t>(static_cast<int64_t>(old_bytes) + byte_count, 0));
-  const uint64_t step_bytes =
-      std::clamp<uint64_t>(tenant.settings().result_quota_bytes() / kMinCommitsPerResultQuota, 1,
-                           kMaxResultBytesPerCommit);
-  if (tenant.result_bytes() / step_bytes != old_bytes / step_bytes) CommitTenant(tenant);
+void Registry::CommitTenant(v1::TenantRecord& tenant) {
+  tenant.set_revision(tenant.revision() + 1);
+  changes_.tenants.insert(tenant.name());
+  context_.Commit({PutTenant(tenant)});
 }
 
 uint64_t Registry::GetCellTimeMs() const {
@@ -204,9 +191,7 @@ uint64_t Registry::GetCellTimeMs() const {
 
 void Registry::CommitCell() {
   cell_.set_cell_time_ms(GetCellTimeMs());
-  // An object reference to a new group is committed after this record, never without it.
-  context_.GetStores().SetGroups({cell_.store_groups().begin(), cell_.store_groups().end()});
-  context_.Commit({metadata::Mutation::Put(kCellKey, cell_.SerializeAsString())});
+  context_.Commit({PutCell(cell_)});
 }
 
 }  // namespace keylease::coordinator

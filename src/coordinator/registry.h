@@ -2,9 +2,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "coordinator/records.h"
 #include "coordinator/term_context.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "keylease/v1/tenant.pb.h"
@@ -13,18 +15,28 @@ namespace keylease::coordinator {
 
 inline constexpr size_t kMaxCircuitCount = 1024;
 
+using StoreGroups = google::protobuf::RepeatedPtrField<v1::StoreGroup>;
+
 // Each mutating method queues the commit of its change. Records keep their addresses.
 class Registry {
  public:
-  explicit Registry(TermContext& context) : context_(context) {}
+  // The records that have changed other than by the cell time and by usage.
+  struct Changes {
+    bool has_cell = false;
+    std::set<std::string> tenants;
+  };
 
-  // Adds those of `configured_groups` that the cell does not have yet.
-  absl::Status Recover(const metadata::Snapshot& snapshot,
-                       const std::vector<v1::StoreGroup>& configured_groups);
+  // Moves the cell and the tenants out of `records`, which must be durable.
+  Registry(TermContext& context, CellRecords& records);
+
+  // The caller resets what it has processed.
+  Changes& GetChanges() { return changes_; }
 
   const v1::CellRecord& GetCell() const { return cell_; }
-  // Adds a group, or changes the addresses of one.
-  absl::Status PutStoreGroup(const v1::StoreGroup& group);
+  // Only these may leave the process, since a reference to any other group could become invalid.
+  const StoreGroups& GetDurableStoreGroups() const { return durable_store_groups_; }
+  // Succeeds without change if the group exists with the same addresses.
+  absl::Status AddStoreGroup(const v1::StoreGroup& group);
   absl::Status SetWorkerDraining(const std::string& worker, bool draining);
 
   // The cell time is at least 1. A term continues it from the last committed value with a monotonic
@@ -41,16 +53,15 @@ class Registry {
   absl::StatusOr<v1::TenantRecord*> CreateTenant(const v1::CreateTenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> UpdateTenant(const v1::UpdateTenantRequest& request);
   absl::Status PutCircuit(v1::TenantRecord& tenant, const v1::TenantRequest::PutCircuit& request);
-  void CommitTenant(const v1::TenantRecord& tenant, EventLoop::Task on_durable = {});
-
-  // Changes the tenant's `result_bytes`, but commits only one change in many.
-  void AddResultBytes(const std::string& tenant_name, int64_t byte_count);
+  void CommitTenant(v1::TenantRecord& tenant);
 
  private:
   TermContext& context_;
   // The time at which the cell time was zero, had this term lasted since.
   EventLoop::Clock::time_point cell_time_origin_;
   v1::CellRecord cell_;
+  StoreGroups durable_store_groups_;
+  Changes changes_;
   std::map<std::string, v1::TenantRecord> tenants_;
 };
 

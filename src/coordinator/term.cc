@@ -6,18 +6,28 @@
 namespace keylease::coordinator {
 namespace {
 
-constexpr std::chrono::seconds kDefaultDrainTimeout{120};
-
-std::chrono::seconds GetDrainTimeout(const v1::ClusterSettings& settings) {
-  return settings.drain_timeout_s() != 0 ? std::chrono::seconds(settings.drain_timeout_s())
-                                         : kDefaultDrainTimeout;
-}
-
 void AddTenantSettings(const v1::TenantRecord& tenant, v1::CoordinatorToGateway& message) {
   (*message.mutable_call_rate_quotas())[tenant.name()] = tenant.settings().call_rate_quota();
   v1::CoordinatorToGateway::Tenant& entry = (*message.mutable_tenants())[tenant.name()];
   entry.set_weight(tenant.settings().weight());
   *entry.mutable_revoked_serials() = tenant.revoked_serials();
+}
+
+// A tenant may have 1,024 circuits, whose copy would dominate the cost of a request for one.
+v1::TenantRecord CopyWithOneCircuit(v1::TenantRecord& tenant, const std::string& circuit_name) {
+  v1::TenantRecord circuits;
+  const auto swap_circuits = [&] {
+    tenant.mutable_circuits()->swap(*circuits.mutable_circuits());
+    tenant.mutable_pending_circuits()->swap(*circuits.mutable_pending_circuits());
+  };
+  swap_circuits();
+  v1::TenantRecord copy = tenant;
+  swap_circuits();
+  if (const auto circuit = tenant.circuits().find(circuit_name);
+      circuit != tenant.circuits().end()) {
+    copy.mutable_circuits()->insert(*circuit);
+  }
+  return copy;
 }
 
 }  // namespace
@@ -33,23 +43,28 @@ absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
 
 absl::StatusOr<std::unique_ptr<Term>> Term::Start(const v1::NodeConfig& config,
                                                   metadata::CellSession& session,
-                                                  store::StoreClient& stores,
-                                                  ObjectCaches& caches) {
+                                                  store::StoreClient& stores, ObjectCaches& caches,
+                                                  CellRecords records) {
   KL_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config.settings(), session.GetEpoch()));
-  std::unique_ptr<Term> term(new Term(config, session, stores, caches, std::move(scheduler)));
-  KL_RETURN_IF_ERROR(term->Recover(session.TakeSnapshot()));
+  std::unique_ptr<Term> term(
+      new Term(config, session, stores, caches, std::move(scheduler), records));
+  KL_RETURN_IF_ERROR(term->Recover());
   term->context_.GetLoop().Start();
   return term;
 }
 
 Term::Term(const v1::NodeConfig& config, metadata::CellSession& session, store::StoreClient& stores,
-           ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler)
+           ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler,
+           CellRecords& records)
     : config_(config),
       scheduler_(std::move(scheduler)),
       context_(config.node().cell(), session, stores, [this] { FinishBatch(); }),
-      dependencies_{context_,           registry_,  caches,     table_,
-                    admission_numbers_, collector_, *scheduler_},
-      generations_(dependencies_, registry_, jobs_, workers_, GetDrainTimeout(config.settings())),
+      registry_(context_, records),
+      table_(context_, records),
+      dependencies_{context_,           registry_,  caches,  table_,
+                    admission_numbers_, collector_, backup_, *scheduler_},
+      generations_(dependencies_, registry_, jobs_, workers_,
+                   std::chrono::seconds(config.settings().drain_timeout_s())),
       gateways_(context_, {std::bind_front(&Term::SendInitialGatewayState, this),
                            std::bind_front(&Term::HandleGatewayMessage, this),
                            [](const GatewayStreams::PeerPointer& /*peer*/) {}}) {}
@@ -60,9 +75,7 @@ Term::~Term() {
   workers_.GetStreams().CloseAll();
 }
 
-absl::Status Term::Recover(const metadata::Snapshot& snapshot) {
-  KL_RETURN_IF_ERROR(registry_.Recover(snapshot, GetStoreGroups(config_)));
-  KL_RETURN_IF_ERROR(table_.Recover(snapshot));
+absl::Status Term::Recover() {
   for (auto& entry : registry_.GetTenants()) {
     KL_RETURN_IF_ERROR(PublishTenant(&entry.second).status());
   }
@@ -90,7 +103,7 @@ absl::StatusOr<v1::TenantRecord> Term::UpdateTenant(const v1::UpdateTenantReques
 }
 
 absl::StatusOr<v1::CellRecord> Term::AddStoreGroup(const v1::StoreGroup& group) {
-  KL_RETURN_IF_ERROR(registry_.PutStoreGroup(group));
+  KL_RETURN_IF_ERROR(registry_.AddStoreGroup(group));
   context_.RunWhenDurable([this] {
     workers_.PublishCell();
     for (const GatewayStreams::PeerPointer& peer : gateways_.GetPeers())
@@ -124,7 +137,7 @@ absl::StatusOr<v1::GetCellResponse> Term::GetCell(const v1::GetCellRequest& /*re
 void Term::SendInitialGatewayState(const GatewayStreams::PeerPointer& peer) {
   v1::CoordinatorToGateway& message = gateways_.GetOutbox(peer);
   message.set_epoch(context_.GetEpoch());
-  *message.mutable_store_groups() = registry_.GetCell().store_groups();
+  *message.mutable_store_groups() = registry_.GetDurableStoreGroups();
   message.set_upload_token_key(upload_token_key_);
   for (const auto& entry : registry_.GetTenants()) AddTenantSettings(entry.second, message);
 }
@@ -145,20 +158,24 @@ void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
   v1::TenantRecord& tenant = **authorized;
   switch (request.operation_case()) {
     case v1::TenantRequest::kReadTenant:
-      return ReplyWithTenant(absl::OkStatus(), tenant, std::move(reply));
+      return ReplyWithTenant(absl::OkStatus(), tenant,
+                             request.read_tenant().has_circuit_name()
+                                 ? std::optional(request.read_tenant().circuit_name())
+                                 : std::nullopt,
+                             std::move(reply));
     case v1::TenantRequest::kPutCircuit:
-      return ReplyWithTenant(registry_.PutCircuit(tenant, request.put_circuit()), tenant,
+      return ReplyWithTenant(registry_.PutCircuit(tenant, request.put_circuit()), tenant, "",
                              std::move(reply));
     case v1::TenantRequest::kBeginKeyUpload:
-      return ReplyWithTenant(generations_.BeginKeyUpload(tenant, request.begin_key_upload()),
-                             tenant, std::move(reply));
+      return generations_.BeginKeyUpload(
+          tenant, request.begin_key_upload(),
+          [this, &tenant, reply = std::move(reply)](const absl::Status& status) {
+            ReplyWithTenant(status, tenant, "", reply);
+          });
     case v1::TenantRequest::kCommitManifest:
       return generations_.CommitManifest(tenant, request.commit_manifest(), std::move(reply));
     case v1::TenantRequest::kAdmitJob:
       return admissions_.AdmitJob(tenant, request, std::move(reply));
-    case v1::TenantRequest::kStartJobEarly:
-      admissions_.StartJobEarly(tenant, *request.mutable_start_job_early());
-      return reply({});
     case v1::TenantRequest::kAcceptJob:
       return admissions_.AcceptJob(tenant, *request.mutable_accept_job(), std::move(reply));
     case v1::TenantRequest::kReadJob:
@@ -181,18 +198,18 @@ void Term::HandleRequest(v1::TenantRequest& request, Reply reply) {
                       });
     case v1::TenantRequest::kListJobs:
       return table_.List(tenant, request.list_jobs(), std::move(reply));
-    case v1::TenantRequest::OPERATION_NOT_SET:
+    default:
       break;
   }
   reply(MakeErrorResponse(
       MakeError(ErrorCode::kInvalidArgument, "this coordinator does not know the operation")));
 }
 
-void Term::ReplyWithTenant(const absl::Status& status, const v1::TenantRecord& tenant,
-                           Reply reply) {
+void Term::ReplyWithTenant(const absl::Status& status, v1::TenantRecord& tenant,
+                           const std::optional<std::string>& circuit_name, Reply reply) {
   if (!status.ok()) return context_.FailWhenDurable(std::move(reply), status);
   v1::TenantResponse response;
-  *response.mutable_tenant() = tenant;
+  *response.mutable_tenant() = circuit_name ? CopyWithOneCircuit(tenant, *circuit_name) : tenant;
   context_.ReplyWhenDurable(std::move(reply), std::move(response));
 }
 

@@ -26,11 +26,11 @@ class Term {
  public:
   using GatewayStreams = StreamSet<v1::GatewayToCoordinator, v1::CoordinatorToGateway>;
 
-  // Recovers the cell from the session's snapshot. The arguments must outlive the term.
+  // The references must outlive the term.
   static absl::StatusOr<std::unique_ptr<Term>> Start(const v1::NodeConfig& config,
                                                      metadata::CellSession& session,
                                                      store::StoreClient& stores,
-                                                     ObjectCaches& caches);
+                                                     ObjectCaches& caches, CellRecords records);
   ~Term();
 
   // These three are thread-safe.
@@ -47,15 +47,17 @@ class Term {
 
  private:
   Term(const v1::NodeConfig& config, metadata::CellSession& session, store::StoreClient& stores,
-       ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler);
+       ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler, CellRecords& records);
 
-  absl::Status Recover(const metadata::Snapshot& snapshot);
+  absl::Status Recover();
   absl::StatusOr<v1::TenantRecord> PublishTenant(const absl::StatusOr<v1::TenantRecord*>& tenant);
   void SendInitialGatewayState(const GatewayStreams::PeerPointer& peer);
   void HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
                             v1::GatewayToCoordinator& message);
   void HandleRequest(v1::TenantRequest& request, Reply reply);
-  void ReplyWithTenant(const absl::Status& status, const v1::TenantRecord& tenant, Reply reply);
+  // With `circuit_name`, the reply has no other circuit.
+  void ReplyWithTenant(const absl::Status& status, v1::TenantRecord& tenant,
+                       const std::optional<std::string>& circuit_name, Reply reply);
   // Calls `handle` with the job, or replies with the reason why there is none.
   void VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, Reply reply,
                 std::function<void(const JobPointer&, Reply)> handle);
@@ -65,8 +67,9 @@ class Term {
   const std::string upload_token_key_ = GenerateRandomBytes(kDigestSize);
   const std::unique_ptr<scheduler::Scheduler> scheduler_;
   TermContext context_;
-  Registry registry_{context_};
-  JobTable table_{context_};
+  Registry registry_;
+  JobTable table_;
+  RecordBackup backup_{context_, registry_};
   AdmissionNumbers admission_numbers_{context_.GetEpoch()};
   Collector collector_{context_, registry_, table_, admission_numbers_};
   const JobManager::Dependencies dependencies_;
@@ -74,7 +77,7 @@ class Term {
   AdmissionControl admissions_{dependencies_, jobs_};
   RetentionSweeper retention_{context_, registry_, table_, jobs_};
   TombstoneMerger tombstone_merger_{context_, registry_, table_};
-  KeyCollector key_collector_{context_, registry_};
+  KeyCollector key_collector_{context_, registry_, backup_};
   WorkerPool workers_{context_, registry_, *scheduler_};
   GenerationManager generations_;
   GatewayStreams gateways_;

@@ -57,14 +57,4 @@ v1::TenantResponse MakeErrorResponse(const absl::Status& status) {
   return response;
 }
 
-absl::Status VisitRecords(
-    const metadata::Snapshot& snapshot, const std::string& prefix,
-    const std::function<absl::Status(const std::string&, const std::string&)>& visit) {
-  for (auto record = snapshot.lower_bound(prefix);
-       record != snapshot.end() && record->first.starts_with(prefix); ++record) {
-    KL_RETURN_IF_ERROR(visit(record->first.substr(prefix.size()), record->second));
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace keylease::coordinator

@@ -62,9 +62,4 @@ class TermContext {
 
 v1::TenantResponse MakeErrorResponse(const absl::Status& status);
 
-// Calls `visit(rest_of_key, value)` for each record whose key starts with `prefix`.
-absl::Status VisitRecords(
-    const metadata::Snapshot& snapshot, const std::string& prefix,
-    const std::function<absl::Status(const std::string&, const std::string&)>& visit);
-
 }  // namespace keylease::coordinator

@@ -33,7 +33,7 @@ WorkerPool::WorkerPool(TermContext& context, Registry& registry, scheduler::Sche
 void WorkerPool::SendInitialWorkerState(const Streams::PeerPointer& peer) {
   v1::CoordinatorToWorker& message = streams_.GetOutbox(peer);
   message.set_epoch(context_.GetEpoch());
-  *message.mutable_store_groups() = registry_.GetCell().store_groups();
+  *message.mutable_store_groups() = registry_.GetDurableStoreGroups();
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     // `retiring` is cleared only after `current` has become durable.
     const uint64_t minimum_generation =
@@ -92,7 +92,7 @@ void WorkerPool::ApplyDraining(const std::string& name) {
 
 void WorkerPool::PublishCell() {
   for (const Streams::PeerPointer& peer : streams_.GetPeers()) {
-    *streams_.GetOutbox(peer).mutable_store_groups() = registry_.GetCell().store_groups();
+    *streams_.GetOutbox(peer).mutable_store_groups() = registry_.GetDurableStoreGroups();
     ApplyDraining(peer->name);
   }
 }

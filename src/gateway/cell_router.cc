@@ -77,9 +77,10 @@ absl::StatusOr<v1::TenantResponse> CellRouter::Call(const Identity& caller,
       [&](auto done) { CallAsync(caller, std::move(request), std::move(done)); });
 }
 
-absl::StatusOr<v1::TenantRecord> CellRouter::ReadTenant(const Identity& caller) {
+absl::StatusOr<v1::TenantRecord> CellRouter::ReadTenant(const Identity& caller,
+                                                        v1::TenantRequest::ReadTenant read) {
   v1::TenantRequest request;
-  request.mutable_read_tenant();
+  *request.mutable_read_tenant() = std::move(read);
   KL_ASSIGN_OR_RETURN(v1::TenantResponse response, Call(caller, std::move(request)));
   return std::move(*response.mutable_tenant());
 }

@@ -26,7 +26,8 @@ class CellRouter {
   void CallAsync(const Identity& caller, v1::TenantRequest request, ResponseCallback done);
   absl::StatusOr<v1::TenantResponse> Call(const Identity& caller, v1::TenantRequest request);
 
-  absl::StatusOr<v1::TenantRecord> ReadTenant(const Identity& caller);
+  absl::StatusOr<v1::TenantRecord> ReadTenant(const Identity& caller,
+                                              v1::TenantRequest::ReadTenant read = {});
 
   // The key of the cell that has last answered for `tenant`.
   std::string GetUploadTokenKey(const std::string& tenant);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/byte_size.h"
 #include "base/digest.h"
@@ -134,7 +135,85 @@ absl::StatusOr<v1::ObjectReference> FindPlanByDigest(Backend& backend,
   return backend.GetStores().Stat(tenant.home_group(), GetPlanName(tenant.name(), digest));
 }
 
+absl::StatusOr<v1::TenantRecord> ReadTenantWithCircuit(const CallContext& call,
+                                                       const std::string& circuit_name) {
+  v1::TenantRequest::ReadTenant read;
+  // An invalid name could be as large as a message, and no circuit has it.
+  read.set_circuit_name(ValidateName("circuit name", circuit_name).ok() ? circuit_name : "");
+  return call.backend.GetCells().ReadTenant(call.caller, std::move(read));
+}
+
+// Whether the circuit compiles for the manifest's keys. Stores no plan.
+absl::StatusOr<bool> CanRun(Backend& backend, const v1::TenantRecord& tenant,
+                            const v1::ObjectReference& source,
+                            const v1::ObjectReference& manifest_reference) {
+  const std::string key = fmt::format("{} {} check", source.name(), manifest_reference.name());
+  if (const auto known = backend.GetPlanIndex().FindPlan(key)) return known->ok();
+  KL_ASSIGN_OR_RETURN(const auto charge, backend.GetQuota().ChargeBytes(
+                                             tenant.name(), kCircuitMemoryFactor * source.size()));
+  KL_ASSIGN_OR_RETURN(const auto manifest, backend.LoadManifest(manifest_reference));
+  KL_ASSIGN_OR_RETURN(const std::string json, backend.GetStores().Get(source));
+  const absl::Status status = CompilePlan(json, *manifest, compiler::Objective::kKeyAware).status();
+  backend.GetPlanIndex().AddPlan(key, status.ok() ? PlanIndex::Outcome(source) : status);
+  return status.ok();
+}
+
+bool HasAllKeysOf(const v1::Manifest& manifest, const v1::Manifest& other) {
+  const std::vector<v1::KeySlice> keys = plan::GetManifestKeys(manifest);
+  return manifest.identity().parameters_digest() == other.identity().parameters_digest() &&
+         std::ranges::all_of(plan::GetManifestKeys(other), [&](const v1::KeySlice& slice) {
+           return plan::ContainsKey(keys, slice);
+         });
+}
+
+double GetNoiseBudgetUsedFraction(const v1::TenantRecord& tenant, const v1::Manifest& manifest) {
+  std::set<std::string> secret_key_ids = {manifest.identity().secret_key_id()};
+  for (const v1::ManifestEntry& key : manifest.keys()) {
+    secret_key_ids.insert(key.target_secret_key_id());
+  }
+  double fraction = 0;
+  for (const v1::SecretUsage& usage : tenant.secret_usage()) {
+    if (secret_key_ids.contains(usage.secret_key_id())) {
+      fraction = std::max(fraction, usage.budget_fraction());
+    }
+  }
+  return fraction;
+}
+
 }  // namespace
+
+absl::Status CheckCircuits(const CallContext& call, const v1::TenantRecord& tenant,
+                           v1::TenantRequest::CommitManifest& commit) {
+  Backend& backend = call.backend;
+  const v1::ObjectReference& next = commit.generation().manifest();
+  const v1::ObjectReference& current = tenant.current().manifest();
+  commit.set_circuit_revision(tenant.circuit_revision());
+  if (!tenant.has_current() || next.digest() == current.digest()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const auto next_manifest, backend.LoadManifest(next));
+  KL_ASSIGN_OR_RETURN(const auto current_manifest, backend.LoadManifest(current));
+  const bool may_lack_keys = !HasAllKeysOf(*next_manifest, *current_manifest);
+  for (const auto& [name, source] : tenant.circuits()) {
+    if (const auto pending = tenant.pending_circuits().find(name);
+        pending != tenant.pending_circuits().end()) {
+      KL_ASSIGN_OR_RETURN(const bool can_run, CanRun(backend, tenant, pending->second, next));
+      if (can_run) {
+        commit.add_runnable_circuit_names(name);
+        continue;
+      }
+    }
+    // Nothing may delay the replacement of a compromised secret.
+    if (!may_lack_keys || commit.immediate()) continue;
+    KL_ASSIGN_OR_RETURN(const bool will_run, CanRun(backend, tenant, source, next));
+    if (will_run) continue;
+    KL_ASSIGN_OR_RETURN(const bool runs_now, CanRun(backend, tenant, source, current));
+    if (!runs_now) continue;
+    return MakeError(ErrorCode::kMissingKey,
+                     fmt::format("circuit {} runs now, but the keys of {} cannot run it; include "
+                                 "its keys, or pass --immediate to stop it",
+                                 QuoteText(name), DescribeGeneration(next_manifest->identity())));
+  }
+  return absl::OkStatus();
+}
 
 absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& /*request*/,
                        v1::GetTenantResponse& response) {
@@ -146,23 +225,26 @@ absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& /*re
   response.set_submission_window_s(tenant.settings().submission_window_s());
   for (const auto& circuit : tenant.circuits()) response.add_circuit_names(circuit.first);
   std::sort(response.mutable_circuit_names()->begin(), response.mutable_circuit_names()->end());
+  for (const auto& [name, source] : tenant.pending_circuits()) {
+    (*response.mutable_pending_circuit_digests())[name] = source.digest();
+  }
   if (tenant.has_current()) {
     KL_ASSIGN_OR_RETURN(const auto manifest,
                         call.backend.LoadManifest(tenant.current().manifest()));
     *response.mutable_manifest() = *manifest;
+    response.set_noise_budget_used_fraction(GetNoiseBudgetUsedFraction(tenant, *manifest));
   }
   return absl::OkStatus();
 }
 
 absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitRequest& request,
                              v1::RegisterCircuitResponse& response) {
-  KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
-                      call.backend.GetCells().ReadTenant(call.caller));
   const std::string& json = request.circuit_json();
   // A longer text is refused by the parser before it allocates anything.
   const uint64_t parsed_size = std::min(json.size(), compiler::kMaxCircuitBytes);
   KL_RETURN_IF_ERROR(call.charge_bytes(kCircuitMemoryFactor * parsed_size));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
+  KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, ReadTenantWithCircuit(call, circuit.name));
 
   v1::TenantRequest registration;
   registration.mutable_put_circuit()->set_name(circuit.name);
@@ -171,6 +253,19 @@ absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitR
   KL_ASSIGN_OR_RETURN(
       *registration.mutable_put_circuit()->mutable_object(),
       PutWithinQuota(call.backend, tenant, GetCircuitName(tenant.name(), circuit.digest), json));
+  const auto registered = tenant.circuits().find(circuit.name);
+  if (request.wait_for_keys() && tenant.has_current() && registered != tenant.circuits().end() &&
+      registered->second.digest() != circuit.digest) {
+    v1::TenantRequest::PutCircuit& put = *registration.mutable_put_circuit();
+    const v1::ObjectReference& manifest = tenant.current().manifest();
+    put.set_checked_manifest_digest(manifest.digest());
+    KL_ASSIGN_OR_RETURN(const bool can_run, CanRun(call.backend, tenant, put.object(), manifest));
+    if (!can_run) {
+      KL_ASSIGN_OR_RETURN(const bool is_in_use,
+                          CanRun(call.backend, tenant, registered->second, manifest));
+      put.set_is_pending(is_in_use);
+    }
+  }
   response.set_circuit_name(circuit.name);
   return call.backend.GetCells().Call(call.caller, std::move(registration)).status();
 }
@@ -178,7 +273,7 @@ absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitR
 absl::Status GetCircuit(const CallContext& call, const v1::GetCircuitRequest& request,
                         v1::GetCircuitResponse& response) {
   KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
-                      call.backend.GetCells().ReadTenant(call.caller));
+                      ReadTenantWithCircuit(call, request.circuit_name()));
   KL_ASSIGN_OR_RETURN(
       const auto source,
       FindCircuitVersion(call.backend, tenant, request.circuit_name(), request.circuit_digest()));
@@ -190,7 +285,7 @@ absl::Status GetCircuit(const CallContext& call, const v1::GetCircuitRequest& re
 absl::Status GetPlan(const CallContext& call, const v1::GetPlanRequest& request,
                      v1::GetPlanResponse& response) {
   KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
-                      call.backend.GetCells().ReadTenant(call.caller));
+                      ReadTenantWithCircuit(call, request.circuit_name()));
   KL_ASSIGN_OR_RETURN(const v1::ObjectReference plan,
                       request.has_circuit_name()
                           ? FindPlanOfCircuit(call.backend, tenant, request)

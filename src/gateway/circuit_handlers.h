@@ -6,6 +6,11 @@
 
 namespace keylease::gateway {
 
+// Completes `commit` with the pending circuits that its manifest can run. Returns MISSING_KEY if a
+// circuit that runs now would stop.
+absl::Status CheckCircuits(const CallContext& call, const v1::TenantRecord& tenant,
+                           v1::TenantRequest::CommitManifest& commit);
+
 absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& request,
                        v1::GetTenantResponse& response);
 absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitRequest& request,

@@ -11,6 +11,7 @@
 #include "base/generation_identity.h"
 #include "base/object_names.h"
 #include "ckks/keys/key_format.h"
+#include "gateway/circuit_handlers.h"
 
 namespace keylease::gateway {
 namespace {
@@ -233,9 +234,12 @@ absl::Status CommitKeys(const CallContext& call, const v1::CommitKeysRequest& re
   *commit.mutable_generation()->mutable_identity() = identity;
   *commit.mutable_generation()->mutable_manifest() = *object;
   commit.set_immediate(request.immediate());
-  if (IsSameGeneration(identity, upload.tenant.current().identity())) {
-    commit.set_base_manifest_digest(upload.tenant.current().manifest().digest());
+  KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
+                      call.backend.GetCells().ReadTenant(call.caller));
+  if (tenant.circuit_revision() != upload.tenant.circuit_revision()) {
+    return MakeError(ErrorCode::kUnavailable, "the circuits or keys changed during the commit");
   }
+  KL_RETURN_IF_ERROR(CheckCircuits(call, tenant, commit));
   return call.backend.GetCells().Call(call.caller, std::move(commit_request)).status();
 }
 

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/status.h"
@@ -17,8 +16,6 @@ namespace {
 using Clock = CellStorage::Clock;
 
 constexpr std::chrono::milliseconds kPollInterval{100};
-// A release that would ignore the log segments refuses this version, so it never takes over.
-constexpr uint32_t kLeaderRecordVersion = 2;
 constexpr size_t kSessionIdBytes = 16;
 // Exceeds the number of elections that a recovered log can have lost. The stores keep tombstones
 // and results of those epochs, so an epoch must never be used twice.
@@ -50,16 +47,24 @@ absl::StatusOr<std::unique_ptr<CellSession>> TakeOver(
     const CampaignConfig& config, CellStorage& storage, const std::string& stored_record,
     const v1::LeaderRecord& leader, StatusCallback on_lost, const std::stop_token& stop_token) {
   v1::LeaderRecord record;
-  record.set_format_version(kLeaderRecordVersion);
   KL_ASSIGN_OR_RETURN(*record.mutable_recovery_marker(), storage.ReadRecoveryMarker());
   const bool was_recovered = record.recovery_marker() != leader.recovery_marker();
-  record.set_epoch(leader.epoch() + (was_recovered ? kRecoveryEpochIncrement : 1));
+  record.set_epoch(
+      std::max(leader.epoch() + (was_recovered ? kRecoveryEpochIncrement : 1), config.min_epoch));
+  if (leader.has_content_checksum() || stored_record.empty()) {
+    record.set_content_checksum(leader.content_checksum());
+  }
   record.set_node_name(config.node_name);
   record.set_session_id(GenerateRandomBytes(kSessionIdBytes));
-  KL_RETURN_IF_ERROR(storage.Advance(stored_record, record.SerializeAsString(), {},
+  KL_RETURN_IF_ERROR(storage.Advance(stored_record, EncodeLeaderRecord(record), {},
                                      {config.commit_timeout, stop_token}));
-  auto session = std::make_unique<EtcdSession>(config, storage, std::move(record));
-  KL_RETURN_IF_ERROR(session->LoadSnapshot(storage, std::move(on_lost), stop_token));
+  // A recovering member serves reads before it replaces the marker, and accepts writes after that.
+  KL_ASSIGN_OR_RETURN(const std::string marker, storage.ReadRecoveryMarker());
+  if (marker != record.recovery_marker()) {
+    return MakeError(ErrorCode::kUnavailable, "the metadata was recovered during the takeover");
+  }
+  auto session = std::make_unique<EtcdSession>(config, storage, record);
+  KL_RETURN_IF_ERROR(session->LoadSnapshot(storage.ReadVerifiedCell(record), std::move(on_lost)));
   return session;
 }
 
@@ -75,15 +80,21 @@ absl::StatusOr<std::unique_ptr<CellSession>> Campaign(const CampaignConfig& conf
   CellStorage storage(config);
   StallTimer stall_timer;
   for (Clock::duration delay{}; SleepUnlessStopped(delay, stop_token); delay = kPollInterval) {
-    const absl::StatusOr<std::string> stored_record = storage.ReadLeaderRecord();
-    const bool is_stalled = stall_timer.RecordRead(stored_record) >= config.takeover_timeout;
-    if (!stored_record.ok()) continue;
-    v1::LeaderRecord leader;
-    if (!stored_record->empty()) {
-      KL_ASSIGN_OR_RETURN(leader, (ParseVersioned<v1::LeaderRecord, kLeaderRecordVersion>(
-                                      "leader record", *stored_record)));
-      if (!is_stalled && !leader.resigned() && leader.node_name() != config.node_name) continue;
+    const absl::StatusOr<std::string> polled_record = storage.ReadLeaderRecord();
+    const bool is_stalled = stall_timer.RecordRead(polled_record) >= config.takeover_timeout;
+    if (!polled_record.ok()) continue;
+    const auto polled_leader = ParseLeaderRecord(*polled_record);
+    if (polled_leader.ok() && !polled_record->empty() && !is_stalled &&
+        !polled_leader->resigned() && polled_leader->node_name() != config.node_name) {
+      continue;
     }
+    // The polled member may have a damaged copy, which no longer changes.
+    const absl::StatusOr<std::string> stored_record = storage.ReadAgreedLeaderRecord();
+    if (stored_record != polled_record) {
+      storage.SkipMember();
+      continue;
+    }
+    KL_ASSIGN_OR_RETURN(const v1::LeaderRecord leader, polled_leader);
     auto session = TakeOver(config, storage, *stored_record, leader, on_lost, stop_token);
     // Another takeover would read the same damaged data, so the caller must report it.
     if (session.ok() || HasErrorCode(session.status(), ErrorCode::kDataLoss)) return session;

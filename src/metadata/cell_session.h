@@ -54,6 +54,9 @@ class CellSession {
   // Greater than the epoch of every earlier session of the cell; at least 1.
   virtual uint64_t GetEpoch() const = 0;
 
+  // Changes whenever etcd restarts from the log of one member, which may lack confirmed commits.
+  virtual std::string GetRecoveryMarker() const = 0;
+
   // Moves out the records as they were at the takeover. A second call returns an empty snapshot.
   virtual Snapshot TakeSnapshot() = 0;
 
@@ -77,6 +80,8 @@ struct CampaignConfig {
   std::string cell_name;
   // Unique among the cell's coordinators, and the same after a restart.
   std::string node_name;
+  // The session's epoch is at least this.
+  uint64_t min_epoch = 1;
 
   // An idle leader advances the cell's sequence number at this interval.
   std::chrono::milliseconds heartbeat_interval{200};
@@ -91,7 +96,7 @@ struct CampaignConfig {
 
 // Blocks until this node is the leader of the cell, retrying while etcd is unavailable. Returns
 // CANCELLED once `stop_token` is stopped, FAILED_PRECONDITION for an unknown stored format, and
-// DATA_LOSS for a log segment that cannot be decoded.
+// DATA_LOSS if no member has an intact copy of the cell.
 //
 // `on_lost` runs at most once, on the callback thread, when the session is superseded or cannot
 // commit: after the last successful callback and before the first failed one. It may run before

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/metrics.h"
-#include "base/object_names.h"
 #include "base/status.h"
 #include "net/grpc/rpc.h"
 #include "runtime/interruptible_sleep.h"
@@ -21,11 +21,6 @@ constexpr milliseconds kFirstAttemptTimeout{400};
 constexpr milliseconds kMaxAttemptTimeout{4000};
 constexpr size_t kRequestBytesPerMillisecond = 4096;
 constexpr milliseconds kRetryDelay{20};
-// etcd limits a page by records only, and a page above kMaxMessageBytes cannot be received. The
-// smallest page fits even with records of the largest size.
-constexpr int64_t kMinPageRecordCount = kMaxMessageBytes / kMaxCommitBytes / 2;
-constexpr int64_t kMaxPageRecordCount = 8192;
-constexpr size_t kTypicalPageBytes = size_t{4} << 20;
 
 etcd::TxnRequest MakeGuardedRequest(const std::string& leader_key, const std::string& expected,
                                     const std::string& next) {
@@ -54,8 +49,9 @@ std::string GetFirstValue(const etcd::RangeResponse& response) {
 }  // namespace
 
 CellStorage::CellStorage(const CampaignConfig& config)
-    : cell_prefix_(fmt::format("/keylease/cells/{}/", config.cell_name)),
-      leader_key_(cell_prefix_ + "leader"),
+    : cell_name_(config.cell_name),
+      cell_prefix_(GetCellPrefix(cell_name_)),
+      leader_key_(cell_prefix_ + kLeaderKey),
       members_(config.member_channels.begin(), config.member_channels.end()) {}
 
 template <typename Attempt>
@@ -70,7 +66,7 @@ auto CellStorage::Retry(const RetryLimit& limit, size_t request_bytes, Attempt a
     auto result = attempt(members_[member_index_], timeout);
     if (result.ok()) return result;
     failure_counter.Increment();
-    member_index_ = (member_index_ + 1) % members_.size();
+    SkipMember();
     elapsed += std::min<Clock::duration>(Clock::now() - start_time, timeout) + kRetryDelay;
     if (elapsed >= limit.timeout || !SleepUnlessStopped(kRetryDelay, limit.stop_token)) {
       return result;
@@ -82,13 +78,9 @@ auto CellStorage::Retry(const RetryLimit& limit, size_t request_bytes, Attempt a
 }
 
 absl::StatusOr<std::string> CellStorage::ReadValue(const std::string& key) {
-  etcd::RangeRequest request;
-  request.set_key(key);
-  KL_ASSIGN_OR_RETURN(const etcd::RangeResponse response,
-                      Retry({}, 0, [&](const EtcdClient& member, milliseconds timeout) {
-                        return member.ReadRange(request, 2 * timeout);
-                      }));
-  return GetFirstValue(response);
+  return Retry({}, 0, [&](const EtcdClient& member, milliseconds timeout) {
+    return member.ReadValue(key, 2 * timeout);
+  });
 }
 
 absl::Status CellStorage::Advance(const std::string& expected, const std::string& next,
@@ -114,44 +106,43 @@ absl::Status CellStorage::Advance(const std::string& expected, const std::string
   if (!response->succeeded() && GetFirstValue(response->responses(0).response_range()) != next) {
     return MakeError(ErrorCode::kFailedPrecondition, "another coordinator has taken over the cell");
   }
-  written_revision_ = response->header().revision();
   return absl::OkStatus();
 }
 
-absl::StatusOr<Snapshot> CellStorage::ReadPrefix(const std::string& prefix,
-                                                 const RetryLimit& limit) {
-  const std::string full_prefix = cell_prefix_ + prefix;
-  etcd::RangeRequest request;
-  request.set_key(full_prefix);
-  request.set_range_end(GetPrefixEnd(full_prefix));
-  request.set_limit(kMaxPageRecordCount);
-  const auto read_page = [&](const EtcdClient& member,
-                             milliseconds timeout) -> absl::StatusOr<etcd::RangeResponse> {
-    absl::StatusOr<etcd::RangeResponse> result = member.ReadRange(request, timeout);
-    if (!result.ok()) request.set_limit(kMinPageRecordCount);
-    KL_ASSIGN_OR_RETURN(etcd::RangeResponse page, std::move(result));
-    if (page.ByteSizeLong() < kTypicalPageBytes) {
-      request.set_limit(std::min(4 * request.limit(), kMaxPageRecordCount));
-    }
-    // A member that was paused can answer a linearizable read with old data (etcd issue 20418).
-    if (page.header().revision() < written_revision_) {
-      return MakeError(ErrorCode::kUnavailable,
-                       fmt::format("etcd answered at revision {}, before the written revision {}",
-                                   page.header().revision(), written_revision_));
-    }
-    return page;
-  };
-  Snapshot snapshot;
-  for (bool has_more = true; has_more;) {
-    KL_ASSIGN_OR_RETURN(etcd::RangeResponse page, Retry(limit, kTypicalPageBytes, read_page));
-    for (etcd::KeyValue& record : *page.mutable_kvs()) {
-      snapshot.emplace_hint(snapshot.end(), record.key().substr(full_prefix.size()),
-                            std::move(*record.mutable_value()));
-    }
-    has_more = page.more();
-    if (has_more) request.set_key(page.kvs().rbegin()->key() + '\0');
+absl::StatusOr<std::string> CellStorage::ReadAgreedLeaderRecord() const {
+  std::vector<std::string> copies;
+  for (size_t count = 0; count < members_.size(); ++count) {
+    const EtcdClient& member = members_[(member_index_ + count) % members_.size()];
+    auto copy = member.ReadValue(leader_key_, kFirstAttemptTimeout);
+    if (copy.ok()) copies.push_back(*std::move(copy));
+    if (auto choice = ChooseLeaderRecord(copies)) return *std::move(choice);
   }
-  return snapshot;
+  return MakeError(ErrorCode::kUnavailable, "no two etcd members returned the leader record");
+}
+
+absl::StatusOr<StoredCell> CellStorage::ReadVerifiedCell(const v1::LeaderRecord& leader) const {
+  std::set<uint64_t> expected_checksums;
+  if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());
+  absl::Status status;
+  for (size_t count = 0; count < members_.size(); ++count) {
+    absl::StatusOr<StoredCell> cell =
+        members_[(member_index_ + count) % members_.size()].ReadCell(cell_name_);
+    status.Update(cell.status());
+    if (!cell.ok()) continue;
+    // A member that was paused can return old data to a linearizable read (etcd issue 20418).
+    const auto stored_leader = ParseLeaderRecord(cell->leader_record);
+    if (!stored_leader.ok() || stored_leader->session_id() != leader.session_id()) {
+      status.Update(MakeError(ErrorCode::kUnavailable, "a member has another leader record"));
+      continue;
+    }
+    if (expected_checksums.contains(cell->content_checksum)) return cell;
+    if (!leader.has_content_checksum()) expected_checksums.insert(cell->content_checksum);
+  }
+  KL_RETURN_IF_ERROR(status);
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("the records of cell {} are damaged on every metadata node; restore "
+                               "a metadata directory",
+                               cell_name_));
 }
 
 }  // namespace keylease::metadata

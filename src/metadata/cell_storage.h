@@ -13,10 +13,6 @@
 
 namespace keylease::metadata {
 
-// Holds a random value, which a metadata node replaces whenever it restarts etcd from its own log
-// alone. That log may lack the latest leader records.
-inline constexpr char kRecoveryMarkerKey[] = "/keylease/recovery";
-
 // The final value of each written key, which is relative to the cell's prefix.
 // No value means a delete.
 using WriteSet = std::map<std::string, std::optional<std::string>>;
@@ -46,9 +42,15 @@ class CellStorage {
   absl::Status Advance(const std::string& expected, const std::string& next, WriteSet&& writes,
                        const RetryLimit& limit);
 
-  // Reads the keys that start with `prefix`, and removes it. No page is older than the last
-  // Advance. The pages are consistent with each other only if a later Advance succeeds.
-  absl::StatusOr<Snapshot> ReadPrefix(const std::string& prefix, const RetryLimit& limit);
+  // Reads every member, and returns ChooseLeaderRecord of the responses as soon as there is one.
+  absl::StatusOr<std::string> ReadAgreedLeaderRecord() const;
+  // Makes the next request go to another member.
+  void SkipMember() { member_index_ = (member_index_ + 1) % members_.size(); }
+
+  // Returns the cell from a member whose copy has the content checksum of `leader`, which a
+  // takeover has just written. If `leader` has none, two members must have equal copies. Returns
+  // DATA_LOSS if no copy qualifies.
+  absl::StatusOr<StoredCell> ReadVerifiedCell(const v1::LeaderRecord& leader) const;
 
  private:
   absl::StatusOr<std::string> ReadValue(const std::string& key);
@@ -57,11 +59,11 @@ class CellStorage {
   template <typename Attempt>
   auto Retry(const RetryLimit& limit, size_t request_bytes, Attempt attempt);
 
+  std::string cell_name_;
   std::string cell_prefix_;
   std::string leader_key_;
   std::vector<EtcdClient> members_;
   size_t member_index_ = 0;
-  int64_t written_revision_ = 0;
 };
 
 }  // namespace keylease::metadata

@@ -59,10 +59,11 @@ absl::StatusOr<std::vector<Mutation>> DecodeSegment(const std::string& frame) {
 
 }  // namespace
 
-absl::StatusOr<Snapshot> CommitLog::Recover(Snapshot records, const Snapshot& segments,
-                                            Clock::time_point now) {
-  for (const auto& [key, value] : records) record_keys_.insert(key);
-  for (const auto& [name, frame] : segments) {
+absl::StatusOr<Snapshot> CommitLog::Recover(StoredCell cell, Clock::time_point now) {
+  Snapshot records = std::move(cell.records);
+  for (const auto& [key, value] : records) UpdateChecksum(kRecordPrefix + key, value);
+  for (const auto& [name, frame] : cell.segments) {
+    UpdateChecksum(kSegmentPrefix + name, frame);
     absl::StatusOr<std::vector<Mutation>> mutations = DecodeSegment(frame);
     if (!mutations.ok()) {
       return MakeError(
@@ -92,7 +93,15 @@ absl::StatusOr<WriteSet> CommitLog::Append(std::vector<Mutation> mutations, Cloc
     AddSegment(std::move(name), std::move(mutations), now);
   }
   AddCheckpoint(writes, byte_count, now);
+  for (const auto& [key, value] : writes) UpdateChecksum(key, value);
   return writes;
+}
+
+void CommitLog::UpdateChecksum(const std::string& stored_key,
+                               const std::optional<std::string>& value) {
+  if (const auto old = stored_checksums_.extract(stored_key)) content_checksum_ -= old.mapped();
+  if (!value) return;
+  content_checksum_ += stored_checksums_[stored_key] = ComputeKeyChecksum(stored_key, *value);
 }
 
 void CommitLog::AddSegment(std::string name, std::vector<Mutation> mutations,
@@ -120,14 +129,9 @@ void CommitLog::AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_p
     const auto latest = latest_writes_.find(key);
     if (latest != latest_writes_.end() && latest->second.segment_index == segment.index) {
       std::optional<std::string>& value = latest->second.value;
-      if (value || record_keys_.contains(key)) {
+      if (value || stored_checksums_.contains(kRecordPrefix + key)) {
         byte_count += key.size() + (value ? value->size() : 0);
         if (byte_count > kMaxWriteBytes) return;
-        if (value) {
-          record_keys_.insert(key);
-        } else {
-          record_keys_.erase(key);
-        }
         writes[kRecordPrefix + key] = std::move(value);
       }
       latest_writes_.erase(latest);

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "metadata/cell_session.h"
 #include "metadata/cell_storage.h"
 
@@ -23,19 +22,17 @@ class CommitLog {
  public:
   using Clock = std::chrono::steady_clock;
 
-  static constexpr char kRecordPrefix[] = "records/";
-  static constexpr char kSegmentPrefix[] = "log/";
-
   // `epoch` must exceed that of every stored segment.
   CommitLog(uint64_t epoch, Clock::duration retention) : epoch_(epoch), retention_(retention) {}
 
-  // Adopts what is stored under the two prefixes and returns the cell's state. Returns DATA_LOSS
-  // if a segment cannot be decoded.
-  absl::StatusOr<Snapshot> Recover(Snapshot records, const Snapshot& segments,
-                                   Clock::time_point now);
+  // Adopts `cell` and returns its state. Returns DATA_LOSS if a segment cannot be decoded.
+  absl::StatusOr<Snapshot> Recover(StoredCell cell, Clock::time_point now);
 
   // Returns the writes that store `mutations`, which may be empty, and any checkpoint that is due.
   absl::StatusOr<WriteSet> Append(std::vector<Mutation> mutations, Clock::time_point now);
+
+  // The content checksum of the cell once every returned WriteSet has been applied.
+  uint64_t GetContentChecksum() const { return content_checksum_; }
 
  private:
   struct Segment {
@@ -52,6 +49,7 @@ class CommitLog {
   };
 
   void AddSegment(std::string name, std::vector<Mutation> mutations, Clock::time_point now);
+  void UpdateChecksum(const std::string& stored_key, const std::optional<std::string>& value);
   // `byte_count` is the size of `writes`.
   void AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_point now);
 
@@ -61,8 +59,9 @@ class CommitLog {
   std::deque<Segment> segments_;
   // The keys whose last mutation no checkpoint has visited.
   absl::flat_hash_map<std::string, LatestWrite> latest_writes_;
-  // The keys that exist under kRecordPrefix.
-  absl::flat_hash_set<std::string> record_keys_;
+  // Of every record and segment in etcd, by its key with kRecordPrefix or kSegmentPrefix.
+  absl::flat_hash_map<std::string, uint64_t> stored_checksums_;
+  uint64_t content_checksum_ = 0;
 };
 
 }  // namespace keylease::metadata

@@ -1,6 +1,7 @@
 #include "metadata/etcd_process.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,7 +11,11 @@
 #include <ctime>
 #include <thread>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
+#include "base/file_descriptor.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/program.h"
 #include "base/status.h"
 #include "metadata/cell_session.h"
@@ -20,6 +25,7 @@
 namespace keylease::metadata {
 namespace {
 
+constexpr int kMinPatchVersion = 23;
 constexpr std::chrono::milliseconds kShutdownTimeout{300};
 constexpr std::chrono::milliseconds kExitPollInterval{5};
 // A transaction holds one commit of the largest size, and the leader record.
@@ -65,7 +71,6 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
       "--auto-compaction-retention=10s",
       "--quota-backend-bytes=8589934592",
       "--experimental-backend-bbolt-freelist-type=map",
-      "--experimental-corrupt-check-time=5m",
       "--experimental-warning-apply-duration=1s",
       "--logger=zap",
       "--log-outputs=stderr",
@@ -97,7 +102,46 @@ std::vector<std::string> MakeEnvironment() { return {"GOMAXPROCS=2"}; }
   _exit(EXIT_FAILURE);
 }
 
+// The child's standard output is `output_descriptor`.
+absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
+                                 std::vector<std::string> arguments, int output_descriptor) {
+  arguments.insert(arguments.begin(), program);
+  const std::vector<char*> argument_pointers = MakeArgumentPointers(arguments);
+  std::vector<std::string> environment = MakeEnvironment();
+  const std::vector<char*> environment_pointers = MakeArgumentPointers(environment);
+  const pid_t parent_pid = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return MakeFileError("start", program, errno);
+  if (pid > 0) return pid;
+  dup2(output_descriptor, STDOUT_FILENO);
+  ExecuteChild(parent_pid, argument_pointers.data(), environment_pointers.data());
+}
+
+absl::StatusOr<std::string> ReadVersionOutput(const std::filesystem::path& program) {
+  const FileDescriptor output(memfd_create("etcd-version", MFD_CLOEXEC));
+  if (output.Get() < 0) return MakeFileError("start", program, errno);
+  KL_ASSIGN_OR_RETURN(const pid_t pid, StartChild(program, {"--version"}, output.Get()));
+  waitpid(pid, nullptr, 0);
+  std::string text(256, '\0');
+  text.resize(std::max<ssize_t>(pread(output.Get(), text.data(), text.size(), 0), 0));
+  return text;
+}
+
 }  // namespace
+
+absl::Status CheckEtcdVersion(std::string_view version_output) {
+  const std::string first_line(version_output.substr(0, version_output.find('\n')));
+  absl::string_view patch_text = first_line;
+  int patch_version = 0;
+  if (absl::ConsumePrefix(&patch_text, "etcd Version: 3.4.") &&
+      absl::SimpleAtoi(patch_text, &patch_version) && patch_version >= kMinPatchVersion) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("`etcd --version` prints {}, but a metadata node needs etcd 3.4.{} "
+                               "or a later 3.4 release, because it reads and writes etcd's log",
+                               QuoteText(first_line), kMinPatchVersion));
+}
 
 std::string_view GetStartModeName(EtcdStartMode mode) {
   constexpr std::array kNames = {"bootstrap", "join", "resume", "sole_voter"};
@@ -115,6 +159,8 @@ std::string GetPeerUrl(const v1::NodeDescription& member) {
 absl::StatusOr<std::filesystem::path> EtcdProcess::FindProgram() {
   auto path = FindInSearchPath("etcd");
   if (!path.ok()) return AddContext(path.status(), "install the Debian package etcd-server");
+  KL_ASSIGN_OR_RETURN(const std::string version_output, ReadVersionOutput(*path));
+  KL_RETURN_IF_ERROR(AddContext(CheckEtcdVersion(version_output), path->string()));
   return path;
 }
 
@@ -122,15 +168,8 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
     const v1::NodeConfig& config, EtcdStartMode mode,
     const std::vector<v1::NodeDescription>& members) {
   KL_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram());
-  std::vector<std::string> arguments = MakeArguments(config, mode, members);
-  arguments.insert(arguments.begin(), program);
-  const std::vector<char*> argument_pointers = MakeArgumentPointers(arguments);
-  std::vector<std::string> environment = MakeEnvironment();
-  const std::vector<char*> environment_pointers = MakeArgumentPointers(environment);
-  const pid_t parent_pid = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) return MakeFileError("start", program, errno);
-  if (pid == 0) ExecuteChild(parent_pid, argument_pointers.data(), environment_pointers.data());
+  KL_ASSIGN_OR_RETURN(const pid_t pid,
+                      StartChild(program, MakeArguments(config, mode, members), STDOUT_FILENO));
   return std::make_unique<EtcdProcess>(pid);
 }
 

@@ -24,6 +24,9 @@ enum class EtcdStartMode {
   kSoleVoter,
 };
 
+// Refuses a release of etcd whose log format and flags have not been tested.
+absl::Status CheckEtcdVersion(std::string_view version_output);
+
 std::string_view GetStartModeName(EtcdStartMode mode);
 std::filesystem::path GetEtcdDirectory(const v1::NodeConfig& config);
 std::string GetPeerUrl(const v1::NodeDescription& member);
@@ -32,7 +35,7 @@ std::string GetPeerUrl(const v1::NodeDescription& member);
 // leaves no etcd behind. Not thread-safe.
 class EtcdProcess {
  public:
-  // Returns the `etcd` program in PATH.
+  // Returns the `etcd` program in PATH, if CheckEtcdVersion accepts it.
   static absl::StatusOr<std::filesystem::path> FindProgram();
 
   // `members` is the initial membership, for kBootstrap and kJoin.

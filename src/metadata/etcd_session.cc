@@ -25,9 +25,9 @@ constexpr std::chrono::milliseconds kMaxBatchInterval{20};
 EtcdSession::EtcdSession(const CampaignConfig& config, CellStorage storage, v1::LeaderRecord record)
     : config_(config),
       epoch_(record.epoch()),
+      recovery_marker_(record.recovery_marker()),
       storage_(std::move(storage)),
       record_(std::move(record)),
-      log_(epoch_, config.log_retention),
       callback_thread_([this](const std::stop_token& stop) { RunCallbacks(stop); }),
       writer_thread_([this](const std::stop_token& stop) { RunWriter(stop); }) {}
 
@@ -37,15 +37,11 @@ EtcdSession::~EtcdSession() {
   callback_thread_ = {};
 }
 
-absl::Status EtcdSession::LoadSnapshot(CellStorage reader, StatusCallback on_lost,
-                                       const std::stop_token& stop_token) {
-  const CellStorage::RetryLimit limit{config_.commit_timeout, stop_token};
-  KL_ASSIGN_OR_RETURN(Snapshot records, reader.ReadPrefix(CommitLog::kRecordPrefix, limit));
-  KL_ASSIGN_OR_RETURN(const Snapshot segments, reader.ReadPrefix(CommitLog::kSegmentPrefix, limit));
+absl::Status EtcdSession::LoadSnapshot(absl::StatusOr<StoredCell> cell, StatusCallback on_lost) {
+  KL_RETURN_IF_ERROR(cell.status());
   // The recovery of a long log must not delay the heartbeat.
   CommitLog log(epoch_, config_.log_retention);
-  KL_ASSIGN_OR_RETURN(Snapshot snapshot,
-                      log.Recover(std::move(records), segments, CommitLog::Clock::now()));
+  KL_ASSIGN_OR_RETURN(Snapshot snapshot, log.Recover(*std::move(cell), CommitLog::Clock::now()));
   {
     const std::lock_guard lock(log_mutex_);
     log_ = std::move(log);
@@ -170,12 +166,14 @@ absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,
   }
   const size_t record_count = mutations.size();
   const CellStorage::Clock::time_point start_time = CellStorage::Clock::now();
-  std::unique_lock lock(log_mutex_);
-  KL_ASSIGN_OR_RETURN(WriteSet writes, log_.Append(std::move(mutations), start_time));
-  lock.unlock();
-  const std::string expected = record_.SerializeAsString();
+  const std::string expected = EncodeLeaderRecord(record_);
+  WriteSet writes;
+  if (const std::lock_guard lock(log_mutex_); log_) {
+    KL_ASSIGN_OR_RETURN(writes, log_->Append(std::move(mutations), start_time));
+    record_.set_content_checksum(log_->GetContentChecksum());
+  }
   record_.set_sequence(record_.sequence() + 1);
-  KL_RETURN_IF_ERROR(storage_.Advance(expected, record_.SerializeAsString(), std::move(writes),
+  KL_RETURN_IF_ERROR(storage_.Advance(expected, EncodeLeaderRecord(record_), std::move(writes),
                                       {config_.commit_timeout, stop_token}));
   record_counter.Increment(static_cast<double>(record_count));
   duration_histogram.Observe(
@@ -184,10 +182,10 @@ absl::Status EtcdSession::WriteBatch(std::vector<PendingCommit>& batch,
 }
 
 void EtcdSession::Resign() {
-  const std::string expected = record_.SerializeAsString();
+  const std::string expected = EncodeLeaderRecord(record_);
   record_.set_resigned(true);
   // If this fails, a standby takes over after its timeout instead.
-  storage_.Advance(expected, record_.SerializeAsString(), {}, {}).IgnoreError();
+  storage_.Advance(expected, EncodeLeaderRecord(record_), {}, {}).IgnoreError();
 }
 
 }  // namespace keylease::metadata

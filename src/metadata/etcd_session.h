@@ -22,12 +22,12 @@ class EtcdSession final : public CellSession {
   EtcdSession(const CampaignConfig& config, CellStorage storage, v1::LeaderRecord record);
   ~EtcdSession() override;
 
-  // Reads the snapshot through `reader` and confirms that no other leader wrote meanwhile. Only
-  // after that is a loss of the session reported to `on_lost`.
-  absl::Status LoadSnapshot(CellStorage reader, StatusCallback on_lost,
-                            const std::stop_token& stop_token);
+  // Adopts `cell` and confirms that no other leader has written since it was read. Only after that
+  // is a loss of the session reported to `on_lost`.
+  absl::Status LoadSnapshot(absl::StatusOr<StoredCell> cell, StatusCallback on_lost);
 
   uint64_t GetEpoch() const override { return epoch_; }
+  std::string GetRecoveryMarker() const override { return recovery_marker_; }
   Snapshot TakeSnapshot() override;
   void Commit(std::vector<Mutation> mutations, StatusCallback done) override;
 
@@ -51,6 +51,7 @@ class EtcdSession final : public CellSession {
 
   const CampaignConfig config_;
   const uint64_t epoch_;
+  const std::string recovery_marker_;
 
   // Only the writer thread uses these.
   CellStorage storage_;
@@ -59,7 +60,7 @@ class EtcdSession final : public CellSession {
 
   // Guards `log_`, which LoadSnapshot fills while the writer thread sends heartbeats.
   std::mutex log_mutex_;
-  CommitLog log_;
+  std::optional<CommitLog> log_;
 
   // Guards the members below.
   std::mutex mutex_;

@@ -4,13 +4,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "metadata/cell_storage.h"
+#include "metadata/etcd_maintenance.h"
 #include "metadata/restart_plan.h"
 #include "metadata/write_ahead_log.h"
 #include "net/grpc/unary_call.h"
@@ -31,11 +32,29 @@ constexpr std::chrono::seconds kStallTimeout{12};
 constexpr int kMaxStallDoublings = 5;
 // A log on which etcd exits this many times in a row counts as a damaged disk.
 constexpr int kMaxCrashCount = 3;
+// A check reads the whole database, so a large one is checked less often.
+constexpr std::chrono::seconds kMinCheckInterval{5};
+constexpr int kCheckIntervalPerDuration = 50;
+constexpr std::chrono::seconds kMaxCheckInterval{60};
 constexpr size_t kStopTokenBytes = 16;
 constexpr size_t kRecoveryMarkerBytes = 16;
 
 absl::Status MakeWaitingStatus(std::string_view reason) {
   return MakeError(ErrorCode::kUnavailable, reason);
+}
+
+bool HasQuorum(const v1::MemberState& member) { return member.has_quorum(); }
+
+bool IsIntactLeader(const v1::MemberState& member) {
+  return member.has_quorum() && member.is_leader() && member.integrity() == v1::MemberState::INTACT;
+}
+
+std::vector<std::string> ListCellNames(const v1::NodeConfig& config) {
+  std::set<std::string> names;
+  for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
+    names.insert(peer.cell());
+  }
+  return {names.begin(), names.end()};
 }
 
 bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member) {
@@ -83,7 +102,7 @@ v1::MemberState Supervisor::GetState(bool read_log) const {
   std::unique_lock lock(mutex_);
   v1::MemberState state = state_;
   lock.unlock();
-  if (read_log && state.stop_token().empty()) {
+  if (read_log && state.stop_token().empty() && !is_disk_damaged_) {
     auto log = ReadLogSummary(GetEtcdDirectory(config_));
     if (log.ok()) *state.mutable_log() = *std::move(log);
   }
@@ -94,7 +113,7 @@ void Supervisor::FillStatus(v1::NodeStatus& status) const {
   const std::lock_guard lock(mutex_);
   status.set_serving(status_.ok());
   status.set_cpu_seconds(status.cpu_seconds() + etcd_cpu_seconds_);
-  status.set_leader(state_.has_quorum() && is_leader_);
+  status.set_leader(state_.has_quorum() && state_.is_leader());
   status.set_detail(std::string(status_.message()));
 }
 
@@ -104,7 +123,7 @@ void Supervisor::PermitBootstrap() {
 }
 
 absl::Status Supervisor::RequestForcedRecovery() {
-  if (GetState(false).has_quorum() || FindPeerWithQuorum(FetchPeerStates()) != nullptr) {
+  if (HasQuorum(GetState(false)) || absl::c_any_of(FetchPeerStates(), HasQuorum)) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      "the metadata cluster has a quorum and needs no recovery");
   }
@@ -145,8 +164,10 @@ absl::Status Supervisor::SuperviseStoppedMember() {
   for (const v1::MemberState& peer_state : peer_states) {
     if (IsPlanFor(peer_state.plan(), own_state)) return FollowPlan(peer_state.plan());
   }
-  if (const Peer* peer = FindPeerWithQuorum(peer_states)) {
-    return AddContext(Rejoin(*peer), "cannot rejoin yet");
+  if (absl::c_any_of(peer_states, HasQuorum)) {
+    const std::vector<const Peer*> leaders = SelectPeers(peer_states, IsIntactLeader);
+    if (leaders.empty()) return MakeWaitingStatus("waiting for a leader with an intact database");
+    return AddContext(Rejoin(*leaders.front()), "cannot rejoin yet");
   }
   if (own_state.stop_token().empty()) PublishLog();
   return MaybeRestartCluster(peer_states);
@@ -210,14 +231,18 @@ absl::Status Supervisor::Rejoin(const Peer& peer) {
 
 absl::Status Supervisor::SuperviseRunningMember() {
   if (run_->process->HasExited()) {
-    if (!run_->had_quorum && run_->mode != EtcdStartMode::kJoin) ++crash_count_;
+    if (!run_->check_status.ok() && run_->mode != EtcdStartMode::kJoin &&
+        ++crash_count_ >= kMaxCrashCount) {
+      is_disk_damaged_ = true;
+    }
     StopEtcd("it exited");
     return MakeWaitingStatus("etcd has exited; its error is in the node's log");
   }
-  etcd::RangeRequest probe;
-  probe.set_key("/keylease");
   // A learner refuses this read.
-  if (local_etcd_.ReadRange(probe, kRequestTimeout).ok()) return HandleQuorum();
+  const absl::Status probe = local_etcd_.ReadRevision(kRequestTimeout).status();
+  if (probe.ok()) return HandleQuorum();
+  // That is the error of every read while a CORRUPT alarm is active.
+  if (HasErrorCode(probe, ErrorCode::kDataLoss)) KL_RETURN_IF_ERROR(ClearAlarms(local_etcd_));
   return HandleMissingQuorum();
 }
 
@@ -241,11 +266,20 @@ absl::Status Supervisor::HandleQuorum() {
   }
   run_->had_quorum = true;
   run_->stall_start_time = Clock::now();
-  stall_count_ = crash_count_ = 0;
   {
     const std::lock_guard lock(mutex_);
     state_.set_has_quorum(true);
-    is_leader_ = status.leader() == status.header().member_id();
+    state_.set_member_id(status.header().member_id());
+    state_.set_is_leader(status.leader() == status.header().member_id());
+  }
+  if (!status.errors().empty()) KL_RETURN_IF_ERROR(ClearAlarms(local_etcd_));
+  if (const absl::Status check = CheckDatabase(); !check.ok()) {
+    return HasErrorCode(check, ErrorCode::kDataLoss) ? HandleDamage() : check;
+  }
+  stall_count_ = crash_count_ = 0;
+  if (!run_->is_access_restricted && GetState(false).is_leader()) {
+    KL_RETURN_IF_ERROR(AddContext(RestrictAccess(local_etcd_), "cannot enable access control"));
+    run_->is_access_restricted = true;
   }
   if (voter_count == 1) return MakeWaitingStatus("writes wait for a second metadata node to join");
   if (voter_count > 1) {
@@ -253,8 +287,62 @@ absl::Status Supervisor::HandleQuorum() {
     StopEtcd("a second voter has joined");
     return StartEtcd(EtcdStartMode::kResume, members_);
   }
-  if (status.errors().empty()) return absl::OkStatus();
-  return MakeWaitingStatus(fmt::format("etcd reports: {}", fmt::join(status.errors(), "; ")));
+  return absl::OkStatus();
+}
+
+absl::Status Supervisor::CheckDatabase() {
+  static prometheus::Counter& damage_counter =
+      GetCounter("metadata_damaged_total", "Times that this member's database was found damaged.");
+  const Clock::time_point start_time = Clock::now();
+  if (HasErrorCode(run_->check_status, ErrorCode::kDataLoss) ||
+      (run_->check_status.ok() && start_time < run_->next_check_time)) {
+    return run_->check_status;
+  }
+  std::vector<EtcdClient> peers;
+  for (const Peer* peer : SelectPeers(FetchPeerStates(), HasQuorum)) peers.push_back(peer->etcd);
+  const absl::Status status = run_->check.Run(peers);
+  run_->next_check_time =
+      Clock::now() +
+      std::clamp<Clock::duration>(kCheckIntervalPerDuration * (Clock::now() - start_time),
+                                  kMinCheckInterval, kMaxCheckInterval);
+  const bool is_damaged = HasErrorCode(status, ErrorCode::kDataLoss);
+  // A check that could not finish does not overturn an earlier result.
+  if (!status.ok() && !is_damaged) return run_->check_status.ok() ? absl::OkStatus() : status;
+  run_->check_status =
+      is_damaged
+          ? AddContext(status, fmt::format("the database of {} is damaged", config_.node().name()))
+          : status;
+  if (is_damaged) {
+    damage_counter.Increment();
+    LogEvent(LogLevel::kError, "member_damaged", {{"error", run_->check_status}});
+  }
+  const std::lock_guard lock(mutex_);
+  state_.set_integrity(is_damaged ? v1::MemberState::DAMAGED : v1::MemberState::INTACT);
+  return run_->check_status;
+}
+
+absl::Status Supervisor::HandleDamage() {
+  absl::Status damage = run_->check_status;
+  const v1::MemberState own_state = GetState(false);
+  const std::vector<v1::MemberState> peer_states = FetchPeerStates();
+  // The log has its own checksums, so the member's vote stays valid until it can be spared.
+  bool is_dispensable = absl::c_count_if(peer_states, HasQuorum) == std::ssize(peers_) &&
+                        absl::c_any_of(peer_states, IsIntactLeader);
+  for (const v1::MemberState& peer : peer_states) {
+    if (own_state.is_leader() && peer.has_quorum() && peer.integrity() == v1::MemberState::INTACT) {
+      local_etcd_.TransferLeadership(peer.member_id()).IgnoreError();
+      return damage;
+    }
+    // Two damaged members rejoin in order of name.
+    if (peer.integrity() == v1::MemberState::DAMAGED && peer.name() < own_state.name()) {
+      is_dispensable = false;
+    }
+  }
+  if (is_dispensable || run_->mode == EtcdStartMode::kSoleVoter) {
+    is_disk_damaged_ = true;
+    StopEtcd("its database is damaged");
+  }
+  return damage;
 }
 
 absl::Status Supervisor::HandleMissingQuorum() {
@@ -263,16 +351,22 @@ absl::Status Supervisor::HandleMissingQuorum() {
     state_.set_has_quorum(false);
   }
   const std::vector<v1::MemberState> peer_states = FetchPeerStates();
-  const Peer* const quorum_peer = FindPeerWithQuorum(peer_states);
-  if (peer_states.size() < peers_.size() && quorum_peer == nullptr) {
+  const bool has_peer_quorum = absl::c_any_of(peer_states, HasQuorum);
+  const std::vector<const Peer*> leaders = SelectPeers(peer_states, IsIntactLeader);
+  if (peer_states.size() < peers_.size() && !has_peer_quorum) {
     run_->stall_start_time = Clock::now();
-  } else if (quorum_peer == nullptr && IsQuorumImpossible(peer_states)) {
+  } else if (!has_peer_quorum && IsQuorumImpossible(peer_states)) {
     StopEtcd("the running members cannot form a quorum");
   } else if (Clock::now() - run_->stall_start_time > kStallTimeout * (1 << stall_count_)) {
     stall_count_ = std::min(stall_count_ + 1, kMaxStallDoublings);
+    // The peer's quorum includes this member's vote, so the member works but cannot serve reads.
+    if (has_peer_quorum && !run_->had_quorum && run_->mode == EtcdStartMode::kResume &&
+        absl::c_count_if(peer_states, std::mem_fn(&v1::MemberState::running)) == 1) {
+      is_disk_damaged_ = true;
+    }
     StopEtcd("it has not reached a quorum");
-  } else if (run_->IsLearner() && quorum_peer != nullptr) {
-    return AddContext(MaybePromote(*quorum_peer), "catching up as a learner");
+  } else if (run_->IsLearner() && !leaders.empty()) {
+    return AddContext(MaybePromote(*leaders.front()), "catching up as a learner");
   }
   return MakeWaitingStatus("etcd has no quorum");
 }
@@ -305,10 +399,12 @@ absl::Status Supervisor::StartEtcd(EtcdStartMode mode,
     std::error_code error;
     std::filesystem::remove_all(directory, error);
     if (error) return MakeFileError("erase", directory, error.value());
+    is_disk_damaged_ = false;
   }
   KL_RETURN_IF_ERROR(CreateDirectories(directory, S_IRWXU));
   KL_ASSIGN_OR_RETURN(auto process, EtcdProcess::Start(config_, mode, members));
-  run_ = EtcdRun{std::move(process), mode, Clock::now()};
+  run_.emplace(std::move(process), mode, Clock::now(),
+               MemberCheck(local_etcd_, ListCellNames(config_)));
   start_counter.Increment();
   LogEvent(LogLevel::kInfo, "etcd_started", {{"mode", GetStartModeName(mode)}});
   const std::lock_guard lock(mutex_);
@@ -326,11 +422,12 @@ void Supervisor::StopEtcd(std::string_view reason) {
   state_.set_running(false);
   state_.set_has_quorum(false);
   state_.clear_plan();
+  state_.clear_integrity();
 }
 
 void Supervisor::PublishLog() {
   absl::StatusOr<v1::LogSummary> log = ReadLogSummary(GetEtcdDirectory(config_));
-  if (crash_count_ >= kMaxCrashCount) log = absl::DataLossError("etcd keeps exiting on this log");
+  if (is_disk_damaged_) log = absl::DataLossError("the database is damaged, or etcd keeps exiting");
   if (!log.ok() && !absl::IsNotFound(log.status())) {
     LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
   }
@@ -358,14 +455,16 @@ std::vector<v1::MemberState> Supervisor::FetchPeerStates() const {
   return states;
 }
 
-const Supervisor::Peer* Supervisor::FindPeerWithQuorum(
-    const std::vector<v1::MemberState>& peer_states) const {
+std::vector<const Supervisor::Peer*> Supervisor::SelectPeers(
+    const std::vector<v1::MemberState>& peer_states,
+    bool (*predicate)(const v1::MemberState&)) const {
+  std::vector<const Peer*> selection;
   for (const Peer& peer : peers_) {
     for (const v1::MemberState& state : peer_states) {
-      if (state.has_quorum() && state.name() == peer.description.name()) return &peer;
+      if (state.name() == peer.description.name() && predicate(state)) selection.push_back(&peer);
     }
   }
-  return nullptr;
+  return selection;
 }
 
 }  // namespace keylease::metadata

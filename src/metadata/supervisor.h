@@ -13,6 +13,7 @@
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/etcd_client.h"
 #include "metadata/etcd_process.h"
+#include "metadata/member_check.h"
 #include "net/grpc/rpc.h"
 
 namespace keylease::metadata {
@@ -29,6 +30,10 @@ namespace keylease::metadata {
 // three were stopped at once. The first member to start publishes its plan, and another follows it
 // only while its own token is the one in the plan. A running member stops only if it lacks a
 // quorum and both other supervisors answer, so a partition by itself stops nothing.
+//
+// A running member checks its database (member_check.h). A rejoining member copies etcd's leader,
+// and so waits until the leader is intact. A damaged member hands over the leadership, and rejoins
+// once the other two have a quorum without it.
 //
 // Thread-safe.
 class Supervisor {
@@ -59,6 +64,11 @@ class Supervisor {
     EtcdStartMode mode;
     // Since when a quorum has been missing with both peers reachable.
     Clock::time_point stall_start_time;
+    MemberCheck check;
+    Clock::time_point next_check_time;
+    // The result of the last check. DATA_LOSS is final.
+    absl::Status check_status = absl::UnavailableError("the database has not been checked yet");
+    bool is_access_restricted = false;
     bool had_quorum = false;
     // For kJoin: the member to promote once it has applied `catch_up_index`.
     uint64_t learner_id = 0;
@@ -73,6 +83,8 @@ class Supervisor {
   absl::Status SuperviseRunningMember();
   absl::Status HandleMissingQuorum();
   absl::Status HandleQuorum();
+  absl::Status CheckDatabase();
+  absl::Status HandleDamage();
 
   bool IsQuorumImpossible(const std::vector<v1::MemberState>& peer_states) const;
   absl::Status Rejoin(const Peer& peer);
@@ -87,7 +99,9 @@ class Supervisor {
 
   // Returns the states of the peers that answer.
   std::vector<v1::MemberState> FetchPeerStates() const;
-  const Peer* FindPeerWithQuorum(const std::vector<v1::MemberState>& peer_states) const;
+  // Returns the peers whose state satisfies `predicate`.
+  std::vector<const Peer*> SelectPeers(const std::vector<v1::MemberState>& peer_states,
+                                       bool (*predicate)(const v1::MemberState&)) const;
 
   const v1::NodeConfig config_;
   const std::vector<v1::NodeDescription> members_;
@@ -95,16 +109,17 @@ class Supervisor {
   std::vector<Peer> peers_;
   std::atomic<bool> forced_recovery_requested_ = false;
 
-  // Only the supervising thread uses these. The counts are since the last quorum.
+  // Only the supervising thread uses these. The counts are since the last successful check.
   std::optional<EtcdRun> run_;
   int stall_count_ = 0;
   int crash_count_ = 0;
+  // The disk has proved unusable, and only a rejoin replaces it.
+  std::atomic<bool> is_disk_damaged_ = false;
 
   // Guards the members below.
   mutable std::mutex mutex_;
   v1::MemberState state_;
   absl::Status status_ = absl::UnavailableError("starting");
-  bool is_leader_ = false;
   double etcd_cpu_seconds_ = 0;
 
   std::jthread thread_;

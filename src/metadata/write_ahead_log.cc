@@ -160,10 +160,13 @@ absl::StatusOr<std::set<uint64_t>> ReadSnapshotVoters(const std::filesystem::pat
                               log.snapshot_terms.at(log.snapshot_index), log.snapshot_index);
   const absl::StatusOr<std::string> bytes = ReadFile(path);
   etcdwal::SnapshotFile file;
-  if (!bytes.ok() || !file.ParseFromString(*bytes)) {
+  etcdwal::Snapshot snapshot;
+  if (!bytes.ok() || !file.ParseFromString(*bytes) ||
+      ExtendChecksum(0, file.snapshot()) != file.checksum() ||
+      !snapshot.ParseFromString(file.snapshot())) {
     return MakeError(ErrorCode::kDataLoss, fmt::format("{} is missing or damaged", path.string()));
   }
-  const auto& voter_ids = file.snapshot().description().membership().voter_ids();
+  const auto& voter_ids = snapshot.description().membership().voter_ids();
   return std::set<uint64_t>(voter_ids.begin(), voter_ids.end());
 }
 

@@ -83,6 +83,25 @@ TEST_F(GenerationTest, TheNextCoordinatorFinishesADrainOf300Jobs) {
   for (const TestBatch& batch : batches) EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
+TEST_F(GenerationTest, ADrainOutlastsACoordinatorOutage) {
+  const std::vector<TestBatch> batches = SubmitBlockedJobs(1);
+  auto regeneration = std::async(std::launch::async, [&] { return tenant_.GenerateKeys(); });
+  ASSERT_TRUE(WaitUntil(
+      [&] { return !tenant_.GetClient().GetTenant().value().generation_acknowledged(); }));
+  // The next coordinator's clock shows that ten minutes have passed, of the job's sixty.
+  const std::vector<std::string> coordinators = ListNodeNames(cluster_, Role::kCoordinator);
+  ASSERT_TRUE(cluster_.GetProcesses().KillNodes(coordinators).ok());
+  setenv("LD_PRELOAD", KEYLEASE_PROGRAM_DIRECTORY "/libkeylease_clock_skew.so", 1);
+  setenv("KEYLEASE_CLOCK_SKEW_S", "600", 1);
+  const absl::Status start_status = cluster_.GetProcesses().StartNodes(coordinators);
+  unsetenv("LD_PRELOAD");
+  ASSERT_EQ(start_status, absl::OkStatus());
+  ASSERT_TRUE(cluster_.GetClient().GetCell().ok());
+  ASSERT_TRUE(cluster_.GetProcesses().StartAllNodes().ok());
+  EXPECT_EQ(tenant_.VerifyResult(batches[0]), absl::OkStatus());
+  EXPECT_EQ(regeneration.get(), absl::OkStatus());
+}
+
 TEST_F(GenerationTest, OfTwoUploadsForOneGenerationOneWins) {
   const auto parameters = ckks::Parameters::FromName("model-256").value();
   std::once_flag once;

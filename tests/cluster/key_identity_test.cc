@@ -44,7 +44,9 @@ TEST_F(KeyIdentityTest, AKeyOfAnotherStepTenantOrGenerationIsNotInstalled) {
   const auto install = [&](const v1::GenerationIdentity& key_identity, const v1::KeySlice& slice) {
     ckks::SerializedKey key = client::GenerateKey(secret, key_identity, slice).value();
     *key.entry.mutable_slice() = label;
-    return keys.Install(identity, parameters, {label}, [&key](const auto&) { return key; }, {})
+    return keys
+        .Install(identity, parameters, {label}, [&key](const auto&) { return key; },
+                 {.immediate = true})
         .status();
   };
   EXPECT_THAT(install(identity, slices[2]), HasCode(ErrorCode::kKeyMismatch));

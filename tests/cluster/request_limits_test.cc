@@ -220,10 +220,11 @@ TEST_F(RequestLimitsTest, OnlyASignedUploadTokenIsAcceptedAndByEveryGateway) {
 
 TEST_F(RequestLimitsTest, ACircuitThatWasRefusedIsNotCompiledAgain) {
   std::string json = kRiskCircuit;
+  json.replace(json.find("risk"), 4, "exact");
   ASSERT_TRUE(
       tenant_.GetClient().RegisterCircuit(json.replace(json.find("0.001"), 5, "1e-14")).ok());
   v1::GetPlanRequest request;
-  request.set_circuit_name("risk");
+  request.set_circuit_name("exact");
   const auto get_status = [&] {
     return CallUnary(*gateway_, &v1::Gateway::Stub::GetPlan, request, kCallTimeout).status();
   };

@@ -32,6 +32,7 @@ std::string GetResultName(int index) { return GetResultPrefix(kTenant, MakeJobId
 class FakeSession final : public metadata::CellSession {
  public:
   uint64_t GetEpoch() const override { return 1; }
+  std::string GetRecoveryMarker() const override { return ""; }
   metadata::Snapshot TakeSnapshot() override {
     const std::lock_guard lock(mutex_);
     return records_;
@@ -99,17 +100,16 @@ class RecordingStore final : public store::InMemoryStore {
 
 struct TestTerm {
   TestTerm(FakeSession& session, store::StoreClient& stores)
-      : context("main", session, stores, [] {}) {
-    const metadata::Snapshot snapshot = session.TakeSnapshot();
-    EXPECT_EQ(registry.Recover(snapshot, {}), absl::OkStatus());
-    EXPECT_EQ(table.Recover(snapshot), absl::OkStatus());
+      : records(ParseCellRecords(session.TakeSnapshot()).value()),
+        context("main", session, stores, [] {}) {
     context.GetLoop().Start();
   }
   ~TestTerm() { context.GetLoop().Stop(); }
 
+  CellRecords records;
   TermContext context;
-  Registry registry{context};
-  JobTable table{context};
+  Registry registry{context, records};
+  JobTable table{context, records};
   AdmissionNumbers admission_numbers{1};
   Collector collector{context, registry, table, admission_numbers};
   TombstoneMerger merger{context, registry, table};
@@ -131,8 +131,9 @@ class TombstoneMergerTest : public testing::Test {
   // Runs `function` on the term's loop and returns its result.
   template <typename Function>
   std::invoke_result_t<Function> Evaluate(Function function) {
-    return AwaitResult<std::invoke_result_t<Function>>(
-        [&](auto done) { term_->context.GetLoop().Post([&function, done] { done(function()); }); });
+    return AwaitResult<std::invoke_result_t<Function>>([&](const auto& done) {
+      term_->context.GetLoop().Post([&function, done] { done(function()); });
+    });
   }
 
   // Stores a job's result and makes the job recent.
@@ -166,7 +167,7 @@ class TombstoneMergerTest : public testing::Test {
   }
 
   std::string FindJob(int index) {
-    return AwaitResult<std::string>([&](auto done) {
+    return AwaitResult<std::string>([&](const auto& done) {
       term_->context.GetLoop().Post([&, done] {
         term_->table.Find(term_->registry.GetTenants().at(kTenant), MakeJobId(index),
                           [done](const auto& job) { done(GetOutcome(job)); });

@@ -55,6 +55,7 @@ TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
 
 TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
   std::vector<Mutation> mutations;
+  mutations.reserve(kMaxCommitMutationCount + 1);
   for (size_t index = 0; index < kMaxCommitMutationCount; ++index) {
     mutations.push_back(
         Mutation::Put(fmt::format("{:08}", index),
@@ -116,11 +117,13 @@ TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
   const CellStorage::RetryLimit limit{std::chrono::seconds(60)};
   ASSERT_EQ(storage.Advance("", "1", {{"records/key", "old"}}, limit), absl::OkStatus());
   EXPECT_EQ(storage.Advance("", "1", {{"records/key", "retry"}}, limit), absl::OkStatus());
-  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("key", "old")));
+  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+              ElementsAre(Pair("key", "old")));
   ASSERT_EQ(storage.Advance("1", "2", {{"records/key", "new"}}, limit), absl::OkStatus());
   EXPECT_TRUE(HasErrorCode(storage.Advance("", "1", {{"records/key", "old"}}, limit),
                            ErrorCode::kFailedPrecondition));
-  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("key", "new")));
+  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+              ElementsAre(Pair("key", "new")));
 }
 
 TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
@@ -137,14 +140,18 @@ TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
   const auto session = Campaign(config, {}, {}).value();
   EXPECT_THAT(session->TakeSnapshot(), ElementsAre(Pair("kept", "1"), Pair("removed", "2")));
   ASSERT_TRUE(record.ParseFromString(storage.ReadLeaderRecord().value()));
-  EXPECT_EQ(record.format_version(), 2);
+  EXPECT_EQ(record.format_version(), 3);
   ASSERT_EQ(CommitAndWait(*session, {Mutation::Delete("removed")}), absl::OkStatus());
-  EXPECT_THAT(storage.ReadPrefix("records/", limit).value(), ElementsAre(Pair("kept", "1")));
+  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+              ElementsAre(Pair("kept", "1")));
 }
 
 TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
   v1::LeaderRecord record;
   record.set_format_version(99);
+  record.set_checksum(0);
+  const std::string bytes = record.SerializeAsString();
+  record.set_checksum(ComputeKeyChecksum(kLeaderKey, bytes.substr(0, bytes.size() - 8)));
   const CampaignConfig config = MakeConfig("coordinator-0");
   ASSERT_TRUE(CellStorage(config)
                   .Advance("", record.SerializeAsString(), {}, {config.commit_timeout})
@@ -185,16 +192,23 @@ TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
 }
 
 TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
-  const std::string address =
-      cluster_.GetDirectory().GetNodes(Role::kMetadata)[0].etcd_client_address();
   for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
                           Role::kGateway, Role::kStore, Role::kOperator}) {
-    const EtcdClient client(IssueContext(role).CreateChannel(address, Role::kMetadata));
-    etcd::RangeRequest request;
-    request.set_key("key");
-    EXPECT_EQ(client.ReadRange(request, std::chrono::seconds(30)).ok(),
+    EXPECT_EQ(ConnectToMember("metadata-0", role).ReadRevision(std::chrono::seconds(30)).ok(),
               role == Role::kCoordinator || role == Role::kMetadata)
         << GetRoleName(role);
+  }
+}
+
+TEST_F(CellSessionTest, ACoordinatorCannotAdministerEtcd) {
+  const EtcdClient client = ConnectToMember("metadata-0");
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_put()->set_key(kRecoveryMarkerKey);
+  for (const absl::Status& status :
+       {client.RunTransaction(request, std::chrono::seconds(30)).status(),
+        client.RemoveMember(client.GetStatus().value().header().member_id()),
+        client.AddLearner("https://127.0.0.1:1").status()}) {
+    EXPECT_THAT(status.ToString(), testing::HasSubstr("permission denied"));
   }
 }
 

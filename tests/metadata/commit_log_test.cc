@@ -23,16 +23,24 @@ class CommitLogTest : public testing::Test {
   WriteSet Append(std::vector<Mutation> mutations) {
     WriteSet writes = log_.Append(std::move(mutations), now_).value();
     for (const auto& [key, value] : writes) {
-      const bool is_record = key.starts_with(CommitLog::kRecordPrefix);
+      const bool is_record = key.starts_with(kRecordPrefix);
       ApplyMutation({key.substr(key.find('/') + 1), value}, is_record ? records_ : segments_);
     }
+    uint64_t checksum = 0;
+    for (const auto& [key, value] : records_)
+      checksum += ComputeKeyChecksum(kRecordPrefix + key, value);
+    for (const auto& [key, value] : segments_)
+      checksum += ComputeKeyChecksum(kSegmentPrefix + key, value);
+    EXPECT_EQ(log_.GetContentChecksum(), checksum);
     return writes;
   }
+
+  StoredCell GetStoredCell() const { return {.records = records_, .segments = segments_}; }
 
   // Replaces the log by that of the next leader.
   absl::StatusOr<Snapshot> TakeOver() {
     log_ = CommitLog(++epoch_, kRetention);
-    return log_.Recover(records_, segments_, now_);
+    return log_.Recover(GetStoredCell(), now_);
   }
 
   static void ApplyMutation(const Mutation& mutation, Snapshot& state) {
@@ -76,7 +84,7 @@ TEST_F(CommitLogTest, EveryTakeoverReadsTheCommittedState) {
       }
       Append(std::move(mutations));
       now_ += seconds(random() % 3);
-      ASSERT_EQ(CommitLog(0, kRetention).Recover(records_, segments_, now_).value(), expected);
+      ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
       if (random() % 20 == 0) {
         ASSERT_TRUE(TakeOver().ok());
       }
@@ -102,7 +110,7 @@ TEST_F(CommitLogTest, LargeCheckpointSpansTransactionsWithinTheLimits) {
     for (const auto& [key, value] : writes) byte_count += value.value_or("").size();
     EXPECT_LE(writes.size(), kMaxCommitMutationCount);
     EXPECT_LE(byte_count, kMaxCommitBytes + (size_t{1} << 20));
-    EXPECT_TRUE(CommitLog(0, kRetention).Recover(records_, segments_, now_).value() == expected);
+    EXPECT_TRUE(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value() == expected);
   };
   append_records(1, kMaxCommitBytes - 8);
   append_records(kMaxCommitMutationCount, 1);

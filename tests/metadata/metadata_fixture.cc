@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "net/node.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::metadata {
@@ -13,6 +14,11 @@ TlsContext MetadataFixture::IssueContext(Role role) const {
   files.set_identity(cluster_.GetScratchDirectory() / (stem + "-identity.pem"));
   EXPECT_TRUE(cluster_.GetDirectory().IssueIdentity({role, "test"}, files).ok());
   return TlsContext::Load(files).value();
+}
+
+EtcdClient MetadataFixture::ConnectToMember(const std::string& name, Role role) const {
+  return EtcdClient(IssueContext(role).CreateChannel(
+      cluster_.GetDirectory().FindNode(name).value().etcd_client_address(), Role::kMetadata));
 }
 
 CampaignConfig MetadataFixture::MakeConfig(const std::string& node_name) const {

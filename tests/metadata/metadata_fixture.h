@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/cell_session.h"
+#include "metadata/etcd_client.h"
 #include "tests/support/test_cluster.h"
 
 namespace keylease::metadata {
@@ -15,6 +16,7 @@ namespace keylease::metadata {
 class MetadataFixture : public testing::Test {
  protected:
   TlsContext IssueContext(Role role) const;
+  EtcdClient ConnectToMember(const std::string& name, Role role = Role::kCoordinator) const;
   CampaignConfig MakeConfig(const std::string& node_name) const;
   std::unique_ptr<CellSession> BecomeLeader(const std::string& node_name,
                                             const StatusCallback& on_lost = {}) const;

@@ -52,11 +52,9 @@ class SupervisorTest : public MetadataFixture {
   void ExpectRecordsOnEveryMember() const {
     const CampaignConfig config = MakeConfig("reader");
     for (const auto& channel : config.member_channels) {
-      CellStorage storage({.member_channels = {channel}, .cell_name = config.cell_name});
-      const CellStorage::RetryLimit limit{config.commit_timeout};
-      const Snapshot records = storage.ReadPrefix(CommitLog::kRecordPrefix, limit).value();
-      const Snapshot segments = storage.ReadPrefix(CommitLog::kSegmentPrefix, limit).value();
-      EXPECT_THAT(CommitLog(0, {}).Recover(records, segments, {}).value(),
+      const StoredCell cell = EtcdClient(channel).ReadCell(config.cell_name).value();
+      EXPECT_EQ(VerifyCell(cell).status(), absl::OkStatus());
+      EXPECT_THAT(CommitLog(0, {}).Recover(cell, {}).value(),
                   ElementsAre(Key("base"), Key("confirmed")));
     }
   }
@@ -105,7 +103,7 @@ TEST_F(SupervisorTest, RecoversWhenOneOfTwoVotersIsEmptiedDuringARejoin) {
   WriteRecord("base");
   KillMembers({"metadata-2"});
   // These are the first steps of member 2's rejoin.
-  const EtcdClient client(MakeConfig("reader").member_channels[0]);
+  const EtcdClient client = ConnectToMember("metadata-0", Role::kMetadata);
   const std::string peer_url =
       "https://" + cluster_.GetDirectory().FindNode("metadata-2")->etcd_peer_address();
   ASSERT_TRUE(test::WaitUntil([&] {

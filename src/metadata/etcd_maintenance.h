@@ -1,0 +1,16 @@
+// The administration of a running etcd cluster. Each function is idempotent.
+#pragma once
+
+#include "metadata/etcd_client.h"
+
+namespace keylease::metadata {
+
+// Enables etcd's access control. Metadata nodes may do everything. Coordinators may write the keys
+// of cells and read the recovery marker.
+absl::Status RestrictAccess(const EtcdClient& member);
+
+// Disarms every alarm, since an alarm stops the whole cluster. After NOSPACE it first frees the
+// unused space of `member`. CORRUPT needs no other action, because MemberCheck finds the member.
+absl::Status ClearAlarms(const EtcdClient& member);
+
+}  // namespace keylease::metadata

@@ -15,12 +15,11 @@ absl::Status MakeDetachedError() {
   return MakeError(ErrorCode::kUnavailable, "the gateway has no active coordinator");
 }
 
-CellClient::CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
+CellClient::CellClient(const TlsContext& tls, const std::vector<Endpoint>& coordinators,
                        store::StoreClient& stores, TenantDirectory& tenants)
     : stores_(stores),
       tenants_(tenants),
-      link_(tls, coordinator_addresses,
-            &v1::Coordinator::StubInterface::async_interface::AttachGateway,
+      link_(tls, coordinators, &v1::Coordinator::StubInterface::async_interface::AttachGateway,
             {[this] { timer_.Post([this] { FlushQueue(); }); },
              std::bind_front(&CellClient::HandleMessage, this), [this] { FailSentCalls(); }}) {
   timer_.PostPeriodically(kFlushInterval, [this] { FlushQueue(); });

@@ -26,7 +26,7 @@ absl::Status MakeDetachedError();
 class CellClient {
  public:
   // Passes the cell's store groups on to `stores`, and its tenants' settings to `tenants`.
-  CellClient(const TlsContext& tls, const std::vector<std::string>& coordinator_addresses,
+  CellClient(const TlsContext& tls, const std::vector<Endpoint>& coordinators,
              store::StoreClient& stores, TenantDirectory& tenants);
 
   bool IsAttached() const { return link_.IsAttached(); }

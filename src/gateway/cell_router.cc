@@ -15,7 +15,7 @@ CellRouter::CellRouter(const v1::NodeConfig& config, const TlsContext& tls,
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
     if (cell_names.insert(peer.cell()).second) {
       cells_.push_back(std::make_unique<CellClient>(
-          tls, GetCoordinatorAddresses(config, peer.cell()), stores, tenants));
+          tls, GetCoordinatorEndpoints(config, peer.cell()), stores, tenants));
     }
   }
 }

@@ -26,7 +26,8 @@ class GatewayNode final : public Node {
   absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
     KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {service_.get()},
                                                    {.max_buffered_bytes = kMaxBufferedBytes,
-                                                    .idle_timeout = kIdleConnectionTimeout}));
+                                                    .idle_timeout = kIdleConnectionTimeout,
+                                                    .keepalive_timeout = kTenantKeepaliveTimeout}));
     return absl::OkStatus();
   }
 

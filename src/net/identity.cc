@@ -48,6 +48,30 @@ std::optional<Identity> ParseIdentityUri(std::string_view uri) {
   return Identity{*role, fields[1], fields[2]};
 }
 
+absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri) {
+  const std::optional<Identity> server = ParseIdentityUri(identity_uri);
+  if (server && server->role == expected.role &&
+      (expected.node_name.empty() || server->name == expected.node_name)) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("expected {} {} at {}, but reached {}", GetRoleName(expected.role),
+                  expected.node_name.empty() ? "(any)" : expected.node_name, expected.address,
+                  server ? fmt::format("{} {}", GetRoleName(server->role), server->name)
+                         : "a server without a Keylease identity"));
+}
+
+absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
+                             uint64_t now_unix_ms) {
+  if (now_unix_ms < expiry_unix_ms) return absl::OkStatus();
+  return MakeError(ErrorCode::kPermissionDenied,
+                   fmt::format("certificate {} of {} {} expired {} s ago; an operator can issue a "
+                               "new one",
+                               identity.serial, GetRoleName(identity.role), identity.name,
+                               (now_unix_ms - expiry_unix_ms) / 1000));
+}
+
 absl::Status CheckNotRevoked(
     std::string_view tenant, std::string_view serial,
     const google::protobuf::RepeatedPtrField<std::string>& revoked_serials) {

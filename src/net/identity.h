@@ -3,6 +3,7 @@
 
 #include <google/protobuf/repeated_ptr_field.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,9 +31,29 @@ struct Identity {
   std::string serial;
 };
 
+// A server, and the identity that it must prove. An address alone does not identify a node: after a
+// wrong DNS record, two addresses reach one node, which a quorum would count twice.
+struct Endpoint {
+  std::string address;
+  Role role;
+  // Empty accepts every node of `role`. That is only right for interchangeable servers, as the
+  // gateways are for a tenant.
+  std::string node_name;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+// Fails with UNAVAILABLE unless `identity_uri`, from a verified certificate, is that of `expected`.
+absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri);
+
 // A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL".
 std::string FormatIdentityUri(const Identity& identity);
 std::optional<Identity> ParseIdentityUri(std::string_view uri);
+
+// Fails with PERMISSION_DENIED if the certificate of `identity` has expired at `now_unix_ms`. A
+// handshake checks this once, but a connection or a resumed session can outlast the certificate.
+absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
+                             uint64_t now_unix_ms);
 
 // Fails with PERMISSION_DENIED if `serial` is one of the tenant's `revoked_serials`.
 absl::Status CheckNotRevoked(

@@ -72,13 +72,21 @@ std::vector<v1::NodeDescription> GetPeers(const v1::NodeConfig& config, Role rol
   return peers;
 }
 
-std::vector<std::string> GetCoordinatorAddresses(const v1::NodeConfig& config,
-                                                 const std::string& cell) {
-  std::vector<std::string> addresses;
+Endpoint GetEndpoint(const v1::NodeDescription& node) {
+  return {node.address(), ParseRole(node.role()).value(), node.name()};
+}
+
+Endpoint GetEtcdEndpoint(const v1::NodeDescription& node) {
+  return {node.etcd_client_address(), Role::kMetadata, node.name()};
+}
+
+std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
+                                              const std::string& cell) {
+  std::vector<Endpoint> endpoints;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
-    if (peer.cell() == cell) addresses.push_back(peer.address());
+    if (peer.cell() == cell) endpoints.push_back(GetEndpoint(peer));
   }
-  return addresses;
+  return endpoints;
 }
 
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {
@@ -87,6 +95,7 @@ std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {
     v1::StoreGroup& group = groups_by_index[peer.store_group()];
     group.set_index(peer.store_group());
     group.add_addresses(peer.address());
+    group.add_node_names(peer.name());
   }
   std::vector<v1::StoreGroup> groups;
   groups.reserve(groups_by_index.size());

@@ -38,8 +38,12 @@ class NodeServer {
 std::string GetBindAddress(const v1::NodeConfig& config, const std::string& address);
 
 std::vector<v1::NodeDescription> GetPeers(const v1::NodeConfig& config, Role role);
-std::vector<std::string> GetCoordinatorAddresses(const v1::NodeConfig& config,
-                                                 const std::string& cell);
+// Requires a valid role.
+Endpoint GetEndpoint(const v1::NodeDescription& node);
+// The client port of the etcd that a metadata node runs, with that node's certificate.
+Endpoint GetEtcdEndpoint(const v1::NodeDescription& node);
+std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
+                                              const std::string& cell);
 // In order of index.
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config);
 

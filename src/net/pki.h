@@ -28,7 +28,7 @@ struct CertificateRequest {
   std::string name;
   // Host names and IP addresses besides GetRoleHostName(role).
   std::vector<std::string> hosts;
-  std::chrono::days validity = kDefaultCertificateValidity;
+  std::chrono::seconds validity = kDefaultCertificateValidity;
 };
 
 absl::StatusOr<Credential> CreateAuthority();

@@ -50,7 +50,7 @@ class FrameTransportTest : public testing::Test {
 
   static absl::StatusOr<Frame> Call(FrameChannel& channel, std::string_view header,
                                     const std::string& payload = "") {
-    return AwaitResult<absl::StatusOr<Frame>>([&](auto done) {
+    return AwaitResult<absl::StatusOr<Frame>>([&](const auto& done) {
       const absl::Status status =
           channel.Call(header, std::make_shared<std::string>(payload), payload.size(), done);
       if (!status.ok()) done(status);
@@ -132,7 +132,7 @@ TEST_F(FrameTransportTest, ClosesAnIdleConnectionForLargeCallsAndOpensItAgain) {
   const auto count_descriptors = [] {
     return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
   };
-  FrameChannel channel(IssueCredentials(Role::kWorker), address_, Role::kStore,
+  FrameChannel channel(IssueCredentials(Role::kWorker), {address_, Role::kStore, "node"},
                        std::chrono::milliseconds(1));
   ASSERT_EQ(Call(channel, "small").status(), absl::OkStatus());
   const auto initial_count = count_descriptors();
@@ -180,7 +180,12 @@ TEST_F(FrameTransportTest, RefusesAClientOfAnotherRole) {
 
 TEST_F(FrameTransportTest, RefusesAServerOfAnotherRole) {
   FrameChannel channel(IssueCredentials(Role::kWorker), address_, Role::kGateway);
-  EXPECT_THAT(Call(channel, "request").status().ToString(), HasSubstr("certificate verify failed"));
+  EXPECT_THAT(Call(channel, "request").status().ToString(), HasSubstr("reached store node"));
+}
+
+TEST_F(FrameTransportTest, RefusesAnotherNodeOfTheRole) {
+  FrameChannel channel(IssueCredentials(Role::kWorker), {address_, Role::kStore, "other"});
+  EXPECT_THAT(Call(channel, "request").status().ToString(), HasSubstr("expected store other"));
 }
 
 TEST_F(FrameTransportTest, ReconnectsToARestartedServer) {

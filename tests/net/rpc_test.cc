@@ -1,6 +1,6 @@
 #include "net/grpc/rpc.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <openssl/crypto.h>
 
 #include <cstdlib>
@@ -32,12 +32,15 @@ class RpcTest : public testing::Test {
   }
 
   absl::StatusOr<v1::NodeStatus> GetStatus(const TlsContext& tls, Role server_role) const {
+    return GetStatus(tls.CreateChannel({config_.node().address(), server_role, "store-1"}));
+  }
+
+  static absl::StatusOr<v1::NodeStatus> GetStatus(const std::shared_ptr<grpc::Channel>& channel) {
     grpc::ClientContext context;
     SetTimeout(context, std::chrono::seconds(30));
     v1::NodeStatus status;
-    KL_RETURN_IF_ERROR(FromGrpcStatus(
-        v1::NodeService::NewStub(tls.CreateChannel(config_.node().address(), server_role))
-            ->GetNodeStatus(&context, {}, &status)));
+    KL_RETURN_IF_ERROR(
+        FromGrpcStatus(v1::NodeService::NewStub(channel)->GetNodeStatus(&context, {}, &status)));
     return status;
   }
 
@@ -62,6 +65,37 @@ TEST_F(RpcTest, RefusesATenantNamedLikeARole) {
 TEST_F(RpcTest, RefusesAServerOfAnotherRole) {
   const auto status = GetStatus(authority_.IssueContext(Role::kOperator, "root"), Role::kGateway);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+}
+
+TEST_F(RpcTest, RefusesAnotherNodeOfTheRole) {
+  const auto status =
+      GetStatus(authority_.IssueContext(Role::kOperator, "root")
+                    .CreateChannel({config_.node().address(), Role::kStore, "store-2"}));
+  EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
+  EXPECT_THAT(status.status().ToString(), testing::HasSubstr("but reached store store-1"));
+}
+
+TEST_F(RpcTest, RefusesACertificateThatExpiresOnAnOpenConnection) {
+  const v1::TlsFiles files =
+      authority_.IssueFiles(Role::kOperator, "root", std::chrono::seconds(5));
+  const auto channel = TlsContext::Load(files).value().CreateChannel(
+      {config_.node().address(), Role::kStore, "store-1"});
+  absl::Status status = GetStatus(channel).status();
+  ASSERT_EQ(status, absl::OkStatus());
+  ASSERT_TRUE(test::WaitUntil([&] { return !(status = GetStatus(channel).status()).ok(); }));
+  EXPECT_TRUE(HasErrorCode(status, ErrorCode::kPermissionDenied)) << status;
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("expired"));
+}
+
+TEST_F(RpcTest, NamesAnInvalidTlsFile) {
+  for (const std::string content : {"", "not PEM"}) {
+    for (const bool is_identity : {true, false}) {
+      const v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
+      const std::string& path = is_identity ? files.identity() : files.authority_certificate();
+      std::ofstream(path) << content;
+      EXPECT_THAT(TlsContext::Load(files).status().ToString(), testing::HasSubstr(path));
+    }
+  }
 }
 
 TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
@@ -108,7 +142,7 @@ TEST(CallbackQueueTest, OutlivesTheLastChannel) {
     const v1::GetNodeStatusRequest request;
     v1::NodeStatus response;
     AwaitResult<grpc::Status>(
-        [&](auto done) { stub->async()->GetNodeStatus(&context, &request, &response, done); });
+        [&](const auto& done) { stub->async()->GetNodeStatus(&context, &request, &response, done); });
   }
   EXPECT_TRUE(HasCallbackThread());
 }

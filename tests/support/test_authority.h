@@ -36,9 +36,11 @@ class TemporaryDirectory {
 
 class TestAuthority {
  public:
-  v1::TlsFiles IssueFiles(Role role, const std::string& name) const {
+  v1::TlsFiles IssueFiles(Role role, const std::string& name,
+                          std::chrono::seconds validity = kDefaultCertificateValidity) const {
     const Credential credential =
-        IssueCertificate(authority_.GetIdentityPem(), {role, name, {"127.0.0.1"}}).value();
+        IssueCertificate(authority_.GetIdentityPem(), {role, name, {"127.0.0.1"}, validity})
+            .value();
     v1::TlsFiles files;
     files.set_authority_certificate(WritePem("authority", authority_.certificate));
     files.set_identity(WritePem(credential.serial, credential.GetIdentityPem()));

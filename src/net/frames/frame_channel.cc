@@ -19,11 +19,10 @@ constexpr std::chrono::milliseconds kReconnectDelay{50};
 
 }  // namespace
 
-FrameChannel::FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address,
-                           Role server_role, Clock::duration idle_timeout)
+FrameChannel::FrameChannel(std::shared_ptr<TlsCredentials> credentials, Endpoint server,
+                           Clock::duration idle_timeout)
     : credentials_(std::move(credentials)),
-      address_(std::move(address)),
-      server_role_(server_role),
+      server_(std::move(server)),
       idle_timeout_(idle_timeout) {}
 
 void FrameChannel::Close() {
@@ -91,9 +90,10 @@ FrameChannel::Lane& FrameChannel::ChooseLane(size_t byte_count) {
 }
 
 absl::Status FrameChannel::RunConnection(Lane& lane, FrameConnection& connection) {
-  KL_ASSIGN_OR_RETURN(FileDescriptor socket, StartConnecting(address_));
-  TlsSession session(*credentials_, std::move(socket), server_role_);
+  KL_ASSIGN_OR_RETURN(FileDescriptor socket, StartConnecting(server_.address));
+  TlsSession session(*credentials_, std::move(socket), TlsSession::Side::kClient);
   KL_RETURN_IF_ERROR(connection.Handshake(session));
+  KL_RETURN_IF_ERROR(CheckServerIdentity(server_, session.GetPeerCertificate().identity_uri));
   return connection.Run(session, SIZE_MAX,
                         [&](Frame response) { CompleteCall(lane, std::move(response)); });
 }
@@ -112,7 +112,7 @@ void FrameChannel::CompleteCall(Lane& lane, Frame response) {
 }
 
 void FrameChannel::FailLane(Lane& lane, const absl::Status& status) {
-  const absl::Status failure = AddContext(status, address_);
+  const absl::Status failure = AddContext(status, server_.address);
   std::unique_lock lock(mutex_);
   const Lane failed_lane = std::exchange(lane, {});
   // An idle connection that ends says nothing about a new one.

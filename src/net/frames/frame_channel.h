@@ -8,6 +8,7 @@
 #include <string>
 
 #include "net/frames/frame_connection.h"
+#include "net/identity.h"
 #include "runtime/thread_set.h"
 
 namespace keylease::net {
@@ -26,8 +27,11 @@ class FrameChannel {
   };
 
   // Every connection but the first for small calls is closed after `idle_timeout` without a call.
-  FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address, Role server_role,
+  FrameChannel(std::shared_ptr<TlsCredentials> credentials, Endpoint server,
                Clock::duration idle_timeout = std::chrono::seconds(30));
+  // Accepts every node of `server_role`.
+  FrameChannel(std::shared_ptr<TlsCredentials> credentials, std::string address, Role server_role)
+      : FrameChannel(std::move(credentials), {std::move(address), server_role, ""}) {}
   // Fails the unanswered calls and waits for their handlers.
   ~FrameChannel() { Close(); }
 
@@ -41,7 +45,7 @@ class FrameChannel {
                     ResponseHandler handler, Clock::duration allowed_delay = {});
 
   Backlog GetBacklog() const;
-  const std::string& GetAddress() const { return address_; }
+  const std::string& GetAddress() const { return server_.address; }
 
  private:
   static constexpr size_t kLanesPerClass = 4;
@@ -66,8 +70,7 @@ class FrameChannel {
   void FailLane(Lane& lane, const absl::Status& status);
 
   const std::shared_ptr<TlsCredentials> credentials_;
-  const std::string address_;
-  const Role server_role_;
+  const Endpoint server_;
   const Clock::duration idle_timeout_;
 
   // Guards the members below.

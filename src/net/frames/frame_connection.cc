@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 
 namespace keylease::net {
@@ -122,7 +123,11 @@ absl::Status FrameConnection::Run(TlsSession& session, size_t max_unsent_bytes,
   const std::lock_guard lock(session_mutex_);
   running_session_ = &session;
   const absl::Cleanup end_run = [this] { running_session_ = nullptr; };
+  const uint64_t expiry_unix_ms = session.GetPeerCertificate().expiry_unix_ms;
   while (true) {
+    if (GetUnixMilliseconds() >= expiry_unix_ms) {
+      return MakeError(ErrorCode::kUnavailable, "the peer's certificate has expired");
+    }
     bool is_input_drained = false;
     while (!is_input_drained && unsent_bytes_ <= max_unsent_bytes) {
       KL_ASSIGN_OR_RETURN(const bool has_frame, ReadFrame(session));

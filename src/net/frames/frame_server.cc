@@ -103,12 +103,12 @@ absl::Status FrameServer::ServeConnection(FileDescriptor socket, HandshakeSlot s
 
 absl::Status FrameServer::ServeFrames(FileDescriptor socket, HandshakeSlot slot,
                                       const std::shared_ptr<FrameConnection>& connection) const {
-  TlsSession session(*options_.credentials, std::move(socket), std::nullopt);
+  TlsSession session(*options_.credentials, std::move(socket), TlsSession::Side::kServer);
   connection->SetDeadline(Clock::now() + kHandshakeTimeout);
   KL_RETURN_IF_ERROR(connection->Handshake(session));
   slot.reset();
   connection->SetDeadline(Clock::time_point::max());
-  const std::optional<Identity> peer = session.GetPeerIdentity();
+  const std::optional<Identity> peer = ParseIdentityUri(session.GetPeerCertificate().identity_uri);
   const std::vector<Role>& roles = options_.allowed_roles;
   if (!peer || std::find(roles.begin(), roles.end(), peer->role) == roles.end()) {
     return MakeError(ErrorCode::kPermissionDenied,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "net/frames/frame_connection.h"
+#include "net/identity.h"
 #include "runtime/thread_set.h"
 
 namespace keylease::net {

@@ -23,6 +23,10 @@ constexpr const char* kProviderName = "keylease";
 constexpr size_t kNonceSize = 12;
 constexpr size_t kTagSize = 16;
 constexpr size_t kMinTagSize = 4;
+constexpr std::array kRequiredDefaultFunctionIds = {
+    OSSL_FUNC_CIPHER_NEWCTX,         OSSL_FUNC_CIPHER_FREECTX,        OSSL_FUNC_CIPHER_ENCRYPT_INIT,
+    OSSL_FUNC_CIPHER_DECRYPT_INIT,   OSSL_FUNC_CIPHER_UPDATE,         OSSL_FUNC_CIPHER_FINAL,
+    OSSL_FUNC_CIPHER_SET_CTX_PARAMS, OSSL_FUNC_CIPHER_GET_CTX_PARAMS, OSSL_FUNC_CIPHER_GET_PARAMS};
 
 // One key size: the functions of ipsec-mb, and those of OpenSSL's default provider.
 struct Algorithm {
@@ -36,10 +40,13 @@ struct Algorithm {
   void* default_provider_context = nullptr;
   const OSSL_DISPATCH* default_functions = nullptr;
 
+  // Returns null if the default provider lacks the function.
   const OSSL_DISPATCH* FindDefaultFunction(int function_id) const {
-    const OSSL_DISPATCH* function = default_functions;
-    while (function->function_id != function_id) ++function;
-    return function;
+    for (const OSSL_DISPATCH* function = default_functions; function->function_id != 0;
+         ++function) {
+      if (function->function_id == function_id) return function;
+    }
+    return nullptr;
   }
 };
 
@@ -214,6 +221,9 @@ void DescribeAlgorithm(const OSSL_ALGORITHM& default_algorithm, void* default_pr
   if (!std::string_view(default_algorithm.algorithm_names).starts_with(algorithm.name)) return;
   algorithm.default_provider_context = default_provider_context;
   algorithm.default_functions = default_algorithm.implementation;
+  for (const int function_id : kRequiredDefaultFunctionIds) {
+    if (algorithm.FindDefaultFunction(function_id) == nullptr) return;
+  }
   dispatch_tables[kAlgorithmIndex] = {
       MakeEntry<OSSL_FUNC_cipher_newctx_fn>(OSSL_FUNC_CIPHER_NEWCTX,
                                             CreateContext<kAlgorithmIndex>),
@@ -268,6 +278,9 @@ bool FindLibraryFunctions() {
 }
 
 bool LoadProvider() {
+  // The provider calls into the default one, and is tested against that of 3.0 only. Later versions
+  // have VAES code of their own. These calls give the version of the loaded library.
+  if (OPENSSL_version_major() != 3 || OPENSSL_version_minor() != 0) return false;
   if (EVP_default_properties_is_fips_enabled(nullptr) == 1 || !FindLibraryFunctions()) return false;
   // Both providers stay loaded for the life of the process. With fallbacks retained, OpenSSL would
   // load a second default provider, and each handshake would search the decoders of both.
@@ -279,6 +292,10 @@ bool LoadProvider() {
        algorithm->algorithm_names != nullptr; ++algorithm) {
     DescribeAlgorithm<0>(*algorithm, OSSL_PROVIDER_get0_provider_ctx(default_provider));
     DescribeAlgorithm<1>(*algorithm, OSSL_PROVIDER_get0_provider_ctx(default_provider));
+  }
+  if (provided_algorithms[0].implementation == nullptr ||
+      provided_algorithms[1].implementation == nullptr) {
+    return false;
   }
   return OSSL_PROVIDER_add_builtin(nullptr, kProviderName, InitializeProvider) == 1 &&
          OSSL_PROVIDER_try_load(nullptr, kProviderName, 1) != nullptr &&

@@ -7,8 +7,9 @@
 namespace keylease::net {
 
 // Makes the process's later TLS contexts prefer the provider, which is named "keylease". Returns
-// false and changes nothing without VAES and AVX-512, or if OpenSSL is in FIPS mode. A program
-// calls it at its start. A library must not, because it affects every user of OpenSSL.
+// false and changes nothing without VAES and AVX-512, in FIPS mode, or with another OpenSSL than
+// 3.0. A program calls it at its start. A library must not, because it affects every user of
+// OpenSSL.
 bool InstallGcmProvider();
 
 }  // namespace keylease::net

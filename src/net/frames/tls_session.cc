@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <ctime>
 #include <utility>
 
 #include "base/status.h"
@@ -32,7 +33,7 @@ std::string TakeErrorReason() {
 }
 
 absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const v1::TlsFiles& files) {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   const char* identity_path = files.identity().c_str();
   if (SSL_CTX_load_verify_file(context.get(), files.authority_certificate().c_str()) != 1 ||
       SSL_CTX_use_certificate_chain_file(context.get(), identity_path) != 1 ||
@@ -71,19 +72,19 @@ std::shared_ptr<SSL_CTX> TlsCredentials::GetContext() {
   return context_;
 }
 
-TlsSession::TlsSession(TlsCredentials& credentials, FileDescriptor socket,
-                       std::optional<Role> server_role)
+TlsSession::TlsSession(TlsCredentials& credentials, FileDescriptor socket, Side side,
+                       uint64_t records_per_key)
     : socket_(std::move(socket)),
       network_buffer_(nullptr, BIO_free),
-      ssl_(SSL_new(credentials.GetContext().get()), SSL_free) {
+      ssl_(SSL_new(credentials.GetContext().get()), SSL_free),
+      records_per_key_(records_per_key) {
   BIO* ssl_end = nullptr;
   BIO* network_end = nullptr;
   BIO_new_bio_pair(&ssl_end, kCiphertextBufferSize, &network_end, kCiphertextBufferSize);
   network_buffer_.reset(network_end);
   SSL_set_bio(ssl_.get(), ssl_end, ssl_end);
-  if (server_role) {
+  if (side == Side::kClient) {
     BIO_write(ssl_end, kPreface.data(), static_cast<int>(kPreface.size()));
-    SSL_set1_host(ssl_.get(), GetRoleHostName(*server_role).c_str());
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());
@@ -97,19 +98,25 @@ absl::StatusOr<bool> TlsSession::ContinueHandshake() {
   return false;
 }
 
-std::optional<Identity> TlsSession::GetPeerIdentity() const {
+PeerCertificate TlsSession::GetPeerCertificate() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  PeerCertificate peer;
+  if (std::tm expiry{}; ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1) {
+    peer.expiry_unix_ms = timegm(&expiry) * 1000;
+  }
   const std::unique_ptr<GENERAL_NAMES, void (*)(GENERAL_NAMES*)> names(
-      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(SSL_get0_peer_certificate(ssl_.get()),
-                                                   NID_subject_alt_name, nullptr, nullptr)),
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
       GENERAL_NAMES_free);
   for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
     const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
     if (name->type != GEN_URI) continue;
     const ASN1_IA5STRING* uri = name->d.uniformResourceIdentifier;
-    return ParseIdentityUri({reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)),
-                             static_cast<size_t>(ASN1_STRING_length(uri))});
+    peer.identity_uri.assign(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)),
+                             ASN1_STRING_length(uri));
+    break;
   }
-  return std::nullopt;
+  return peer;
 }
 
 size_t TlsSession::GetPlaintextCapacity() const {
@@ -119,6 +126,12 @@ size_t TlsSession::GetPlaintextCapacity() const {
 }
 
 absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  // The update takes effect with the write below. Its message fits into kRecordOverhead.
+  if (record_count_ >= records_per_key_ &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    record_count_ = 0;
+  }
+  record_count_ += (plaintext.size() + kRecordSize - 1) / kRecordSize;
   if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0) {
     return absl::OkStatus();
   }

@@ -6,14 +6,12 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "base/file_descriptor.h"
 #include "keylease/v1/node.pb.h"
-#include "net/identity.h"
 
 namespace keylease::net {
 
@@ -36,17 +34,29 @@ class TlsCredentials {
   std::chrono::steady_clock::time_point load_time_;
 };
 
+struct PeerCertificate {
+  // The first URI among the subject's alternative names, or empty.
+  std::string identity_uri;
+  uint64_t expiry_unix_ms = 0;
+};
+
 // No method blocks. Ciphertext waits in two buffers between the socket and OpenSSL. Every failure
 // is UNAVAILABLE and ends the session. Not thread-safe.
 class TlsSession {
  public:
-  // With `server_role` this is the client end, and the server must have a certificate of that role.
-  TlsSession(TlsCredentials& credentials, FileDescriptor socket, std::optional<Role> server_role);
+  enum class Side { kClient, kServer };
+
+  // RFC 8446 allows 2^24.5 records under one AES-GCM key.
+  static constexpr uint64_t kDefaultRecordsPerKey = uint64_t{1} << 22;
+
+  // The handshake verifies the peer's certificate chain. The caller checks whom it names.
+  TlsSession(TlsCredentials& credentials, FileDescriptor socket, Side side,
+             uint64_t records_per_key = kDefaultRecordsPerKey);
 
   // Returns whether the handshake is complete.
   absl::StatusOr<bool> ContinueHandshake();
   // Requires a complete handshake.
-  std::optional<Identity> GetPeerIdentity() const;
+  PeerCertificate GetPeerCertificate() const;
 
   size_t GetPlaintextCapacity() const;
   // Requires 1 to GetPlaintextCapacity() bytes.
@@ -75,6 +85,9 @@ class TlsSession {
   FileDescriptor socket_;
   std::unique_ptr<BIO, int (*)(BIO*)> network_buffer_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  const uint64_t records_per_key_;
+  // Encrypted under the current key.
+  uint64_t record_count_ = 0;
   bool is_receive_incomplete_ = false;
   int receive_low_watermark_ = 1;
 };

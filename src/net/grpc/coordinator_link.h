@@ -48,11 +48,11 @@ class CoordinatorLink {
   };
 
   // `method` is &v1::Coordinator::StubInterface::async_interface::AttachWorker or AttachGateway.
-  CoordinatorLink(const TlsContext& tls, const std::vector<std::string>& addresses,
+  CoordinatorLink(const TlsContext& tls, const std::vector<Endpoint>& coordinators,
                   AttachMethod method, Handlers handlers)
       : method_(method), handlers_(std::move(handlers)) {
-    for (const std::string& address : addresses) {
-      stubs_.push_back(v1::Coordinator::NewStub(tls.CreateChannel(address, Role::kCoordinator)));
+    for (const Endpoint& coordinator : coordinators) {
+      stubs_.push_back(v1::Coordinator::NewStub(tls.CreateChannel(coordinator)));
     }
   }
 

@@ -4,7 +4,7 @@
 #include <grpc/grpc.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/resource_quota.h>
-#include <grpcpp/security/tls_certificate_provider.h>
+#include <grpcpp/security/tls_certificate_verifier.h>
 #include <grpcpp/security/tls_credentials_options.h>
 #include <openssl/crypto.h>
 
@@ -12,16 +12,57 @@
 #include <cstdlib>
 #include <mutex>
 
-#include "base/file_io.h"
+#include "absl/container/flat_hash_map.h"
+#include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/status.h"
+#include "net/frames/tls_session.h"
+#include "net/pki.h"
 
 namespace keylease {
 namespace {
 
 constexpr unsigned kCertificateReloadSeconds = 5;
 constexpr int kKeepaliveIntervalMs = 10'000;
-constexpr int kKeepaliveTimeoutMs = 10'000;
+// gRPC never updates a TLS key. A new connection gets a new key, well within the limit of 2^24.5
+// records for AES-GCM, and presents a certificate that was renewed in the meantime.
+constexpr int kMaxConnectionAgeMs = 600'000;
+
+class ServerVerifier final : public grpc::experimental::ExternalCertificateVerifier {
+ public:
+  using Request = grpc::experimental::TlsCustomVerificationCheckRequest;
+
+  explicit ServerVerifier(Endpoint expected) : expected_(std::move(expected)) {}
+
+  // gRPC has verified the certificate chain. Returns true, because the check is synchronous.
+  bool Verify(Request* request, std::function<void(grpc::Status)> /*callback*/,
+              grpc::Status* status) override {
+    const std::vector<grpc::string_ref> uris = request->uri_names();
+    *status = ToGrpcStatus(CheckServerIdentity(
+        expected_, uris.empty() ? "" : std::string_view(uris[0].data(), uris[0].size())));
+    return true;
+  }
+  void Cancel(Request* /*request*/) override {}
+
+ private:
+  const Endpoint expected_;
+};
+
+// Parsing a certificate takes longer than a small call, so each thread keeps the results.
+absl::StatusOr<uint64_t> GetPeerExpiryUnixMilliseconds(const grpc::AuthContext& context) {
+  constexpr size_t kMaxCachedCount = 4096;
+  thread_local absl::flat_hash_map<std::string, uint64_t> expiries_by_pem;
+  const std::vector<grpc::string_ref> pems =
+      context.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  if (pems.empty()) return MakeError(ErrorCode::kPermissionDenied, "the client has no certificate");
+  const absl::string_view pem(pems[0].data(), pems[0].size());
+  if (const auto found = expiries_by_pem.find(pem); found != expiries_by_pem.end()) {
+    return found->second;
+  }
+  KL_ASSIGN_OR_RETURN(const int64_t unix_seconds, GetExpiryUnixSeconds(std::string(pem)));
+  if (expiries_by_pem.size() == kMaxCachedCount) expiries_by_pem.clear();
+  return expiries_by_pem[pem] = unix_seconds * 1000;
+}
 
 template <typename Options>
 void UseProvider(
@@ -73,30 +114,31 @@ void InitializeGrpc() {
 absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
   static std::once_flag initialization;
   std::call_once(initialization, InitializeGrpc);
-  // gRPC would only log an unreadable file and then fail every handshake.
-  KL_RETURN_IF_ERROR(ReadFile(files.authority_certificate()).status());
-  KL_RETURN_IF_ERROR(ReadFile(files.identity()).status());
+  // gRPC aborts at an empty file, and fails every handshake after another invalid one.
+  KL_RETURN_IF_ERROR(net::TlsCredentials::Load(files).status());
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
       files.identity(), files.identity(), files.authority_certificate(), kCertificateReloadSeconds);
 
-  grpc::experimental::TlsChannelCredentialsOptions channel_options;
-  UseProvider(channel_options, provider);
-  // The handshake verifies the role's host name; the check per call would compare the address.
-  channel_options.set_check_call_host(false);
   grpc::experimental::TlsServerCredentialsOptions server_options(provider);
   UseProvider(server_options, provider);
   server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
 
   TlsContext context;
-  context.channel_credentials_ = grpc::experimental::TlsCredentials(channel_options);
+  context.provider_ = provider;
   context.server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
   return context;
 }
 
-std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& address,
-                                                         Role server_role) const {
+std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
+    const Endpoint& server, std::chrono::milliseconds keepalive_timeout) const {
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  UseProvider(options, provider_);
+  options.set_certificate_verifier(ServerVerifier::Create<ServerVerifier>(server));
+  // The check per call would compare the address with the certificate's host names.
+  options.set_check_call_host(false);
+
   grpc::ChannelArguments arguments;
-  arguments.SetSslTargetNameOverride(GetRoleHostName(server_role));
+  arguments.SetSslTargetNameOverride(GetRoleHostName(server.role));
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -110,9 +152,10 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(const std::string& addr
   // Despite its name, this is the timeout of one connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(keepalive_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return grpc::CreateCustomChannel(address, channel_credentials_, arguments);
+  return grpc::CreateCustomChannel(server.address, grpc::experimental::TlsCredentials(options),
+                                   arguments);
 }
 
 absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
@@ -142,7 +185,9 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3 * kKeepaliveIntervalMs);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS,
+                             static_cast<int>(options.keepalive_timeout.count()));
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS, kMaxConnectionAgeMs);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
@@ -162,6 +207,9 @@ absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
     if (!identity) continue;
     if (std::find(allowed_roles.begin(), allowed_roles.end(), identity->role) !=
         allowed_roles.end()) {
+      KL_ASSIGN_OR_RETURN(const uint64_t expiry_unix_ms,
+                          GetPeerExpiryUnixMilliseconds(*context.auth_context()));
+      KL_RETURN_IF_ERROR(CheckNotExpired(*identity, expiry_unix_ms, GetUnixMilliseconds()));
       return *std::move(identity);
     }
     return MakeError(ErrorCode::kPermissionDenied,

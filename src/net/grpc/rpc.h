@@ -2,6 +2,7 @@
 #pragma once
 
 #include <grpcpp/grpcpp.h>
+#include <grpcpp/security/tls_certificate_provider.h>
 
 #include <chrono>
 #include <initializer_list>
@@ -18,6 +19,11 @@ namespace keylease {
 // The largest gRPC message on any link.
 inline constexpr int kMaxMessageBytes = 128 << 20;
 
+// A connection is closed if a keepalive ping gets no acknowledgment for this long. A tenant's link
+// needs more: on a slow uplink the acknowledgment is queued behind an upload.
+inline constexpr std::chrono::milliseconds kDefaultKeepaliveTimeout{10'000};
+inline constexpr std::chrono::milliseconds kTenantKeepaliveTimeout = std::chrono::minutes(10);
+
 using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
 
 struct ServerOptions {
@@ -29,6 +35,7 @@ struct ServerOptions {
   // Unless zero, a connection without a call for one to two such periods is closed. Its channel
   // connects again at the next call.
   std::chrono::milliseconds idle_timeout{0};
+  std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout;
 };
 
 // One process's certificate and the authority that it trusts. The files are read again every few
@@ -37,9 +44,15 @@ class TlsContext {
  public:
   static absl::StatusOr<TlsContext> Load(const v1::TlsFiles& files);
 
-  // Returns a channel with its own TCP connection, made at first use. The server must present a
-  // certificate of `server_role`.
-  std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const;
+  // Returns a channel with its own TCP connection, made at first use. Calls fail with UNAVAILABLE
+  // while the address reaches another node than `server` names.
+  std::shared_ptr<grpc::Channel> CreateChannel(
+      const Endpoint& server,
+      std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout) const;
+  // Accepts every node of `server_role`.
+  std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const {
+    return CreateChannel({address, server_role, ""});
+  }
 
   // Starts a server that requires a client certificate. Each handler must call Authorize.
   // `services` must outlive the server.
@@ -48,11 +61,12 @@ class TlsContext {
       const ServerOptions& options = {}) const;
 
  private:
-  std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
+  std::shared_ptr<grpc::experimental::CertificateProviderInterface> provider_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
 };
 
-// Returns the caller's identity, or PERMISSION_DENIED if its role is not in `allowed_roles`.
+// Returns the caller's identity, or PERMISSION_DENIED if its role is not in `allowed_roles` or its
+// certificate has expired.
 absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
                                    std::initializer_list<Role> allowed_roles);
 

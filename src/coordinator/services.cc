@@ -10,30 +10,22 @@ namespace {
 
 constexpr std::chrono::seconds kOperatorTimeout{10};
 
-class AttachService final : public v1::Coordinator::CallbackService {
+class AttachService final : public StreamService {
  public:
   explicit AttachService(const TermHolder& terms) : terms_(terms) {}
 
-  WorkerPool::Streams::Stream::Reactor* AttachWorker(grpc::CallbackServerContext* call) override {
-    return Attach(call, Role::kWorker, &Term::GetWorkerStreams);
-  }
-
-  Term::GatewayStreams::Stream::Reactor* AttachGateway(grpc::CallbackServerContext* call) override {
-    return Attach(call, Role::kGateway, &Term::GetGatewayStreams);
+  // A standby closes the connection.
+  Task<void> ServeStream(Runtime& runtime, net::Connection connection) override {
+    std::optional<Task<void>> serve;
+    const absl::Status status = terms_.VisitTerm([&](Term& term) {
+      serve = connection.peer.role == Role::kWorker
+                  ? term.GetWorkerStreams().Accept(runtime, std::move(connection))
+                  : term.GetGatewayStreams().Accept(runtime, std::move(connection));
+    });
+    if (status.ok()) co_await *std::move(serve);
   }
 
  private:
-  template <typename Streams>
-  typename Streams::Stream::Reactor* Attach(grpc::CallbackServerContext* call, Role role,
-                                            Streams& (Term::*get_streams)()) {
-    const absl::StatusOr<Identity> identity = Authorize(*call, {role});
-    if (!identity.ok()) return Streams::Stream::Reject(identity.status());
-    typename Streams::Stream::Reactor* reactor = nullptr;
-    const absl::Status status = terms_.VisitTerm(
-        [&](Term& term) { reactor = (term.*get_streams)().Accept(call, identity->name); });
-    return status.ok() ? reactor : Streams::Stream::Reject(status);
-  }
-
   const TermHolder& terms_;
 };
 

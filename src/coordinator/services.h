@@ -9,7 +9,7 @@
 
 namespace keylease::coordinator {
 
-// v1::Coordinator and v1::Operator. `terms` must outlive them.
+// The streams of gateways and workers, and v1::Operator. `terms` must outlive them.
 std::unique_ptr<grpc::Service> CreateAttachService(const TermHolder& terms);
 std::unique_ptr<grpc::Service> CreateOperatorService(const TermHolder& terms);
 

@@ -11,7 +11,6 @@
 
 #include "base/logging.h"
 #include "coordinator/term_context.h"
-#include "net/grpc/coordinator_link.h"
 #include "net/grpc/message_stream.h"
 
 namespace keylease::coordinator {
@@ -29,10 +28,6 @@ class StreamSet {
     std::shared_ptr<Stream> stream;
     Outgoing outbox;
     bool is_dirty = false;
-    // These are used outside the loop.
-    std::atomic<bool> has_initial_state = false;
-    std::atomic<bool> has_sent = false;
-    std::atomic<int> silent_intervals = 0;
   };
   using PeerPointer = std::shared_ptr<Peer>;
 
@@ -44,38 +39,37 @@ class StreamSet {
 
   StreamSet(TermContext& context, Handlers handlers)
       : context_(context), handlers_(std::move(handlers)) {
-    writer_.PostPeriodically(kHeartbeatInterval, [this] { ExchangeHeartbeats(); });
+    writer_.PostPeriodically(net::kHeartbeatInterval, [this] { CloseFailedStreams(); });
   }
 
   // Must not be called during or after CloseAll.
-  typename Stream::Reactor* Accept(grpc::CallbackServerContext* call, const std::string& name) {
-    return Stream::Accept(call, [&](const std::shared_ptr<Stream>& stream) {
-      auto peer = std::make_shared<Peer>();
-      peer->name = name;
-      peer->stream = stream;
-      {
-        const std::lock_guard lock(open_peers_mutex_);
-        open_peers_.insert(peer);
-      }
-      context_.GetLoop().Post([this, peer] {
-        peers_.insert(peer);
-        handlers_.on_attach(peer);
-      });
-      auto post_message = context_.BindToLoop([this, peer](Incoming message) {
-        if (peers_.contains(peer)) handlers_.on_message(peer, message);
-        handled_messages_.push_back(std::move(message));
-      });
-      return typename Stream::Handlers{
-          [peer, post_message = std::move(post_message)](Incoming& message) {
-            peer->silent_intervals = 0;
-            if (message.ByteSizeLong() > 0) post_message(message);
-          },
-          context_.BindToLoop([this, peer](const absl::Status& /*status*/) {
-            Detach(peer);
-            const std::lock_guard lock(open_peers_mutex_);
-            open_peers_.erase(peer);
-          })};
-    });
+  Task<void> Accept(Runtime& runtime, net::Connection connection) {
+    const std::string name = connection.peer.name;
+    return Stream::Accept(runtime, std::move(connection),
+                          [&](const std::shared_ptr<Stream>& stream) {
+                            auto peer = std::make_shared<Peer>();
+                            peer->name = name;
+                            peer->stream = stream;
+                            {
+                              const std::lock_guard lock(open_peers_mutex_);
+                              open_peers_.insert(peer);
+                            }
+                            context_.GetLoop().Post([this, peer] {
+                              peers_.insert(peer);
+                              handlers_.on_attach(peer);
+                            });
+                            auto post_message = context_.BindToLoop([this, peer](Incoming message) {
+                              if (peers_.contains(peer)) handlers_.on_message(peer, message);
+                              handled_messages_.push_back(std::move(message));
+                            });
+                            return typename Stream::Handlers{
+                                std::move(post_message),
+                                context_.BindToLoop([this, peer](const absl::Status& /*status*/) {
+                                  Detach(peer);
+                                  const std::lock_guard lock(open_peers_mutex_);
+                                  open_peers_.erase(peer);
+                                })};
+                          });
   }
 
   // Returns the message that the next Flush sends to `peer`.
@@ -102,7 +96,6 @@ class StreamSet {
     writer_.Post([writes = std::move(writes), garbage = std::exchange(handled_messages_, {})] {
       for (const auto& write : writes) {
         write.first->stream->Send([&](Outgoing& message) { message.MergeFrom(write.second); });
-        write.first->has_initial_state = write.first->has_sent = true;
       }
     });
   }
@@ -124,19 +117,16 @@ class StreamSet {
   }
 
   // Runs on `writer_`, so that a long batch of the loop does not look like a failure.
-  void ExchangeHeartbeats() {
+  void CloseFailedStreams() {
     const std::vector<PeerPointer> peers = ListOpenPeers();
     size_t late_count = 0;
     for (const PeerPointer& peer : peers) {
-      if (++peer->silent_intervals >= kFailureIntervals) ++late_count;
-      // The first message must be the loop's greeting.
-      if (!peer->has_sent.exchange(false) && peer->has_initial_state)
-        peer->stream->Send([](Outgoing& /*heartbeat*/) {});
+      if (peer->stream->GetMissedHeartbeatCount() >= kFailureIntervals) ++late_count;
     }
-    const int limit =
-        late_count > kMaxIndependentFailureCount ? kMaxSilentIntervals : kFailureIntervals;
+    const int limit = late_count > kMaxIndependentFailureCount ? net::kMaxMissedHeartbeatCount
+                                                               : kFailureIntervals;
     for (const PeerPointer& peer : peers) {
-      if (peer->silent_intervals <= limit) continue;
+      if (peer->stream->GetMissedHeartbeatCount() <= limit) continue;
       LogEvent(LogLevel::kWarning, "peer_silent",
                {{"peer", peer->name}, {"late_peer_count", late_count}});
       peer->stream->Close();
@@ -154,7 +144,6 @@ class StreamSet {
   std::mutex open_peers_mutex_;
   std::unordered_set<PeerPointer> open_peers_;
 
-  // gRPC serializes, encrypts and sends on the writing thread, which must not be the loop's.
   EventLoop writer_;
 };
 

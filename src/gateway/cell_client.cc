@@ -19,7 +19,7 @@ CellClient::CellClient(const TlsContext& tls, const std::vector<Endpoint>& coord
                        store::StoreClient& stores, TenantDirectory& tenants)
     : stores_(stores),
       tenants_(tenants),
-      link_(tls, coordinators, &v1::Coordinator::StubInterface::async_interface::AttachGateway,
+      link_(tls, coordinators,
             {[this] { timer_.Post([this] { FlushQueue(); }); },
              std::bind_front(&CellClient::HandleMessage, this), [this] { FailSentCalls(); }}) {
   timer_.PostPeriodically(kFlushInterval, [this] { FlushQueue(); });

@@ -1,6 +1,7 @@
 #include "gateway/gateway_service.h"
 
 #include <grpcpp/impl/codegen/server_callback_handlers.h>
+#include <grpcpp/impl/service_type.h>
 
 #include <list>
 
@@ -32,10 +33,28 @@ absl::Status RequireMessage(const absl::StatusOr<bool>& has_message) {
   return MakeError(ErrorCode::kInvalidArgument, "the call has no request message");
 }
 
+// Responds without reading the request, so that the call holds no memory.
+class PingReactor final : public RawReactor {
+ public:
+  explicit PingReactor(const grpc::CallbackServerContext& context) {
+    const absl::Status status = Authorize(context, {Role::kTenant}).status();
+    status.ok() ? StartWriteAndFinish(&response_, {}, grpc::Status::OK)
+                : Finish(ToGrpcStatus(status));
+  }
+
+ private:
+  void OnDone() override { delete this; }
+
+  const grpc::Slice empty_slice_;
+  const grpc::ByteBuffer response_{&empty_slice_, 1};
+};
+
 class GatewayService final : public grpc::Service {
  public:
   explicit GatewayService(Backend& backend)
       : backend_(backend), watchdog_(GetTransferTimeout(backend.GetSettings())) {
+    AddRawMethod("Ping",
+                 [](grpc::CallbackServerContext* context) { return new PingReactor(*context); });
     AddBlockingMethod("GetTenant", GetTenant);
     AddBlockingMethod("RegisterCircuit", RegisterCircuit);
     AddBlockingMethod("GetCircuit", GetCircuit);

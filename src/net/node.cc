@@ -7,6 +7,10 @@
 
 #include "base/status.h"
 #include "keylease/v1/node.grpc.pb.h"
+#include "net/frames/server.h"
+#include "net/grpc/message_stream.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 
 namespace keylease {
 namespace {
@@ -39,6 +43,42 @@ class StatusService final : public v1::NodeService::CallbackService {
 
 }  // namespace
 
+// Accepts connections for gRPC, whose own listener stops for good at the limit on open file
+// descriptors, and serves message streams on the same port.
+class NodeServer::SharedPort {
+ public:
+  explicit SharedPort(const TlsContext& tls)
+      : runtime_(AsioRuntime::Create({tls.GetFrameCredentials()})) {}
+  ~SharedPort() { Close(); }
+
+  absl::Status Open(const std::string& address, StreamService* stream_service) {
+    return CallOnLoop(*runtime_, [&]() -> absl::Status {
+      KL_ASSIGN_OR_RETURN(auto listener, runtime_->Listen(address));
+      runtime_->SetOtherProtocolHandler([this](FileDescriptor socket) {
+        ConnectionAcceptor::NewConnectionParameters parameters{.fd = socket.Release()};
+        acceptor->HandleNewConnection(&parameters);
+      });
+      net::Server::Options options;
+      if (stream_service != nullptr) {
+        options = {.allowed_roles = {Role::kGateway, Role::kWorker},
+                   .handle_stream = std::bind_front(&StreamService::ServeStream, stream_service,
+                                                    std::ref(*runtime_))};
+      }
+      server_.emplace(*runtime_, std::move(listener), std::move(options));
+      return absl::OkStatus();
+    });
+  }
+  void Close() {
+    CallOnLoop(*runtime_, [this] { server_.reset(); });
+  }
+
+  std::unique_ptr<ConnectionAcceptor> acceptor;
+
+ private:
+  const std::unique_ptr<AsioRuntime> runtime_;
+  std::optional<net::Server> server_;
+};
+
 absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(const v1::NodeConfig& config,
                                                               const TlsContext& tls,
                                                               const Node& node,
@@ -47,13 +87,26 @@ absl::StatusOr<std::unique_ptr<NodeServer>> NodeServer::Start(const v1::NodeConf
   auto server = std::make_unique<NodeServer>();
   server->status_service_ = std::make_unique<StatusService>(config.node(), node);
   services.push_back(server->status_service_.get());
-  KL_ASSIGN_OR_RETURN(
-      server->server_,
-      tls.StartServer(GetBindAddress(config, config.node().address()), services, options));
+  StreamService* stream_service = nullptr;
+  for (grpc::Service* service : services) {
+    if (auto* match = dynamic_cast<StreamService*>(service)) stream_service = match;
+  }
+  std::erase(services, stream_service);
+  const std::string address = GetBindAddress(config, config.node().address());
+  ServerOptions grpc_options = options;
+  if (options.acceptor == nullptr) {
+    server->port_ = std::make_unique<SharedPort>(tls);
+    grpc_options.acceptor = &server->port_->acceptor;
+  }
+  KL_ASSIGN_OR_RETURN(server->server_, tls.StartServer(address, services, grpc_options));
+  if (server->port_) KL_RETURN_IF_ERROR(server->port_->Open(address, stream_service));
   return server;
 }
 
+NodeServer::NodeServer() = default;
+
 NodeServer::~NodeServer() {
+  if (port_) port_->Close();
   if (server_) StopServer(*server_);
 }
 

@@ -27,9 +27,13 @@ class NodeServer {
                                                            const TlsContext& tls, const Node& node,
                                                            std::vector<grpc::Service*> services,
                                                            const ServerOptions& options = {});
+  NodeServer();
   ~NodeServer();
 
  private:
+  class SharedPort;
+
+  std::unique_ptr<SharedPort> port_;
   std::unique_ptr<grpc::Service> status_service_;
   std::unique_ptr<grpc::Server> server_;
 };

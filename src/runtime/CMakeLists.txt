@@ -1,1 +1,1 @@
-keylease_add_library(runtime keylease_base)
+keylease_add_library(runtime keylease_base OpenSSL::SSL)

@@ -45,8 +45,7 @@ class WorkerNode final : public Node {
         peers_(credentials),
         compute_threads_("compute", options.thread_count, options.thread_count),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
-        link_(tls, GetCoordinatorEndpoints(config, config.node().cell()),
-              &v1::Coordinator::StubInterface::async_interface::AttachWorker, MakeLinkHandlers()) {}
+        link_(tls, GetCoordinatorEndpoints(config, config.node().cell()), MakeLinkHandlers()) {}
 
   ~WorkerNode() override {
     metrics_thread_ = {};

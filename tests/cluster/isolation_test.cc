@@ -3,6 +3,10 @@
 
 #include "deployment/tenants.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/frames/message_stream.h"
+#include "net/node.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -30,29 +34,31 @@ TEST_F(IsolationTest, AnotherTenantReachesNothing) {
   EXPECT_EQ(owner_.VerifyResult(batch_), absl::OkStatus());
 }
 
+// Returns the error that ends the stream. The coordinator must not send a message on it.
+Task<absl::Status> AttachToCoordinator(Runtime& runtime, Endpoint coordinator) {
+  net::MessageStream<v1::CoordinatorToGateway, v1::GatewayToCoordinator> stream(
+      runtime, (co_await net::Connect(runtime, coordinator)).value());
+  co_return co_await stream.Run([&](const auto& /*message*/) {
+    stream.Close(MakeError(ErrorCode::kInternal, "the coordinator sent a message"));
+  });
+}
+
 TEST_F(IsolationTest, ATenantCannotCallTheCoordinator) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
   ASSERT_TRUE(cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).ok());
-  const auto channel = TlsContext::Load(files).value().CreateChannel(
-      cluster_.GetDirectory()
-          .FindNode(cluster_.WaitForLeader(Role::kCoordinator))
-          .value()
-          .address(),
-      Role::kCoordinator);
+  const Endpoint coordinator = GetEndpoint(
+      cluster_.GetDirectory().FindNode(cluster_.WaitForLeader(Role::kCoordinator)).value());
+  const auto channel = TlsContext::Load(files).value().CreateChannel(coordinator);
 
   grpc::ClientContext operator_call;
   v1::GetCellResponse cell;
   EXPECT_THAT(FromGrpcStatus(v1::Operator::NewStub(channel)->GetCell(&operator_call, {}, &cell)),
               HasCode(ErrorCode::kPermissionDenied));
-  const auto stub = v1::Coordinator::NewStub(channel);
-  grpc::ClientContext gateway_call;
-  EXPECT_THAT(FromGrpcStatus(stub->AttachGateway(&gateway_call)->Finish()),
-              HasCode(ErrorCode::kPermissionDenied));
-  grpc::ClientContext worker_call;
-  EXPECT_THAT(FromGrpcStatus(stub->AttachWorker(&worker_call)->Finish()),
-              HasCode(ErrorCode::kPermissionDenied));
+  const auto runtime = AsioRuntime::Create({TlsCredentials::Load(files).value()});
+  EXPECT_THAT(RunOnLoop(*runtime, AttachToCoordinator(*runtime, coordinator)),
+              HasCode(ErrorCode::kUnavailable));
 }
 
 TEST_F(IsolationTest, ARevokedCertificateStopsWorkingOnItsOpenConnection) {

@@ -1,1 +1,1 @@
-keylease_add_test(net keylease_net)
+keylease_add_test(net keylease_simulator)

@@ -141,8 +141,9 @@ TEST(CallbackQueueTest, OutlivesTheLastChannel) {
     SetTimeout(context, std::chrono::seconds(1));
     const v1::GetNodeStatusRequest request;
     v1::NodeStatus response;
-    AwaitResult<grpc::Status>(
-        [&](const auto& done) { stub->async()->GetNodeStatus(&context, &request, &response, done); });
+    AwaitResult<grpc::Status>([&](const auto& done) {
+      stub->async()->GetNodeStatus(&context, &request, &response, done);
+    });
   }
   EXPECT_TRUE(HasCallbackThread());
 }

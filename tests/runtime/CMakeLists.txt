@@ -1,1 +1,1 @@
-keylease_add_test(runtime keylease_runtime)
+keylease_add_test(runtime keylease_simulator)

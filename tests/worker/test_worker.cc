@@ -43,9 +43,12 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
   v1::NodeDescription& coordinator = *config.add_peers();
   coordinator.set_role("coordinator");
   coordinator.set_address(PickLoopbackAddress());
-  server_ = authority.IssueContext(Role::kCoordinator, "coordinator")
-                .StartServer(coordinator.address(), {this})
-                .value();
+  v1::NodeConfig server_config;
+  *server_config.mutable_node() = coordinator;
+  server_ =
+      NodeServer::Start(server_config, authority.IssueContext(Role::kCoordinator, "coordinator"),
+                        *this, {this})
+          .value();
   v1::NodeDescription& node = *config.mutable_node();
   node.set_name("worker");
   node.set_role("worker");
@@ -66,23 +69,24 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
 
 TestWorker::~TestWorker() {
   node_ = nullptr;
-  StopServer(*server_);
+  server_ = nullptr;
 }
 
-TestWorker::Stream::Reactor* TestWorker::AttachWorker(grpc::CallbackServerContext* context) {
-  return Stream::Accept(context, [this](const std::shared_ptr<Stream>& stream) {
-    {
-      const std::lock_guard lock(mutex_);
-      stream_ = stream;
-    }
-    stream->Send([](v1::CoordinatorToWorker& message) { message.set_epoch(1); });
-    return Stream::Handlers{[this](v1::WorkerToCoordinator& message) { HandleMessage(message); },
-                            [](const absl::Status& /*status*/) {}};
-  });
+Task<void> TestWorker::ServeStream(Runtime& runtime, net::Connection connection) {
+  return Stream::Accept(
+      runtime, std::move(connection), [this](const std::shared_ptr<Stream>& stream) {
+        {
+          const std::lock_guard lock(mutex_);
+          stream_ = stream;
+        }
+        stream->Send([](v1::CoordinatorToWorker& message) { message.set_epoch(1); });
+        return Stream::Handlers{
+            [this](v1::WorkerToCoordinator& message) { HandleMessage(message); },
+            [](const absl::Status& /*status*/) {}};
+      });
 }
 
 void TestWorker::HandleMessage(const v1::WorkerToCoordinator& message) {
-  // Answering every message serves as the heartbeat.
   v1::CoordinatorToWorker response;
   if (message.report().is_stopping()) response.mutable_command()->set_acknowledges_stop(true);
   Send(response);

@@ -42,7 +42,7 @@ struct Budgets {
 };
 
 // Waits throw std::runtime_error on timeout.
-class TestWorker : private v1::Coordinator::CallbackService {
+class TestWorker : private StreamService, private Node {
  public:
   TestWorker(const TestAuthority& authority, std::shared_ptr<store::StoreClient> stores,
              const Budgets& budgets);
@@ -72,7 +72,8 @@ class TestWorker : private v1::Coordinator::CallbackService {
  private:
   using Stream = ServerStream<v1::WorkerToCoordinator, v1::CoordinatorToWorker>;
 
-  Stream::Reactor* AttachWorker(grpc::CallbackServerContext* context) override;
+  Task<void> ServeStream(Runtime& runtime, net::Connection connection) override;
+  void FillStatus(v1::NodeStatus& /*status*/) const override {}
   void HandleMessage(const v1::WorkerToCoordinator& message);
   // Evaluates `condition` under the lock.
   void WaitUntil(const std::function<bool()>& condition);
@@ -89,7 +90,7 @@ class TestWorker : private v1::Coordinator::CallbackService {
   v1::WorkerReport report_;
   int applied_minimum_generation_count_ = 0;
 
-  std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<NodeServer> server_;
   std::unique_ptr<Node> node_;
 };
 

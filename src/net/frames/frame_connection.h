@@ -13,6 +13,7 @@
 #include <span>
 #include <string>
 
+#include "net/frames/message.h"
 #include "net/frames/tls_session.h"
 
 namespace keylease::net {
@@ -20,9 +21,6 @@ namespace keylease::net {
 using Clock = std::chrono::steady_clock;
 // Immutable bytes that several connections can send without a copy. May be null.
 using SharedBytes = std::shared_ptr<const std::string>;
-
-inline constexpr size_t kMaxHeaderSize = size_t{64} << 20;
-inline constexpr size_t kMaxPayloadSize = size_t{512} << 20;
 
 // On the wire: the call identifier (8 bytes), the sizes of the header and the payload (4 bytes
 // each), all little-endian, then the header and the payload.

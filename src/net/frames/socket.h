@@ -1,23 +1,9 @@
-// Non-blocking TCP sockets. An address is "host:port" or "[IPv6 address]:port".
+// The names under which the thread-per-connection transport's users know runtime/asio/socket.h.
 #pragma once
 
-#include <string>
-#include <string_view>
-
-#include "absl/status/statusor.h"
-#include "base/file_descriptor.h"
+#include "runtime/asio/socket.h"
 
 namespace keylease::net {
-
-// Returns UNAVAILABLE with the text of `error_number`. `action` completes "cannot ...".
-absl::Status MakeSocketError(std::string_view action, int error_number);
-
-absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address);
-
-// Resolves `address`, which may block, and starts to connect.
-absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address);
-
-// Disables Nagle's algorithm and enables keepalive probes.
-void ConfigureConnection(int socket_descriptor);
-
+using keylease::ListenOnAddress;
+using keylease::StartConnecting;
 }  // namespace keylease::net

@@ -16,8 +16,8 @@
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/status.h"
-#include "net/frames/tls_session.h"
 #include "net/pki.h"
+#include "runtime/asio/tls_session.h"
 
 namespace keylease {
 namespace {
@@ -115,7 +115,8 @@ absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
   static std::once_flag initialization;
   std::call_once(initialization, InitializeGrpc);
   // gRPC aborts at an empty file, and fails every handshake after another invalid one.
-  KL_RETURN_IF_ERROR(net::TlsCredentials::Load(files).status());
+  TlsContext context;
+  KL_ASSIGN_OR_RETURN(context.frame_credentials_, TlsCredentials::Load(files));
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
       files.identity(), files.identity(), files.authority_certificate(), kCertificateReloadSeconds);
 
@@ -123,7 +124,6 @@ absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
   UseProvider(server_options, provider);
   server_options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
 
-  TlsContext context;
   context.provider_ = provider;
   context.server_credentials_ = grpc::experimental::TlsServerCredentials(server_options);
   return context;

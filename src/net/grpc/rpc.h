@@ -16,6 +16,8 @@
 
 namespace keylease {
 
+class TlsCredentials;
+
 // The largest gRPC message on any link.
 inline constexpr int kMaxMessageBytes = 128 << 20;
 
@@ -60,7 +62,10 @@ class TlsContext {
       const std::string& address, const std::vector<grpc::Service*>& services,
       const ServerOptions& options = {}) const;
 
+  const std::shared_ptr<TlsCredentials>& GetFrameCredentials() const { return frame_credentials_; }
+
  private:
+  std::shared_ptr<TlsCredentials> frame_credentials_;
   std::shared_ptr<grpc::experimental::CertificateProviderInterface> provider_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
 };

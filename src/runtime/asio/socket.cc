@@ -1,4 +1,4 @@
-#include "net/frames/socket.h"
+#include "runtime/asio/socket.h"
 
 #include <fmt/format.h>
 #include <netdb.h>
@@ -11,7 +11,7 @@
 
 #include "base/status.h"
 
-namespace keylease::net {
+namespace keylease {
 namespace {
 
 constexpr int kKeepaliveIdleSeconds = 30;
@@ -19,11 +19,11 @@ constexpr int kKeepaliveIntervalSeconds = 5;
 
 using AddressList = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
 
-absl::StatusOr<AddressList> ResolveAddress(const std::string& address) {
+absl::StatusOr<AddressList> ResolveAddress(const std::string& address, int flags = 0) {
   const size_t colon_index = address.rfind(':');
   std::string host = address.substr(0, colon_index);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   const int result = getaddrinfo(host.c_str(), address.c_str() + (colon_index + 1), &hints, &list);
   if (result == 0) return AddressList(list, freeaddrinfo);
@@ -67,6 +67,10 @@ absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address) {
   });
 }
 
+bool HasNumericHost(const std::string& address) {
+  return ResolveAddress(address, AI_NUMERICHOST).ok();
+}
+
 absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address) {
   return OpenSocket(address, "connect to", [](int descriptor, const addrinfo& resolved) {
     ConfigureConnection(descriptor);
@@ -81,4 +85,4 @@ void ConfigureConnection(int socket_descriptor) {
   SetOption(socket_descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
 }
 
-}  // namespace keylease::net
+}  // namespace keylease

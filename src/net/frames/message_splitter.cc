@@ -1,4 +1,4 @@
-#include "net/grpc/message_splitter.h"
+#include "net/frames/message_splitter.h"
 
 #include <vector>
 

@@ -1,4 +1,4 @@
-#include "net/frames/tls_session.h"
+#include "runtime/asio/tls_session.h"
 
 #include <fmt/format.h>
 #include <openssl/err.h>
@@ -11,9 +11,9 @@
 #include <utility>
 
 #include "base/status.h"
-#include "net/frames/socket.h"
+#include "runtime/asio/socket.h"
 
-namespace keylease::net {
+namespace keylease {
 namespace {
 
 // Large enough to amortize a system call, and small enough to stay in the L2 cache.
@@ -57,13 +57,14 @@ bool IsTransient(int error_number) { return error_number == EAGAIN || error_numb
 absl::StatusOr<std::shared_ptr<TlsCredentials>> TlsCredentials::Load(const v1::TlsFiles& files) {
   auto credentials = std::make_shared<TlsCredentials>();
   credentials->files_ = files;
+  const absl::MutexLock lock(&credentials->mutex_);
   credentials->load_time_ = std::chrono::steady_clock::now();
   KL_ASSIGN_OR_RETURN(credentials->context_, LoadContext(files));
   return credentials;
 }
 
 std::shared_ptr<SSL_CTX> TlsCredentials::GetContext() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto now = std::chrono::steady_clock::now();
   if (now - load_time_ > kReloadInterval) {
     load_time_ = now;
@@ -188,4 +189,4 @@ absl::Status TlsSession::CheckRetry(int result) const {
   return MakeError(ErrorCode::kUnavailable, "TLS failed: " + TakeErrorReason());
 }
 
-}  // namespace keylease::net
+}  // namespace keylease

@@ -1,0 +1,186 @@
+#include "net/frames/channel.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "net/frames/connection.h"
+#include "runtime/combinators.h"
+
+namespace keylease::net {
+namespace {
+
+constexpr size_t kMinLargeTransferSize = size_t{512} << 10;
+// A session with a greater backlog is busy.
+constexpr size_t kBusySessionBytes = size_t{2} << 20;
+constexpr std::chrono::seconds kCallTimeout{5};
+constexpr size_t kMinBytesPerMillisecond = 4 << 10;
+constexpr std::chrono::milliseconds kReconnectDelay{50};
+constexpr std::chrono::seconds kIdleTimeout{30};
+
+using Response = absl::StatusOr<Message>;
+
+}  // namespace
+
+// One connection and its calls. It ends at its first failure.
+class Channel::Session {
+ public:
+  // Unless `is_permanent`, the session also ends after kIdleTimeout without a call.
+  Session(Runtime& runtime, const Endpoint& server, bool is_permanent)
+      : runtime_(runtime), server_(server), is_permanent_(is_permanent) {}
+  ~Session() {
+    task_.CancelTasks();
+    FailCalls(MakeError(ErrorCode::kUnavailable, "the channel was closed"));
+  }
+
+  bool HasEnded() const { return !failure_.ok(); }
+  // The error for new calls shortly after a failure, which keeps retries from connecting in a loop.
+  absl::Status GetRecentFailure() const {
+    return runtime_.GetTime() < reconnect_time_ ? failure_ : absl::OkStatus();
+  }
+  Backlog GetBacklog() const {
+    if (calls_.empty()) return {};
+    return {byte_count_, runtime_.GetTime() - calls_.begin()->second.start_time};
+  }
+  size_t GetBacklogBytes() const { return byte_count_; }
+
+  uint64_t StartCall(Message request, const CallOptions& options, Promise<Response> promise) {
+    const size_t byte_count = request.GetPayloadSize() + options.response_size;
+    byte_count_ += byte_count;
+    last_use_time_ = runtime_.GetTime();
+    const TimePoint start_time = last_use_time_ + options.allowed_delay;
+    const Duration timeout =
+        kCallTimeout + std::chrono::milliseconds(byte_count_ / kMinBytesPerMillisecond);
+    const uint64_t call_id = next_call_id_++;
+    calls_.emplace_hint(calls_.end(), call_id,
+                        PendingCall{std::move(promise), byte_count, start_time, timeout});
+    writer_->Send(call_id, std::move(request));
+    if (call_id == 0) task_.Spawn(Run());
+    return call_id;
+  }
+
+  void WithdrawCall(uint64_t call_id) {
+    if (calls_.contains(call_id) && writer_->Withdraw(call_id)) RemoveCall(call_id);
+  }
+
+ private:
+  struct PendingCall {
+    Promise<Response> promise;
+    size_t byte_count;
+    TimePoint start_time;
+    Duration timeout;
+  };
+
+  Task<void> Run() {
+    const absl::Status status = co_await ExchangeFrames();
+    FailCalls(status);
+  }
+
+  Task<absl::Status> ExchangeFrames() {
+    KL_CO_ASSIGN_OR_RETURN(const Connection connection, co_await Connect(runtime_, server_));
+    co_return co_await WhenAny(runtime_, ReadResponses(*connection.stream),
+                               writer_->Run(*connection.stream), WaitForTimeout(),
+                               WaitForExpiry(runtime_, connection));
+  }
+
+  Task<absl::Status> ReadResponses(Stream& stream) {
+    while (true) {
+      KL_CO_ASSIGN_OR_RETURN(TaggedMessage response, co_await ReadFrame(stream));
+      if (const auto promise = RemoveCall(response.call_id)) {
+        promise->SetValue(std::move(response.message));
+      }
+    }
+  }
+
+  // One timer serves all calls: a call that starts during a sleep cannot time out before its end.
+  Task<absl::Status> WaitForTimeout() {
+    while (true) {
+      const TimePoint now = runtime_.GetTime();
+      TimePoint wake_time = now + kCallTimeout;
+      if (!calls_.empty()) {
+        const PendingCall& call = calls_.begin()->second;
+        if (now >= call.start_time + call.timeout) {
+          co_return MakeError(ErrorCode::kUnavailable,
+                              fmt::format("no response within {:.1f} s", ToSeconds(call.timeout)));
+        }
+        wake_time = std::min(wake_time, call.start_time + call.timeout);
+      } else if (!is_permanent_ && now >= last_use_time_ + kIdleTimeout) {
+        co_return MakeError(ErrorCode::kUnavailable, "the connection was idle");
+      }
+      co_await runtime_.Sleep(wake_time - now);
+    }
+  }
+
+  std::optional<Promise<Response>> RemoveCall(uint64_t call_id) {
+    auto call = calls_.extract(call_id);
+    if (call.empty()) return std::nullopt;
+    byte_count_ -= call.mapped().byte_count;
+    return std::move(call.mapped().promise);
+  }
+
+  void FailCalls(const absl::Status& status) {
+    failure_ = MakeError(ErrorCode::kUnavailable,
+                         fmt::format("{}: {}", server_.address, std::string(status.message())));
+    // The end of an idle connection is no evidence that a new one would fail.
+    if (!calls_.empty()) reconnect_time_ = runtime_.GetTime() + kReconnectDelay;
+    for (const auto& [call_id, call] : std::exchange(calls_, {})) call.promise.SetValue(failure_);
+    byte_count_ = 0;
+    writer_.reset();
+  }
+
+  Runtime& runtime_;
+  const Endpoint& server_;
+  const bool is_permanent_;
+  uint64_t next_call_id_ = 0;
+  std::map<uint64_t, PendingCall> calls_;
+  size_t byte_count_ = 0;
+  TimePoint last_use_time_;
+  absl::Status failure_;
+  TimePoint reconnect_time_;
+  // Destroyed at a failure, with the payloads that it has queued.
+  std::optional<FrameWriter> writer_{runtime_};
+  TaskGroup task_;
+};
+
+Channel::Channel(Runtime& runtime, Endpoint server)
+    : runtime_(runtime), server_(std::move(server)) {}
+
+Channel::~Channel() = default;
+
+Task<Response> Channel::Call(Message request, CallOptions options) {
+  std::shared_ptr<Session>& session =
+      ChooseSession(request.GetPayloadSize() + options.response_size);
+  if (session) KL_CO_RETURN_IF_ERROR(session->GetRecentFailure());
+  if (!session || session->HasEnded()) {
+    session = std::make_shared<Session>(runtime_, server_, &session == &sessions_.front());
+  }
+  Future<Response> response(runtime_);
+  const uint64_t call_id = session->StartCall(std::move(request), options, response.GetPromise());
+  const absl::Cleanup withdraw = [call_id, weak_session = std::weak_ptr(session)] {
+    if (const auto open_session = weak_session.lock()) open_session->WithdrawCall(call_id);
+  };
+  co_return co_await response;
+}
+
+Channel::Backlog Channel::GetBacklog() const {
+  Backlog total;
+  for (const std::shared_ptr<Session>& session : sessions_) {
+    if (!session) continue;
+    const Backlog backlog = session->GetBacklog();
+    total.byte_count += backlog.byte_count;
+    total.oldest_call_age = std::max(total.oldest_call_age, backlog.oldest_call_age);
+  }
+  return total;
+}
+
+std::shared_ptr<Channel::Session>& Channel::ChooseSession(size_t byte_count) {
+  const std::span sessions = std::span(sessions_).subspan(
+      byte_count < kMinLargeTransferSize ? 0 : kSessionsPerSizeClass, kSessionsPerSizeClass);
+  // Of equally loaded sessions the first is chosen, so that the others stay unconnected.
+  return *std::ranges::min_element(sessions, {}, [](const std::shared_ptr<Session>& session) {
+    return session ? session->GetBacklogBytes() / kBusySessionBytes : 0;
+  });
+}
+
+}  // namespace keylease::net

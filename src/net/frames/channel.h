@@ -1,0 +1,55 @@
+// The client end of requests and responses to one server.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "net/frames/message.h"
+#include "net/identity.h"
+#include "runtime/runtime.h"
+
+namespace keylease::net {
+
+struct CallOptions {
+  // The expected size of the response's payload.
+  size_t response_size = 0;
+  // How long the server may hold the call on purpose. It does not count toward the call's age.
+  Duration allowed_delay{};
+};
+
+// Connections are made at first use, and more of them while the first ones are busy. Large
+// transfers have their own, so that small calls do not wait behind them. Not thread-safe.
+class Channel {
+ public:
+  // Of the calls that were sent and have no response yet, cancelled ones included.
+  struct Backlog {
+    // The payload bytes of the requests and of their expected responses.
+    size_t byte_count = 0;
+    Duration oldest_call_age{};
+  };
+
+  Channel(Runtime& runtime, Endpoint server);
+  // The calls that have started fail with UNAVAILABLE.
+  ~Channel();
+
+  // Every error is UNAVAILABLE, and the server may or may not have handled the request. A call
+  // without a response for 5 s, plus 1 s per 4 MiB of backlog, fails with its connection.
+  // Cancellation withdraws a request that has not been written yet.
+  Task<absl::StatusOr<Message>> Call(Message request, CallOptions options = {});
+
+  Backlog GetBacklog() const;
+  const Endpoint& GetServer() const { return server_; }
+
+ private:
+  class Session;
+  static constexpr size_t kSessionsPerSizeClass = 4;
+
+  std::shared_ptr<Session>& ChooseSession(size_t byte_count);
+
+  Runtime& runtime_;
+  const Endpoint server_;
+  // Those for small calls, then those for large ones. Each may be null or have ended.
+  std::array<std::shared_ptr<Session>, 2 * kSessionsPerSizeClass> sessions_;
+};
+
+}  // namespace keylease::net

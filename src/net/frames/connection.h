@@ -1,0 +1,72 @@
+// An authenticated connection, and the frames on it.
+//
+// A frame is the call identifier (8 bytes), the sizes of the header and of the payload (4 bytes
+// each), all little-endian, then the header and the payload.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "net/frames/message.h"
+#include "net/identity.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace keylease::net {
+
+// A first frame with this identifier turns the connection into a MessageStream.
+inline constexpr uint64_t kStreamCallId = UINT64_MAX;
+// A frame with this identifier requests, or returns, a v1::NodeStatus.
+inline constexpr uint64_t kStatusCallId = UINT64_MAX - 1;
+
+struct Connection {
+  std::unique_ptr<Stream> stream;
+  Identity peer;
+  uint64_t peer_expiry_unix_ms = 0;
+};
+
+// Fails with UNAVAILABLE after a few seconds, or if the address reaches another node than `server`
+// names. No frame is sent before that check.
+Task<absl::StatusOr<Connection>> Connect(Runtime& runtime, Endpoint server);
+// Completes the handshake of an accepted stream, within a few seconds.
+Task<absl::StatusOr<Connection>> AuthenticateClient(Runtime& runtime,
+                                                    std::unique_ptr<Stream> stream);
+// Returns UNAVAILABLE once the peer's certificate has expired. A new connection presents the
+// renewed one.
+Task<absl::Status> WaitForExpiry(Runtime& runtime, const Connection& connection);
+
+struct TaggedMessage {
+  uint64_t call_id = 0;
+  Message message;
+};
+
+Task<absl::StatusOr<TaggedMessage>> ReadFrame(Stream& stream);
+
+// Queues frames and writes them in order. Small frames that are queued during one iteration of the
+// loop, or during a write, share one write, so batching needs no timer and delays nothing.
+class FrameWriter {
+ public:
+  explicit FrameWriter(Executor& executor) : queued_(executor), written_(executor) {}
+
+  // The caller bounds what is unsent.
+  void Send(uint64_t call_id, Message message);
+  // Removes the frame if it is still queued, and returns whether it was. Requires that the
+  // identifiers of the queued frames ascend.
+  bool Withdraw(uint64_t call_id);
+
+  size_t GetUnsentBytes() const { return unsent_bytes_; }
+  Task<void> WaitUntilUnsentAtMost(size_t byte_count);
+
+  // Returns only with an error, after which the writer cannot be used again.
+  Task<absl::Status> Run(Stream& stream);
+
+ private:
+  Task<absl::Status> WriteBatch(Stream& stream);
+
+  std::deque<TaggedMessage> frames_;
+  size_t unsent_bytes_ = 0;
+  Condition queued_;
+  Condition written_;
+};
+
+}  // namespace keylease::net

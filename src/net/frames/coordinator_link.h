@@ -1,0 +1,117 @@
+// Keeps a gateway or a worker attached to the active coordinator.
+#pragma once
+
+#include <vector>
+
+#include "base/logging.h"
+#include "net/frames/message_stream.h"
+#include "runtime/backoff.h"
+
+namespace keylease::net {
+
+// Tries the coordinators in turn until one sends a message, which only the active one does, and
+// starts again when the stream ends. It leaves a coordinator that misses heartbeats as soon as
+// another one is active, but not before: detaching cancels work, which an overloaded coordinator
+// would have to place again. The coordinator knows the kind of link from the certificate's role.
+//
+// No handler runs in the constructor or the destructor. Not thread-safe.
+template <typename Incoming, typename Outgoing>
+class CoordinatorLink {
+ public:
+  struct Handlers {
+    // A coordinator has sent its first message, which `on_message` gets next. GetOutbox works from
+    // now on, and a worker sends its hello here.
+    std::function<void()> on_attach;
+    std::function<void(Incoming&)> on_message;
+    // Follows each `on_attach`. What was sent may or may not have arrived.
+    std::function<void()> on_detach;
+  };
+
+  CoordinatorLink(Runtime& runtime, std::vector<Endpoint> coordinators, Handlers handlers)
+      : runtime_(runtime), coordinators_(std::move(coordinators)), handlers_(std::move(handlers)) {
+    if (!coordinators_.empty()) task_.Spawn(Run());
+  }
+
+  bool IsAttached() const { return is_attached_; }
+  // As MessageStream::GetOutbox. Null while no coordinator is attached.
+  Outgoing* GetOutbox() { return is_attached_ ? &stream_->GetOutbox() : nullptr; }
+  bool HasUnsentOutput() const { return is_attached_ && stream_->HasUnsentOutput(); }
+
+ private:
+  using Stream = MessageStream<Incoming, Outgoing>;
+  // The index of another coordinator that is known to be active.
+  using ActiveIndex = std::optional<size_t>;
+
+  // After this many missed heartbeats, the other coordinators are probed in each interval.
+  static constexpr int kSuspectHeartbeatCount = 3;
+  static constexpr Backoff::Options kRoundBackoff{std::chrono::milliseconds(20),
+                                                  std::chrono::milliseconds(200)};
+
+  Task<void> Run() {
+    Backoff backoff(runtime_, kRoundBackoff);
+    for (size_t index = 0;;) {
+      const ActiveIndex active_index =
+          co_await WhenAny(runtime_, RunStream(index), FindActiveCoordinator(index));
+      stream_.reset();
+      if (std::exchange(is_attached_, false)) {
+        backoff.Reset();
+        handlers_.on_detach();
+      }
+      index = active_index.value_or((index + 1) % coordinators_.size());
+      if (!active_index && index == 0) co_await backoff.Wait();
+    }
+  }
+
+  Task<ActiveIndex> RunStream(size_t index) {
+    absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
+    absl::Status status = connection.status();
+    if (status.ok()) {
+      stream_.emplace(runtime_, *std::move(connection));
+      status = co_await stream_->Run([this](Incoming& message) {
+        if (!std::exchange(is_attached_, true)) handlers_.on_attach();
+        handlers_.on_message(message);
+      });
+    }
+    LogEvent(is_attached_ ? LogLevel::kWarning : LogLevel::kDebug, "coordinator_link_closed",
+             {{"coordinator", coordinators_[index].node_name}, {"error", status}});
+    co_return std::nullopt;
+  }
+
+  // Finishes only if `current_index` is suspected and another coordinator is active.
+  Task<ActiveIndex> FindActiveCoordinator(size_t current_index) {
+    for (int interval_count = 1;; ++interval_count) {
+      co_await runtime_.Sleep(kHeartbeatInterval);
+      const int missed_count = is_attached_ ? stream_->GetMissedHeartbeatCount() : interval_count;
+      if (missed_count <= kSuspectHeartbeatCount) continue;
+      for (size_t index = 0; index < coordinators_.size(); ++index) {
+        if (index == current_index) continue;
+        if (co_await WhenAny(runtime_, ProbeCoordinator(index),
+                             ReturnAfter(runtime_, 2 * kHeartbeatInterval, false))) {
+          co_return index;
+        }
+      }
+    }
+  }
+
+  // Returns whether the coordinator is active.
+  Task<bool> ProbeCoordinator(size_t index) {
+    absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
+    if (!connection.ok()) co_return false;
+    Stream probe(runtime_, *std::move(connection));
+    bool has_message = false;
+    co_await IgnoreResult(probe.Run([&](Incoming& /*message*/) {
+      has_message = true;
+      probe.Close(MakeError(ErrorCode::kCancelled, "the probe has succeeded"));
+    }));
+    co_return has_message;
+  }
+
+  Runtime& runtime_;
+  const std::vector<Endpoint> coordinators_;
+  const Handlers handlers_;
+  std::optional<Stream> stream_;
+  bool is_attached_ = false;
+  TaskGroup task_;
+};
+
+}  // namespace keylease::net

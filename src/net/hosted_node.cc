@@ -1,0 +1,25 @@
+#include "net/hosted_node.h"
+
+#include <unistd.h>
+
+#include <ctime>
+
+namespace keylease {
+
+v1::NodeStatus HostedNode::GetStatus() const {
+  v1::NodeStatus status;
+  status.set_name(description_.name());
+  status.set_role(description_.role());
+  status.set_pid(getpid());
+  status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  status.set_serving(true);
+  FillStatus(status);
+  return status;
+}
+
+void ReportProblem(v1::NodeStatus& status, std::string_view reason) {
+  status.set_serving(false);
+  status.mutable_detail()->append(status.detail().empty() ? "" : "; ").append(reason);
+}
+
+}  // namespace keylease

@@ -1,0 +1,83 @@
+#include "net/node_host.h"
+
+#include <fmt/format.h>
+
+#include "runtime/blocking.h"
+
+namespace keylease {
+namespace {
+
+constexpr std::chrono::seconds kStatusTimeout{2};
+constexpr std::chrono::seconds kStopTimeout{5};
+
+class NodeHost final : public Node {
+ public:
+  explicit NodeHost(RuntimeOptions options) : runtime_(AsioRuntime::Create(std::move(options))) {}
+
+  ~NodeHost() override {
+    if (!node_) return;
+    RunOnLoop(*runtime_, WhenAny(*runtime_, node_->PrepareToStop(), runtime_->Sleep(kStopTimeout)));
+    CallOnLoop(*runtime_, [this] { runtime_->SetOtherProtocolHandler(nullptr); });
+    // This waits for the handlers, which need the loop.
+    grpc_server_ = nullptr;
+    CallOnLoop(*runtime_, [this] { node_ = nullptr; });
+  }
+
+  absl::Status Start(const v1::NodeConfig& config, ServerOptions grpc_options,
+                     const NodeFactory& create_node) {
+    KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+    // Connections that arrive before the gRPC server exists wait for it.
+    CallOnLoop(*runtime_, [this] {
+      runtime_->SetOtherProtocolHandler(
+          [this](FileDescriptor socket) { early_sockets_.push_back(std::move(socket)); });
+    });
+    KL_ASSIGN_OR_RETURN(node_, RunOnLoop(*runtime_, create_node(*runtime_)));
+    grpc_options.acceptor = &grpc_acceptor_;
+    const auto services = CallOnLoop(*runtime_, [this] { return node_->GetGrpcServices(); });
+    KL_ASSIGN_OR_RETURN(grpc_server_,
+                        NodeServer::Start(config, tls, *this, services, grpc_options));
+    CallOnLoop(*runtime_, [this] {
+      runtime_->SetOtherProtocolHandler(std::bind_front(&NodeHost::PassToGrpc, this));
+      for (FileDescriptor& socket : std::exchange(early_sockets_, {}))
+        PassToGrpc(std::move(socket));
+    });
+    return absl::OkStatus();
+  }
+
+  void FillStatus(v1::NodeStatus& status) const override {
+    std::packaged_task<v1::NodeStatus()> get_status([this] { return node_->GetStatus(); });
+    std::future<v1::NodeStatus> result = get_status.get_future();
+    runtime_->Post(std::move(get_status));
+    if (result.wait_for(kStatusTimeout) == std::future_status::ready) {
+      status = result.get();
+    } else {
+      ReportProblem(
+          status, fmt::format("the event loop has not responded for {} s", kStatusTimeout.count()));
+    }
+  }
+
+ private:
+  void PassToGrpc(FileDescriptor socket) {
+    ConnectionAcceptor::NewConnectionParameters parameters{.fd = socket.Release()};
+    grpc_acceptor_->HandleNewConnection(&parameters);
+  }
+
+  std::vector<FileDescriptor> early_sockets_;
+  const std::unique_ptr<AsioRuntime> runtime_;
+  std::unique_ptr<HostedNode> node_;
+  std::unique_ptr<ConnectionAcceptor> grpc_acceptor_;
+  std::unique_ptr<NodeServer> grpc_server_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> HostNode(const v1::NodeConfig& config,
+                                               NodeHostOptions options,
+                                               const NodeFactory& create_node) {
+  KL_ASSIGN_OR_RETURN(options.runtime.credentials, TlsCredentials::Load(config.tls()));
+  auto host = std::make_unique<NodeHost>(std::move(options.runtime));
+  KL_RETURN_IF_ERROR(host->Start(config, options.grpc, create_node));
+  return host;
+}
+
+}  // namespace keylease

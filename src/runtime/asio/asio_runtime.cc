@@ -1,0 +1,263 @@
+// Asio provides readiness and timers only. This is the one file that includes it, because it is
+// slow to compile.
+#include "runtime/asio/asio_runtime.h"
+
+#include <pthread.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "base/identifiers.h"
+#include "runtime/asio/socket.h"
+#include "runtime/asio/thread_pool.h"
+#include "runtime/combinators.h"
+
+namespace keylease {
+namespace {
+
+using Descriptor = asio::posix::stream_descriptor;
+
+constexpr size_t kResolverThreadCount = 4;
+
+// What streams and listeners use of their runtime.
+struct Reactor {
+  Executor& executor;
+  const std::shared_ptr<TlsCredentials> credentials;
+  AsioRuntime::SocketHandler handle_other_protocol;
+  // The concurrency hint 1 keeps the locks that Post needs.
+  asio::io_context context{1};
+};
+
+// Waits for the readiness of a socket that it does not own. The kernel never holds a task's buffer,
+// so a waiting task can be destroyed.
+class SocketWatcher {
+ public:
+  SocketWatcher(Reactor& reactor, int socket)
+      : executor_(reactor.executor), descriptor_(reactor.context, socket) {}
+  ~SocketWatcher() { descriptor_.release(); }
+
+  // These may return spuriously. They always suspend, so a fast peer cannot occupy the loop.
+  Task<void> WaitUntilReadable() { return Wait(Descriptor::wait_read); }
+  Task<void> WaitUntilWritable() { return Wait(Descriptor::wait_write); }
+
+ private:
+  Task<void> Wait(Descriptor::wait_type type) {
+    Future<> ready(executor_);
+    descriptor_.async_wait(type, [promise = ready.GetPromise()](auto) { promise.SetValue(); });
+    co_await ready;
+  }
+
+  Executor& executor_;
+  Descriptor descriptor_;
+};
+
+class TlsStream final : public Stream {
+ public:
+  TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side)
+      : reactor_(reactor),
+        side_(side),
+        socket_(std::move(socket)),
+        watcher_(std::in_place, reactor, socket_.Get()) {}
+
+  Task<absl::StatusOr<PeerCertificate>> Authenticate() override {
+    if (side_ == TlsSession::Side::kServer) KL_CO_RETURN_IF_ERROR(co_await ReadPreface());
+    session_.emplace(*reactor_.credentials, std::move(socket_), side_);
+    while (true) {
+      const absl::StatusOr<bool> is_complete = session_->ContinueHandshake();
+      // After a failure this sends the alert that tells the peer why.
+      const absl::Status send_status = co_await SendCiphertext();
+      KL_CO_RETURN_IF_ERROR(is_complete.status());
+      KL_CO_RETURN_IF_ERROR(send_status);
+      if (*is_complete) co_return session_->GetPeerCertificate();
+      KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(0));
+    }
+  }
+
+  Task<absl::Status> Read(std::span<char> destination) override {
+    while (!destination.empty()) {
+      KL_CO_ASSIGN_OR_RETURN(const size_t size, session_->Decrypt(destination));
+      destination = destination.subspan(size);
+      if (size == 0) KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(destination.size()));
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> Write(std::span<const std::string_view> pieces) override {
+    for (std::string_view piece : pieces) {
+      while (!piece.empty()) {
+        if (session_->GetPlaintextCapacity() == 0) {
+          KL_CO_RETURN_IF_ERROR(co_await SendCiphertext());
+          // A large payload to a fast receiver would otherwise occupy the loop.
+          co_await Yield(reactor_.executor);
+        }
+        const std::string_view plaintext = piece.substr(0, session_->GetPlaintextCapacity());
+        KL_CO_RETURN_IF_ERROR(session_->Encrypt(plaintext));
+        piece.remove_prefix(plaintext.size());
+      }
+    }
+    co_return co_await SendCiphertext();
+  }
+
+ private:
+  Task<absl::StatusOr<char>> ReceiveByte(int flags) {
+    char byte = 0;
+    ssize_t size = 0;
+    while ((size = recv(socket_.Get(), &byte, 1, flags)) < 0 && errno == EAGAIN) {
+      co_await watcher_->WaitUntilReadable();
+    }
+    if (size == 1) co_return byte;
+    co_return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
+  }
+
+  Task<absl::Status> ReadPreface() {
+    KL_CO_ASSIGN_OR_RETURN(const char first_byte, co_await ReceiveByte(MSG_PEEK));
+    if (first_byte != kPreface.front() && reactor_.handle_other_protocol) {
+      watcher_.reset();
+      reactor_.handle_other_protocol(std::move(socket_));
+      co_return MakeError(ErrorCode::kUnavailable, "the connection uses another protocol");
+    }
+    for (const char expected_byte : kPreface) {
+      KL_CO_ASSIGN_OR_RETURN(const char byte, co_await ReceiveByte(0));
+      if (byte == expected_byte) continue;
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the client did not send the preface " + std::string(kPreface));
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> SendCiphertext() {
+    while (true) {
+      absl::Status status = session_->SendCiphertext();
+      if (!status.ok() || !session_->HasUnsentCiphertext()) co_return status;
+      co_await watcher_->WaitUntilWritable();
+    }
+  }
+
+  Task<absl::Status> ReceiveCiphertext(size_t expected_plaintext_size) {
+    if (session_->IsReceiveIncomplete()) {
+      co_await Yield(reactor_.executor);
+    } else {
+      session_->ExpectPlaintext(expected_plaintext_size);
+      co_await watcher_->WaitUntilReadable();
+    }
+    co_return session_->ReceiveCiphertext();
+  }
+
+  Reactor& reactor_;
+  const TlsSession::Side side_;
+  // Moves into the session, whose buffers are allocated only for a client that sent the preface.
+  FileDescriptor socket_;
+  std::optional<TlsSession> session_;
+  std::optional<SocketWatcher> watcher_;
+};
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(Reactor& reactor, FileDescriptor socket)
+      : reactor_(reactor), socket_(std::move(socket)), watcher_(reactor, socket_.Get()) {}
+
+  Task<absl::StatusOr<std::unique_ptr<Stream>>> Accept() override {
+    while (true) {
+      co_await watcher_.WaitUntilReadable();
+      FileDescriptor socket(accept4(socket_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.IsOpen()) {
+        ConfigureConnection(socket.Get());
+        co_return std::make_unique<TlsStream>(reactor_, std::move(socket),
+                                              TlsSession::Side::kServer);
+      }
+      if (errno != EAGAIN) co_return MakeSocketError("accept a connection", errno);
+    }
+  }
+
+ private:
+  Reactor& reactor_;
+  const FileDescriptor socket_;
+  SocketWatcher watcher_;
+};
+
+class ThreadedRuntime final : public AsioRuntime {
+ public:
+  explicit ThreadedRuntime(RuntimeOptions options)
+      : reactor_{*this, std::move(options.credentials)},
+        pools_{{{"compute", options.compute_thread_count},
+                {"hashing", options.hashing_thread_count},
+                {"disk", options.disk_thread_count}}},
+        loop_thread_([this] {
+          pthread_setname_np(pthread_self(), "loop");
+          reactor_.context.run();
+        }) {}
+
+  // The loop ends once it has destroyed the results of the pools' work.
+  ~ThreadedRuntime() override {
+    for (BoundedThreadPool& pool : pools_) pool.Stop();
+    resolver_pool_.Stop();
+    Post([this] { reactor_.context.stop(); });
+    loop_thread_.join();
+  }
+
+  void SetOtherProtocolHandler(SocketHandler handler) override {
+    reactor_.handle_other_protocol = std::move(handler);
+  }
+
+  void Post(Callback callback) override { asio::post(reactor_.context, std::move(callback)); }
+  TimePoint GetTime() const override { return std::chrono::steady_clock::now(); }
+  uint64_t GetUnixMilliseconds() const override { return keylease::GetUnixMilliseconds(); }
+  Task<void> Sleep(Duration duration) override {
+    Future<> expired(*this);
+    asio::steady_timer timer(reactor_.context, duration);
+    timer.async_wait([promise = expired.GetPromise()](const asio::error_code& error) {
+      if (!error) promise.SetValue();
+    });
+    co_await expired;
+  }
+  std::string GenerateRandomBytes(size_t byte_count) override {
+    return keylease::GenerateRandomBytes(byte_count);
+  }
+  void SubmitWork(Pool pool, Callback work) override {
+    pools_[static_cast<size_t>(pool)].Submit(std::move(work));
+  }
+
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address) override {
+    KL_ASSIGN_OR_RETURN(FileDescriptor socket, ListenOnAddress(address));
+    return std::make_unique<TlsListener>(reactor_, std::move(socket));
+  }
+  Task<absl::StatusOr<std::unique_ptr<Stream>>> Connect(std::string address) override {
+    KL_CO_ASSIGN_OR_RETURN(FileDescriptor socket, co_await ResolveAndConnect(std::move(address)));
+    co_return std::make_unique<TlsStream>(reactor_, std::move(socket), TlsSession::Side::kClient);
+  }
+
+ private:
+  // Resolving a host name blocks. It has its own pool, which a frozen disk cannot occupy.
+  Task<absl::StatusOr<FileDescriptor>> ResolveAndConnect(std::string address) {
+    if (HasNumericHost(address)) co_return StartConnecting(address);
+    const auto is_awaited = std::make_shared<bool>();
+    Future<absl::StatusOr<FileDescriptor>> socket(*this);
+    resolver_pool_.Submit(
+        [address, waiter = std::weak_ptr(is_awaited), promise = socket.GetPromise()] {
+          if (!waiter.expired()) promise.SetValue(StartConnecting(address));
+        });
+    co_return co_await socket;
+  }
+
+  Reactor reactor_;
+  const asio::executor_work_guard<asio::io_context::executor_type> work_guard_ =
+      asio::make_work_guard(reactor_.context);
+  // Creates Asio's descriptors now, instead of failing when the first timer meets their limit.
+  const asio::steady_timer initial_timer_{reactor_.context};
+  std::array<BoundedThreadPool, kPoolCount> pools_;
+  BoundedThreadPool resolver_pool_{"resolver", kResolverThreadCount};
+  std::jthread loop_thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<AsioRuntime> AsioRuntime::Create(RuntimeOptions options) {
+  return std::make_unique<ThreadedRuntime>(std::move(options));
+}
+
+}  // namespace keylease

@@ -1,0 +1,26 @@
+// Non-blocking TCP sockets. An address is "host:port" or "[IPv6 address]:port".
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/file_descriptor.h"
+
+namespace keylease {
+
+// Returns UNAVAILABLE with the text of `error_number`. `action` completes "cannot ...".
+absl::Status MakeSocketError(std::string_view action, int error_number);
+
+absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address);
+
+// Whether the host of `address` is an IP address, which resolves without blocking.
+bool HasNumericHost(const std::string& address);
+
+// Resolves `address`, which may block, and starts to connect.
+absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address);
+
+// Disables Nagle's algorithm and enables keepalive probes.
+void ConfigureConnection(int socket_descriptor);
+
+}  // namespace keylease

@@ -1,0 +1,15 @@
+// What the other end of a connection has proved in its handshake.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace keylease {
+
+struct PeerCertificate {
+  // The first URI among the subject's alternative names, or empty.
+  std::string identity_uri;
+  uint64_t expiry_unix_ms = 0;
+};
+
+}  // namespace keylease

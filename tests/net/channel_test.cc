@@ -1,0 +1,124 @@
+// Channel and Server on the simulator. tls_transport_test.cc has them on real sockets.
+#include "net/frames/channel.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/net/echo_server.h"
+#include "tests/simulation/simulator/simulator.h"
+
+namespace keylease::net {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+class ChannelTest : public testing::Test {
+ protected:
+  ChannelTest() { StartServer("store-0"); }
+
+  void StartServer(const std::string& name) {
+    simulator_.StartNode(name, Role::kStore, [this, name](Runtime& runtime) {
+      return RunEchoServer(runtime, name, request_count_);
+    });
+  }
+  absl::StatusOr<Message> Call(std::string header, size_t payload_size = 0) {
+    return simulator_.RunTask(
+        channel_.Call({std::move(header), Buffer(std::string(payload_size, 'p'))}));
+  }
+
+  int request_count_ = 0;
+  simulation::Simulator simulator_{1};
+  Runtime& runtime_ = simulator_.AddNode("worker", Role::kWorker);
+  Channel channel_{runtime_, {"store-0", Role::kStore, "store-0"}};
+};
+
+TEST_F(ChannelTest, MatchesConcurrentResponsesOfEverySize) {
+  EXPECT_EQ(simulator_.RunTask(EchoEverySize(runtime_, channel_)), absl::OkStatus());
+}
+
+TEST_F(ChannelTest, SendsNothingToAnotherNodeOfTheRole) {
+  StartServer("store-1");
+  simulator_.RedirectAddress("store-0", "store-1");
+  EXPECT_THAT(Call("request").status().ToString(), HasSubstr("but reached store store-1"));
+  simulator_.RunFor(seconds(1));
+  EXPECT_EQ(request_count_, 0);
+}
+
+TEST_F(ChannelTest, RefusesAClientOfAnotherRole) {
+  for (const Role role : {Role::kTenant, Role::kOperator}) {
+    Channel channel(simulator_.AddNode(std::string(GetRoleName(role)), role), channel_.GetServer());
+    EXPECT_FALSE(simulator_.RunTask(channel.Call({"request"})).ok());
+  }
+  EXPECT_EQ(request_count_, 0);
+}
+
+TEST_F(ChannelTest, OnlyAnOperatorGetsTheStatus) {
+  Runtime& tool = simulator_.AddNode("root", Role::kOperator);
+  EXPECT_EQ(simulator_.RunTask(FetchNodeStatus(tool, channel_.GetServer())).value().name(), "echo");
+  EXPECT_FALSE(simulator_.RunTask(FetchNodeStatus(runtime_, channel_.GetServer())).ok());
+}
+
+TEST_F(ChannelTest, ReconnectsToARestartedServer) {
+  using Crash = simulation::Simulator::Crash;
+  for (const Crash crash : {Crash::kProcess, Crash::kPowerLoss}) {
+    ASSERT_TRUE(Call("first").ok());
+    simulator_.CrashNode("store-0", crash);
+    EXPECT_TRUE(HasErrorCode(Call("second").status(), ErrorCode::kUnavailable));
+    StartServer("store-0");
+    simulator_.RunFor(seconds(1));
+    EXPECT_TRUE(Call("third").ok());
+  }
+}
+
+TEST_F(ChannelTest, FailsTheCallsToAPausedServer) {
+  ASSERT_TRUE(Call("first").ok());
+  simulator_.PauseNode("store-0");
+  EXPECT_THAT(Call("second").status().ToString(), HasSubstr("no response within 5.0 s"));
+  EXPECT_EQ(channel_.GetBacklog().byte_count, 0);
+}
+
+TEST_F(ChannelTest, WithdrawsACancelledRequestThatIsStillQueued) {
+  simulator_.PauseNode("store-0");
+  EXPECT_FALSE(
+      simulator_.RunTask(WithTimeout(runtime_, seconds(1), channel_.Call({"first"}))).ok());
+  simulator_.ResumeNode("store-0");
+  EXPECT_TRUE(Call("second").ok());
+  EXPECT_EQ(request_count_, 1);
+}
+
+TEST_F(ChannelTest, ServerStopsReadingWhileItsRequestsAreUnfinished) {
+  TaskGroup calls;
+  for (int index = 0; index < 5000; ++index) calls.Spawn(IgnoreResult(channel_.Call({"hold"})));
+  simulator_.RunFor(seconds(2));
+  EXPECT_EQ(request_count_, 4096);
+}
+
+TEST_F(ChannelTest, BacklogAgeExcludesTheAllowedDelay) {
+  TaskGroup calls;
+  calls.Spawn(
+      IgnoreResult(channel_.Call({"hold"}, {.response_size = 7, .allowed_delay = seconds(1)})));
+  simulator_.RunFor(seconds(3));
+  EXPECT_EQ(channel_.GetBacklog().oldest_call_age, seconds(2));
+  EXPECT_EQ(channel_.GetBacklog().byte_count, 7);
+}
+
+TEST_F(ChannelTest, ConnectionEndsWithEitherCertificate) {
+  for (const std::string name : {"worker", "store-0"}) {
+    Channel channel(runtime_, channel_.GetServer());
+    simulator_.SetCertificateExpiry(name, runtime_.GetUnixMilliseconds() + 100'000);
+    ASSERT_TRUE(simulator_.RunTask(channel.Call({"valid"})).ok());
+    simulator_.RunFor(seconds(101));
+    EXPECT_FALSE(simulator_.RunTask(channel.Call({"expired"})).ok());
+    simulator_.SetCertificateExpiry(name, UINT64_MAX);
+    simulator_.RunFor(seconds(1));
+    EXPECT_TRUE(simulator_.RunTask(channel.Call({"renewed"})).ok());
+  }
+  EXPECT_EQ(request_count_, 4);
+}
+
+TEST_F(ChannelTest, RefusesAHeaderAboveTheLimit) {
+  EXPECT_THAT(Call(std::string(kMaxHeaderSize + 1, 'h')).status().ToString(), HasSubstr("limits"));
+}
+
+}  // namespace
+}  // namespace keylease::net

@@ -1,0 +1,2 @@
+add_subdirectory(simulator)
+keylease_add_test(simulation keylease_simulator)

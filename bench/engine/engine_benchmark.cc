@@ -210,8 +210,8 @@ class HardwareProbe {
     const size_t degree = context_.GetRingDegree();
     const ckks::Block limb(degree * sizeof(uint64_t));
     ntt_seconds_.push_back(TimeTurn([&] {
-      context_.GetKernels(1, 2).ForwardNtt(coefficients_.data(), 1, degree, ckks::Reduction::kLazy,
-                                           limb.GetData());
+      context_.GetKernels(1).ForwardNtt(coefficients_.data(), 1, degree, ckks::Reduction::kLazy,
+                                        limb.GetData());
     }));
     read_seconds_.push_back(TimeTurn([&] {
       for (const ckks::Block& block : buffer_) {
@@ -263,8 +263,8 @@ Json ComputeFloor(const Operation& operation, const ckks::Parameters& parameters
   return probe.GetLowWatermark(
       rotation_ntt_count + (giant_count - 1) * (two_prime_digit_count + 1) * (limbs + 1),
       (baby_count + giant_count - 2) * key_bytes +
-          kMatrixSize * ckks::GetPlaintextBytes(parameters, parameters.GetSlotCount(), limbs,
-                                                ckks::Basis::kQP));
+          kMatrixSize * ckks::GetPlaintextBytes(parameters, parameters.GetSlotCount(),
+                                                parameters.GetChainBasis(limbs, true)));
 }
 
 void GenerateKeys(Library& library) {

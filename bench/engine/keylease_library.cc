@@ -60,12 +60,15 @@ class KeyleaseLibrary final : public Library {
   }
 
   Handle Encode(const SlotValues& values, size_t limb_count) override {
-    return MakeHandle(ckks::EncodePeriodic(*context_, values, {scale_, limb_count}).value());
+    return MakeHandle(
+        ckks::EncodePeriodic(*context_, values, {scale_, parameters_.GetChainBasis(limb_count)})
+            .value());
   }
 
   Handle EncodeDiagonal(const SlotValues& values, size_t limb_count) override {
-    return MakeHandle(
-        ckks::EncodePeriodic(*context_, values, {scale_, limb_count, ckks::Basis::kQP}).value());
+    return MakeHandle(ckks::EncodePeriodic(*context_, values,
+                                           {scale_, parameters_.GetChainBasis(limb_count, true)})
+                          .value());
   }
 
   Handle Rotate(const Handle& ciphertext, int steps) override {
@@ -107,6 +110,7 @@ class KeyleaseLibrary final : public Library {
   Handle MultiplyMatrix(const Handle& ciphertext, std::span<const Handle> diagonals) override {
     const size_t baby_count = GetBabyStepCount();
     std::vector<ckks::RotationTerm> terms;
+    terms.reserve(diagonals.size());
     for (size_t index = 0; index < diagonals.size(); ++index) {
       terms.push_back({index % baby_count == 0 ? nullptr : &keys_.at(index % baby_count),
                        &Unwrap<Plaintext>(diagonals[index]), index / baby_count});

@@ -157,7 +157,9 @@ class TechniqueBenchmark {
   }
 
  private:
-  ckks::EncodingOptions GetEncoding() const { return {kScale, limb_count_, ckks::Basis::kQP}; }
+  ckks::EncodingOptions GetEncoding() const {
+    return {kScale, context_->GetParameters().GetChainBasis(limb_count_, true)};
+  }
   size_t GetDiagonalBytes() const { return values_.size() * (limb_count_ + 1) * sizeof(uint64_t); }
 
   Keys LoadKeys(KeyStorage storage) const {
@@ -208,7 +210,7 @@ class TechniqueBenchmark {
   void AddGiantSteps(std::vector<Ciphertext> sums) {
     for (size_t index = 1; index < sums.size(); ++index) {
       Ciphertext rotated = evaluator_.Rotate(sums[index], *keys_.GetNext()).value();
-      if (sums[0].GetBasis() == ckks::Basis::kQ) evaluator_.ModDownInPlace(rotated);
+      if (sums[0].GetBasis().special.IsEmpty()) evaluator_.ModDownInPlace(rotated);
       ThrowIfError(evaluator_.AddInPlace(sums[0], rotated));
     }
     ThrowIfError(evaluator_.RescaleInPlace(sums[0]));

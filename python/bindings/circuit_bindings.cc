@@ -84,11 +84,7 @@ void BindParameters(nb::module_& module) {
       .def_prop_ro("name", &Parameters::GetName)
       .def_prop_ro("ring_degree", &Parameters::GetRingDegree)
       .def_prop_ro("is_secure", &Parameters::IsSecure)
-      .def_prop_ro("primes", [](const Parameters& parameters) {
-        std::vector<uint64_t> primes = parameters.GetDataPrimes();
-        primes.push_back(parameters.GetSpecialPrime());
-        return primes;
-      });
+      .def_prop_ro("primes", [](const Parameters& parameters) { return parameters.GetPrimes(); });
 }
 
 void BindPlan(nb::module_& module) {

@@ -10,6 +10,12 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
     "-mavx512f;-mavx512dq;-mavx512bw;-mavx512ifma;-mavx512vbmi")
 endif()
 
+# Clang otherwise turns some conditional moves of the modular reductions into branches, whose time
+# would depend on secrets.
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  target_compile_options(keylease_ckks PRIVATE -mllvm=-x86-cmov-converter=false)
+endif()
+
 # Without this, Clang leaves calls inside the NTT passes, which then take up to 1.6 times as long.
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   set_property(SOURCE kernels/avx2_kernels.cc kernels/avx512_kernels.cc kernels/portable_kernels.cc

@@ -8,6 +8,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/keys/key_writer.h"
 #include "client/limb_encryptor.h"
 #include "plan/plan.h"
 
@@ -19,7 +20,7 @@ absl::Status CheckArguments(const SecretKey& secret, const v1::GenerationIdentit
   const ckks::Parameters& parameters = secret.GetContext()->GetParameters();
   KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(parameters, slice));
   if (identity.secret_key_id() != secret.GetId() ||
-      identity.parameters_digest() != parameters.GetDigest()) {
+      !ckks::IsKeyRingOf(identity, slice, parameters)) {
     return MakeError(ErrorCode::kKeyMismatch,
                      fmt::format("the identity of generation {} names another secret key",
                                  identity.generation()));
@@ -32,71 +33,93 @@ absl::Status CheckArguments(const SecretKey& secret, const v1::GenerationIdentit
   return absl::OkStatus();
 }
 
+ckks::PrimeSet GetDataPrimes(const SecretKey& secret, const v1::KeySlice& slice) {
+  return ckks::GetKeyShape(secret.GetContext()->GetParameters(), slice).GetBasis().data;
+}
+
 // Returns the secret s' from which the key switches.
-SecretPolynomial ComputeSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
-  const ckks::Context& context = *secret.GetContext();
+ckks::Polynomial ComputeSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
   const uint32_t galois_element = std::max(slice.galois_element(), ckks::kIdentityGaloisElement);
-  SecretPolynomial source = secret.SubstitutePower(galois_element, slice.limb_count());
-  if (slice.role() == v1::KEY_ROLE_RELINEARIZATION) {
-    ckks::MultiplyPolynomial(context, secret.GetPolynomial(), source.value);
+  ckks::Polynomial source = secret.SubstitutePower(galois_element, GetDataPrimes(secret, slice));
+  const int exponent = slice.role() == v1::KEY_ROLE_RELINEARIZATION         ? 2
+                       : slice.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 3
+                                                                            : 1;
+  for (int power = 1; power < exponent; ++power) {
+    ckks::MultiplyPolynomial(*secret.GetContext(), secret.GetPolynomial(), source);
   }
   return source;
 }
 
 // As ComputeSourceSecret, but through the evaluator's own automorphism, so that the check does not
 // repeat a mistake of the generator.
-SecretPolynomial ComputeExpectedSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
+ckks::Polynomial ComputeExpectedSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
   if (slice.galois_element() == 0) return ComputeSourceSecret(secret, slice);
-  return SecretPolynomial(ckks::ApplyAutomorphism(*secret.GetContext(), secret.GetPolynomial(),
-                                                  slice.galois_element()));
+  return ckks::ApplyAutomorphism(*secret.GetContext(), secret.GetPolynomial(),
+                                 slice.galois_element());
 }
 
-// The limbs of one key: digit j is (e_j - a_j s + P s' in limb j, a_j).
+// The limbs of one key: digit j is (e_j - a_j s + P s' on the primes of the digit, a_j).
 class KeyLimbs {
  public:
-  KeyLimbs(const SecretKey& destination, SecretPolynomial source, const v1::KeyHeader& header)
+  KeyLimbs(const SecretKey& destination, ckks::Polynomial source, const v1::KeyHeader& header)
       : context_(*destination.GetContext()),
-        limb_count_(header.slice().limb_count()),
+        shape_(ckks::GetKeyShape(context_.GetParameters(), header.slice())),
         source_(std::move(source)),
-        encryptor_(context_, destination.GetNegatedPolynomial(), header.seed(), limb_count_) {}
+        encryptor_(context_, destination.GetNegatedPolynomial(), header.seed()) {}
+
+  size_t GetDigitCount() const { return shape_.digits.size(); }
+
+  // By prime, so that its NTT tables and limb of the secret serve all digits in a row.
+  std::vector<ckks::KeyEntry> ListEntries() const {
+    std::vector<ckks::KeyEntry> entries;
+    for (const size_t prime_index : shape_.GetBasis().GetPrimes()) {
+      for (size_t index = 0; index < GetDigitCount(); ++index)
+        entries.push_back({index, prime_index});
+    }
+    return entries;
+  }
 
   // The result is valid until the next call.
-  std::span<uint64_t> Compute(size_t digit_index, size_t limb_index,
-                              const SecretCoefficients& errors, ckks::ByteRange destination = {}) {
+  std::span<uint64_t> Compute(const ckks::KeyEntry& entry, const SecretCoefficients& errors,
+                              ckks::ByteRange destination = {}) {
+    const auto [digit_index, prime_index] = entry;
     const std::span<uint64_t> limb =
-        encryptor_.EncryptZero(digit_index, limb_index, errors, destination);
-    if (limb_index == digit_index) {
-      const ckks::LimbKernels& kernels = context_.GetKernels(limb_index, limb_count_);
-      const uint64_t factor =
-          context_.GetParameters().GetSpecialPrime() % kernels.GetModulus().GetValue();
-      kernels.Combine(limb.data(), 1, source_.value.GetLimb(limb_index).data(), factor, limb.size(),
-                      limb.data());
+        encryptor_.EncryptZero(digit_index, prime_index, errors, destination);
+    if (shape_.digits[digit_index].Contains(prime_index)) {
+      const uint64_t factor = context_.GetParameters().ReduceProduct(shape_.special, prime_index);
+      context_.GetKernels(prime_index)
+          .Combine(limb.data(), 1, source_.GetLimb(prime_index).data(), factor, limb.size(),
+                   limb.data());
     }
     return limb;
   }
 
-  // Returns the errors with which limb 0 of the digit is `limb`, if SampleErrors could draw them.
-  std::optional<SecretCoefficients> RecoverErrors(size_t digit_index,
+  // Returns the errors with which `entry` is `limb`, if SampleErrors could draw them.
+  std::optional<SecretCoefficients> RecoverErrors(const ckks::KeyEntry& entry,
                                                   std::span<const uint64_t> limb) {
-    const ckks::LimbKernels& kernels = context_.GetKernels(0, limb_count_);
+    const ckks::LimbKernels& kernels = context_.GetKernels(entry.prime_index);
     SecretCoefficients errors(limb.size());
-    uint64_t* const residual = Compute(digit_index, 0, errors).data();
+    uint64_t* const residual = Compute(entry, errors).data();
     kernels.Subtract(limb.data(), residual, limb.size(), residual);
     auto* const coefficients = reinterpret_cast<int64_t*>(residual);
     kernels.InverseNtt(residual, coefficients);
-    int64_t max_magnitude = 0;
+    // Bitwise, so that no branch depends on an error.
+    int64_t any_bits = 0;
+    int64_t margin_bits = 0;
     for (size_t index = 0; index < limb.size(); ++index) {
-      max_magnitude = std::max(max_magnitude, std::abs(coefficients[index]));
-      errors.values[index] = static_cast<int8_t>(coefficients[index]);
+      const int64_t error = coefficients[index];
+      any_bits |= error;
+      margin_bits |= (kMaxErrorMagnitude - error) | (kMaxErrorMagnitude + error);
+      errors[index] = static_cast<int8_t>(error);
     }
-    if (max_magnitude == 0 || max_magnitude > kMaxErrorMagnitude) return std::nullopt;
+    if (any_bits == 0 || margin_bits < 0) return std::nullopt;
     return errors;
   }
 
  private:
   const ckks::Context& context_;
-  const size_t limb_count_;
-  const SecretPolynomial source_;
+  const ckks::KeySwitchShape shape_;
+  const ckks::Polynomial source_;
   LimbEncryptor encryptor_;
 };
 
@@ -119,17 +142,15 @@ absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
   header.set_seed(GenerateRandomBytes(ckks::kSeedSize));
   if (target != nullptr) header.set_target_secret_key_id(target->GetId());
   KL_ASSIGN_OR_RETURN(ckks::KeyWriter writer, ckks::KeyWriter::Create(secret.GetContext(), header));
+  const ckks::StackWiper stack_wiper;
   KeyLimbs limbs(target != nullptr ? *target : secret, ComputeSourceSecret(secret, slice), header);
   std::vector<SecretCoefficients> errors;
-  while (errors.size() < slice.limb_count())
+  while (errors.size() < limbs.GetDigitCount()) {
     errors.push_back(SampleErrors(secret.GetContext()->GetRingDegree()));
-  // In this order, one prime's NTT tables and limb of the secret serve all digits.
-  for (size_t limb_index = 0; limb_index <= slice.limb_count(); ++limb_index) {
-    for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
-      writer.SetLimb(digit_index, limb_index,
-                     limbs.Compute(digit_index, limb_index, errors[digit_index],
-                                   writer.GetLimbRange(digit_index, limb_index)));
-    }
+  }
+  for (const ckks::KeyEntry& entry : limbs.ListEntries()) {
+    writer.SetLimb(entry,
+                   limbs.Compute(entry, errors[entry.digit_index], writer.GetLimbRange(entry)));
   }
   return std::move(writer).Finish();
 }
@@ -143,24 +164,23 @@ absl::Status CheckKey(const SecretKey& secret, const v1::GenerationIdentity& ide
                       ckks::ParseKeyHeader(context.GetParameters(), identity, key.entry,
                                            bytes.substr(0, key.entry.header_size())));
   const v1::KeySlice& slice = header.slice();
-  if (header.seed().empty()) return MakeMismatchError(slice, 0);
+  if (header.seed().empty() || header.is_summed()) return MakeMismatchError(slice, 0);
+  const ckks::StackWiper stack_wiper;
   KeyLimbs limbs(target != nullptr ? *target : secret, ComputeExpectedSourceSecret(secret, slice),
                  header);
   std::vector<uint64_t> stored(context.GetRingDegree());
-  // Limb 0 determines a digit's errors, and they determine its other limbs.
+  // The first limb of a digit determines its errors, and they determine its other limbs.
   std::vector<SecretCoefficients> errors;
-  for (size_t limb_index = 0; limb_index <= slice.limb_count(); ++limb_index) {
-    for (size_t digit_index = 0; digit_index < slice.limb_count(); ++digit_index) {
-      KL_RETURN_IF_ERROR(ckks::ReadKeyLimb(context, header, bytes.substr(key.entry.header_size()),
-                                           digit_index, limb_index, stored));
-      if (limb_index == 0) {
-        std::optional<SecretCoefficients> recovered = limbs.RecoverErrors(digit_index, stored);
-        if (!recovered) return MakeMismatchError(slice, digit_index);
-        errors.push_back(*std::move(recovered));
-      } else if (!std::equal(stored.begin(), stored.end(),
-                             limbs.Compute(digit_index, limb_index, errors[digit_index]).begin())) {
-        return MakeMismatchError(slice, digit_index);
-      }
+  for (const ckks::KeyEntry& entry : limbs.ListEntries()) {
+    KL_RETURN_IF_ERROR(ckks::ReadKeyLimb(context, header, bytes.substr(key.entry.header_size()),
+                                         entry, 0, stored));
+    if (entry.digit_index == errors.size()) {
+      std::optional<SecretCoefficients> recovered = limbs.RecoverErrors(entry, stored);
+      if (!recovered) return MakeMismatchError(slice, entry.digit_index);
+      errors.push_back(*std::move(recovered));
+    } else if (!std::equal(stored.begin(), stored.end(),
+                           limbs.Compute(entry, errors[entry.digit_index]).begin())) {
+      return MakeMismatchError(slice, entry.digit_index);
     }
   }
   return absl::OkStatus();

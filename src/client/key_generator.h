@@ -10,8 +10,8 @@
 
 namespace keylease::client {
 
-// Generates the seeded key that `slice` names, to the slice's limb count. `identity` must be that
-// of `secret`. `target` is the secret to which a switch key leads, and null for other roles.
+// Generates the seeded key that `slice` names, with a fresh mask. `secret` is that of `identity` in
+// the key's ring. `target` is the secret to which a switch key leads, and null for other roles.
 absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
                                                 const v1::GenerationIdentity& identity,
                                                 const v1::KeySlice& slice,

@@ -13,36 +13,31 @@
 
 namespace keylease::client {
 
-// Works on polynomials of `limb_count` data limbs, in which `limb_index` == `limb_count` selects
-// the special prime. The mask a of a digit is ckks::ExpandSeed(seed, digit_index). Not thread-safe.
+// The mask a of a digit is ckks::ExpandSeed(seed, digit_index). Not thread-safe.
 class LimbEncryptor {
  public:
   // The arguments must outlive the object.
   LimbEncryptor(const ckks::Context& context, const ckks::Polynomial& negated_secret,
-                std::string_view seed, size_t limb_count);
-  LimbEncryptor(const LimbEncryptor&) = delete;
-  LimbEncryptor& operator=(const LimbEncryptor&) = delete;
-  ~LimbEncryptor();
+                std::string_view seed);
 
   // Subtracts a s from `limb`, which must already hold an error. Never publish one mask with two
   // different errors.
-  void ApplyMask(size_t digit_index, size_t limb_index, std::span<uint64_t> limb);
+  void ApplyMask(size_t digit_index, size_t prime_index, std::span<uint64_t> limb);
 
   // Returns one limb of `errors` - a s, valid until the next call. Meanwhile, it prefetches
   // `destination`.
-  std::span<uint64_t> EncryptZero(size_t digit_index, size_t limb_index,
+  std::span<uint64_t> EncryptZero(size_t digit_index, size_t prime_index,
                                   const SecretCoefficients& errors, ckks::ByteRange destination);
 
  private:
   // `tile` holds an error, which may be lazy.
-  void MaskTile(size_t digit_index, size_t limb_index, size_t tile_index, uint64_t* tile);
+  void MaskTile(size_t digit_index, size_t prime_index, size_t tile_index, uint64_t* tile);
 
   const ckks::Context& context_;
   const ckks::Polynomial& negated_secret_;
-  const size_t limb_count_;
   ckks::SeedExpander expander_;
   // The result of EncryptZero, and one tile of the mask in bit-packed form.
-  ckks::Polynomial scratch_;
+  ckks::SecretArray<uint64_t> scratch_;
   ckks::Block packed_mask_;
 };
 

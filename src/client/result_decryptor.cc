@@ -78,8 +78,7 @@ absl::StatusOr<Slots> DecryptSlots(const ckks::Context& context, const ChunkTask
   if (!ciphertext.ok()) {
     return MakeOutputError(output, "is malformed: " + std::string(ciphertext.status().message()));
   }
-  if (ciphertext->GetLimbCount() != output.limb_count() ||
-      ciphertext->GetBasis() != ckks::Basis::kQ ||
+  if (ciphertext->GetBasis() != context.GetParameters().GetChainBasis(output.limb_count()) ||
       !(std::abs(ciphertext->scale / output.scale() - 1) <= ckks::kScaleTolerance)) {
     return MakeOutputError(
         output, fmt::format("has {} limbs and scale {}, but the plan has {} limbs and scale {}",

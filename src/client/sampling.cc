@@ -1,5 +1,6 @@
 #include "client/sampling.h"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
@@ -17,8 +18,8 @@ namespace {
 
 constexpr std::string_view kSecretLabel = "keylease ternary secret v1";
 
-unsigned char* GetBytes(SecretVector<uint64_t>& words) {
-  return reinterpret_cast<unsigned char*>(words.values.data());
+unsigned char* GetBytes(const ckks::SecretArray<uint64_t>& words) {
+  return reinterpret_cast<unsigned char*>(words.data());
 }
 
 // Unlike std::popcount without the POPCNT instruction, this reads no table and vectorizes.
@@ -34,16 +35,15 @@ uint64_t CountBits(uint64_t word) {
 }  // namespace
 
 SecretCoefficients SampleErrors(size_t coefficient_count) {
-  SecretVector<uint64_t> words(coefficient_count);
+  const ckks::SecretArray<uint64_t> words(coefficient_count);
   if (RAND_priv_bytes(GetBytes(words), coefficient_count * sizeof(uint64_t)) != 1) {
     throw std::runtime_error("OpenSSL cannot generate random bytes");
   }
   constexpr uint64_t kMask = (uint64_t{1} << (2 * kMaxErrorMagnitude)) - 1;
   SecretCoefficients errors(coefficient_count);
-  std::transform(words.values.begin(), words.values.end(), errors.values.begin(),
-                 [](uint64_t word) {
-                   return static_cast<int8_t>(CountBits(word & kMask) - kMaxErrorMagnitude);
-                 });
+  std::transform(words.begin(), words.end(), errors.begin(), [](uint64_t word) {
+    return static_cast<int8_t>(CountBits(word & kMask) - kMaxErrorMagnitude);
+  });
   return errors;
 }
 
@@ -55,7 +55,7 @@ SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view 
   const std::array<unsigned char, 16> counter{};
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
                                                                           &EVP_CIPHER_CTX_free);
-  SecretVector<uint64_t> words(coefficient_count);
+  const ckks::SecretArray<uint64_t> words(coefficient_count);
   int byte_count = coefficient_count * sizeof(uint64_t);
   if (!HMAC(EVP_sha256(), seed.bytes.data(), seed.bytes.size(),
             reinterpret_cast<const unsigned char*>(label.data()), label.size(), key.data(),
@@ -67,7 +67,7 @@ SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view 
   }
   // floor(3 * word / 2^64) is uniform to within 2^-64 and needs no rejection.
   SecretCoefficients secret(coefficient_count);
-  std::transform(words.values.begin(), words.values.end(), secret.values.begin(),
+  std::transform(words.begin(), words.end(), secret.begin(),
                  [](__uint128_t word) { return static_cast<int8_t>((word * 3 >> 64) - 1); });
   return secret;
 }

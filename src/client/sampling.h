@@ -1,12 +1,10 @@
 // Secret and error coefficients. No branch or memory address depends on a sampled value.
 #pragma once
 
-#include <openssl/crypto.h>
-
 #include <cstdint>
 #include <string_view>
-#include <vector>
 
+#include "ckks/ring/secret_memory.h"
 #include "client/secret_seed.h"
 
 namespace keylease::client {
@@ -14,17 +12,7 @@ namespace keylease::client {
 // An error is the sum of twice this many random bits, minus this, as in SEAL. The variance is 10.5.
 inline constexpr int64_t kMaxErrorMagnitude = 21;
 
-// Numbers that are overwritten on destruction.
-template <typename Number>
-struct SecretVector {
-  explicit SecretVector(size_t size) : values(size) {}
-  SecretVector(SecretVector&&) noexcept = default;
-  ~SecretVector() { OPENSSL_cleanse(values.data(), values.size() * sizeof(Number)); }
-
-  std::vector<Number> values;
-};
-
-using SecretCoefficients = SecretVector<int8_t>;
+using SecretCoefficients = ckks::SecretArray<int8_t>;
 
 // Centered binomial errors from OpenSSL's private generator, which reseeds after a fork.
 SecretCoefficients SampleErrors(size_t coefficient_count);

@@ -13,11 +13,11 @@ SecretKey::SecretKey(std::shared_ptr<const ckks::Context> context, const SecretS
     : context_(std::move(context)),
       secret_key_id_(seed.secret_key_id),
       coefficients_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
-                                        context_->GetRingDegree())),
-      polynomial_(SubstitutePower(ckks::kIdentityGaloisElement,
-                                  context_->GetParameters().GetMaxLimbCount())),
-      negated_polynomial_(polynomial_.value.Clone()) {
-  ckks::NegatePolynomial(*context_, negated_polynomial_.value);
+                                        context_->GetRingDegree())) {
+  const ckks::StackWiper stack_wiper;
+  polynomial_ = SubstitutePower(ckks::kIdentityGaloisElement, context_->GetParameters().GetPool());
+  negated_polynomial_ = polynomial_.Clone();
+  ckks::NegatePolynomial(*context_, negated_polynomial_);
 }
 
 v1::GenerationIdentity SecretKey::MakeIdentity(const std::string& tenant,
@@ -30,49 +30,73 @@ v1::GenerationIdentity SecretKey::MakeIdentity(const std::string& tenant,
   return identity;
 }
 
-SecretPolynomial SecretKey::SubstitutePower(uint32_t galois_element, size_t limb_count) const {
+ckks::Polynomial SecretKey::SubstitutePower(uint32_t galois_element, ckks::PrimeSet primes) const {
   const size_t degree = context_->GetRingDegree();
-  SecretVector<int64_t> result(degree);
+  const ckks::SecretArray<int64_t> result(degree);
   for (size_t index = 0; index < degree; ++index) {
     const size_t exponent = index * galois_element;
-    result.values[exponent & (degree - 1)] =
-        coefficients_.values[index] * ((exponent & degree) == 0 ? 1 : -1);
+    result[exponent & (degree - 1)] = coefficients_[index] * ((exponent & degree) == 0 ? 1 : -1);
   }
-  return SecretPolynomial(
-      ckks::TransformCoefficients(*context_, result.values, limb_count, ckks::Basis::kQP));
+  return ckks::TransformCoefficients(*context_, result, 1, {primes}, ckks::BlockUse::kSecret);
 }
 
-absl::StatusOr<std::string> SecretKey::Encrypt(std::span<const std::complex<double>> slots,
-                                               size_t limb_count, double scale) const {
+template <typename Encode>
+absl::StatusOr<std::string> SecretKey::EncryptEncoded(const EncryptionOptions& options,
+                                                      const Encode& encode) const {
+  KL_RETURN_IF_ERROR(ckks::ValidateCiphertextShape(
+      context_->GetParameters(),
+      {.basis = {options.primes}, .is_seeded = true, .compaction = options.compaction}));
+  const ckks::StackWiper stack_wiper;
   const SecretCoefficients errors = SampleErrors(context_->GetRingDegree());
   KL_ASSIGN_OR_RETURN(
       ckks::Plaintext plaintext,
-      ckks::Encode(*context_, slots,
-                   {.scale = scale, .limb_count = limb_count, .errors = errors.values}));
+      encode({.scale = options.scale, .basis = {options.primes}, .errors = errors}));
   const std::string seed = GenerateRandomBytes(ckks::kSeedSize);
-  LimbEncryptor encryptor(*context_, negated_polynomial_.value, seed, limb_count);
+  LimbEncryptor encryptor(*context_, negated_polynomial_, seed);
   ckks::Polynomial& c0 = plaintext.polynomial;
-  for (size_t limb_index = 0; limb_index < limb_count; ++limb_index) {
-    encryptor.ApplyMask(0, limb_index, c0.GetLimb(limb_index));
+  for (const size_t prime_index : options.primes) {
+    encryptor.ApplyMask(0, prime_index, c0.GetLimb(prime_index));
   }
-  return ckks::SerializeSeededCiphertext(*context_, c0, seed, scale);
+  return ckks::SerializeSeededCiphertext(*context_, c0, seed, options.scale, options.compaction);
+}
+
+absl::StatusOr<std::string> SecretKey::EncryptSlots(std::span<const std::complex<double>> slots,
+                                                    const EncryptionOptions& options) const {
+  return EncryptEncoded(options, [&](const ckks::EncodingOptions& encoding) {
+    return ckks::Encode(*context_, slots, encoding);
+  });
+}
+
+absl::StatusOr<std::string> SecretKey::EncryptCoefficients(std::span<const double> coefficients,
+                                                           const EncryptionOptions& options) const {
+  return EncryptEncoded(options, [&](const ckks::EncodingOptions& encoding) {
+    return ckks::EncodeCoefficients(*context_, coefficients, encoding);
+  });
 }
 
 absl::StatusOr<Slots> SecretKey::Decrypt(const ckks::Ciphertext& ciphertext) const {
+  KL_ASSIGN_OR_RETURN(std::vector<double> coefficients, DecryptCoefficients(ciphertext));
+  return ckks::ConvertCoefficientsToSlots(*context_, std::move(coefficients));
+}
+
+absl::StatusOr<std::vector<double>> SecretKey::DecryptCoefficients(
+    const ckks::Ciphertext& ciphertext) const {
   const std::vector<ckks::Polynomial>& polynomials = ciphertext.polynomials;
-  if (polynomials.size() < 2 || ciphertext.GetBasis() != ckks::Basis::kQ ||
+  if (polynomials.size() < 2 || !ciphertext.GetBasis().special.IsEmpty() ||
       polynomials.front().GetLimbSize() != context_->GetRingDegree() ||
-      !polynomial_.value.Covers(ciphertext.GetLimbCount(), ckks::Basis::kQ)) {
+      !polynomial_.Covers(ciphertext.GetBasis().data)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("decryption needs a ciphertext over Q with parameters {}",
                                  context_->GetParameters().GetName()));
   }
-  SecretPolynomial message(polynomials.back().Clone());
+  const ckks::StackWiper stack_wiper;
+  ckks::Polynomial message =
+      polynomials.back().Clone(ciphertext.GetBasis(), ckks::BlockUse::kSecret);
   for (size_t index = polynomials.size() - 1; index-- > 0;) {
-    ckks::MultiplyPolynomial(*context_, polynomial_.value, message.value);
-    ckks::AddPolynomial(*context_, polynomials[index], message.value);
+    ckks::MultiplyPolynomial(*context_, polynomial_, message);
+    ckks::AddPolynomial(*context_, polynomials[index], message);
   }
-  return ckks::Decode(*context_, message.value, ciphertext.scale);
+  return ckks::DecodeCoefficients(*context_, message, ciphertext.scale);
 }
 
 }  // namespace keylease::client

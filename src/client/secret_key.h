@@ -11,16 +11,7 @@
 
 namespace keylease::client {
 
-// A polynomial that is overwritten on destruction.
-struct SecretPolynomial {
-  explicit SecretPolynomial(ckks::Polynomial initial_value) : value(std::move(initial_value)) {}
-  SecretPolynomial(SecretPolynomial&&) = default;
-  ~SecretPolynomial() { value.Wipe(); }
-
-  ckks::Polynomial value;
-};
-
-// Immutable and thread-safe.
+// Immutable and thread-safe. Its memory is excluded from core dumps, and wiped when it is freed.
 class SecretKey final : public SlotCipher {
  public:
   // The default seed gives a new secret that is stored nowhere.
@@ -31,24 +22,32 @@ class SecretKey final : public SlotCipher {
   const std::string& GetId() const { return secret_key_id_; }
   v1::GenerationIdentity MakeIdentity(const std::string& tenant, uint64_t generation) const;
 
-  // s and -s over QP, on all limbs.
-  const ckks::Polynomial& GetPolynomial() const { return polynomial_.value; }
-  const ckks::Polynomial& GetNegatedPolynomial() const { return negated_polynomial_.value; }
-  // Returns s(X^galois_element) over QP, computed from the coefficients.
-  SecretPolynomial SubstitutePower(uint32_t galois_element, size_t limb_count) const;
+  // s and -s on the whole pool.
+  const ckks::Polynomial& GetPolynomial() const { return polynomial_; }
+  const ckks::Polynomial& GetNegatedPolynomial() const { return negated_polynomial_; }
+  // Returns s(X^galois_element), computed from the coefficients.
+  ckks::Polynomial SubstitutePower(uint32_t galois_element, ckks::PrimeSet primes) const;
 
-  // The ciphertext is seeded.
-  absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,
-                                      size_t limb_count, double scale) const override;
-  // Also accepts three polynomials.
+  // Encryption gives seeded ciphertexts. Decryption accepts any polynomial count.
+  absl::StatusOr<std::string> EncryptSlots(std::span<const std::complex<double>> slots,
+                                           const EncryptionOptions& options) const override;
+  absl::StatusOr<std::string> EncryptCoefficients(std::span<const double> coefficients,
+                                                  const EncryptionOptions& options) const override;
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
+  absl::StatusOr<std::vector<double>> DecryptCoefficients(
+      const ckks::Ciphertext& ciphertext) const override;
 
  private:
+  // `encode` takes ckks::EncodingOptions and returns the plaintext.
+  template <typename Encode>
+  absl::StatusOr<std::string> EncryptEncoded(const EncryptionOptions& options,
+                                             const Encode& encode) const;
+
   std::shared_ptr<const ckks::Context> context_;
   std::string secret_key_id_;
   SecretCoefficients coefficients_;
-  SecretPolynomial polynomial_;
-  SecretPolynomial negated_polynomial_;
+  ckks::Polynomial polynomial_;
+  ckks::Polynomial negated_polynomial_;
 };
 
 }  // namespace keylease::client

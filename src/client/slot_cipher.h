@@ -2,6 +2,7 @@
 #pragma once
 
 #include <complex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,18 +14,35 @@ namespace keylease::client {
 
 using Slots = std::vector<std::complex<double>>;
 
+struct EncryptionOptions {
+  ckks::PrimeSet primes;
+  double scale = 0;
+  // Its c1_bit_count is zero.
+  std::optional<ckks::Compaction> compaction;
+};
+
 // Implemented by SecretKey, and by SealCipher for a secret that stays in SEAL. Thread-safe.
 class SlotCipher {
  public:
   virtual ~SlotCipher() = default;
 
-  // Returns a serialized ciphertext. Slots beyond `slots` are zero.
-  virtual absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,
-                                              size_t limb_count, double scale) const = 0;
+  // These return a serialized ciphertext. Slots or coefficients beyond those given are zero.
+  virtual absl::StatusOr<std::string> EncryptSlots(std::span<const std::complex<double>> slots,
+                                                   const EncryptionOptions& options) const = 0;
+  virtual absl::StatusOr<std::string> EncryptCoefficients(
+      std::span<const double> coefficients, const EncryptionOptions& options) const = 0;
+  // EncryptSlots on the first `limb_count` primes.
+  absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,
+                                      size_t limb_count, double scale) const {
+    return EncryptSlots(slots, {ckks::PrimeSet::MakePrefix(limb_count), scale});
+  }
 
   // Returns all slots of a ciphertext over Q, with their noise. Raw slots together with their
   // ciphertext can reveal the secret: give users the rounded values of ResultDecryptor.
   virtual absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const = 0;
+  // The same for all N coefficients.
+  virtual absl::StatusOr<std::vector<double>> DecryptCoefficients(
+      const ckks::Ciphertext& ciphertext) const = 0;
 };
 
 }  // namespace keylease::client

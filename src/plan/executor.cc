@@ -11,12 +11,9 @@
 namespace keylease::plan {
 namespace {
 
-using ckks::Basis;
 using ckks::Ciphertext;
 using ckks::Plaintext;
 using v1::Instruction;
-
-Basis GetBasis(bool has_special_prime) { return has_special_prime ? Basis::kQP : Basis::kQ; }
 
 ckks::DigitWidth GetDigitWidth(const Instruction& instruction) {
   return instruction.allows_two_prime_digits() ? ckks::DigitWidth::kTwoPrimes
@@ -129,8 +126,8 @@ class Execution {
     const v1::PlanValue& expected = plan_.values(index);
     const auto found = inputs_.find(index);
     if (found != inputs_.end() && found->second.polynomials.size() == expected.polynomial_count() &&
-        found->second.GetLimbCount() == expected.limb_count() &&
-        found->second.GetBasis() == GetBasis(expected.has_special_prime()) &&
+        found->second.GetBasis() == evaluator_.GetContext().GetParameters().GetChainBasis(
+                                        expected.limb_count(), expected.has_special_prime()) &&
         found->second.scale == expected.scale()) {
       return absl::OkStatus();
     }
@@ -150,9 +147,10 @@ class Execution {
   absl::StatusOr<Ciphertext> TakeValue(uint32_t index, size_t limb_count) {
     const auto found = values_.find(index);
     if (found == values_.end() || remaining_uses_[index] > 1) {
-      return GetValue(index).Clone(limb_count);
+      return GetValue(index).Clone(ckks::PrimeSet::MakePrefix(limb_count));
     }
-    KL_RETURN_IF_ERROR(evaluator_.DropLimbsInPlace(found->second, limb_count));
+    KL_RETURN_IF_ERROR(
+        evaluator_.DropPrimesInPlace(found->second, ckks::PrimeSet::MakePrefix(limb_count)));
     return std::move(found->second);
   }
 
@@ -160,7 +158,7 @@ class Execution {
   const Ciphertext& ViewValue(uint32_t index, size_t limb_count, Ciphertext& storage) const {
     const Ciphertext& value = GetValue(index);
     if (value.GetLimbCount() == limb_count) return value;
-    storage = value.Clone(limb_count);
+    storage = value.Clone(ckks::PrimeSet::MakePrefix(limb_count));
     return storage;
   }
 
@@ -267,7 +265,8 @@ class Execution {
     std::fill_n(mask.begin(), record_count_, 1.0);
     KL_ASSIGN_OR_RETURN(const Plaintext plaintext,
                         ckks::EncodePeriodic(evaluator_.GetContext(), mask,
-                                             {instruction.mask_records().scale(), limb_count}));
+                                             {instruction.mask_records().scale(),
+                                              {ckks::PrimeSet::MakePrefix(limb_count)}}));
     Ciphertext storage;
     return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), limb_count, storage),
                                         plaintext);
@@ -369,7 +368,8 @@ absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
   }
   return ckks::EncodePeriodic(
       context, period,
-      {constant.scale(), constant.limb_count(), GetBasis(constant.has_special_prime())});
+      {constant.scale(),
+       context.GetParameters().GetChainBasis(constant.limb_count(), constant.has_special_prime())});
 }
 
 absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,

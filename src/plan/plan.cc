@@ -69,13 +69,15 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
   }
   for (const std::string& bytes : value.ciphertexts()) {
     KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
-    if (header.shape.limb_count != input.limb_count() || header.scale != input.scale() ||
-        header.shape.polynomial_count != 2 || header.shape.basis != ckks::Basis::kQ) {
-      return MakeError(ErrorCode::kPlanMismatch,
-                       fmt::format("a ciphertext has {} polynomials on {} limbs at scale {}, but "
-                                   "the plan needs 2 on {} limbs at scale {}, over Q",
-                                   header.shape.polynomial_count, header.shape.limb_count,
-                                   header.scale, input.limb_count(), input.scale()));
+    if (header.shape.basis != parameters.GetChainBasis(input.limb_count()) ||
+        header.scale != input.scale() || header.shape.polynomial_count != 2 ||
+        header.shape.compaction) {
+      return MakeError(
+          ErrorCode::kPlanMismatch,
+          fmt::format("a ciphertext has {} polynomials on {} limbs at scale {}, but "
+                      "the plan needs 2 on {} limbs at scale {}, over Q",
+                      header.shape.polynomial_count, header.shape.basis.data.GetCount(),
+                      header.scale, input.limb_count(), input.scale()));
     }
   }
   return absl::OkStatus();
@@ -133,15 +135,14 @@ void MergeKeys(std::span<const v1::KeySlice> slices, std::vector<v1::KeySlice>& 
 }
 
 bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice) {
-  return std::any_of(keys.begin(), keys.end(), [&](const v1::KeySlice& key) {
-    return ckks::IsSameKey(key, slice) && key.limb_count() >= slice.limb_count();
-  });
+  return std::any_of(keys.begin(), keys.end(),
+                     [&](const v1::KeySlice& key) { return ckks::Covers(key, slice); });
 }
 
 uint64_t GetKeyBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> keys) {
   uint64_t byte_count = 0;
   for (const v1::KeySlice& key : keys) {
-    byte_count += ckks::GetResidentKeyBytes(parameters, key.limb_count());
+    byte_count += ckks::GetResidentKeyBytes(parameters, key);
   }
   return byte_count;
 }

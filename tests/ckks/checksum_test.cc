@@ -10,7 +10,7 @@ void FlipBit(const void* data, size_t bit_index) {
 TEST(ChecksumTest, DetectsEveryFlippedBitAndPairOfAlignedBitsInAPlaintext) {
   const auto context = Context::FromName("model-256").value();
   const Plaintext plaintext =
-      Encode(*context, TestScheme(context).SampleSlots(), {0x1p40, 2}).value();
+      Encode(*context, TestScheme(context).SampleSlots(), {0x1p40, MakePrefixBasis(2)}).value();
   const std::span<const uint64_t> limb = plaintext.polynomial.GetLimb(1);
   for (size_t bit_index = 0; bit_index < 8 * limb.size_bytes(); ++bit_index) {
     FlipBit(limb.data(), bit_index);
@@ -33,7 +33,7 @@ TEST(ChecksumTest, DetectsAFlippedBitInEitherHalfOfAKey) {
     const BoundKey bound =
         resident->BindExpanded(scheme.GetIdentity(), key.entry.key_digest(), key.entry.slice())
             .value();
-    for (const uint8_t* half : bound.GetLimbs(0, 0, 1)) {
+    for (const uint8_t* half : bound.GetLimbs({0, 0})) {
       EXPECT_TRUE(resident->IsIntact() && bound.IsIntact());
       // The last bit of a packed limb.
       FlipBit(half, 256 * 50 - 1);

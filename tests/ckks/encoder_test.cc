@@ -8,8 +8,8 @@ namespace {
 TEST(EncoderTest, SlotsAreValuesAtPowersOfThree) {
   const auto context = Context::FromName("model-256").value();
   const Slots slots = TestScheme(context).SampleSlots();
-  const std::vector<int64_t> coefficients =
-      GetCenteredCoefficients(*context, Encode(*context, slots, {0x1p40, 1}).value().polynomial, 0);
+  const std::vector<int64_t> coefficients = GetCenteredCoefficients(
+      *context, Encode(*context, slots, {0x1p40, MakePrefixBasis(1)}).value().polynomial, 0);
   for (size_t slot = 0; slot < slots.size(); ++slot) {
     const uint32_t exponent = context->GetParameters().GetGaloisElement(slot);
     std::complex<double> value;
@@ -30,7 +30,7 @@ TEST(EncoderTest, RoundTripsAtAnyScale) {
       const Slots slots = TestScheme(context).SampleSlots();
       for (int exponent = 20; exponent < 270; exponent += 3) {
         const double scale = std::ldexp(1.1, exponent);
-        const Plaintext plaintext = Encode(*context, slots, {scale, 6}).value();
+        const Plaintext plaintext = Encode(*context, slots, {scale, MakePrefixBasis(6)}).value();
         ASSERT_LT(GetMaxDistance(Decode(*context, plaintext.polynomial, scale), slots),
                   50 / scale + kEncoderRelativeError)
             << exponent;
@@ -45,7 +45,7 @@ TEST(EncoderTest, FloatingPointErrorIsWithinItsBoundAtTheLargestDegree) {
   impulse[12345] = 1;
   for (const Slots& slots :
        {TestScheme(context).SampleSlots(), impulse, Slots(impulse.size(), 1)}) {
-    const Plaintext plaintext = Encode(*context, slots, {0x1p90, 2}).value();
+    const Plaintext plaintext = Encode(*context, slots, {0x1p90, MakePrefixBasis(2)}).value();
     EXPECT_LT(GetMaxDistance(Decode(*context, plaintext.polynomial, 0x1p90), slots),
               kEncoderRelativeError / 2);
   }
@@ -61,9 +61,10 @@ TEST(EncoderTest, CompactPlaintextsActAsTheirRepetition) {
     for (size_t index = 0; index < samples.size(); ++index) {
       expected[index] = period[index % length] = samples[index % length].real();
     }
-    const Plaintext plaintext = EncodePeriodic(*context, period, {0x1p45, 2}).value();
+    const Plaintext plaintext =
+        EncodePeriodic(*context, period, {0x1p45, MakePrefixBasis(2)}).value();
     EXPECT_EQ(plaintext.polynomial.GetByteCount(),
-              GetPlaintextBytes(context->GetParameters(), length, 2, Basis::kQ));
+              GetPlaintextBytes(context->GetParameters(), length, MakePrefixBasis(2)));
     Ciphertext sum = scheme.Encrypt({}, 0x1p45, 2);
     ASSERT_TRUE(Evaluator(context).AddPlaintextInPlace(sum, plaintext).ok());
     EXPECT_LT(GetMaxDistance(scheme.Decrypt(sum), expected), 1e-9) << length;
@@ -73,14 +74,16 @@ TEST(EncoderTest, CompactPlaintextsActAsTheirRepetition) {
 TEST(EncoderTest, RefusesWhatItCannotRepresent) {
   const auto context = Context::FromName("model-256").value();
   const std::vector<double> ones(128, 1);
-  EXPECT_TRUE(Encode(*context, ones, {0x1p48, 1}).ok());
+  EXPECT_TRUE(Encode(*context, ones, {0x1p48, MakePrefixBasis(1)}).ok());
   for (const absl::Status& status :
-       {Encode(*context, ones, {0x1p49, 1}).status(), Encode(*context, ones, {0, 1}).status(),
-        Encode(*context, ones, {1, 0}).status(), Encode(*context, ones, {1, 17}).status(),
-        Encode(*context, std::vector<double>(129), {1, 1}).status(),
-        Encode(*context, std::vector<double>{1, NAN}, {1, 1}).status(),
-        Encode(*context, std::vector<double>{INFINITY}, {1, 1}).status(),
-        EncodePeriodic(*context, std::vector<double>(3), {1, 1}).status()}) {
+       {Encode(*context, ones, {0x1p49, MakePrefixBasis(1)}).status(),
+        Encode(*context, ones, {0, MakePrefixBasis(1)}).status(),
+        Encode(*context, ones, {1, MakePrefixBasis(0)}).status(),
+        Encode(*context, ones, {1, MakePrefixBasis(18)}).status(),
+        Encode(*context, std::vector<double>(129), {1, MakePrefixBasis(1)}).status(),
+        Encode(*context, std::vector<double>{1, NAN}, {1, MakePrefixBasis(1)}).status(),
+        Encode(*context, std::vector<double>{INFINITY}, {1, MakePrefixBasis(1)}).status(),
+        EncodePeriodic(*context, std::vector<double>(3), {1, MakePrefixBasis(1)}).status()}) {
     EXPECT_TRUE(FailsWith(status, ErrorCode::kInvalidArgument));
   }
 }

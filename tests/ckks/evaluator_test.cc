@@ -30,8 +30,8 @@ class EvaluatorTest : public testing::TestWithParam<TestParameters> {
   static constexpr double kTolerance = 1e-4;
 
   Ciphertext Encrypt(const Slots& slots) { return scheme_.Encrypt(slots, scale_, kLimbCount); }
-  Plaintext EncodeSlots(const Slots& slots, Basis basis) const {
-    return Encode(*context_, slots, {scale_, kLimbCount, basis}).value();
+  Plaintext EncodeSlots(const Slots& slots, const Basis& basis) const {
+    return Encode(*context_, slots, {scale_, basis}).value();
   }
   void ExpectSlots(const Ciphertext& ciphertext, const Slots& expected) const {
     EXPECT_LT(GetMaxDistance(scheme_.Decrypt(ciphertext), expected), kTolerance);
@@ -43,6 +43,8 @@ class EvaluatorTest : public testing::TestWithParam<TestParameters> {
 
   const Parameters parameters_ =
       Parameters::FromBitSizes(GetParam().ring_degree, GetParam().bit_sizes).value();
+  const Basis over_q_ = parameters_.GetChainBasis(kLimbCount);
+  const Basis over_qp_ = parameters_.GetChainBasis(kLimbCount, true);
   const double scale_ = GetParam().scale;
   const std::shared_ptr<const Context> context_ = Context::Get(parameters_);
   const Evaluator evaluator_{context_};
@@ -53,7 +55,7 @@ class EvaluatorTest : public testing::TestWithParam<TestParameters> {
 
 TEST_P(EvaluatorTest, AddsAcrossBasesAndLimbCounts) {
   const BoundKey key = scheme_.MakeRotationKey(1, kLimbCount);
-  const Ciphertext over_q = Encrypt(x_).Clone(3);
+  const Ciphertext over_q = Encrypt(x_).Clone(PrimeSet::MakePrefix(3));
   const Ciphertext over_qp = evaluator_.Rotate(Encrypt(y_), key).value();
   const std::pair<const Ciphertext*, Slots> operands[] = {{&over_q, x_},
                                                           {&over_qp, RotateSlots(y_, 1)}};
@@ -75,7 +77,7 @@ TEST_P(EvaluatorTest, AppliesScalarsAndPlaintextsInBothBases) {
   const BoundKey key = scheme_.MakeRotationKey(-1, kLimbCount);
   Ciphertext inputs[] = {Encrypt(x_), evaluator_.Rotate(Encrypt(RotateSlots(x_, 1)), key).value()};
   for (Ciphertext& value : inputs) {
-    ASSERT_OK(evaluator_.AddPlaintextInPlace(value, EncodeSlots(y_, Basis::kQ)));
+    ASSERT_OK(evaluator_.AddPlaintextInPlace(value, EncodeSlots(y_, over_q_)));
     value = evaluator_.MultiplyPlaintext(value, EncodeSlots(y_, value.GetBasis())).value();
     ASSERT_OK(evaluator_.MultiplyScalarInPlace(value, -0.375, scale_));
     // The scale is now above 2^100.
@@ -88,7 +90,7 @@ TEST_P(EvaluatorTest, AppliesScalarsAndPlaintextsInBothBases) {
 
 TEST_P(EvaluatorTest, SumsMoreProductsThanOneKernelCallHolds) {
   const Ciphertext square = evaluator_.Multiply(Encrypt(x_), Encrypt(x_)).value();
-  const Plaintext weights = EncodeSlots(CombineSlots(y_, Fill(130), std::divides()), Basis::kQ);
+  const Plaintext weights = EncodeSlots(CombineSlots(y_, Fill(130), std::divides()), over_q_);
   const std::vector<PlaintextProduct> products(130, {&square, &weights});
   ExpectSlots(evaluator_.SumProducts(products).value(),
               CombineSlots(x_, y_, [](auto x, auto y) { return x * x * y; }));
@@ -126,7 +128,8 @@ TEST_P(EvaluatorTest, RotatesWithEachPrefixOfAKey) {
                                  ->Bind(scheme_.GetIdentity(), key.entry.key_digest(),
                                         scheme_.MakeRotationSlice(steps, limb_count))
                                  .value();
-      const Ciphertext once = evaluator_.Rotate(Encrypt(x_).Clone(limb_count), slice).value();
+      const Ciphertext once =
+          evaluator_.Rotate(Encrypt(x_).Clone(PrimeSet::MakePrefix(limb_count)), slice).value();
       ExpectSlots(once, RotateSlots(x_, steps));
       ExpectSlots(evaluator_.Rotate(once, slice).value(), RotateSlots(x_, 2 * steps));
     }
@@ -148,10 +151,9 @@ TEST_P(EvaluatorTest, SumsHoistedRotationsWithinTheStatedWorkspace) {
   const BoundKey keys[] = {scheme_.MakeRotationKey(1, kLimbCount),
                            scheme_.MakeRotationKey(6, kLimbCount),
                            scheme_.MakeRotationKey(9, kLimbCount)};
-  const Plaintext dense = EncodeSlots(y_, Basis::kQP);
+  const Plaintext dense = EncodeSlots(y_, over_qp_);
   const double period[] = {0.5, -1, 0.25, 0.75};
-  const Plaintext compact =
-      EncodePeriodic(*context_, period, {scale_, kLimbCount, Basis::kQP}).value();
+  const Plaintext compact = EncodePeriodic(*context_, period, {scale_, over_qp_}).value();
   const RotationTerm terms[] = {{nullptr, &dense, 0},   {&keys[0], &compact, 0},
                                 {&keys[0], nullptr, 1}, {nullptr, nullptr, 1},
                                 {&keys[1], nullptr, 1}, {&keys[2], nullptr, 2},
@@ -189,7 +191,7 @@ TEST_P(EvaluatorTest, EveryConfigurationGivesIdenticalBytes) {
         TestScheme scheme(context);
         const BoundKey key = scheme.BindKey(
             scheme.GenerateKey(scheme.MakeRotationSlice(5, kLimbCount), encoding), storage);
-        const Plaintext weights = Encode(*context, y_, {scale_, kLimbCount, Basis::kQP}).value();
+        const Plaintext weights = Encode(*context, y_, {scale_, over_qp_}).value();
         const RotationTerm terms[] = {{&key, &weights, 0}};
         const Ciphertext inputs[] = {scheme.Encrypt(x_, scale_, kLimbCount),
                                      scheme.Encrypt(y_, scale_, kLimbCount)};
@@ -232,15 +234,15 @@ TEST_P(EvaluatorTest, RefusesMismatchedOperands) {
       TestScheme(Context::FromName("model-512").value()).MakeRotationKey(1, kLimbCount);
   EXPECT_TRUE(FailsWith(evaluator_.Rotate(input, foreign_key).status(), ErrorCode::kKeyMismatch));
 
-  const Plaintext over_q = EncodeSlots(y_, Basis::kQ);
+  const Plaintext over_q = EncodeSlots(y_, over_q_);
   const RotationTerm narrow_plaintext[] = {{&key, &over_q, 0}};
   const RotationTerm missing_sum[] = {{&key, nullptr, 1}, {nullptr, nullptr, 1}};
   const Ciphertext square = evaluator_.Multiply(input, input).value();
   const std::string digest = GetDigest(input);
   for (const absl::Status& status :
        {evaluator_.AddInPlace(input, square), evaluator_.AddInPlace(input, Ciphertext()),
-        evaluator_.Rotate(square, key).status(), evaluator_.Multiply(square, input).status(),
-        evaluator_.DropLimbsInPlace(input, kLimbCount + 1),
+        evaluator_.Rotate(square, key).status(), evaluator_.Multiply(square, square).status(),
+        evaluator_.DropPrimesInPlace(input, {0, kLimbCount}),
         evaluator_.AddScalarInPlace(input, std::nan("")),
         evaluator_.SumRotations(input, narrow_plaintext).status(),
         evaluator_.SumRotations(input, missing_sum).status()}) {

@@ -21,7 +21,7 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
     degree_ = degree;
     context_ = std::make_unique<Context>(Parameters::FromBitSizes(degree, {bit_count, 40}).value(),
                                          instruction_set);
-    kernels_ = &context_->GetKernels(0, 1);
+    kernels_ = &context_->GetKernels(0);
     prime_ = kernels_->GetModulus().GetValue();
   }
 
@@ -184,7 +184,7 @@ TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   for (int shift = -1; shift <= 5; ++shift) {
     const bool is_compact = shift >= 0;
     const std::vector<ProductTerm> terms(
-        kMaxTermCount, {factor.data(), {operand.data()}, is_compact, std::max(shift, 0)});
+        kMaxTermCount, {{factor.data(), is_compact, std::max(shift, 0)}, {operand.data()}});
     Residues actual = operand;
     kernels_->SumProducts({terms.data(), terms.size(), 1, {actual.data()}, {actual.data()}}, 0,
                           degree_ / 2);
@@ -214,20 +214,41 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
     const auto* half = is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
     const std::vector<DigitTerm> terms(kMaxTermCount, {lazy_digit.data(), {half, half}});
     Residues outputs[2] = {Residues(degree_), Residues(degree_)};
-    kernels_->MultiplyKey({terms.data(),
-                           terms.size(),
-                           is_packed,
-                           sources.data(),
-                           {addend.data()},
-                           prime_ - 1,
-                           {outputs[0].data(), outputs[1].data()}},
-                          degree_, no_prefetch);
+    KeyProduct product{.terms = terms.data(),
+                       .term_count = terms.size(),
+                       .is_key_packed = is_packed,
+                       .source_indices = sources.data(),
+                       .addends = {addend.data()},
+                       .addend_factor = prime_ - 1,
+                       .outputs = {outputs[0].data(), outputs[1].data()}};
+    kernels_->MultiplyKey(product, degree_, no_prefetch);
     const auto get_sum = [&](size_t index) {
       return __int128{digit[sources[index]]} * key[index] * kMaxTermCount;
     };
     EXPECT_EQ(outputs[0],
               Tabulate([&](size_t index) { return get_sum(index) - addend[sources[index]]; }));
     EXPECT_EQ(outputs[1], Tabulate(get_sum));
+    product.weights = {addend.data()};
+    product.accumulates = true;
+    kernels_->MultiplyKey(product, degree_, no_prefetch);
+    EXPECT_EQ(outputs[1], Tabulate([&](size_t index) {
+                return __int128{Reduce(get_sum(index))} * (addend[index] + 1);
+              }));
+  }
+}
+
+TEST_P(KernelsTest, SumOfRowsDoesNotOverflow) {
+  constexpr uint64_t kMaxValue = (uint64_t{1} << kMaxVectorPrimeBits) - 1;
+  const Residues row = Sample<uint64_t>(0, kMaxValue);
+  Residues rows;
+  Residues actual(kRowSize);
+  for (size_t row_count = 1; row_count <= 2 * kMaxLimbCount + 1; ++row_count) {
+    rows.insert(rows.end(), row.begin(), row.begin() + kRowSize);
+    kernels_->SumRows(rows.data(), Residues(row_count, prime_ - 1).data(), row_count,
+                      actual.data());
+    for (size_t index = 0; index < kRowSize; ++index) {
+      ASSERT_EQ(actual[index], Reduce(-__int128{row[index]} * row_count)) << row_count;
+    }
   }
 }
 

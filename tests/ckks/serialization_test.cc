@@ -13,7 +13,8 @@ TEST(SeedTest, ExpansionIsUniformEvenWhenHalfOfTheValuesAreRejected) {
   const uint64_t prime = 557057;  // 17 * 2^15 + 1, just above 2^19.
   proto.set_data_primes(0, prime);
   const auto context = Context::FromProto(proto).value();
-  const Polynomial uniform = ExpandSeed(*context, std::string(kSeedSize, 's'), 0, 1, Basis::kQ);
+  const Polynomial uniform =
+      ExpandSeed(*context, std::string(kSeedSize, 's'), 0, MakePrefixBasis(1));
   std::vector<int> histogram(8);
   for (const uint64_t residue : uniform.GetLimb(0)) ++histogram.at(residue * 8 / prime);
   for (const int count : histogram) EXPECT_NEAR(count, 1024, 150);
@@ -24,11 +25,13 @@ TEST(SeedTest, DigitsLimbsAndTilesHaveDistinctStreamsThatIgnoreTheLimbCount) {
   const std::string seed(kSeedSize, 's');
   std::set<uint64_t> first_residues;
   for (size_t digit_index = 0; digit_index < 3; ++digit_index) {
-    const Polynomial deep = ExpandSeed(*context, seed, digit_index, 5, Basis::kQP);
-    const Polynomial shallow = ExpandSeed(*context, seed, digit_index, 2, Basis::kQP);
-    for (size_t limb_index = 0; limb_index <= 2; ++limb_index) {
+    const Polynomial deep =
+        ExpandSeed(*context, seed, digit_index, context->GetParameters().GetChainBasis(5, true));
+    const Polynomial shallow =
+        ExpandSeed(*context, seed, digit_index, context->GetParameters().GetChainBasis(2, true));
+    for (const size_t limb_index : shallow.GetPrimes()) {
       const std::span<const uint64_t> limb = shallow.GetLimb(limb_index);
-      EXPECT_TRUE(std::equal(limb.begin(), limb.end(), deep.GetMatchingLimb(limb_index, 2)));
+      EXPECT_TRUE(std::equal(limb.begin(), limb.end(), deep.FindLimb(limb_index)));
       for (size_t index = 0; index < limb.size(); index += 2048) first_residues.insert(limb[index]);
     }
   }
@@ -39,7 +42,7 @@ TEST(SeedTest, DigitsLimbsAndTilesHaveDistinctStreamsThatIgnoreTheLimbCount) {
 // 66e94bd4ef8a2c3b...
 TEST(SeedTest, ExpansionIsTheAesStream) {
   const auto context = Context::FromName("model-256").value();
-  EXPECT_EQ(ExpandSeed(*context, std::string(kSeedSize, '\0'), 0, 1, Basis::kQ).GetLimb(0)[0],
+  EXPECT_EQ(ExpandSeed(*context, std::string(kSeedSize, '\0'), 0, MakePrefixBasis(1)).GetLimb(0)[0],
             0x3B2C8AEFD44BE966 & ((uint64_t{1} << 50) - 1));
 }
 
@@ -48,9 +51,10 @@ TEST(SeedTest, EveryInstructionSetReplacesRejectedValuesAsReleased) {
   for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
     const Context context(Parameters::FromBitSizes(4096, {20, 20, 20, 20, 45}).value(),
                           instruction_set);
-    const Polynomial uniform = ExpandSeed(context, std::string(kSeedSize, 's'), 1, 4, Basis::kQP);
+    const Polynomial uniform = ExpandSeed(context, std::string(kSeedSize, 's'), 1,
+                                          context.GetParameters().GetChainBasis(4, true));
     Hasher hasher;
-    for (size_t index = 0; index < uniform.GetTotalLimbCount(); ++index) {
+    for (const size_t index : uniform.GetPrimes()) {
       const std::span<const uint64_t> limb = uniform.GetLimb(index);
       hasher.Update({reinterpret_cast<const char*>(limb.data()), limb.size_bytes()});
     }
@@ -70,7 +74,7 @@ class CiphertextFormatTest : public testing::Test {
 TEST_F(CiphertextFormatTest, RoundTripsEveryShape) {
   const Evaluator evaluator(context_);
   for (const Ciphertext& original :
-       {ciphertext_.Clone(1), evaluator.Multiply(ciphertext_, ciphertext_).value(),
+       {ciphertext_.Clone({0}), evaluator.Multiply(ciphertext_, ciphertext_).value(),
         evaluator.Rotate(ciphertext_, scheme_.MakeRotationKey(1, 3)).value()}) {
     const std::string bytes = SerializeCiphertext(*context_, original);
     const CiphertextShape shape =
@@ -87,7 +91,7 @@ TEST_F(CiphertextFormatTest, SeedStandsForTheSecondPolynomial) {
       SerializeSeededCiphertext(*context_, ciphertext_.polynomials[0], seed, 0x1p45);
   EXPECT_EQ(bytes.size(), 56 + kSeedSize + 256 * (50 + 45 + 45) / 8);
   Ciphertext expected = ciphertext_.Clone();
-  expected.polynomials[1] = ExpandSeed(*context_, seed, 0, 3, Basis::kQ);
+  expected.polynomials[1] = ExpandSeed(*context_, seed, 0, MakePrefixBasis(3));
   EXPECT_EQ(SerializeCiphertext(*context_, ParseCiphertext(*context_, bytes).value()),
             SerializeCiphertext(*context_, expected));
 }

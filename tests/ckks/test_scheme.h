@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "ckks/evaluator/evaluator.h"
+#include "ckks/keys/key_writer.h"
 
 namespace keylease::ckks::test {
 
@@ -53,6 +54,9 @@ inline v1::KeySlice MakeSlice(v1::KeyRole role, size_t limb_count, uint32_t galo
   return slice;
 }
 
+// The first `limb_count` primes of a pool.
+inline Basis MakePrefixBasis(size_t limb_count) { return {PrimeSet::MakePrefix(limb_count)}; }
+
 inline testing::AssertionResult FailsWith(const absl::Status& status, ErrorCode code) {
   if (HasErrorCode(status, code)) return testing::AssertionSuccess();
   return testing::AssertionFailure() << "the status is " << status;
@@ -63,7 +67,7 @@ class TestScheme {
   explicit TestScheme(std::shared_ptr<const Context> context, uint64_t seed = 1)
       : context_(std::move(context)),
         random_(seed),
-        secret_(SampleSmall(1, GetParameters().GetMaxLimbCount())) {
+        secret_(SampleSmall(1, {GetParameters().GetPool()})) {
     identity_.set_tenant("hospital");
     identity_.set_generation(1);
     identity_.set_secret_key_id(SampleBytes(16));
@@ -86,26 +90,33 @@ class TestScheme {
     return slots;
   }
 
-  Ciphertext Encrypt(const Slots& slots, double scale, size_t limb_count) {
-    KeyDigit zero = EncryptZero(SampleBytes(kSeedSize), 0, limb_count);
-    Ciphertext ciphertext{{}, scale};
-    for (Polynomial* polynomial : {&zero.b, &zero.a}) {
-      polynomial->Truncate(limb_count, Basis::kQ);
-      ciphertext.polynomials.push_back(std::move(*polynomial));
-    }
-    AddPolynomial(*context_, Encode(*context_, slots, {scale, limb_count}).value().polynomial,
-                  ciphertext.polynomials[0]);
+  Ciphertext Encrypt(const Plaintext& plaintext) {
+    KeyDigit zero = EncryptZero(SampleBytes(kSeedSize), 0, plaintext.polynomial.GetBasis());
+    AddPolynomial(*context_, plaintext.polynomial, zero.b);
+    Ciphertext ciphertext{{}, plaintext.scale};
+    ciphertext.polynomials.push_back(std::move(zero.b));
+    ciphertext.polynomials.push_back(std::move(zero.a));
     return ciphertext;
+  }
+  Ciphertext Encrypt(const Slots& slots, double scale, PrimeSet primes) {
+    return Encrypt(Encode(*context_, slots, {scale, {primes}}).value());
+  }
+  Ciphertext Encrypt(const Slots& slots, double scale, size_t limb_count) {
+    return Encrypt(slots, scale, PrimeSet::MakePrefix(limb_count));
   }
 
   Slots Decrypt(const Ciphertext& input) const {
+    return ConvertCoefficientsToSlots(*context_, DecryptCoefficients(input));
+  }
+
+  std::vector<double> DecryptCoefficients(const Ciphertext& input) const {
     Ciphertext ciphertext = input.Clone();
     Evaluator(context_).ModDownInPlace(ciphertext);
     std::vector<Polynomial>& polynomials = ciphertext.polynomials;
     for (size_t index = polynomials.size() - 1; index > 0; --index) {
       AddProduct(*context_, polynomials[index], secret_, polynomials[index - 1]);
     }
-    return Decode(*context_, polynomials[0], ciphertext.scale);
+    return DecodeCoefficients(*context_, polynomials[0], ciphertext.scale);
   }
 
   // A switch key goes from the secret of `source` to this scheme's secret.
@@ -114,7 +125,9 @@ class TestScheme {
     Polynomial source_secret =
         ApplyAutomorphism(*context_, (source != nullptr ? source : this)->secret_,
                           std::max(slice.galois_element(), kIdentityGaloisElement));
-    if (slice.role() == v1::KEY_ROLE_RELINEARIZATION) {
+    const bool is_cubic = slice.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION;
+    if (is_cubic) MultiplyPolynomial(*context_, secret_, source_secret);
+    if (is_cubic || slice.role() == v1::KEY_ROLE_RELINEARIZATION) {
       MultiplyPolynomial(*context_, secret_, source_secret);
     }
     const std::string seed = SampleBytes(kSeedSize);
@@ -124,9 +137,10 @@ class TestScheme {
     if (encoding == KeyEncoding::kSeeded) header.set_seed(seed);
     if (slice.role() == v1::KEY_ROLE_SWITCH) header.set_target_secret_key_id(SampleBytes(16));
     KeyWriter writer = KeyWriter::Create(context_, header).value();
-    for (size_t index = 0; index < slice.limb_count(); ++index) {
-      KeyDigit digit = EncryptZero(seed, index, slice.limb_count());
-      AddGadgetTerm(*context_, source_secret, index, digit.b);
+    const KeySwitchShape shape = GetKeyShape(GetParameters(), slice);
+    for (size_t index = 0; index < shape.digits.size(); ++index) {
+      KeyDigit digit = EncryptZero(seed, index, shape.GetBasis());
+      AddProduct(*context_, MakeGadget(shape, index), source_secret, digit.b);
       writer.SetDigit(index, digit);
     }
     return std::move(writer).Finish();
@@ -151,17 +165,34 @@ class TestScheme {
     return BindKey(GenerateKey(MakeRotationSlice(steps, limb_count)));
   }
 
+  BoundKey MakeHybridKey(v1::KeyRole role, uint32_t galois_element, const KeySwitchShape& shape,
+                         KeyStorage storage = kDefaultKeyStorage) {
+    return BindKey(GenerateKey(MakeHybridSlice(GetParameters(), role, galois_element, shape)),
+                   storage);
+  }
+
  private:
-  Polynomial SampleSmall(int64_t magnitude, size_t limb_count) {
+  Polynomial SampleSmall(int64_t magnitude, const Basis& basis) {
     std::uniform_int_distribution<int64_t> distribution(-magnitude, magnitude);
     std::vector<int64_t> coefficients(context_->GetRingDegree());
     for (int64_t& coefficient : coefficients) coefficient = distribution(random_);
-    return TransformCoefficients(*context_, coefficients, limb_count, Basis::kQP);
+    return TransformCoefficients(*context_, coefficients, magnitude, basis);
   }
 
-  KeyDigit EncryptZero(const std::string& seed, size_t digit_index, size_t limb_count) {
-    KeyDigit digit{SampleSmall(5, limb_count),
-                   ExpandSeed(*context_, seed, digit_index, limb_count, Basis::kQP)};
+  // P modulo the primes of the digit, and zero modulo the others.
+  Polynomial MakeGadget(const KeySwitchShape& shape, size_t digit_index) const {
+    Polynomial gadget(context_->GetRingDegree(), shape.GetBasis());
+    for (const size_t index : gadget.GetPrimes()) {
+      std::ranges::fill(gadget.GetLimb(index),
+                        shape.digits[digit_index].Contains(index)
+                            ? GetParameters().ReduceProduct(shape.special, index)
+                            : 0);
+    }
+    return gadget;
+  }
+
+  KeyDigit EncryptZero(const std::string& seed, size_t digit_index, const Basis& basis) {
+    KeyDigit digit{SampleSmall(5, basis), ExpandSeed(*context_, seed, digit_index, basis)};
     AddProduct(*context_, digit.a, secret_, digit.b);
     NegatePolynomial(*context_, digit.b);
     return digit;

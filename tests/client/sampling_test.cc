@@ -12,7 +12,7 @@ constexpr size_t kSampleCount = 1 << 20;
 // A correct sampler exceeds this many standard deviations once in 10^11 comparisons.
 constexpr double kMaxDeviationCount = 7;
 
-void ExpectFrequency(const std::vector<int8_t>& values, int64_t value, double probability) {
+void ExpectFrequency(std::span<const int8_t> values, int64_t value, double probability) {
   EXPECT_NEAR(std::count(values.begin(), values.end(), value), values.size() * probability,
               kMaxDeviationCount * std::sqrt(values.size() * probability * (1 - probability)))
       << "value " << value;
@@ -37,10 +37,10 @@ TEST(SamplingTest, ErrorsFollowTheCenteredBinomialDistribution) {
   for (int64_t value = -11; value <= 11; ++value) {
     const double log_probability =
         std::lgamma(43) - std::lgamma(22 + value) - std::lgamma(22 - value) - 42 * std::log(2);
-    ExpectFrequency(errors.values, value, std::exp(log_probability));
+    ExpectFrequency(errors, value, std::exp(log_probability));
   }
   double energy = 0;
-  for (const int8_t value : errors.values) {
+  for (const int8_t value : errors) {
     ASSERT_LE(std::abs(value), kMaxErrorMagnitude);
     energy += value * value;
   }
@@ -50,24 +50,24 @@ TEST(SamplingTest, ErrorsFollowTheCenteredBinomialDistribution) {
 
 TEST(SamplingTest, ErrorsAreIndependentWithinAndAcrossCalls) {
   const SecretCoefficients errors = SampleErrors(kSampleCount);
-  ExpectUncorrelated(errors.values, std::span(errors.values).subspan(1));
-  ExpectUncorrelated(errors.values, SampleErrors(kSampleCount).values);
+  ExpectUncorrelated(errors, std::span(errors).subspan(1));
+  ExpectUncorrelated(errors, SampleErrors(kSampleCount));
 }
 
 TEST(SamplingTest, SecretsAreUniformAndIndependentAcrossSeedsAndParameters) {
   const SecretSeed seed = SecretSeed::Generate();
   const SecretCoefficients secret = DeriveTernarySecret(seed, "a", kSampleCount);
-  for (const int64_t value : {-1, 0, 1}) ExpectFrequency(secret.values, value, 1.0 / 3);
-  ExpectUncorrelated(secret.values, std::span(secret.values).subspan(1));
-  ExpectUncorrelated(secret.values, DeriveTernarySecret(seed, "b", kSampleCount).values);
-  ExpectUncorrelated(secret.values,
-                     DeriveTernarySecret(SecretSeed::Generate(), "a", kSampleCount).values);
+  for (const int64_t value : {-1, 0, 1}) ExpectFrequency(secret, value, 1.0 / 3);
+  ExpectUncorrelated(secret, std::span(secret).subspan(1));
+  ExpectUncorrelated(secret, DeriveTernarySecret(seed, "b", kSampleCount));
+  ExpectUncorrelated(secret, DeriveTernarySecret(SecretSeed::Generate(), "a", kSampleCount));
 }
 
 // Stored seeds must give the same secret in every release. The expected values were computed with
 // the openssl command.
 TEST(SamplingTest, DerivationIsStable) {
-  EXPECT_EQ(DeriveTernarySecret(SecretSeed(), "digest", 16).values,
+  const SecretCoefficients secret = DeriveTernarySecret(SecretSeed(), "digest", 16);
+  EXPECT_EQ(std::vector(secret.begin(), secret.end()),
             (std::vector<int8_t>{1, 1, 0, 1, 1, -1, 0, 1, 1, 1, 0, -1, 1, -1, -1, 1}));
 }
 

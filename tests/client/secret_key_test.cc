@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "ckks/evaluator/evaluator.h"
+#include "ckks/keys/key_writer.h"
 #include "client/key_generator.h"
 #include "client/seal/seal_cipher.h"
 #include "client/seal/seal_format.h"
@@ -45,6 +46,18 @@ class SecretKeyTest : public testing::TestWithParam<std::vector<int>> {
                         const Slots& expected) const {
     evaluator_.ModDownInPlace(ciphertext);
     EXPECT_LT(GetMaxDistance(secret.Decrypt(ciphertext).value(), expected), 1e-6);
+  }
+
+  // Its callbacks use `secret_`.
+  SealCipher MakeSealCipher() const {
+    const auto encrypt = [this](const Slots& slots, size_t limb_count, double scale) {
+      const std::string bytes = secret_.Encrypt(slots, limb_count, scale).value();
+      return ExportSealCiphertext(parameters_, ckks::ParseCiphertext(*context_, bytes).value());
+    };
+    const auto decrypt = [this](std::string_view bytes) {
+      return secret_.Decrypt(ImportSealCiphertext(parameters_, bytes).value());
+    };
+    return {context_, {encrypt, decrypt}};
   }
 
   // Returns a well-formed key with the digits of `key` under another label. `change` edits them.
@@ -90,8 +103,9 @@ TEST_P(SecretKeyTest, ErrorsSurviveALargeScale) {
   const auto ciphertext = ckks::ParseCiphertext(*context_, *secret_.Encrypt(slots_, 3, 0x1p100));
   ckks::Polynomial errors = ciphertext->polynomials[0].Clone();
   ckks::AddProduct(*context_, ciphertext->polynomials[1], secret_.GetPolynomial(), errors);
-  ckks::SubtractPolynomial(*context_, ckks::Encode(*context_, slots_, {0x1p100, 3})->polynomial,
-                           errors);
+  ckks::NegatePolynomial(*context_, errors);
+  ckks::AddPolynomial(
+      *context_, ckks::Encode(*context_, slots_, {0x1p100, errors.GetBasis()})->polynomial, errors);
   const std::vector<int64_t> values = ckks::GetCenteredCoefficients(*context_, errors, 2);
   EXPECT_EQ(values, ckks::GetCenteredCoefficients(*context_, errors, 0));
   EXPECT_NEAR(std::inner_product(values.begin(), values.end(), values.begin(), 0.0) / values.size(),
@@ -130,6 +144,43 @@ TEST_P(SecretKeyTest, KeysOfEachRoleWorkInTheEvaluator) {
   ExpectDecryptsTo(evaluator_.SwitchKey(input, switch_key).value(), target, slots_);
 }
 
+TEST_P(SecretKeyTest, HybridKeysWorkOnAnyPrimes) {
+  const ckks::KeySwitchShape shape{{{0, 3}, {1}}, {2}};
+  const auto bind_key = [&](v1::KeyRole role) {
+    return BindKey(ckks::MakeHybridSlice(parameters_, role, 0, shape));
+  };
+  const std::string bytes = secret_.EncryptSlots(slots_, {shape.GetBasis().data, kScale}).value();
+  const ckks::Ciphertext input = ckks::ParseCiphertext(*context_, bytes).value();
+  const ckks::Ciphertext cube =
+      evaluator_.Multiply(*evaluator_.Multiply(input, input), input).value();
+  Slots expected = slots_;
+  for (std::complex<double>& slot : expected) slot *= slot * slot;
+  ExpectDecryptsTo(evaluator_
+                       .RelinearizeCubic(cube, bind_key(v1::KEY_ROLE_RELINEARIZATION),
+                                         bind_key(v1::KEY_ROLE_CUBIC_RELINEARIZATION))
+                       .value(),
+                   secret_, expected);
+}
+
+TEST_P(SecretKeyTest, BothCiphersEncryptCompactCoefficients) {
+  const std::vector<double> values = {0.5, -0.25, 0.125};
+  const SealCipher seal_cipher = MakeSealCipher();
+  for (const SlotCipher* cipher :
+       std::initializer_list<const SlotCipher*>{&secret_, &seal_cipher}) {
+    const std::string bytes =
+        cipher->EncryptCoefficients(values, {{0}, kScale, ckks::Compaction{{.end = 3}, 40}})
+            .value();
+    const std::vector<double> actual =
+        cipher->DecryptCoefficients(ckks::ParseCiphertext(*context_, bytes).value()).value();
+    for (size_t index = 0; index < values.size(); ++index)
+      EXPECT_NEAR(actual[index], values[index], 1e-6);
+  }
+  const std::string bytes = seal_cipher.EncryptCoefficients(values, {{0, 2}, kScale}).value();
+  const ckks::Ciphertext off_chain = ckks::ParseCiphertext(*context_, bytes).value();
+  EXPECT_NEAR(secret_.DecryptCoefficients(off_chain).value()[1], values[1], 1e-6);
+  EXPECT_THAT(seal_cipher.Decrypt(off_chain), FailsWith(ErrorCode::kInvalidArgument, "no level"));
+}
+
 TEST_P(SecretKeyTest, CheckRefusesAMislabelledKey) {
   const ckks::SerializedKey key = GenerateKey(secret_, identity_, rotation_).value();
   EXPECT_THAT(CheckKey(secret_, identity_, RewriteKey(key, rotation_)), IsOk());
@@ -142,14 +193,7 @@ TEST_P(SecretKeyTest, CheckRefusesAMislabelledKey) {
 }
 
 TEST_P(SecretKeyTest, CheckThroughSealCallbacksRefusesAKeyOfAnotherStep) {
-  const auto encrypt = [this](const Slots& slots, size_t limb_count, double scale) {
-    const std::string bytes = secret_.Encrypt(slots, limb_count, scale).value();
-    return ExportSealCiphertext(parameters_, ckks::ParseCiphertext(*context_, bytes).value());
-  };
-  const auto decrypt = [this](std::string_view bytes) {
-    return secret_.Decrypt(ImportSealCiphertext(parameters_, bytes).value());
-  };
-  const SealCipher cipher(context_, {encrypt, decrypt});
+  const SealCipher cipher = MakeSealCipher();
   const ckks::SerializedKey key = GenerateKey(secret_, identity_, rotation_).value();
   EXPECT_THAT(cipher.CheckKey(identity_, key), IsOk());
   const v1::KeySlice label = MakeSlice(v1::KEY_ROLE_ROTATION, parameters_.GetGaloisElement(6));
@@ -159,7 +203,7 @@ TEST_P(SecretKeyTest, CheckThroughSealCallbacksRefusesAKeyOfAnotherStep) {
 
 TEST_P(SecretKeyTest, CheckRefusesOneWrongResidueInAnyLimb) {
   const ckks::SerializedKey key = GenerateKey(secret_, identity_, rotation_).value();
-  for (size_t limb_index = 0; limb_index <= kLimbCount; ++limb_index) {
+  for (const size_t limb_index : parameters_.GetChainBasis(kLimbCount, true).GetPrimes()) {
     const auto change_residue = [limb_index](ckks::KeyDigit& digit) {
       digit.b.GetLimb(limb_index)[77] /= 2;
     };

@@ -165,7 +165,7 @@ absl::Status LocalRunner::CompareChunk(const Chunk& chunk, const std::vector<Rec
     const v1::PlanOutput& output = plan_->outputs(index);
     const ckks::Ciphertext& result = chunk.values.at(output.value_index());
     if (result.GetLimbCount() != output.limb_count() || result.scale != output.scale() ||
-        result.GetBasis() != ckks::Basis::kQ) {
+        !result.GetBasis().special.IsEmpty()) {
       return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
     }
     KL_ASSIGN_OR_RETURN(const auto slots, GetSecret(output.switch_target()).Decrypt(result));

@@ -5,27 +5,49 @@
 namespace keylease::fuzz {
 namespace {
 
-std::string MakeValidCiphertext(const ckks::Context& context, uint8_t shape) {
-  const size_t limb_count = 1 + shape % 3;
-  const std::string seed(ckks::kSeedSize, 's');
-  const bool is_seeded = (shape & 0x80) != 0;
-  const ckks::Basis basis = (shape & 0x40) != 0 && !is_seeded ? ckks::Basis::kQP : ckks::Basis::kQ;
-  ckks::Ciphertext ciphertext{.scale = 0x1p40};
-  for (size_t index = 0; index < ((shape & 0x20) != 0 ? 3 : 2); ++index) {
-    ciphertext.polynomials.push_back(ckks::ExpandSeed(context, seed, index, limb_count, basis));
+ckks::CiphertextShape ReadShape(FuzzInput& input) {
+  const uint8_t masks = input.ReadByte();
+  const uint8_t flags = input.ReadByte();
+  ckks::CiphertextShape shape{
+      {ckks::PrimeSet::FromMask(masks % 16), ckks::PrimeSet::FromMask(masks / 16)},
+      size_t{2} + flags % 3,
+      (flags & 0x80) != 0};
+  if ((flags & 0x40) != 0) {
+    shape.compaction = {{input.ReadByte(), input.ReadByte(), input.ReadByte() + 1U},
+                        input.ReadByte() % 64U,
+                        input.ReadByte() % 64U};
   }
-  return is_seeded ? ckks::SerializeSeededCiphertext(context, ciphertext.polynomials[0], seed, 1)
-                   : ckks::SerializeCiphertext(context, ciphertext);
+  return shape;
+}
+
+std::string MakeValidCiphertext(const ckks::Context& context, ckks::CiphertextShape shape) {
+  if (!ckks::ValidateCiphertextShape(context.GetParameters(), shape).ok()) shape = {{.data = {0}}};
+  const std::string seed(ckks::kSeedSize, 's');
+  ckks::Ciphertext ciphertext{.scale = 0x1p40};
+  for (size_t index = 0; index < shape.polynomial_count; ++index) {
+    ciphertext.polynomials.push_back(ckks::ExpandSeed(context, seed, index, shape.basis));
+  }
+  if (shape.is_seeded) {
+    return ckks::SerializeSeededCiphertext(context, ciphertext.polynomials[0], seed, 1,
+                                           shape.compaction);
+  }
+  return shape.compaction ? ckks::SerializeCompactCiphertext(context, ciphertext, *shape.compaction)
+                          : ckks::SerializeCiphertext(context, ciphertext);
 }
 
 void FuzzCiphertext(FuzzInput input) {
   const ckks::Context& context = *GetContext();
-  std::string bytes = MakeValidCiphertext(context, input.ReadByte());
+  std::string bytes = MakeValidCiphertext(context, ReadShape(input));
+  Require(ckks::ParseCiphertext(context, bytes).ok(), "a serialized ciphertext parses");
   input.ApplyEdits(bytes);
   absl::StatusOr<ckks::Ciphertext> ciphertext = ckks::ParseCiphertext(context, bytes);
-  const bool has_header = ckks::ParseCiphertextHeader(context.GetParameters(), bytes).ok();
+  const auto header = ckks::ParseCiphertextHeader(context.GetParameters(), bytes);
   if (!ciphertext.ok()) return;
-  Require(has_header, "an accepted ciphertext has a valid header");
+  Require(header.ok(), "an accepted ciphertext has a valid header");
+  if (const auto& compaction = header->shape.compaction; compaction && !header->shape.is_seeded) {
+    Require(ckks::SerializeCompactCiphertext(context, *ciphertext, *compaction) == bytes,
+            "a compact ciphertext has one encoding");
+  }
   const std::string serialized = ckks::SerializeCiphertext(context, *ciphertext);
   Require(serialized == ckks::SerializeCiphertext(
                             context, ckks::ParseCiphertext(context, serialized).value()),

@@ -2,6 +2,7 @@
 // be used. A tenant chooses the digests too, so the target makes them match the edited bytes.
 #include "base/digest.h"
 #include "ckks/evaluator/evaluator.h"
+#include "ckks/keys/key_writer.h"
 #include "ckks/keys/segment_hasher.h"
 #include "plan/plan.h"
 #include "tests/fuzz/fuzz_input.h"
@@ -20,15 +21,19 @@ v1::GenerationIdentity MakeIdentity() {
   return identity;
 }
 
-ckks::SerializedKey MakeValidKey(bool is_seeded) {
+ckks::SerializedKey MakeValidKey(bool is_seeded, bool is_hybrid) {
+  const ckks::Parameters& parameters = GetContext()->GetParameters();
   const std::string seed(ckks::kSeedSize, 's');
   v1::KeyHeader header;
   *header.mutable_identity() = MakeIdentity();
-  *header.mutable_slice() = plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, 3, kLimbCount);
+  *header.mutable_slice() =
+      is_hybrid ? ckks::MakeHybridSlice(parameters, v1::KEY_ROLE_ROTATION, 3, {{{0, 1, 3}}, {2}})
+                : plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, 3, kLimbCount);
   if (is_seeded) header.set_seed(seed);
   ckks::KeyWriter writer = ckks::KeyWriter::Create(GetContext(), header).value();
-  for (size_t digit = 0; digit < kLimbCount; ++digit) {
-    const auto limbs = ckks::ExpandSeed(*GetContext(), seed, digit, kLimbCount, ckks::Basis::kQP);
+  const ckks::KeySwitchShape shape = ckks::GetKeyShape(parameters, header.slice());
+  for (size_t digit = 0; digit < shape.digits.size(); ++digit) {
+    const auto limbs = ckks::ExpandSeed(*GetContext(), seed, digit, shape.GetBasis());
     writer.SetDigit(digit, {limbs.Clone(), limbs.Clone()});
   }
   return std::move(writer).Finish();
@@ -40,7 +45,9 @@ void UpdateSegmentDigests(std::string_view segments, ckks::KeyEncoding encoding,
   header.ParseFromString(header_bytes);
   size_t begin = 0;
   for (int index = 0; index < header.segment_digests_size() && begin <= segments.size(); ++index) {
-    const size_t end = ckks::GetWireKeyBytes(GetContext()->GetParameters(), index + 1, encoding);
+    v1::KeySlice prefix = header.slice();
+    prefix.set_limb_count(index + 1);
+    const size_t end = ckks::GetWireKeyBytes(GetContext()->GetParameters(), prefix, encoding);
     header.set_segment_digests(
         index,
         ckks::ComputeSegmentDigest(GetContext()->GetInstructionSet(), header.format_version(),
@@ -52,7 +59,7 @@ void UpdateSegmentDigests(std::string_view segments, ckks::KeyEncoding encoding,
 
 ckks::SerializedKey MakeEditedKey(FuzzInput& input) {
   const uint8_t flags = input.ReadByte();
-  ckks::SerializedKey key = MakeValidKey((flags & 1) != 0);
+  ckks::SerializedKey key = MakeValidKey((flags & 1) != 0, (flags & 4) != 0);
   std::string header = key.bytes.substr(0, key.entry.header_size());
   std::string segments = key.bytes.substr(header.size());
   input.ApplyEdits(segments);
@@ -96,7 +103,7 @@ void FuzzKey(FuzzInput input) {
   for (size_t index = 0; index < 2; ++index) {
     ciphertext.polynomials.push_back(ckks::ExpandSeed(*GetContext(),
                                                       std::string(ckks::kSeedSize, 'c'), index,
-                                                      slice.limb_count(), ckks::Basis::kQ));
+                                                      {bound->GetShape().GetBasis().data}));
   }
   Require(ckks::Evaluator(GetContext()).Rotate(ciphertext, *bound).ok() ==
               (slice.role() == v1::KEY_ROLE_ROTATION),

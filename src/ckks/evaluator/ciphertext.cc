@@ -12,14 +12,20 @@ namespace keylease::ckks {
 namespace {
 
 constexpr uint32_t kMagic = 0x54434C4B;  // "KLCT"
-constexpr uint32_t kCiphertextFormatVersion = 1;
+// Version 1 holds two or three whole polynomials on a basis of the chain. It is written whenever it
+// suffices, so that every client reads the results of the plans that it can encrypt for.
+constexpr uint32_t kChainVersion = 1;
+constexpr uint32_t kCiphertextFormatVersion = 2;
 
-// Followed by the seed, if any, and then by the bit-packed limbs of each stored polynomial.
+// Followed by a WireExtension in version 2, by the seed if there is one, and then by the bit-packed
+// limbs of each stored polynomial.
 struct WireHeader {
   uint32_t magic = kMagic;
-  uint32_t format_version = kCiphertextFormatVersion;
+  uint32_t format_version = kChainVersion;
+  // Zero in version 2.
   uint16_t limb_count = 0;
   uint16_t polynomial_count = 0;
+  // Zero in version 2.
   uint16_t has_special_limb = 0;
   uint16_t is_seeded = 0;
   double scale = 0;
@@ -27,116 +33,180 @@ struct WireHeader {
 };
 static_assert(sizeof(WireHeader) == 56);
 
-size_t GetPayloadOffset(const CiphertextShape& shape) {
-  return sizeof(WireHeader) + (shape.is_seeded ? kSeedSize : 0);
+struct WireExtension {
+  uint64_t data_primes = 0;
+  uint64_t special_primes = 0;
+  // The compaction. All are zero without one.
+  uint32_t period = 0;
+  uint32_t run_length = 0;
+  uint32_t end = 0;
+  uint16_t c0_bit_count = 0;
+  uint16_t c1_bit_count = 0;
+};
+static_assert(sizeof(WireExtension) == 32);
+
+bool FitsChainVersion(const Parameters& parameters, const CiphertextShape& shape) {
+  const size_t limb_count = shape.basis.data.GetCount();
+  return !shape.compaction && shape.polynomial_count <= 3 &&
+         limb_count <= parameters.GetMaxLimbCount() &&
+         shape.basis == parameters.GetChainBasis(limb_count, !shape.basis.special.IsEmpty());
 }
 
-size_t CountStoredPolynomials(const CiphertextShape& shape) {
-  return shape.is_seeded ? 1 : shape.polynomial_count;
+// The bytes before the seed.
+std::string SerializeHeader(const Parameters& parameters, const CiphertextShape& shape,
+                            double scale) {
+  WireHeader header{.polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
+                    .is_seeded = shape.is_seeded,
+                    .scale = scale};
+  parameters.GetDigest().copy(header.parameters_digest, kDigestSize);
+  if (FitsChainVersion(parameters, shape)) {
+    header.limb_count = shape.basis.data.GetCount();
+    header.has_special_limb = shape.basis.special.GetCount();
+    return {reinterpret_cast<const char*>(&header), sizeof(header)};
+  }
+  header.format_version = kCiphertextFormatVersion;
+  const Compaction compaction = shape.compaction.value_or(Compaction{{0, 0, 0}});
+  const WireExtension extension{shape.basis.data.GetMask(),
+                                shape.basis.special.GetMask(),
+                                compaction.selection.period,
+                                compaction.selection.run_length,
+                                compaction.selection.end,
+                                static_cast<uint16_t>(compaction.c0_bit_count),
+                                static_cast<uint16_t>(compaction.c1_bit_count)};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header))
+      .append(reinterpret_cast<const char*>(&extension), sizeof(extension));
 }
 
-// Calls visit(polynomial_index, limb_index, kernels, byte_offset) until one returns false.
-template <typename Visit>
-bool VisitStoredLimbs(const Context& context, const CiphertextShape& shape, Visit visit) {
-  size_t offset = GetPayloadOffset(shape);
-  for (size_t polynomial = 0; polynomial < CountStoredPolynomials(shape); ++polynomial) {
-    for (size_t limb = 0; limb < CountTotalLimbs(shape.limb_count, shape.basis); ++limb) {
-      const LimbKernels& kernels = context.GetKernels(limb, shape.limb_count);
-      if (!visit(polynomial, limb, kernels, offset)) return false;
-      offset += kernels.GetPackedBytes(context.GetRingDegree());
+// The result is not validated. A missing extension reads as zeros.
+CiphertextShape ReadShape(const Parameters& parameters, const WireHeader& header,
+                          std::string_view bytes) {
+  CiphertextShape shape{parameters.GetChainBasis(header.limb_count, header.has_special_limb != 0),
+                        header.polynomial_count, header.is_seeded != 0};
+  if (header.format_version == kChainVersion) return shape;
+  WireExtension extension;
+  bytes.copy(reinterpret_cast<char*>(&extension), sizeof(extension), sizeof(header));
+  shape.basis = {PrimeSet::FromMask(extension.data_primes),
+                 PrimeSet::FromMask(extension.special_primes)};
+  if (extension.end != 0) {
+    shape.compaction = {{extension.period, extension.run_length, extension.end},
+                        extension.c0_bit_count,
+                        extension.c1_bit_count};
+  }
+  return shape;
+}
+
+size_t GetSeedOffset(const Parameters& parameters, const CiphertextShape& shape) {
+  return sizeof(WireHeader) + (FitsChainVersion(parameters, shape) ? 0 : sizeof(WireExtension));
+}
+
+struct StoredLimb {
+  size_t polynomial_index;
+  size_t prime_index;
+  size_t begin;
+  size_t end;
+  // Empty for a whole limb in NTT form.
+  std::optional<CompactLimbCodec> codec;
+};
+
+std::vector<StoredLimb> ListStoredLimbs(const Parameters& parameters,
+                                        const CiphertextShape& shape) {
+  const CoefficientSelection all{.end = static_cast<uint32_t>(parameters.GetRingDegree())};
+  std::vector<StoredLimb> limbs;
+  size_t offset = GetSeedOffset(parameters, shape) + (shape.is_seeded ? kSeedSize : 0);
+  for (size_t index = 0; index < (shape.is_seeded ? 1 : shape.polynomial_count); ++index) {
+    for (const size_t prime_index : shape.basis.GetPrimes()) {
+      StoredLimb& limb = limbs.emplace_back(StoredLimb{index, prime_index, offset});
+      if (const std::optional<Compaction>& compaction = shape.compaction) {
+        limb.codec.emplace(parameters.GetPrime(prime_index),
+                           index == 0 ? compaction->selection : all,
+                           index == 0 ? compaction->c0_bit_count : compaction->c1_bit_count);
+      }
+      offset += limb.codec ? limb.codec->GetByteCount() : parameters.GetPackedBytes({prime_index});
+      limb.end = offset;
     }
   }
-  return true;
+  return limbs;
 }
 
 std::string Serialize(const Context& context, std::span<const Polynomial> polynomials,
-                      std::string_view seed, double scale) {
-  const Polynomial& first = polynomials.front();
-  CheckPrecondition(first.GetLimbSize() == context.GetRingDegree() &&
-                        context.GetParameters().ValidateLimbCount(first.GetLimbCount()).ok(),
-                    "a ciphertext is serialized with its own context");
-  const CiphertextShape shape{first.GetLimbCount(), seed.empty() ? polynomials.size() : 2,
-                              first.GetBasis(), !seed.empty()};
-  WireHeader header{.limb_count = static_cast<uint16_t>(shape.limb_count),
-                    .polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
-                    .has_special_limb = shape.basis == Basis::kQP,
-                    .is_seeded = shape.is_seeded,
-                    .scale = scale};
-  context.GetParameters().GetDigest().copy(header.parameters_digest, kDigestSize);
-  std::string bytes(GetSerializedCiphertextBytes(context.GetParameters(), shape), '\0');
-  std::memcpy(bytes.data(), &header, sizeof(header));
-  seed.copy(bytes.data() + sizeof(header), seed.size());
-  VisitStoredLimbs(context, shape,
-                   [&](size_t polynomial, size_t limb, const LimbKernels& kernels, size_t offset) {
-                     kernels.Pack(polynomials[polynomial].GetLimb(limb).data(), first.GetLimbSize(),
-                                  reinterpret_cast<uint8_t*>(bytes.data() + offset));
-                     return true;
-                   });
-  return bytes;
-}
-
-absl::Status UnpackPolynomials(const Context& context, const CiphertextShape& shape,
-                               std::string_view bytes, Polynomial* output) {
-  const bool is_canonical = VisitStoredLimbs(
-      context, shape,
-      [&](size_t polynomial, size_t limb, const LimbKernels& kernels, size_t offset) {
-        return kernels.Unpack(reinterpret_cast<const uint8_t*>(bytes.data() + offset),
-                              context.GetRingDegree(), output[polynomial].GetLimb(limb).data());
-      });
-  if (is_canonical) return absl::OkStatus();
-  return MakeArgumentError("the ciphertext has a residue that is not below its prime");
-}
-
-absl::StatusOr<CiphertextShape> ParseShape(const Parameters& parameters, const WireHeader& header) {
-  KL_RETURN_IF_ERROR(parameters.ValidateLimbCount(header.limb_count));
-  const bool is_valid =
-      header.is_seeded == 0
-          ? header.polynomial_count >= 2 && header.polynomial_count <= 3 &&
-                header.has_special_limb <= 1
-          : header.is_seeded == 1 && header.polynomial_count == 2 && header.has_special_limb == 0;
-  if (!is_valid) {
-    return MakeArgumentError(
-        "the ciphertext has an invalid shape: polynomial_count {}, has_special_limb {}, is_seeded "
-        "{}",
-        header.polynomial_count, header.has_special_limb, header.is_seeded);
+                      std::string_view seed, double scale,
+                      const std::optional<Compaction>& compaction) {
+  const Parameters& parameters = context.GetParameters();
+  const CiphertextShape shape{polynomials.front().GetBasis(), seed.empty() ? polynomials.size() : 2,
+                              !seed.empty(), compaction};
+  CheckPrecondition(polynomials.front().GetLimbSize() == context.GetRingDegree() &&
+                        ValidateCiphertextShape(parameters, shape).ok(),
+                    "a ciphertext is serialized with its own context and a valid shape");
+  const std::vector<StoredLimb> stored_limbs = ListStoredLimbs(parameters, shape);
+  std::string bytes = SerializeHeader(parameters, shape, scale).append(seed);
+  bytes.resize(stored_limbs.back().end);
+  for (const StoredLimb& stored : stored_limbs) {
+    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
+    const auto limb = polynomials[stored.polynomial_index].GetLimb(stored.prime_index);
+    auto* const packed = reinterpret_cast<uint8_t*>(&bytes[stored.begin]);
+    if (stored.codec) {
+      stored.codec->Encode(kernels, limb, packed);
+    } else {
+      kernels.Pack(limb.data(), limb.size(), packed);
+    }
   }
-  return CiphertextShape{header.limb_count, header.polynomial_count,
-                         header.has_special_limb == 1 ? Basis::kQP : Basis::kQ,
-                         header.is_seeded == 1};
+  return bytes;
 }
 
 }  // namespace
 
-Ciphertext Ciphertext::Clone(size_t max_limb_count) const {
+Ciphertext Ciphertext::Clone(PrimeSet data) const {
   Ciphertext copy{{}, scale};
   for (const Polynomial& polynomial : polynomials) {
-    copy.polynomials.push_back(polynomial.Clone(max_limb_count));
+    const Basis& basis = polynomial.GetBasis();
+    copy.polynomials.push_back(
+        polynomial.Clone({basis.data & data, basis.special}, BlockUse::kGeneral));
   }
   return copy;
 }
 
+absl::Status ValidateCiphertextShape(const Parameters& parameters, const CiphertextShape& shape) {
+  KL_RETURN_IF_ERROR(parameters.ValidateBasis(shape.basis));
+  if (shape.polynomial_count < 2 || shape.polynomial_count > kMaxPolynomialCount) {
+    return MakeArgumentError("the ciphertext has polynomial_count {}, which is outside 2 to {}",
+                             shape.polynomial_count, kMaxPolynomialCount);
+  }
+  if ((shape.is_seeded || shape.compaction) &&
+      (shape.polynomial_count != 2 || !shape.basis.special.IsEmpty())) {
+    return MakeArgumentError(
+        "a seeded or compact ciphertext has 2 polynomials over Q, but this one has {} on {}",
+        shape.polynomial_count, DescribeBasis(shape.basis));
+  }
+  if (!shape.compaction) return absl::OkStatus();
+  if (shape.is_seeded && shape.compaction->c1_bit_count != 0) {
+    return MakeArgumentError("a seeded ciphertext has no c1, but c1_bit_count is {}",
+                             shape.compaction->c1_bit_count);
+  }
+  return ValidateCompaction(parameters, shape.basis.data, *shape.compaction);
+}
+
 size_t GetCiphertextBytes(const Parameters& parameters, const CiphertextShape& shape) {
-  return shape.polynomial_count * CountTotalLimbs(shape.limb_count, shape.basis) *
-         parameters.GetRingDegree() * sizeof(uint64_t);
+  return shape.polynomial_count * GetFullPlaintextBytes(parameters, shape.basis);
 }
 
 size_t GetSerializedCiphertextBytes(const Parameters& parameters, const CiphertextShape& shape) {
-  size_t polynomial_bytes = 0;
-  for (size_t index = 0; index < CountTotalLimbs(shape.limb_count, shape.basis); ++index) {
-    polynomial_bytes += parameters.GetPackedLimbBytes(index, shape.limb_count);
-  }
-  return GetPayloadOffset(shape) + CountStoredPolynomials(shape) * polynomial_bytes;
+  return ListStoredLimbs(parameters, shape).back().end;
 }
 
 std::string SerializeCiphertext(const Context& context, const Ciphertext& ciphertext) {
-  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale);
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, std::nullopt);
+}
+
+std::string SerializeCompactCiphertext(const Context& context, const Ciphertext& ciphertext,
+                                       const Compaction& compaction) {
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, compaction);
 }
 
 std::string SerializeSeededCiphertext(const Context& context, const Polynomial& c0,
-                                      std::string_view seed, double scale) {
-  CheckPrecondition(seed.size() == kSeedSize && c0.GetBasis() == Basis::kQ,
-                    "a seeded ciphertext is over Q and its seed has kSeedSize bytes");
-  return Serialize(context, {&c0, 1}, seed, scale);
+                                      std::string_view seed, double scale,
+                                      const std::optional<Compaction>& compaction) {
+  CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
+  return Serialize(context, {&c0, 1}, seed, scale, compaction);
 }
 
 absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& parameters,
@@ -152,8 +222,14 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
     return MakeArgumentError("the ciphertext was not made with parameter set {}",
                              parameters.GetName());
   }
-  KL_ASSIGN_OR_RETURN(const CiphertextShape shape, ParseShape(parameters, header));
+  const CiphertextShape shape = ReadShape(parameters, header, bytes);
+  KL_RETURN_IF_ERROR(ValidateCiphertextShape(parameters, shape));
   KL_RETURN_IF_ERROR(ValidateScale(header.scale));
+  // Each shape has one header, so this checks the version and every unused field.
+  if (!bytes.starts_with(SerializeHeader(parameters, shape, header.scale))) {
+    return MakeArgumentError("the ciphertext has an invalid header of format version {}",
+                             header.format_version);
+  }
   const size_t expected_size = GetSerializedCiphertextBytes(parameters, shape);
   if (bytes.size() != expected_size) {
     return MakeArgumentError("the ciphertext has {} bytes, but its header implies {}", bytes.size(),
@@ -163,17 +239,26 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
 }
 
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes) {
-  KL_ASSIGN_OR_RETURN(const CiphertextHeader header,
-                      ParseCiphertextHeader(context.GetParameters(), bytes));
+  const Parameters& parameters = context.GetParameters();
+  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
   const CiphertextShape& shape = header.shape;
   Ciphertext ciphertext{{}, header.scale};
-  for (size_t index = 0; index < CountStoredPolynomials(shape); ++index) {
-    ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.limb_count, shape.basis);
+  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
+    if (stored.polynomial_index == ciphertext.polynomials.size()) {
+      ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);
+    }
+    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
+    const std::span<uint64_t> limb = ciphertext.polynomials.back().GetLimb(stored.prime_index);
+    const auto* const packed = reinterpret_cast<const uint8_t*>(&bytes[stored.begin]);
+    if (!(stored.codec ? stored.codec->Decode(kernels, packed, limb)
+                       : kernels.Unpack(packed, limb.size(), limb.data()))) {
+      return MakeArgumentError(
+          "the ciphertext has a residue that is not below its prime, or padding that is not zero");
+    }
   }
-  KL_RETURN_IF_ERROR(UnpackPolynomials(context, shape, bytes, ciphertext.polynomials.data()));
   if (shape.is_seeded) {
-    ciphertext.polynomials.push_back(ExpandSeed(
-        context, bytes.substr(sizeof(WireHeader), kSeedSize), 0, shape.limb_count, Basis::kQ));
+    const std::string_view seed = bytes.substr(GetSeedOffset(parameters, shape), kSeedSize);
+    ciphertext.polynomials.push_back(ExpandSeed(context, seed, 0, shape.basis));
   }
   return ciphertext;
 }

@@ -1,6 +1,6 @@
 #include "ckks/evaluator/decomposition.h"
 
-#include "ckks/ring/limb_operations.h"
+#include "ckks/ring/division.h"
 
 namespace keylease::ckks {
 
@@ -13,31 +13,56 @@ std::vector<DigitPrimes> ListDigits(size_t limb_count, DigitWidth digit_width) {
   return digits;
 }
 
-Decomposition::Decomposition(const Context& context, const ParallelFor& parallel_for,
-                             const Ciphertext& input, DigitWidth digit_width)
-    : input_(&input) {
-  const size_t limb_count = input.GetLimbCount();
-  if (input.GetBasis() == Basis::kQP) {
-    divided_ = Polynomial(context.GetRingDegree(), limb_count, Basis::kQ);
-    DivideAndRound(context, parallel_for, {&input.polynomials.back(), 1}, limb_count,
-                   {&divided_, 1});
+DigitSplit SplitForKey(const Parameters& parameters, const BoundKey& key, PrimeSet data,
+                       DigitWidth digit_width) {
+  const KeySwitchShape& shape = key.GetShape();
+  std::vector<size_t> used_indices;
+  for (size_t index = 0; index < shape.digits.size(); ++index) {
+    if (!(shape.digits[index] & data).IsEmpty()) used_indices.push_back(index);
   }
-  for (const DigitPrimes primes : ListDigits(limb_count, digit_width)) {
-    digits_.push_back({primes});
-  }
-  RunLoop(parallel_for, digits_.size(), [&](size_t index) {
-    const auto [first, end] = digits_[index].primes;
-    Remainder& remainder = digits_[index].remainder;
-    remainder = {context.GetKernels(first, limb_count), GetLimb(first), context.GetRingDegree()};
-    if (first + 1 < end) {
-      remainder.Extend(context.GetKernels(first + 1, limb_count), GetLimb(first + 1));
+  DigitSplit split{.basis = {data, shape.special},
+                   .gadget_primes = key.GetHeader().is_summed()
+                                        ? PrimeSet{parameters.GetMaxLimbCount()}
+                                        : shape.special};
+  if (key.GetSlice().has_shape()) digit_width = DigitWidth::kOnePrime;
+  for (const auto [begin, end] : ListDigits(used_indices.size(), digit_width)) {
+    DigitSplit::Digit& digit = split.digits.emplace_back();
+    digit.key_digit_indices.assign(used_indices.begin() + begin, used_indices.begin() + end);
+    for (const size_t index : digit.key_digit_indices) {
+      digit.primes = digit.primes | (shape.digits[index] & data);
     }
-  });
+  }
+  return split;
 }
 
-const uint64_t* Decomposition::GetLimb(size_t index) const {
-  const bool is_divided = input_->GetBasis() == Basis::kQP;
-  return (is_divided ? divided_ : input_->polynomials.back()).GetLimb(index).data();
+Decomposition::Decomposition(const Context& context, const ParallelFor& parallel_for,
+                             const Polynomial& polynomial, const DigitSplit& split)
+    : polynomial_(&polynomial), split_(&split) {
+  if (split.digits.empty()) return;
+  const size_t degree = context.GetRingDegree();
+  const Basis& basis = split.basis;
+  const bool is_divided = !polynomial.GetBasis().special.IsEmpty();
+  const bool is_multiplied = split.gadget_primes != basis.special;
+  if (is_divided || is_multiplied) adjusted_ = Polynomial(degree, {basis.data});
+  if (is_divided) {
+    DivideAndRound(context, parallel_for, {&polynomial, 1}, basis.data, {&adjusted_, 1});
+  }
+  // The key multiplies by the gadget primes, and the result must be multiplied by P.
+  for (const size_t index : is_multiplied ? basis.data : PrimeSet()) {
+    const Parameters& parameters = context.GetParameters();
+    const LimbKernels& kernels = context.GetKernels(index);
+    const uint64_t factor = kernels.GetModulus().Multiply(
+        parameters.ReduceProduct(basis.special, index),
+        kernels.GetModulus().Invert(parameters.ReduceProduct(split.gadget_primes, index)));
+    kernels.Scale((is_divided ? adjusted_ : polynomial).GetLimb(index).data(), factor, 0, degree,
+                  adjusted_.GetLimb(index).data());
+  }
+  std::vector<RemainderRequest> requests;
+  requests.reserve(split.digits.size());
+  for (const DigitSplit::Digit& digit : split.digits) {
+    requests.push_back({&GetDecomposed(), digit.primes, basis.GetPrimes() - digit.primes});
+  }
+  remainders_ = ComputeRemainders(context, parallel_for, requests);
 }
 
 }  // namespace keylease::ckks

@@ -9,28 +9,54 @@
 
 namespace keylease::ckks {
 
-class Decomposition {
- public:
+// How a key switches a polynomial on some of its data primes. Keys with equal splits can share a
+// decomposition.
+struct DigitSplit {
   struct Digit {
-    DigitPrimes primes;
-    Remainder remainder;
+    bool operator==(const Digit&) const = default;
+
+    PrimeSet primes;
+    // The digits of the key that it multiplies: one, or two under DigitWidth::kTwoPrimes.
+    std::vector<size_t> key_digit_indices;
   };
 
-  // Decomposes the last polynomial of `input`, divided by P if it is over QP. `input` must outlive
-  // the object.
-  Decomposition(const Context& context, const ParallelFor& parallel_for, const Ciphertext& input,
-                DigitWidth digit_width);
+  bool operator==(const DigitSplit&) const = default;
 
-  const Ciphertext& GetInput() const { return *input_; }
-  std::span<const Digit> GetDigits() const { return digits_; }
+  // Of the result.
+  Basis basis;
+  std::vector<Digit> digits;
+  // The key holds its source secret times the product of these primes.
+  PrimeSet gadget_primes;
+};
+
+// Requires that the key's data primes contain `data`.
+DigitSplit SplitForKey(const Parameters& parameters, const BoundKey& key, PrimeSet data,
+                       DigitWidth digit_width);
+
+class Decomposition {
+ public:
+  // Decomposes `polynomial`, divided by P if it is over QP. Both it and `split` must outlive the
+  // object.
+  Decomposition(const Context& context, const ParallelFor& parallel_for,
+                const Polynomial& polynomial, const DigitSplit& split);
+
+  const DigitSplit& GetSplit() const { return *split_; }
+  const Remainder& GetRemainder(size_t digit_index) const { return remainders_[digit_index]; }
   // A limb of the decomposed polynomial. It is also the NTT of the digit that has this prime.
-  const uint64_t* GetLimb(size_t index) const;
+  const uint64_t* GetLimb(size_t prime_index) const {
+    return GetDecomposed().GetLimb(prime_index).data();
+  }
 
  private:
-  const Ciphertext* input_;
-  // Empty for an input over Q.
-  Polynomial divided_;
-  std::vector<Digit> digits_;
+  const Polynomial& GetDecomposed() const {
+    return adjusted_.GetPrimes().IsEmpty() ? *polynomial_ : adjusted_;
+  }
+
+  const Polynomial* polynomial_;
+  const DigitSplit* split_;
+  // The polynomial after its division or multiplication, or empty if it needs neither.
+  Polynomial adjusted_;
+  std::vector<Remainder> remainders_;
 };
 
 }  // namespace keylease::ckks

@@ -7,6 +7,7 @@
 #include "ckks/errors.h"
 #include "ckks/evaluator/slot_transform.h"
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/secret_memory.h"
 
 namespace keylease::ckks {
 namespace {
@@ -32,15 +33,16 @@ void EnforceSymmetry(std::vector<double>& coefficients) {
 double RoundSmall(double value) { return value + 0x1.8p52 - 0x1.8p52; }
 
 // Splits the rounded coefficients into signed digits in base kDigitBase, the most significant
-// first, and spreads them evenly over `limb_size` positions.
-std::vector<std::vector<int64_t>> SplitIntoDigits(std::vector<double>& coefficients,
+// first, and spreads them evenly over `limb_size` positions. The last digit will hold the error of
+// an encryption.
+std::vector<SecretArray<int64_t>> SplitIntoDigits(std::vector<double>& coefficients,
                                                   double magnitude, size_t limb_size) {
   double weight = 1;
   while (magnitude / weight > kDigitBase) weight *= kDigitBase;
   const size_t stride = limb_size / coefficients.size();
-  std::vector<std::vector<int64_t>> digits;
+  std::vector<SecretArray<int64_t>> digits;
   do {
-    std::vector<int64_t>& digit = digits.emplace_back(limb_size);
+    const SecretArray<int64_t>& digit = digits.emplace_back(limb_size);
     const double inverse_weight = 1 / weight;
     for (size_t index = 0; index < coefficients.size(); ++index) {
       const double rounded = RoundSmall(coefficients[index] * inverse_weight);
@@ -52,7 +54,7 @@ std::vector<std::vector<int64_t>> SplitIntoDigits(std::vector<double>& coefficie
   return digits;
 }
 
-void TransformDigits(const LimbKernels& kernels, const std::vector<std::vector<int64_t>>& digits,
+void TransformDigits(const LimbKernels& kernels, const std::vector<SecretArray<int64_t>>& digits,
                      uint64_t top_magnitude, std::span<uint64_t> limb) {
   const Modulus& modulus = kernels.GetModulus();
   const int64_t* sum = digits.front().data();
@@ -67,19 +69,15 @@ void TransformDigits(const LimbKernels& kernels, const std::vector<std::vector<i
                      Reduction::kCanonical, limb.data());
 }
 
-template <typename Value>
-absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Value> values,
-                                      size_t period_length, Form form,
-                                      const EncodingOptions& options) {
-  const Parameters& parameters = context.GetParameters();
-  KL_RETURN_IF_ERROR(parameters.ValidateLimbCount(options.limb_count));
+absl::Status ValidateOptions(const Parameters& parameters, const EncodingOptions& options) {
+  KL_RETURN_IF_ERROR(parameters.ValidateBasis(options.basis));
   KL_RETURN_IF_ERROR(ValidateScale(options.scale));
-  if (values.size() > parameters.GetSlotCount()) {
-    return MakeArgumentError("cannot encode {} values in {} slots", values.size(),
-                             parameters.GetSlotCount());
-  }
-  std::vector<double> coefficients =
-      context.GetSlotTransform().ComputeCoefficients(values, period_length, options.scale);
+  return ValidateExactDivisor(options.exact_divisor);
+}
+
+// Rounds and transforms coefficients that are already multiplied by the scale.
+absl::StatusOr<Plaintext> EncodeScaled(const Context& context, std::vector<double> coefficients,
+                                       Form form, const EncodingOptions& options) {
   // The bit patterns of absolute values are ordered as the values are, with NaN above all others.
   uint64_t magnitude_bits = 0;
   for (const double coefficient : coefficients) {
@@ -87,35 +85,81 @@ absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Va
   }
   const double magnitude =
       std::bit_cast<double>(magnitude_bits) + 0.5 + (options.errors.empty() ? 0 : -INT8_MIN);
-  const double modulus_bits = parameters.GetModulusBits(options.limb_count);
+  const double modulus_bits = context.GetParameters().GetModulusBits(options.basis.data);
   if (!(std::log2(magnitude) + 1 < modulus_bits)) {
     return MakeArgumentError(
         "cannot encode at scale {}: a value is not finite, or the coefficient magnitude {} reaches "
-        "half the modulus of {:.1f} bits at limb_count {}",
-        options.scale, magnitude, modulus_bits, options.limb_count);
+        "half the modulus of {:.1f} bits on primes {}",
+        options.scale, magnitude, modulus_bits, DescribePrimes(options.basis.data));
   }
   if (form == Form::kCompact) EnforceSymmetry(coefficients);
-  const size_t transform_size = GetTransformSize(period_length);
+  const size_t transform_size = GetTransformSize(coefficients.size() / 2);
   const size_t limb_size = form == Form::kCompact ? transform_size / 2 : transform_size;
   auto digits = SplitIntoDigits(coefficients, magnitude, transform_size);
   CheckPrecondition(options.errors.empty() || options.errors.size() == limb_size,
                     "there is one error per coefficient");
   std::transform(options.errors.begin(), options.errors.end(), digits.back().begin(),
                  digits.back().begin(), std::plus<int64_t>());
-  Plaintext plaintext{Polynomial(limb_size, options.limb_count, options.basis), options.scale};
+  Plaintext plaintext{Polynomial(limb_size, options.basis), options.scale};
   const Block scratch(transform_size * sizeof(uint64_t));
-  for (size_t index = 0; index < plaintext.polynomial.GetTotalLimbCount(); ++index) {
+  for (const size_t index : options.basis.GetPrimes()) {
+    const LimbKernels& kernels = context.GetKernels(index);
     uint64_t* limb = plaintext.polynomial.GetLimb(index).data();
-    TransformDigits(context.GetKernels(index, options.limb_count), digits,
-                    std::min(magnitude, kDigitBase),
+    TransformDigits(kernels, digits, std::min(magnitude, kDigitBase),
                     {form == Form::kCompact ? scratch.GetData() : limb, transform_size});
     if (form == Form::kCompact) std::copy_n(scratch.GetData(), limb_size, limb);
+    if (options.exact_divisor == 1) continue;
+    kernels.Scale(limb, kernels.GetModulus().Invert(options.exact_divisor), 0, limb_size, limb);
   }
   plaintext.checksum = plaintext.polynomial.ComputeChecksum();
   return plaintext;
 }
 
+template <typename Value>
+absl::StatusOr<Plaintext> EncodeSlots(const Context& context, std::span<const Value> values,
+                                      size_t period_length, Form form,
+                                      const EncodingOptions& options) {
+  const Parameters& parameters = context.GetParameters();
+  KL_RETURN_IF_ERROR(ValidateOptions(parameters, options));
+  if (values.size() > parameters.GetSlotCount()) {
+    return MakeArgumentError("cannot encode {} values in {} slots", values.size(),
+                             parameters.GetSlotCount());
+  }
+  return EncodeScaled(
+      context, context.GetSlotTransform().ComputeCoefficients(values, period_length, options.scale),
+      form, options);
+}
+
+// Garner's algorithm with centered digits: a coefficient is d0 + q0 (d1 + q1 (d2 + ...)).
+std::vector<SecretArray<int64_t>> ComputeMixedRadixDigits(const Context& context,
+                                                          const Polynomial& polynomial) {
+  const PrimeSet primes = polynomial.GetPrimes();
+  std::vector<SecretArray<int64_t>> digits;
+  for (const size_t index : primes) {
+    const LimbKernels& kernels = context.GetKernels(index);
+    int64_t* const digit = digits.emplace_back(context.GetRingDegree()).data();
+    kernels.InverseNtt(polynomial.GetLimb(index).data(), digit);
+    for (size_t lower = 0; lower + 1 < digits.size(); ++lower) {
+      const uint64_t lower_prime = context.GetParameters().GetPrime(primes.GetAt(lower));
+      kernels.ScaleDifference(digit, digits[lower].data(), lower_prime / 2,
+                              kernels.GetModulus().Invert(lower_prime), digit);
+    }
+  }
+  return digits;
+}
+
+void CheckSlotCount(const Context& context, size_t slot_count) {
+  CheckPrecondition(std::has_single_bit(slot_count) && slot_count >= 2 &&
+                        slot_count <= context.GetParameters().GetSlotCount(),
+                    "the slot count is a power of two from 2 to N / 2");
+}
+
 }  // namespace
+
+absl::Status ValidateExactDivisor(uint64_t divisor) {
+  if (std::has_single_bit(divisor)) return absl::OkStatus();
+  return MakeArgumentError("the exact divisor {} is not a power of two", divisor);
+}
 
 absl::Status ValidateScale(double scale) {
   if (std::isnormal(scale) && scale > 0) return absl::OkStatus();
@@ -144,56 +188,61 @@ absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const
   return EncodePeriodic(context, doubled, options);
 }
 
-size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, size_t limb_count,
-                         Basis basis) {
+absl::StatusOr<Plaintext> EncodeCoefficients(const Context& context,
+                                             std::span<const double> coefficients,
+                                             const EncodingOptions& options) {
+  KL_RETURN_IF_ERROR(ValidateOptions(context.GetParameters(), options));
+  std::vector<double> scaled(context.GetRingDegree());
+  if (coefficients.size() > scaled.size()) {
+    return MakeArgumentError("cannot encode {} coefficients at ring_degree {}", coefficients.size(),
+                             scaled.size());
+  }
+  std::transform(coefficients.begin(), coefficients.end(), scaled.begin(),
+                 [&](double coefficient) { return coefficient * options.scale; });
+  return EncodeScaled(context, std::move(scaled), Form::kFull, options);
+}
+
+size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, const Basis& basis) {
   return std::min(GetTransformSize(period_length), parameters.GetRingDegree()) / 2 *
-         CountTotalLimbs(limb_count, basis) * sizeof(uint64_t);
+         basis.GetPrimes().GetCount() * sizeof(uint64_t);
+}
+
+size_t GetFullPlaintextBytes(const Parameters& parameters, const Basis& basis) {
+  return parameters.GetRingDegree() * basis.GetPrimes().GetCount() * sizeof(uint64_t);
 }
 
 std::vector<std::complex<double>> Decode(const Context& context, const Polynomial& polynomial,
                                          double scale) {
+  return ConvertCoefficientsToSlots(context, DecodeCoefficients(context, polynomial, scale));
+}
+
+std::vector<double> DecodeCoefficients(const Context& context, const Polynomial& polynomial,
+                                       double scale) {
   const size_t degree = context.GetRingDegree();
-  CheckPrecondition(polynomial.GetBasis() == Basis::kQ && polynomial.GetLimbSize() == degree,
-                    "Decode takes a polynomial over Q that is not compact");
-  // Garner's algorithm with centered digits: a coefficient is d0 + q0 (d1 + q1 (d2 + ...)).
-  const size_t limb_count = polynomial.GetLimbCount();
-  std::vector<std::vector<int64_t>> digits;
-  digits.reserve(limb_count);
-  std::vector<uint64_t> residues(degree);
-  const std::vector<uint64_t>& primes = context.GetParameters().GetDataPrimes();
-  for (size_t limb_index = 0; limb_index < limb_count; ++limb_index) {
-    std::vector<int64_t> digit = GetCenteredCoefficients(context, polynomial, limb_index);
-    const LimbKernels& kernels = context.GetKernels(limb_index, limb_count);
-    const Modulus& modulus = kernels.GetModulus();
-    const uint64_t prime = primes[limb_index];
-    uint64_t weight = 1;
-    for (size_t lower = 0; lower < limb_index; ++lower) {
-      // The digits above a decrypted message's size are all zero, and are left empty.
-      if (!digits[lower].empty()) {
-        kernels.ReduceSigned(digit.data(), digits[lower].data(), modulus.Negate(weight),
-                             std::max(prime, primes[lower] / 2), degree,
-                             reinterpret_cast<uint64_t*>(digit.data()));
-      }
-      weight = modulus.Multiply(weight, primes[lower]);
-    }
-    if (limb_index > 0) {
-      kernels.ReduceSigned(digit.data(), nullptr, 0, prime, degree, residues.data());
-      kernels.Scale(residues.data(), modulus.Invert(weight), prime / 2, degree, residues.data());
-      for (size_t index = 0; index < degree; ++index) digit[index] = residues[index] - prime / 2;
-    }
-    if (std::all_of(digit.begin(), digit.end(), [](int64_t value) { return value == 0; })) {
-      digit = {};
-    }
-    digits.push_back(std::move(digit));
-  }
+  CheckPrecondition(polynomial.GetBasis().special.IsEmpty() && polynomial.GetLimbSize() == degree,
+                    "decoding takes a polynomial over Q that is not compact");
+  const std::vector<SecretArray<int64_t>> digits = ComputeMixedRadixDigits(context, polynomial);
+  // Horner's rule, in which the zero digits above a message's size cannot overflow.
   std::vector<double> coefficients(degree);
-  double weight = 1 / scale;
-  for (size_t limb_index = 0; limb_index < limb_count; ++limb_index) {
-    for (size_t index = 0; index < digits[limb_index].size(); ++index) {
-      coefficients[index] += digits[limb_index][index] * weight;
+  const double inverse_scale = 1 / scale;
+  for (size_t position = digits.size(); position-- > 0;) {
+    const double prime = context.GetParameters().GetPrime(polynomial.GetPrimes().GetAt(position));
+    for (size_t index = 0; index < degree; ++index) {
+      coefficients[index] = coefficients[index] * prime + digits[position][index] * inverse_scale;
     }
-    weight *= primes[limb_index];
   }
+  return coefficients;
+}
+
+std::vector<double> ConvertSlotsToCoefficients(const Context& context,
+                                               std::span<const std::complex<double>> slots) {
+  CheckSlotCount(context, slots.size());
+  return context.GetSlotTransform().ComputeCoefficients(slots, slots.size(), 1);
+}
+
+std::vector<std::complex<double>> ConvertCoefficientsToSlots(const Context& context,
+                                                             std::vector<double> coefficients) {
+  CheckSlotCount(context, coefficients.size() / 2);
   return context.GetSlotTransform().ComputeSlots(std::move(coefficients));
 }
 

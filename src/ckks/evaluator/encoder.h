@@ -1,4 +1,5 @@
-// Conversion between slot values and plaintext polynomials. Slot j is m(zeta^(3^j)) / scale.
+// Conversion between values and plaintext polynomials. Slot j is m(zeta^(3^j)) / scale, and
+// coefficient j is m_j / scale.
 #pragma once
 
 #include <complex>
@@ -28,15 +29,18 @@ struct Plaintext {
 
 struct EncodingOptions {
   double scale = 0;
-  size_t limb_count = 0;
-  Basis basis = Basis::kQ;
+  Basis basis;
   // Empty, or one integer to add to each rounded coefficient: the error of an encryption, which
   // then needs no NTT of its own.
   std::span<const int8_t> errors;
+  // See Evaluator::DivideExactlyInPlace, which a product with the plaintext then includes.
+  uint64_t exact_divisor = 1;
 };
 
 // Returns INVALID_ARGUMENT unless `scale` is positive and finite.
 absl::Status ValidateScale(double scale);
+// The same unless `divisor` is a power of two, which every prime can invert.
+absl::Status ValidateExactDivisor(uint64_t divisor);
 
 // Fills the first slots with `values` and the rest with zeros, and rounds each coefficient to the
 // nearest integer. Fails if a value is not finite or a coefficient reaches half the modulus Q.
@@ -52,12 +56,27 @@ absl::StatusOr<Plaintext> Encode(const Context& context, std::span<const double>
 absl::StatusOr<Plaintext> EncodePeriodic(const Context& context, std::span<const double> period,
                                          const EncodingOptions& options);
 
-// The memory of a plaintext from EncodePeriodic.
-size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, size_t limb_count,
-                         Basis basis);
+// As Encode, for the first coefficients instead of the first slots.
+absl::StatusOr<Plaintext> EncodeCoefficients(const Context& context,
+                                             std::span<const double> coefficients,
+                                             const EncodingOptions& options);
 
-// Returns all slots of a polynomial over Q with N residues per limb.
+// The memory of a plaintext from EncodePeriodic, and of any other.
+size_t GetPlaintextBytes(const Parameters& parameters, size_t period_length, const Basis& basis);
+size_t GetFullPlaintextBytes(const Parameters& parameters, const Basis& basis);
+
+// Return all slots or coefficients of a polynomial over Q with N residues per limb. No branch or
+// address depends on its values, and no copy of them stays in memory.
 std::vector<std::complex<double>> Decode(const Context& context, const Polynomial& polynomial,
                                          double scale);
+std::vector<double> DecodeCoefficients(const Context& context, const Polynomial& polynomial,
+                                       double scale);
+
+// Convert between n slots and 2n coefficients, for a power of two n from 2 to N / 2. Placed at
+// every (N / 2n)-th power, the coefficients give a polynomial whose slots repeat those n.
+std::vector<double> ConvertSlotsToCoefficients(const Context& context,
+                                               std::span<const std::complex<double>> slots);
+std::vector<std::complex<double>> ConvertCoefficientsToSlots(const Context& context,
+                                                             std::vector<double> coefficients);
 
 }  // namespace keylease::ckks

@@ -1,7 +1,6 @@
 // Homomorphic operations on ciphertexts.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -9,18 +8,17 @@
 #include "absl/status/statusor.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/evaluator/encoder.h"
+#include "ckks/evaluator/operation_figures.h"
 #include "ckks/keys/resident_key.h"
+#include "ckks/ring/parallel_for.h"
 
 namespace keylease::ckks {
 
 // Two scales count as equal if they differ by at most this fraction.
 inline constexpr double kScaleTolerance = 0x1p-44;
 
-// Calls body(index) for each index in [0, count), on any threads, and returns when all are done.
-using ParallelFor = std::function<void(size_t count, const std::function<void(size_t)>& body)>;
-
-// The data primes that one digit of a key switch covers. Every key serves both widths, because the
-// key for a pair of primes is the sum of their keys.
+// The data primes that one digit covers with a chain key, which serves both widths: the key for a
+// pair of primes is the sum of their keys. A hybrid key has its own digits.
 enum class DigitWidth {
   kOnePrime,
   // Halves the NTTs, and multiplies the noise by about one prime. That is harmless only before a
@@ -41,7 +39,7 @@ struct RotationTerm {
   // A rotation or conjugation key, or null for the unrotated input. Terms with the same pointer
   // share one key product.
   const BoundKey* key = nullptr;
-  // Over QP, or null for no multiplication.
+  // On every prime of the result, or null for no multiplication.
   const Plaintext* plaintext = nullptr;
   size_t sum_index = 0;
 };
@@ -54,12 +52,13 @@ struct PlaintextProduct {
 // Stateless and thread-safe. Digits are centered and every division rounds to nearest.
 //
 // Key switches return their result over QP, before the division by P. Such results can be added,
-// multiplied by scalars and by plaintexts over QP, and rotated again. Then either ModDown divides
-// by P, or Rescale divides by P and the last prime at the cost of one division.
+// multiplied by scalars and by plaintexts over QP, and rotated again. Then one division removes P
+// together with the data primes of a rescale.
 //
-// An operand may have more limbs than the target or result; its extra limbs are ignored. A mismatch
-// of shape or scale is INVALID_ARGUMENT, a key of another role or parameter set is KEY_MISMATCH,
-// and a key bound on too few limbs is MISSING_KEY. A failed call leaves its target unchanged.
+// An operand may have more data primes than the target or result; its extra limbs are ignored. A
+// mismatch of basis or scale is INVALID_ARGUMENT, a key of another role, parameter set or shape is
+// KEY_MISMATCH, and a key that lacks a data prime of its input is MISSING_KEY. A failed call leaves
+// its target unchanged.
 class Evaluator {
  public:
   // With `parallel_for`, each key switch, division and sum of products spreads its limbs over
@@ -68,8 +67,8 @@ class Evaluator {
 
   const Context& GetContext() const { return *context_; }
 
-  // The scales must be equal. The result has the smaller limb count and the larger polynomial
-  // count, and is over QP if either operand is.
+  // The scales must be equal, and so must the special primes if both operands have any. The result
+  // has those, the common data primes and the larger polynomial count.
   absl::Status AddInPlace(Ciphertext& target, const Ciphertext& operand) const;
   // Adds the operand as MultiplyScalarInPlace(operand, value, scale) would leave it, in one pass.
   absl::Status AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand, double value,
@@ -82,28 +81,40 @@ class Evaluator {
   // Multiplies by the integer round(value * scale), and the target's scale by `scale`.
   absl::Status MultiplyScalarInPlace(Ciphertext& target, double value, double scale) const;
 
-  // The plaintext must cover the ciphertext's limbs and basis. The scales multiply.
+  // Multiplies by the inverse of `divisor` modulo each prime. That divides a message whose
+  // coefficients, noise included, are all multiples of it, as they are after a trace. It may also
+  // precede the trace, whose key switches then add their noise undivided.
+  absl::Status DivideExactlyInPlace(Ciphertext& target, uint64_t divisor) const;
+
+  // The plaintext must cover the ciphertext's primes. The scales multiply.
   absl::StatusOr<Ciphertext> MultiplyPlaintext(const Ciphertext& ciphertext,
                                                const Plaintext& plaintext) const;
-  // The sum of several such products, with one modular reduction. The ciphertexts must have one
-  // basis and polynomial count, and the products one scale.
+  // The sum of several such products, with one modular reduction. The ciphertexts must have the
+  // same special primes and polynomial count, and the products one scale.
   absl::StatusOr<Ciphertext> SumProducts(std::span<const PlaintextProduct> products) const;
 
-  // The tensor product of two ciphertexts of two polynomials over Q. It has three polynomials.
+  // The tensor product of two ciphertexts over Q, on their common primes. It has one polynomial
+  // fewer than both together, and at most kMaxPolynomialCount.
   absl::StatusOr<Ciphertext> Multiply(const Ciphertext& left, const Ciphertext& right) const;
 
-  // Discards limbs without changing the scale.
-  absl::Status DropLimbsInPlace(Ciphertext& target, size_t limb_count) const;
-  // Brings a ciphertext over QP to Q. Does nothing to one over Q.
+  // Keeps only the data primes `data`, without changing the scale.
+  absl::Status DropPrimesInPlace(Ciphertext& target, PrimeSet data) const;
+  // Brings a ciphertext to the primes `kept`, which are any of the pool, with one rounding. The
+  // scale is multiplied by GetScaleFactor(parameters, its data primes, kept).
+  absl::Status DivideInPlace(Ciphertext& target, PrimeSet kept) const;
+  // DivideInPlace to the data primes: it brings a ciphertext over QP to Q.
   void ModDownInPlace(Ciphertext& target) const;
-  // Divides the message and the scale by the last data prime. The result is over Q, and equals
-  // that of ModDownInPlace followed by RescaleInPlace.
+  // DivideInPlace to all data primes but the last.
   absl::Status RescaleInPlace(Ciphertext& target) const;
 
-  // The key switches. Each accepts either basis and returns two polynomials over QP. For an input
-  // over QP, only the switched polynomial is first divided by P.
+  // The key switches. Each returns two polynomials on the input's data primes and the key's special
+  // primes. The input may have those special primes too; then only the switched polynomial is first
+  // divided by P.
   absl::StatusOr<Ciphertext> Relinearize(const Ciphertext& input, const BoundKey& key,
                                          DigitWidth digit_width = DigitWidth::kOnePrime) const;
+  // For four polynomials, and keys of one shape.
+  absl::StatusOr<Ciphertext> RelinearizeCubic(const Ciphertext& input, const BoundKey& square_key,
+                                              const BoundKey& cube_key) const;
   // Applies the Galois element of a rotation key.
   absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key,
                                     DigitWidth digit_width = DigitWidth::kOnePrime) const;
@@ -111,7 +122,9 @@ class Evaluator {
   absl::StatusOr<Ciphertext> SwitchKey(const Ciphertext& input, const BoundKey& key) const;
 
   // Hoisted rotations: decomposes `input` once, and returns the sums of `terms` over QP, indexed
-  // by `sum_index`. Each sum needs a term; its terms all have plaintexts of one scale, or none.
+  // by `sum_index`. Each sum needs a term; its terms all have plaintexts of one scale, or none. All
+  // keys have one shape. Without any key, the special primes are those of the input or else of the
+  // first plaintext.
   //
   // It works limb by limb, so neither the decomposition nor the rotated ciphertexts are ever whole
   // in memory. A double-hoisted matrix product is one call with a term per diagonal and a sum per
@@ -128,9 +141,7 @@ class Evaluator {
   ParallelFor parallel_for_;
 };
 
-// Bounds the memory that one evaluator call on one input holds besides its operands and results.
-// `key_count` is the number of distinct keys in the call, and `thread_count` that of ParallelFor.
-size_t GetWorkspaceBytes(const Parameters& parameters, size_t limb_count, size_t key_count = 1,
-                         size_t thread_count = 1);
+// The product of `kept` over the product of `data`.
+double GetScaleFactor(const Parameters& parameters, PrimeSet data, PrimeSet kept);
 
 }  // namespace keylease::ckks

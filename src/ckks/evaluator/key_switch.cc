@@ -5,50 +5,26 @@
 #include "ckks/evaluator/key_switch.h"
 
 #include <algorithm>
-#include <array>
+#include <bitset>
+#include <deque>
+#include <optional>
 
-#include "ckks/evaluator/decomposition.h"
+#include "ckks/evaluator/limb_operations.h"
+#include "ckks/kernels/prefetch_list.h"
 #include "ckks/keys/seed_expander.h"
 #include "ckks/ring/automorphism.h"
-#include "ckks/ring/limb_operations.h"
 
 namespace keylease::ckks {
 namespace {
 
+using Rotation = SwitchSchedule::Rotation;
+
 // With one key, the digits that are transformed before they are multiplied.
 constexpr size_t kMaxGroupSize = 8;
 
-// A distinct key of the terms, or the unrotated input if `key` is null.
-struct Rotation {
-  const BoundKey* key;
-  // Within the source tile.
-  std::vector<uint16_t> source_indices;
-  // By source tile: the tile of the result that it becomes.
-  std::vector<size_t> target_tiles;
-  size_t term_count = 0;
-};
-
-struct SumTerm {
-  size_t rotation_index;
-  const Plaintext* plaintext;
-};
-
-// The terms, grouped by key and by sum.
-struct Schedule {
-  std::vector<Rotation> rotations;
-  std::vector<std::vector<SumTerm>> sums;
-
-  // Whether a sum is one rotation that nothing else uses, and can be written in place.
-  bool IsDirect(size_t sum_index) const {
-    const std::vector<SumTerm>& terms = sums[sum_index];
-    return terms.size() == 1 && terms[0].plaintext == nullptr &&
-           rotations[terms[0].rotation_index].term_count == 1;
-  }
-};
-
 Rotation MakeRotation(const BoundKey* key, size_t degree) {
-  if (key == nullptr) return {key};
-  const uint32_t element = std::max(key->GetSlice().galois_element(), kIdentityGaloisElement);
+  const uint32_t element =
+      std::max(key == nullptr ? 0 : key->GetSlice().galois_element(), kIdentityGaloisElement);
   const size_t tile_size = GetTileSize(degree);
   Rotation rotation{key, ComputeSourceIndices(degree, element),
                     std::vector<size_t>(degree / tile_size)};
@@ -59,358 +35,344 @@ Rotation MakeRotation(const BoundKey* key, size_t degree) {
   return rotation;
 }
 
-Schedule MakeSchedule(std::span<const RotationTerm> terms, size_t sum_count, size_t degree) {
-  Schedule schedule{{}, std::vector<std::vector<SumTerm>>(sum_count)};
-  std::vector<Rotation>& rotations = schedule.rotations;
-  for (const RotationTerm& term : terms) {
-    size_t index = 0;
-    while (index < rotations.size() && rotations[index].key != term.key) ++index;
-    if (index == rotations.size()) rotations.push_back(MakeRotation(term.key, degree));
-    ++rotations[index].term_count;
-    schedule.sums[term.sum_index].push_back({index, term.plaintext});
-  }
-  return schedule;
-}
-
-// Computes one limb of every sum, for one input.
+// Runs one task on one prime.
 class LimbSwitcher {
  public:
-  LimbSwitcher(const Context& context, const Schedule& schedule, const Decomposition& decomposition,
-               size_t limb_index, std::vector<Ciphertext>& sums)
+  LimbSwitcher(const Context& context, const SwitchTask& task, const Decomposition& decomposition,
+               size_t prime_index)
       : context_(context),
-        schedule_(schedule),
+        task_(task),
         decomposition_(decomposition),
-        input_(decomposition.GetInput()),
-        sums_(sums),
-        limb_index_(limb_index),
-        limb_count_(input_.GetLimbCount()),
+        digits_(decomposition.GetSplit().digits),
+        prime_index_(prime_index),
         degree_(context.GetRingDegree()),
         tile_size_(GetTileSize(degree_)),
-        kernels_(context.GetKernels(limb_index, limb_count_)),
-        rotated_(schedule.rotations.size()) {}
+        tile_count_(degree_ / tile_size_),
+        kernels_(context.GetKernels(prime_index)),
+        lift_factor_(GetLiftFactor(context, task.switched->GetBasis(),
+                                   decomposition.GetSplit().basis, prime_index)) {}
 
   void Run() {
-    AssignRotatedLimbs();
-    for (size_t index = 0; index < rotated_.size(); ++index) {
-      if (schedule_.rotations[index].key != nullptr) {
-        AddKeyedRotation(schedule_.rotations[index], rotated_[index]);
-      } else {
-        LiftInput(rotated_[index]);
+    for (Ciphertext& sum : task_.sums) {
+      Target& target = targets_.emplace_back();
+      for (size_t half = 0; half < 2; ++half) {
+        target.limbs[half] = sum.polynomials[half].GetLimb(prime_index_).data();
       }
+      if (task_.accumulates) target.written_tiles.set();
     }
-    std::span<const Digit> digits = decomposition_.GetDigits();
-    for (; !digits.empty() && !keyed_rotations_.empty(); digits = digits.subspan(group_.size())) {
-      group_ = digits.first(GetGroupSize(digits.size()));
-      SwitchGroup();
+    for (const Rotation& rotation : task_.schedule->GetRotations()) AddProduct(rotation);
+    if (!products_.empty()) {
+      do {
+        SelectNextGroup();
+        SwitchGroup();
+      } while (group_end_ < digits_.size());
     }
-    AccumulateSums();
+    AccumulateSharedProducts();
   }
 
  private:
-  using Digit = Decomposition::Digit;
-  using LimbPair = std::array<uint64_t*, 2>;
-
-  struct KeyedRotation {
-    const Rotation* rotation;
-    LimbPair outputs;
-    size_t tile_bytes;
-    // By data prime and half. The second half of a seeded key is null.
-    std::vector<std::array<const uint8_t*, 2>> key_limbs;
-
-    // The tile of a half that multiplies `source_tile` of a digit, or null if it is not resident.
-    const uint8_t* GetKeyTile(size_t prime_index, size_t half, size_t source_tile) const {
-      const uint8_t* limb = key_limbs[prime_index][half];
-      return limb == nullptr ? nullptr : limb + rotation->target_tiles[source_tile] * tile_bytes;
-    }
+  // The limbs of a sum, or of a rotation that several terms use.
+  struct Target {
+    std::array<uint64_t*, 2> limbs{};
+    std::bitset<kMaxRingDegree / kMaxTileSize> written_tiles;
   };
 
-  void AddKeyedRotation(const Rotation& rotation, const LimbPair& outputs) {
-    const BoundKey& key = *rotation.key;
-    KeyedRotation& keyed = keyed_rotations_.emplace_back(KeyedRotation{&rotation, outputs});
-    keyed.tile_bytes = key.GetStorage() == KeyStorage::kWords ? tile_size_ * sizeof(uint64_t)
-                                                              : kernels_.GetPackedBytes(tile_size_);
-    keyed.key_limbs.resize(limb_count_);
-    for (size_t index = 0; index < limb_count_; ++index) {
-      keyed.key_limbs[index] = key.GetLimbs(index, limb_index_, limb_count_);
+  struct Product {
+    const Rotation* rotation;
+    Target* target;
+    Factor weights;
+    size_t key_tile_bytes = 0;
+    // By term of the current group, and half. The second half of a seeded key is null.
+    std::vector<std::array<const uint8_t*, 2>> key_limbs;
+    // For a seeded key.
+    std::optional<SeedExpander> expander;
+  };
+
+  uint64_t* AllocateLimb() { return scratch_.emplace_back(degree_ * sizeof(uint64_t)).GetData(); }
+
+  // A rotation with one use is weighted and added to its sum in registers.
+  void AddProduct(const Rotation& rotation) {
+    const BoundKey* const key = rotation.key;
+    if (key == nullptr && lift_factor_ == 0) return;
+    Product& product = products_.emplace_back(Product{&rotation});
+    if (rotation.uses.size() > 1) {
+      product.target = &targets_.emplace_back(Target{{AllocateLimb(), AllocateLimb()}});
+    } else {
+      const auto [sum_index, plaintext] = rotation.uses.front();
+      product.target = &targets_[sum_index];
+      if (plaintext != nullptr)
+        product.weights = GetPlaintextFactor(context_, *plaintext, prime_index_);
+    }
+    if (key == nullptr) return;
+    ++key_count_;
+    product.key_tile_bytes = key->GetStorage() == KeyStorage::kWords
+                                 ? tile_size_ * sizeof(uint64_t)
+                                 : kernels_.GetPackedBytes(tile_size_);
+    if (key->GetStorage() == KeyStorage::kSeeded) {
+      product.expander.emplace(context_, key->GetHeader().seed());
     }
   }
 
   // A small group stays in the L3 cache until it is multiplied. With several keys, each group would
   // cost a pass over every key's result.
-  size_t GetGroupSize(size_t remaining_count) const {
-    if (keyed_rotations_.size() > 1) return remaining_count;
-    const size_t group_count = (remaining_count + kMaxGroupSize - 1) / kMaxGroupSize;
-    return (remaining_count + group_count - 1) / group_count;
+  void SelectNextGroup() {
+    group_begin_ = group_end_;
+    const size_t remaining_count = digits_.size() - group_begin_;
+    const size_t max_size = key_count_ > 1 ? kMaxTermCount : kMaxGroupSize;
+    const size_t group_count = std::max<size_t>((remaining_count + max_size - 1) / max_size, 1);
+    group_end_ += (remaining_count + group_count - 1) / group_count;
+    key_digit_indices_.clear();
+    transform_count_ = 0;
+    for (size_t index = group_begin_; index < group_end_; ++index) {
+      const std::vector<size_t>& indices = digits_[index].key_digit_indices;
+      key_digit_indices_.insert(key_digit_indices_.end(), indices.begin(), indices.end());
+      if (!IsOwnDigit(index)) ++transform_count_;
+    }
+    while (transforms_.size() < transform_count_) transforms_.push_back(AllocateLimb());
+    digit_terms_.resize(key_digit_indices_.size());
+    for (Product& product : products_) {
+      if (product.rotation->key == nullptr) continue;
+      product.key_limbs.clear();
+      for (const size_t index : key_digit_indices_) {
+        product.key_limbs.push_back(product.rotation->key->GetLimbs({index, prime_index_}));
+      }
+    }
   }
 
-  size_t GetFirstPrime() const { return group_.front().primes.begin; }
-  bool IsOwnDigit(const Digit& digit) const {
-    return digit.primes.begin <= limb_index_ && limb_index_ < digit.primes.end;
+  bool IsOwnDigit(size_t digit_index) const {
+    return digits_[digit_index].primes.Contains(prime_index_);
+  }
+
+  // Each tile is followed by its mirror image, whose weights in a compact plaintext are the same.
+  size_t GetTileAt(size_t step) const {
+    return step % 2 == 0 ? step / 2 : tile_count_ - 1 - step / 2;
   }
 
   // Each phase loads what the next one reads.
   void SwitchGroup() {
-    digit_terms_.resize(group_.back().primes.end - GetFirstPrime());
-    const size_t transform_count =
-        group_.size() - std::count_if(group_.begin(), group_.end(),
-                                      [&](const Digit& digit) { return IsOwnDigit(digit); });
-    while (transforms_.size() < transform_count) transforms_.push_back(AllocateLimb());
-    const size_t tile_count = degree_ / tile_size_;
     PrefetchQueue no_prefetch;
-    if (tile_count > 1) BeginTransforms(no_prefetch);
-    for (size_t tile = 0; tile < tile_count; ++tile) {
-      ListProductOperands(keyed_rotations_.front(), tile);
+    if (tile_count_ > 1) BeginTransforms(no_prefetch);
+    for (size_t step = 0; step < tile_count_; ++step) {
+      const size_t tile = GetTileAt(step);
+      ListProductOperands(products_.front(), tile);
       ListInputTiles(tile);
-      prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count * tile_size_,
+      prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count_ * tile_size_,
                                 [&](PrefetchQueue& queue) {
-                                  if (tile_count == 1) BeginTransforms(queue);
+                                  if (tile_count_ == 1) BeginTransforms(queue);
                                   FinishTransforms(tile, queue);
                                 });
-      for (size_t index = 0; index < keyed_rotations_.size(); ++index) {
-        if (index + 1 < keyed_rotations_.size()) {
-          ListProductOperands(keyed_rotations_[index + 1], tile);
-        } else if (tile + 1 < tile_count) {
-          for (const uint64_t* limb : std::span(transforms_).first(transform_count)) {
-            prefetch_list_.Add(limb + (tile + 1) * tile_size_, tile_size_);
+      for (size_t index = 0; index < products_.size(); ++index) {
+        if (index + 1 < products_.size()) {
+          ListProductOperands(products_[index + 1], tile);
+        } else if (step + 1 < tile_count_) {
+          for (const uint64_t* limb : std::span(transforms_).first(transform_count_)) {
+            prefetch_list_.Add(limb + GetTileAt(step + 1) * tile_size_, tile_size_);
           }
         }
-        MultiplyKey(keyed_rotations_[index], tile);
+        MultiplyTile(products_[index], tile);
       }
     }
   }
 
-  uint64_t* AllocateLimb() { return scratch_.emplace_back(degree_ * sizeof(uint64_t)).GetData(); }
-
-  LimbPair GetSumLimbs(size_t sum_index) const {
-    std::vector<Polynomial>& polynomials = sums_[sum_index].polynomials;
-    return {polynomials[0].GetLimb(limb_index_).data(), polynomials[1].GetLimb(limb_index_).data()};
-  }
-
-  // From the start of `tile`. Null where an input over Q has no limb.
-  const uint64_t* GetInputLimb(size_t polynomial_index, size_t tile = 0) const {
-    const Polynomial& polynomial = input_.polynomials[polynomial_index];
-    return limb_index_ < polynomial.GetTotalLimbCount()
-               ? polynomial.GetLimb(limb_index_).data() + tile * tile_size_
-               : nullptr;
-  }
-
-  uint64_t GetInputFactor() const {
-    return input_.GetBasis() == Basis::kQP ? 1 : GetLiftFactor(context_, kernels_, Basis::kQP);
-  }
-
-  void AssignRotatedLimbs() {
-    for (size_t index = 0; index < sums_.size(); ++index) {
-      if (!schedule_.IsDirect(index)) continue;
-      rotated_[schedule_.sums[index][0].rotation_index] = GetSumLimbs(index);
-    }
-    for (LimbPair& limbs : rotated_) {
-      if (limbs[0] == nullptr) limbs = {AllocateLimb(), AllocateLimb()};
-    }
-  }
-
-  void LiftInput(const LimbPair& outputs) const {
-    for (size_t half = 0; half < 2; ++half) {
-      if (const uint64_t* limb = GetInputLimb(half)) {
-        kernels_.Scale(limb, GetInputFactor(), 0, degree_, outputs[half]);
-      } else {
-        std::fill_n(outputs[half], degree_, 0);
-      }
-    }
-  }
-
-  // The polynomials that are added to the first group's product instead of being switched.
-  std::array<const uint64_t*, 2> GetAddends(size_t tile) const {
-    std::array<const uint64_t*, 2> addends{};
-    for (size_t half = 0; half + 1 < input_.polynomials.size() && GetFirstPrime() == 0; ++half) {
-      addends[half] = GetInputLimb(half, tile);
-    }
-    return addends;
+  // Null if there is no such polynomial or limb. Only the first group adds it.
+  const uint64_t* GetAddendTile(const Polynomial* polynomial, size_t tile) const {
+    if (polynomial == nullptr || group_begin_ > 0 || lift_factor_ == 0) return nullptr;
+    return polynomial->GetLimb(prime_index_).data() + tile * tile_size_;
   }
 
   // What the products of all keys read of the input.
   void ListInputTiles(size_t tile) {
-    for (const uint64_t* addend : GetAddends(tile)) prefetch_list_.Add(addend, tile_size_);
-    for (const Digit& digit : group_) {
-      if (!IsOwnDigit(digit)) continue;
-      prefetch_list_.Add(decomposition_.GetLimb(limb_index_) + tile * tile_size_, tile_size_);
+    for (const Polynomial* addend : task_.addends) {
+      prefetch_list_.Add(GetAddendTile(addend, tile), tile_size_);
+    }
+    if (transform_count_ < group_end_ - group_begin_) {
+      prefetch_list_.Add(decomposition_.GetLimb(prime_index_) + tile * tile_size_, tile_size_);
     }
   }
 
-  void ListProductOperands(const KeyedRotation& keyed, size_t source_tile) {
-    const size_t offset = keyed.rotation->target_tiles[source_tile] * tile_size_;
+  void ListProductOperands(const Product& product, size_t source_tile) {
+    const size_t target_tile = product.rotation->target_tiles[source_tile];
+    const size_t offset = target_tile * tile_size_;
     for (size_t half = 0; half < 2; ++half) {
-      for (size_t index = 0; index < digit_terms_.size(); ++index) {
-        prefetch_list_.Add(keyed.GetKeyTile(GetFirstPrime() + index, half, source_tile),
-                           keyed.tile_bytes);
+      for (const auto& limbs : product.key_limbs) {
+        if (limbs[half] == nullptr) continue;
+        prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes,
+                           product.key_tile_bytes);
       }
-      prefetch_list_.Add(keyed.outputs[half] + offset, tile_size_);
+      prefetch_list_.Add(product.target->limbs[half] + offset, tile_size_);
     }
-    prefetch_list_.Add(keyed.rotation->source_indices.data() + offset, tile_size_);
+    prefetch_list_.Add(product.rotation->source_indices.data() + offset, tile_size_);
+    if (const Factor& weights = product.weights; weights.residues != nullptr) {
+      const size_t mirrored = degree_ - tile_size_ - offset;
+      const size_t begin = weights.is_compact ? std::min(offset, mirrored) : offset;
+      prefetch_list_.Add(weights.residues + (begin >> weights.repeat_shift),
+                         tile_size_ >> weights.repeat_shift);
+    }
   }
 
   void BeginTransforms(PrefetchQueue& queue) {
     auto transform = transforms_.begin();
-    for (const Digit& digit : group_) {
-      if (IsOwnDigit(digit)) continue;
-      kernels_.BeginForwardNtt(digit.remainder.GetCoefficients(), degree_, *transform++, queue);
+    for (size_t index = group_begin_; index < group_end_; ++index) {
+      if (IsOwnDigit(index)) continue;
+      kernels_.BeginForwardNtt(decomposition_.GetRemainder(index).GetCoefficients(prime_index_),
+                               degree_, *transform++, queue);
     }
   }
 
   // Completes one tile of the NTT of each digit in the group.
   void FinishTransforms(size_t tile, PrefetchQueue& queue) {
     auto transform = transforms_.begin();
-    for (const Digit& digit : group_) {
+    auto term = digit_terms_.begin();
+    for (size_t index = group_begin_; index < group_end_; ++index) {
       const uint64_t* residues = nullptr;
-      if (IsOwnDigit(digit)) {
-        residues = decomposition_.GetLimb(limb_index_) + tile * tile_size_;
+      if (IsOwnDigit(index)) {
+        residues = decomposition_.GetLimb(prime_index_) + tile * tile_size_;
       } else {
         // Every finished tile replaces the first, which is still cached.
         kernels_.FinishForwardNtt(*transform, degree_, tile, Reduction::kLazy, *transform, queue);
         residues = *transform++;
       }
-      for (size_t index = digit.primes.begin; index < digit.primes.end; ++index) {
-        digit_terms_[index - GetFirstPrime()].digit = residues;
-      }
+      term = std::fill_n(term, digits_[index].key_digit_indices.size(), DigitTerm{residues});
     }
   }
 
-  void ExpandUniformTiles(const BoundKey& key, size_t target_tile, PrefetchQueue& queue) {
-    SeedExpander expander(context_, key.GetHeader().seed());
-    for (size_t index = 0; index < digit_terms_.size(); ++index) {
-      if (index == uniform_tiles_.size()) {
-        uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
+  // Points the terms to the key's tiles, and expands the uniform ones of a seeded key.
+  void LoadKeyTiles(Product& product, size_t target_tile, PrefetchQueue& queue) {
+    for (size_t index = 0; index < product.key_limbs.size(); ++index) {
+      const auto [b, a] = product.key_limbs[index];
+      const size_t offset = target_tile * product.key_tile_bytes;
+      digit_terms_[index].key_halves[0] = b + offset;
+      if (!product.expander) {
+        digit_terms_[index].key_halves[1] = a + offset;
+        continue;
       }
+      if (index == uniform_tiles_.size())
+        uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
       auto* packed = uniform_tiles_[index].GetData<uint8_t>();
-      expander.ExpandTile(GetFirstPrime() + index, limb_index_, limb_count_, target_tile, packed,
-                          queue);
+      product.expander->ExpandTile(key_digit_indices_[index], prime_index_, target_tile, packed,
+                                   queue);
       digit_terms_[index].key_halves[1] = packed;
     }
   }
 
-  void MultiplyKey(const KeyedRotation& keyed, size_t source_tile) {
-    for (size_t index = 0; index < digit_terms_.size(); ++index) {
-      for (size_t half = 0; half < 2; ++half) {
-        digit_terms_[index].key_halves[half] =
-            keyed.GetKeyTile(GetFirstPrime() + index, half, source_tile);
-      }
-    }
-    const Rotation& rotation = *keyed.rotation;
+  void MultiplyTile(Product& product, size_t source_tile) {
+    const Rotation& rotation = *product.rotation;
+    const bool is_switched = rotation.key != nullptr;
     const size_t target_tile = rotation.target_tiles[source_tile];
     const size_t offset = target_tile * tile_size_;
-    const KeyStorage storage = rotation.key->GetStorage();
-    const std::array<const uint64_t*, 2> addends = GetAddends(source_tile);
-    const KeyProduct product{.terms = digit_terms_.data(),
-                             .term_count = digit_terms_.size(),
-                             .is_key_packed = storage != KeyStorage::kWords,
-                             .source_indices = rotation.source_indices.data() + offset,
-                             .addends = {addends[0], addends[1]},
-                             .addend_factor = GetInputFactor(),
-                             .outputs = {keyed.outputs[0] + offset, keyed.outputs[1] + offset},
-                             .accumulates = GetFirstPrime() > 0};
-    const bool is_seeded = storage == KeyStorage::kSeeded;
-    const size_t residue_count = (is_seeded ? 2 : 1) * digit_terms_.size() * tile_size_;
-    prefetch_list_.LoadDuring(residue_count, [&](PrefetchQueue& queue) {
-      if (is_seeded) ExpandUniformTiles(*rotation.key, target_tile, queue);
-      kernels_.MultiplyKey(product, tile_size_, queue);
+    Target& target = *product.target;
+    const KeyProduct arguments{
+        .terms = digit_terms_.data(),
+        .term_count = product.key_limbs.size(),
+        .is_key_packed = is_switched && rotation.key->GetStorage() != KeyStorage::kWords,
+        .source_indices = rotation.source_indices.data() + offset,
+        .addends = {GetAddendTile(task_.addends[0], source_tile),
+                    GetAddendTile(is_switched ? task_.addends[1] : task_.switched, source_tile)},
+        .addend_factor = lift_factor_,
+        .weights = product.weights,
+        .weight_offset = offset,
+        .outputs = {target.limbs[0] + offset, target.limbs[1] + offset},
+        .accumulates = target.written_tiles[target_tile]};
+    target.written_tiles[target_tile] = true;
+    const size_t pass_count =
+        (product.expander ? 2 : 1) * std::max<size_t>(arguments.term_count, 1);
+    prefetch_list_.LoadDuring(pass_count * tile_size_, [&](PrefetchQueue& queue) {
+      LoadKeyTiles(product, target_tile, queue);
+      kernels_.MultiplyKey(arguments, tile_size_, queue);
     });
   }
 
-  void AddRotations(const std::vector<SumTerm>& terms, const LimbPair& outputs) const {
+  void AddUnweighted(const Target& source, Target& sum) const {
     for (size_t half = 0; half < 2; ++half) {
-      const uint64_t* sum = rotated_[terms[0].rotation_index][half];
-      if (terms.size() == 1) std::copy_n(sum, degree_, outputs[half]);
-      for (size_t index = 1; index < terms.size(); ++index) {
-        kernels_.Add(sum, rotated_[terms[index].rotation_index][half], degree_, outputs[half]);
-        sum = outputs[half];
+      if (sum.written_tiles.any()) {
+        kernels_.Add(sum.limbs[half], source.limbs[half], degree_, sum.limbs[half]);
+      } else {
+        std::copy_n(source.limbs[half], degree_, sum.limbs[half]);
       }
     }
+    sum.written_tiles.set();
   }
 
-  void AccumulateSums() const {
-    std::vector<std::vector<ProductTerm>> products(sums_.size());
-    for (size_t index = 0; index < sums_.size(); ++index) {
-      const std::vector<SumTerm>& terms = schedule_.sums[index];
-      if (terms[0].plaintext == nullptr) {
-        if (!schedule_.IsDirect(index)) AddRotations(terms, GetSumLimbs(index));
-        continue;
-      }
-      products[index].reserve(terms.size());
-      for (const SumTerm& term : terms) {
-        const LimbPair& limbs = rotated_[term.rotation_index];
-        products[index].push_back(MakeProductTerm(context_, *term.plaintext, limb_index_,
-                                                  limb_count_, limbs[0], limbs[1]));
+  // Adds each rotation with several uses to their sums. A sum that nothing has written is zero.
+  void AccumulateSharedProducts() {
+    std::vector<std::vector<ProductTerm>> terms(task_.sums.size());
+    for (const Product& product : products_) {
+      if (product.rotation->uses.size() == 1) continue;
+      const auto [first, second] = product.target->limbs;
+      for (const auto [sum_index, plaintext] : product.rotation->uses) {
+        if (plaintext == nullptr) {
+          AddUnweighted(*product.target, targets_[sum_index]);
+        } else {
+          terms[sum_index].push_back(
+              {GetPlaintextFactor(context_, *plaintext, prime_index_), {first, second}});
+        }
       }
     }
     for (size_t begin = 0; begin < degree_ / 2; begin += tile_size_ / 2) {
-      for (size_t index = 0; index < sums_.size(); ++index) {
-        SumManyProducts(kernels_, products[index], GetSumLimbs(index), begin,
-                        begin + tile_size_ / 2);
+      for (size_t index = 0; index < terms.size(); ++index) {
+        SumManyProducts(kernels_, terms[index], targets_[index].limbs,
+                        targets_[index].written_tiles.any(), begin, begin + tile_size_ / 2);
       }
+    }
+    for (size_t index = 0; index < terms.size(); ++index) {
+      if (!terms[index].empty() || targets_[index].written_tiles.any()) continue;
+      for (uint64_t* limb : targets_[index].limbs) std::fill_n(limb, degree_, 0);
     }
   }
 
   const Context& context_;
-  const Schedule& schedule_;
+  const SwitchTask& task_;
   const Decomposition& decomposition_;
-  const Ciphertext& input_;
-  std::vector<Ciphertext>& sums_;
-  const size_t limb_index_;
-  const size_t limb_count_;
+  const std::vector<DigitSplit::Digit>& digits_;
+  const size_t prime_index_;
   const size_t degree_;
   const size_t tile_size_;
+  const size_t tile_count_;
   const LimbKernels& kernels_;
+  const uint64_t lift_factor_;
 
   PrefetchList prefetch_list_;
   std::vector<Block> scratch_;
-  std::vector<KeyedRotation> keyed_rotations_;
+  // The sums come first.
+  std::deque<Target> targets_;
+  std::vector<Product> products_;
+  size_t key_count_ = 0;
 
-  std::span<const Digit> group_;
-  // By prime of the group.
+  // The digits that are being multiplied.
+  size_t group_begin_ = 0;
+  size_t group_end_ = 0;
+  // By term of the group.
+  std::vector<size_t> key_digit_indices_;
   std::vector<DigitTerm> digit_terms_;
   std::vector<Block> uniform_tiles_;
-  // The NTTs of the group's digits modulo this limb's prime, except for a digit that has the prime.
+  // The NTTs of the group's digits modulo this prime, except for the digit that has the prime.
   std::vector<uint64_t*> transforms_;
-  // By rotation.
-  std::vector<LimbPair> rotated_;
+  size_t transform_count_ = 0;
 };
 
 }  // namespace
 
-std::vector<std::vector<Ciphertext>> SumKeySwitches(const Context& context,
-                                                    const ParallelFor& parallel_for,
-                                                    std::span<const Ciphertext* const> inputs,
-                                                    std::span<const RotationTerm> terms,
-                                                    std::span<const double> sum_scales,
-                                                    DigitWidth digit_width) {
-  const Schedule schedule = MakeSchedule(terms, sum_scales.size(), context.GetRingDegree());
-  const size_t limb_count = inputs.front()->GetLimbCount();
-  std::vector<Decomposition> decompositions;
-  std::vector<std::vector<Ciphertext>> results;
-  for (const Ciphertext* input : inputs) {
-    decompositions.emplace_back(context, parallel_for, *input, digit_width);
-    std::vector<Ciphertext>& sums = results.emplace_back();
-    for (const double scale : sum_scales) {
-      sums.push_back(AllocateCiphertext(context, {.limb_count = limb_count, .basis = Basis::kQP},
-                                        input->scale * scale));
-    }
+SwitchSchedule::SwitchSchedule(std::span<const RotationTerm> terms, size_t ring_degree) {
+  for (const RotationTerm& term : terms) {
+    size_t index = 0;
+    while (index < rotations_.size() && rotations_[index].key != term.key) ++index;
+    if (index == rotations_.size()) rotations_.push_back(MakeRotation(term.key, ring_degree));
+    rotations_[index].uses.push_back({term.sum_index, term.plaintext});
   }
-  RunLoop(parallel_for, limb_count + 1, [&](size_t limb_index) {
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      LimbSwitcher(context, schedule, decompositions[index], limb_index, results[index]).Run();
-    }
-  });
-  return results;
 }
 
-size_t GetWorkspaceBytes(const Parameters& parameters, size_t limb_count, size_t key_count,
-                         size_t thread_count) {
-  const size_t degree = parameters.GetRingDegree();
-  // A Decomposition and a remainder, and per thread a LimbSwitcher with the unrotated input.
-  const size_t shared_words = (2 * limb_count + 2) * degree;
-  const size_t thread_words =
-      (limb_count + 2 * (key_count + 1)) * degree + limb_count * GetTileSize(degree);
-  return (shared_words + std::min(thread_count, limb_count + 1) * thread_words) * sizeof(uint64_t) +
-         key_count * degree * sizeof(uint16_t);
+void RunSwitchTasks(const Context& context, const ParallelFor& parallel_for,
+                    const DigitSplit& split, std::span<const SwitchTask> tasks) {
+  std::vector<Decomposition> decompositions;
+  decompositions.reserve(tasks.size());
+  for (const SwitchTask& task : tasks) {
+    decompositions.emplace_back(context, parallel_for, *task.switched, split);
+  }
+  ForEachPrime(parallel_for, split.basis.GetPrimes(), [&](size_t prime_index) {
+    for (size_t index = 0; index < tasks.size(); ++index) {
+      LimbSwitcher(context, tasks[index], decompositions[index], prime_index).Run();
+    }
+  });
 }
 
 }  // namespace keylease::ckks

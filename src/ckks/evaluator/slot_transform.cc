@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <cstring>
 #include <numbers>
 
 #include "ckks/ring/modulus.h"
@@ -113,6 +114,7 @@ std::vector<std::complex<double>> SlotTransform::ComputeSlots(
   ForEachSlot(slot_count, slot_count, [&](size_t slot_index, size_t fft_index, double sign) {
     slots[slot_index] = {coefficients[fft_index], coefficients[slot_count + fft_index] * sign};
   });
+  explicit_bzero(coefficients.data(), coefficients.size() * sizeof(double));
   return slots;
 }
 

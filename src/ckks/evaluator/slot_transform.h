@@ -19,7 +19,7 @@ class SlotTransform {
   template <typename Value>
   std::vector<double> ComputeCoefficients(std::span<const Value> values, size_t slot_count,
                                           double scale) const;
-  // The inverse, at scale 1.
+  // The inverse, at scale 1. It wipes `coefficients`, which may be a decryption.
   std::vector<std::complex<double>> ComputeSlots(std::vector<double> coefficients) const;
 
  private:

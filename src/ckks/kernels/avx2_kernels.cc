@@ -210,7 +210,8 @@ class FmaArithmetic {
     const __m256d high = _mm256_fmadd_pd(left, right, sum.high);
     sum = {high, sum.low + _mm256_fmadd_pd(left, right, sum.high - high)};
   }
-  void Fold(Accumulator& sum) const { sum = StartSum(Center(Collapse(sum))); }
+  __m256d ReduceToFactor(const Accumulator& sum) const { return Center(Collapse(sum)); }
+  void Fold(Accumulator& sum) const { sum = StartSum(ReduceToFactor(sum)); }
   __m256d Reduce(const Accumulator& sum) const { return Normalize(Collapse(sum)); }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
   bool IsCanonical(__m256d residues) const {

@@ -107,9 +107,11 @@ class PortableArithmetic {
   static void AddProduct(uint64_t left, uint64_t right, Uint128& sum) {
     sum += Uint128{left} * right;
   }
-  uint64_t Reduce(Uint128 sum) const {
-    return Normalize(MultiplyTwiddle(sum >> 64, word_base_) + MultiplyTwiddle(sum, one_));
+  uint64_t ReduceToFactor(Uint128 sum) const {
+    return MultiplyTwiddle(sum >> 64, word_base_) + MultiplyTwiddle(sum, one_);
   }
+  void Fold(Uint128& sum) const { sum = ReduceToFactor(sum); }
+  uint64_t Reduce(Uint128 sum) const { return Normalize(ReduceToFactor(sum)); }
   static uint64_t GetMaximum(uint64_t left, uint64_t right) { return std::max(left, right); }
   bool IsCanonical(uint64_t residue) const { return residue < prime_; }
 

@@ -5,7 +5,6 @@
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/keys/key_format.h"
-#include "ckks/keys/key_layout.h"
 #include "ckks/keys/segment_hasher.h"
 
 namespace keylease::ckks {
@@ -39,8 +38,7 @@ class KeyValidator::State {
  private:
   const LimbKernels& GetUnitKernels() const {
     const size_t entry_index = unit_index_ / CountStoredHalves(GetKeyEncoding(header_));
-    return context_->GetKernels(GetKeyEntry(segment_number_, entry_index).limb_index,
-                                segment_number_);
+    return context_->GetKernels(entries_[entry_index].prime_index);
   }
 
   size_t GetUnitSize() const {
@@ -52,7 +50,7 @@ class KeyValidator::State {
     KL_ASSIGN_OR_RETURN(header_,
                         ParseKeyHeader(context_->GetParameters(), identity_, entry_, bytes));
     hasher_.emplace(context_->GetInstructionSet(), header_.format_version());
-    segment_number_ = 1;
+    StartNextSegment();
     return absl::OkStatus();
   }
 
@@ -62,13 +60,17 @@ class KeyValidator::State {
       return MakeKeyResidueError(header_, segment_number_);
     }
     hasher_->Update(bytes);
-    if (++unit_index_ ==
-        CountKeyEntries(segment_number_) * CountStoredHalves(GetKeyEncoding(header_))) {
+    if (++unit_index_ == entries_.size() * CountStoredHalves(GetKeyEncoding(header_))) {
       KL_RETURN_IF_ERROR(CheckSegmentDigest(header_, segment_number_, hasher_->Finish()));
-      unit_index_ = 0;
-      ++segment_number_;
+      StartNextSegment();
     }
     return absl::OkStatus();
+  }
+
+  void StartNextSegment() {
+    unit_index_ = 0;
+    if (++segment_number_ > entry_.slice().limb_count()) return;
+    entries_ = KeyLayout(context_->GetParameters(), entry_.slice()).ListEntries(segment_number_);
   }
 
   absl::Status MakeSizeError() const {
@@ -83,6 +85,8 @@ class KeyValidator::State {
   size_t received_bytes_ = 0;
   // Zero until the header has been checked.
   size_t segment_number_ = 0;
+  // Of the current segment.
+  std::vector<KeyEntry> entries_;
   size_t unit_index_ = 0;
   std::string partial_unit_;
   std::optional<SegmentHasher> hasher_;
@@ -99,7 +103,7 @@ absl::StatusOr<KeyValidator> KeyValidator::Create(std::shared_ptr<const Context>
   }
   const size_t expected_size =
       entry.header_size() +
-      GetWireKeyBytes(parameters, entry.slice().limb_count(), GetKeyEncoding(parameters, entry));
+      GetWireKeyBytes(parameters, entry.slice(), GetKeyEncoding(parameters, entry));
   if (entry.object().size() != expected_size) {
     return MakeArgumentError("the object of the {} has size {}, but must have {}",
                              DescribeKeySlice(entry.slice()), entry.object().size(), expected_size);

@@ -6,7 +6,6 @@
 #include "base/identifiers.h"
 #include "ckks/errors.h"
 #include "ckks/kernels/limb_kernels.h"
-#include "ckks/keys/key_layout.h"
 #include "ckks/keys/seed_expander.h"
 #include "ckks/keys/segment_hasher.h"
 
@@ -32,6 +31,15 @@ bool OmitsUniformHalf(KeyStorage storage) {
   return storage == KeyStorage::kSeeded || storage == KeyStorage::kAuto;
 }
 
+// `storage` is the effective one.
+size_t GetPrefixBytes(const Parameters& parameters, const KeyLayout& layout, size_t segment_count,
+                      KeyStorage storage) {
+  if (storage == KeyStorage::kWords) {
+    return 2 * layout.CountEntries(segment_count) * parameters.GetRingDegree() * sizeof(uint64_t);
+  }
+  return (OmitsUniformHalf(storage) ? 1 : 2) * layout.GetHalfBytes(parameters, segment_count);
+}
+
 Block UnpackLimb(const LimbKernels& kernels, const uint8_t* packed, size_t degree) {
   Block words(degree * sizeof(uint64_t), BlockUse::kKey);
   kernels.Unpack(packed, degree, words.GetData());
@@ -39,16 +47,16 @@ Block UnpackLimb(const LimbKernels& kernels, const uint8_t* packed, size_t degre
 }
 
 // Returns the uniform halves of a segment, bit-packed.
-KeySegment ExpandSegment(const Context& context, std::string_view seed, size_t segment_number) {
+KeySegment ExpandSegment(const Context& context, std::string_view seed,
+                         const std::vector<KeyEntry>& entries) {
   SeedExpander expander(context, seed);
-  KeySegment segment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
-  for (size_t index = 0; index < CountKeyEntries(segment_number); ++index) {
-    const KeyEntry entry = GetKeyEntry(segment_number, index);
-    const LimbKernels& kernels = context.GetKernels(entry.limb_index, segment_number);
+  KeySegment segment{std::vector<Block>(2 * entries.size())};
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const KeyEntry& entry = entries[index];
+    const LimbKernels& kernels = context.GetKernels(entry.prime_index);
     Block& half = segment.halves[2 * index + 1];
     half = Block(kernels.GetPackedBytes(context.GetRingDegree()), BlockUse::kKey);
-    expander.ExpandLimb(entry.digit_index, entry.limb_index, segment_number,
-                        half.GetData<uint8_t>());
+    expander.ExpandLimb(entry.digit_index, entry.prime_index, half.GetData<uint8_t>());
   }
   segment.checksum = segment.ComputeChecksum();
   return segment;
@@ -63,12 +71,12 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
   const bool is_expanded = !header.seed().empty() && !OmitsUniformHalf(storage);
   const std::string_view all_bytes = bytes;
   bool is_canonical = true;
-  KeySegment segment = is_expanded
-                           ? ExpandSegment(context, header.seed(), segment_number)
-                           : KeySegment{std::vector<Block>(2 * CountKeyEntries(segment_number))};
+  const std::vector<KeyEntry> entries =
+      KeyLayout(context.GetParameters(), header.slice()).ListEntries(segment_number);
+  KeySegment segment = is_expanded ? ExpandSegment(context, header.seed(), entries)
+                                   : KeySegment{std::vector<Block>(2 * entries.size())};
   for (size_t index = 0; index < segment.halves.size(); ++index) {
-    const KeyEntry entry = GetKeyEntry(segment_number, index / 2);
-    const LimbKernels& kernels = context.GetKernels(entry.limb_index, segment_number);
+    const LimbKernels& kernels = context.GetKernels(entries[index / 2].prime_index);
     const bool is_stored = index % 2 < stored_half_count;
     Block& half = segment.halves[index];
     if (is_stored) {
@@ -112,21 +120,23 @@ KeyStorage GetEffectiveKeyStorage(KeyStorage storage, KeyEncoding encoding) {
                                                                        : storage;
 }
 
+size_t GetResidentKeyBytes(const Parameters& parameters, const v1::KeySlice& slice,
+                           KeyStorage storage, KeyEncoding encoding) {
+  return GetPrefixBytes(parameters, KeyLayout(parameters, slice), slice.limb_count(),
+                        GetEffectiveKeyStorage(storage, encoding));
+}
+
 size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count, KeyStorage storage,
                            KeyEncoding encoding) {
-  if (storage == KeyStorage::kWords) {
-    return 2 * limb_count * (limb_count + 1) * parameters.GetRingDegree() * sizeof(uint64_t);
-  }
-  return GetWireKeyBytes(parameters, limb_count,
-                         OmitsUniformHalf(storage) ? encoding : KeyEncoding::kBothHalves);
+  v1::KeySlice slice;
+  slice.set_limb_count(limb_count);
+  return GetResidentKeyBytes(parameters, slice, storage, encoding);
 }
 
 bool BoundKey::IsIntact() const { return AreIntact(segments_) && AreIntact(expansions_); }
 
-std::array<const uint8_t*, 2> BoundKey::GetLimbs(size_t digit_index, size_t limb_index,
-                                                 size_t limb_count) const {
-  const auto [segment_number, entry_index] = LocateKeyEntry(digit_index, limb_index, limb_count);
-  CheckPrecondition(segment_number <= segments_.size(), "a key is read within its bound slice");
+std::array<const uint8_t*, 2> BoundKey::GetLimbs(const KeyEntry& entry) const {
+  const auto [segment_number, entry_index] = layout_.Locate(entry);
   const auto& uniform_segments = expansions_.empty() ? segments_ : expansions_;
   return {segments_[segment_number - 1]->halves[2 * entry_index].GetData<uint8_t>(),
           uniform_segments[segment_number - 1]->halves[2 * entry_index + 1].GetData<uint8_t>()};
@@ -136,6 +146,7 @@ ResidentKey::ResidentKey(std::shared_ptr<const Context> context, v1::KeyHeader h
                          std::string_view header_bytes, KeyStorage storage)
     : context_(std::move(context)),
       header_(std::make_shared<v1::KeyHeader>(std::move(header))),
+      layout_(context_->GetParameters(), header_->slice()),
       header_bytes_(header_bytes),
       key_digest_(ComputeDigest(header_bytes)),
       storage_(GetEffectiveKeyStorage(storage, GetKeyEncoding(*header_))) {}
@@ -174,8 +185,9 @@ size_t ResidentKey::GetLimbCount() const {
 
 size_t ResidentKey::GetResidentBytes() const {
   const std::lock_guard lock(mutex_);
-  return GetResidentKeyBytes(context_->GetParameters(), segments_.size(), storage_) +
-         GetResidentKeyBytes(context_->GetParameters(), expansions_.size(), KeyStorage::kSeeded);
+  return GetPrefixBytes(context_->GetParameters(), layout_, segments_.size(), storage_) +
+         GetPrefixBytes(context_->GetParameters(), layout_, expansions_.size(),
+                        KeyStorage::kSeeded);
 }
 
 bool ResidentKey::IsIntact() const {
@@ -189,7 +201,8 @@ bool ResidentKey::IsIntact() const {
 size_t ResidentKey::GetSegmentBytes(size_t limb_count) const {
   CheckPrecondition(limb_count >= 1 && limb_count <= header_->slice().limb_count(),
                     "the key has a segment for limb_count");
-  return GetWireSegmentBytes(context_->GetParameters(), limb_count, GetKeyEncoding(*header_));
+  return GetWireSegmentBytes(context_->GetParameters(), layout_, limb_count,
+                             GetKeyEncoding(*header_));
 }
 
 absl::Status ResidentKey::AppendSegment(size_t limb_count, std::string_view bytes) {
@@ -236,11 +249,11 @@ absl::StatusOr<std::string> ResidentKey::SerializeSegment(size_t limb_count) con
   std::string bytes;
   bytes.reserve(GetSegmentBytes(limb_count));
   const size_t degree = context_->GetRingDegree();
+  const std::vector<KeyEntry> entries = layout_.ListEntries(limb_count);
   const size_t step = 2 / CountStoredHalves(GetKeyEncoding(*header_));
   for (size_t index = 0; index < segment->halves.size(); index += step) {
     const Block& half = segment->halves[index];
-    const LimbKernels& kernels =
-        context_->GetKernels(GetKeyEntry(limb_count, index / 2).limb_index, limb_count);
+    const LimbKernels& kernels = context_->GetKernels(entries[index / 2].prime_index);
     const size_t size = kernels.GetPackedBytes(degree);
     if (storage_ == KeyStorage::kWords) {
       bytes.resize(bytes.size() + size);
@@ -266,8 +279,7 @@ absl::StatusOr<BoundKey> ResidentKey::Bind(const v1::GenerationIdentity& identit
     return FormatError(ErrorCode::kMissingKey, "cannot bind the {}: {} segments are resident",
                        DescribeKeySlice(slice), segments_.size());
   }
-  BoundKey key;
-  key.slice_ = slice;
+  BoundKey key(context_->GetParameters(), slice);
   key.header_ = header_;
   key.storage_ = OmitsUniformHalf(storage_) ? KeyStorage::kSeeded : storage_;
   key.segments_.assign(segments_.begin(), segments_.begin() + slice.limb_count());
@@ -284,8 +296,8 @@ absl::StatusOr<BoundKey> ResidentKey::BindExpanded(const v1::GenerationIdentity&
   // Two threads must not allocate one segment's expansion, because it is charged once.
   if (segment_number <= slice.limb_count() && !std::exchange(is_expanding_, true)) {
     lock.unlock();
-    auto expansion =
-        std::make_shared<KeySegment>(ExpandSegment(*context_, header_->seed(), segment_number));
+    auto expansion = std::make_shared<KeySegment>(
+        ExpandSegment(*context_, header_->seed(), layout_.ListEntries(segment_number)));
     lock.lock();
     is_expanding_ = false;
     // The key may have been trimmed meanwhile.

@@ -37,8 +37,13 @@ std::string_view GetKeyStorageName(KeyStorage storage);
 // or kAuto.
 KeyStorage GetEffectiveKeyStorage(KeyStorage storage, KeyEncoding encoding);
 
-// The memory of segments 1 to `limb_count`; zero for zero limbs. kWords gives the conventional size
-// of a key. Under kAuto, the expansion of those segments takes as much again and is not included.
+// The memory of the segments of a valid slice; zero if its limb_count is. kWords gives the
+// conventional size of a key. Under kAuto, the expansion of those segments takes as much again and
+// is not included.
+size_t GetResidentKeyBytes(const Parameters& parameters, const v1::KeySlice& slice,
+                           KeyStorage storage = kDefaultKeyStorage,
+                           KeyEncoding encoding = KeyEncoding::kSeeded);
+// The same for any chain key.
 size_t GetResidentKeyBytes(const Parameters& parameters, size_t limb_count,
                            KeyStorage storage = kDefaultKeyStorage,
                            KeyEncoding encoding = KeyEncoding::kSeeded);
@@ -58,16 +63,18 @@ class BoundKey {
   const v1::KeyHeader& GetHeader() const { return *header_; }
   // Never kAuto.
   KeyStorage GetStorage() const { return storage_; }
-  // The halves b and a, of which a is null under kSeeded. `limb_index` == `limb_count` selects the
-  // special prime.
-  std::array<const uint8_t*, 2> GetLimbs(size_t digit_index, size_t limb_index,
-                                         size_t limb_count) const;
+  // Of the requested slice.
+  const KeySwitchShape& GetShape() const { return layout_.GetShape(); }
+  // The halves b and a, of which a is null under kSeeded.
+  std::array<const uint8_t*, 2> GetLimbs(const KeyEntry& entry) const;
 
  private:
   friend class ResidentKey;
-  BoundKey() = default;
+  BoundKey(const Parameters& parameters, const v1::KeySlice& slice)
+      : slice_(slice), layout_(parameters, slice) {}
 
   v1::KeySlice slice_;
+  KeyLayout layout_;
   std::shared_ptr<const v1::KeyHeader> header_;
   KeyStorage storage_ = kDefaultKeyStorage;
   std::vector<std::shared_ptr<const KeySegment>> segments_;
@@ -114,8 +121,8 @@ class ResidentKey {
   // The wire bytes of the segment for `limb_count` limbs, or NOT_FOUND if it is not resident.
   absl::StatusOr<std::string> SerializeSegment(size_t limb_count) const;
 
-  // Returns KEY_MISMATCH unless this key has `identity` and `key_digest`, and the role, Galois
-  // element and target of `slice`. Returns MISSING_KEY if too few segments are resident.
+  // Returns KEY_MISMATCH unless this key has `identity` and `key_digest`, and the KeyId of
+  // `slice`. Returns MISSING_KEY if too few segments are resident.
   absl::StatusOr<BoundKey> Bind(const v1::GenerationIdentity& identity, std::string_view key_digest,
                                 const v1::KeySlice& slice) const;
   // As Bind, but under kAuto the result is kPacked once the slice's uniform halves are cached. The
@@ -131,6 +138,7 @@ class ResidentKey {
 
   const std::shared_ptr<const Context> context_;
   const std::shared_ptr<const v1::KeyHeader> header_;
+  const KeyLayout layout_;
   const std::string header_bytes_;
   const std::string key_digest_;
   const KeyStorage storage_;

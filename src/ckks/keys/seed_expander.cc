@@ -10,8 +10,8 @@
 namespace keylease::ckks {
 namespace {
 
-// Stands for the special prime in a stream's counter block, whatever the limb count.
-constexpr uint8_t kSpecialLimbIndex = 0xFF;
+// Stands for the last prime of the pool in a stream's counter block.
+constexpr uint8_t kLastPrimeIndex = 0xFF;
 
 // The seed is the cipher key, then the start of the counter block, whose last bytes start at zero.
 constexpr size_t kNonceBytes = 12;
@@ -53,13 +53,14 @@ void SeedExpander::ReplaceRejectedValues(const LimbKernels& kernels, size_t tile
   kernels.Pack(residues.data(), tile_size, packed);
 }
 
-void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count,
-                              size_t tile_index, uint8_t* packed, PrefetchQueue& prefetch) {
+void SeedExpander::ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index,
+                              uint8_t* packed, PrefetchQueue& prefetch) {
   counter_block_ = nonce_;
   counter_block_[0] ^= digit_index;
-  counter_block_[1] ^= limb_index == limb_count ? kSpecialLimbIndex : limb_index;
+  counter_block_[1] ^=
+      prime_index == context_.GetParameters().GetMaxLimbCount() ? kLastPrimeIndex : prime_index;
   counter_block_[2] ^= tile_index;
-  const LimbKernels& kernels = context_.GetKernels(limb_index, limb_count);
+  const LimbKernels& kernels = context_.GetKernels(prime_index);
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
   const size_t byte_count = kernels.GetPackedBytes(tile_size);
 
@@ -74,14 +75,12 @@ void SeedExpander::ExpandTile(size_t digit_index, size_t limb_index, size_t limb
     ReplaceRejectedValues(kernels, tile_size, packed);
 }
 
-void SeedExpander::ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count,
-                              uint8_t* packed) {
+void SeedExpander::ExpandLimb(size_t digit_index, size_t prime_index, uint8_t* packed) {
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
-  const size_t tile_bytes = context_.GetKernels(limb_index, limb_count).GetPackedBytes(tile_size);
+  const size_t tile_bytes = context_.GetKernels(prime_index).GetPackedBytes(tile_size);
   PrefetchQueue no_prefetch;
   for (size_t tile_index = 0; tile_index < context_.GetRingDegree() / tile_size; ++tile_index) {
-    ExpandTile(digit_index, limb_index, limb_count, tile_index, packed + tile_index * tile_bytes,
-               no_prefetch);
+    ExpandTile(digit_index, prime_index, tile_index, packed + tile_index * tile_bytes, no_prefetch);
   }
 }
 

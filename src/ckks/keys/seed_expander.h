@@ -11,7 +11,7 @@
 
 namespace keylease::ckks {
 
-// Each digit, limb and tile has an AES-128-CTR stream (see docs/evaluator.md). The start of the
+// Each digit, prime and tile has an AES-128-CTR stream (see docs/evaluator.md). The start of the
 // stream is the tile in bit-packed form. In order of index, each value that is not below the prime
 // is then replaced by the first that is, among the low bits of the following 64-bit words. Not
 // thread-safe.
@@ -19,12 +19,11 @@ class SeedExpander {
  public:
   SeedExpander(const Context& context, std::string_view seed);
 
-  // Writes one tile in bit-packed form. `limb_index` == `limb_count` selects the special prime.
-  // It counts as one pass over the tile for `prefetch`.
-  void ExpandTile(size_t digit_index, size_t limb_index, size_t limb_count, size_t tile_index,
-                  uint8_t* packed, PrefetchQueue& prefetch);
+  // Writes one tile in bit-packed form. It counts as one pass over the tile for `prefetch`.
+  void ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index, uint8_t* packed,
+                  PrefetchQueue& prefetch);
   // Writes every tile of a limb.
-  void ExpandLimb(size_t digit_index, size_t limb_index, size_t limb_count, uint8_t* packed);
+  void ExpandLimb(size_t digit_index, size_t prime_index, uint8_t* packed);
 
  private:
   // `offset` is a multiple of kCipherBlockBytes, in the current tile's stream.

@@ -12,10 +12,12 @@ namespace keylease::ckks {
 
 // In this version of the key format, a segment's digest is its SHA-256.
 inline constexpr uint32_t kFirstKeyFormatVersion = 1;
-// In this one, it is the SHA-256 of the SHA-256 of each piece, so that vector code can hash 16
+// In later ones, it is the SHA-256 of the SHA-256 of each piece, so that vector code can hash 16
 // pieces at once. The last piece may be shorter.
-inline constexpr uint32_t kKeyFormatVersion = 2;
 inline constexpr size_t kSegmentPieceBytes = 8192;
+// This version added hybrid keys.
+inline constexpr uint32_t kFirstHybridKeyVersion = 3;
+inline constexpr uint32_t kKeyFormatVersion = 3;
 
 // Fastest if each update has many pieces. Not thread-safe.
 class SegmentHasher {

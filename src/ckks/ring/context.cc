@@ -79,7 +79,7 @@ InstructionSet GetDefaultInstructionSet() {
 
 size_t GetContextBytes(const Parameters& parameters) {
   const size_t degree = parameters.GetRingDegree();
-  return (parameters.GetMaxLimbCount() + 1) * GetKernelTableBytes(degree) + degree * sizeof(double);
+  return parameters.GetPrimes().size() * GetKernelTableBytes(degree) + degree * sizeof(double);
 }
 
 size_t GetLiveContextBytes() { return live_context_bytes; }
@@ -106,10 +106,7 @@ Context::Context(Parameters parameters, InstructionSet instruction_set)
       instruction_set_(instruction_set),
       slot_transform_(std::make_unique<SlotTransform>(GetRingDegree())) {
   CheckPrecondition(IsSupported(instruction_set), "the processor supports the instruction set");
-  std::vector<uint64_t> primes = parameters_.GetDataPrimes();
-  primes.push_back(parameters_.GetSpecialPrime());
-  kernels_.reserve(primes.size());
-  for (const uint64_t prime : primes) {
+  for (const uint64_t prime : parameters_.GetPrimes()) {
     kernels_.emplace_back(CreateKernels(instruction_set, prime, GetRingDegree()));
   }
   live_context_bytes += GetContextBytes(parameters_);

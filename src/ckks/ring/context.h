@@ -47,11 +47,8 @@ class Context {
   size_t GetRingDegree() const { return parameters_.GetRingDegree(); }
   InstructionSet GetInstructionSet() const { return instruction_set_; }
 
-  // The rest is for src/ckks. In a polynomial of `limb_count` data limbs, the limb at
-  // `limb_index` == `limb_count` belongs to the special prime.
-  const LimbKernels& GetKernels(size_t limb_index, size_t limb_count) const {
-    return limb_index == limb_count ? *kernels_.back() : *kernels_[limb_index];
-  }
+  // The rest is for src/ckks and the client's encryption.
+  const LimbKernels& GetKernels(size_t prime_index) const { return *kernels_[prime_index]; }
   const SlotTransform& GetSlotTransform() const { return *slot_transform_; }
 
  private:

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 #include <mutex>
 #include <new>
@@ -44,8 +45,9 @@ class SizeClass {
  public:
   // The stride is an odd number of cache lines, so that equal offsets in the limbs of one inner
   // product fall into different cache sets. The padding also permits reads past a block's end.
-  explicit SizeClass(size_t block_bytes)
-      : stride_((RoundUp(block_bytes, kCacheLineBytes) + kCacheLineBytes) | kCacheLineBytes),
+  SizeClass(size_t block_bytes, bool is_secret)
+      : is_secret_(is_secret),
+        stride_((RoundUp(block_bytes, kCacheLineBytes) + kCacheLineBytes) | kCacheLineBytes),
         slab_bytes_(RoundUp(stride_ * kMinBlocksPerSlab, kHugePageBytes)) {}
 
   size_t GetIdleBytes() const { return idle_blocks_.size() * stride_; }
@@ -86,6 +88,7 @@ class SizeClass {
       return;
     }
     const uintptr_t slab = *slabs_.insert(MapSlab(slab_bytes_)).first;
+    if (is_secret_) madvise(ToPointer(slab), slab_bytes_, MADV_DONTDUMP);
     for (size_t index = slab_bytes_ / stride_; index-- > 0;) {
       idle_blocks_.push_back(slab + index * stride_);
     }
@@ -112,6 +115,7 @@ class SizeClass {
     }
   }
 
+  const bool is_secret_;
   const size_t stride_;
   const size_t slab_bytes_;
   std::set<uintptr_t> slabs_;
@@ -131,7 +135,7 @@ class MemoryPool {
 
   void* Allocate(size_t byte_count, BlockUse use) {
     const std::lock_guard lock(mutex_);
-    SizeClass& size_class = size_classes_.try_emplace(byte_count, byte_count).first->second;
+    SizeClass& size_class = GetSizeClass(byte_count, use);
     void* block = nullptr;
     ChangeSizeClass(size_class, [&] { block = size_class.Allocate(); });
     usage_.allocated_bytes += byte_count;
@@ -145,7 +149,7 @@ class MemoryPool {
 
   void Free(void* block, size_t byte_count, BlockUse use) {
     const std::lock_guard lock(mutex_);
-    SizeClass& size_class = size_classes_.at(byte_count);
+    SizeClass& size_class = GetSizeClass(byte_count, use);
     ChangeSizeClass(size_class, [&] { size_class.Free(block); });
     usage_.allocated_bytes -= byte_count;
     if (use == BlockUse::kKey) key_bytes_ -= byte_count;
@@ -170,6 +174,11 @@ class MemoryPool {
   }
 
  private:
+  SizeClass& GetSizeClass(size_t byte_count, BlockUse use) {
+    const bool is_secret = use == BlockUse::kSecret;
+    return size_classes_.try_emplace({byte_count, is_secret}, byte_count, is_secret).first->second;
+  }
+
   template <typename Change>
   void ChangeSizeClass(const SizeClass& size_class, Change change) {
     const size_t old_idle_bytes = size_class.GetIdleBytes();
@@ -190,7 +199,8 @@ class MemoryPool {
 
   // Guards all other members.
   std::mutex mutex_;
-  std::map<size_t, SizeClass> size_classes_;
+  // By block size, and whether the blocks are secret.
+  std::map<std::pair<size_t, bool>, SizeClass> size_classes_;
   MemoryPoolUsage usage_;
   size_t max_idle_bytes_ = kDefaultMaxIdleBytes;
   size_t key_budget_bytes_ = 0;
@@ -211,7 +221,9 @@ Block::Block(size_t byte_count, BlockUse use)
     : data_(MemoryPool::Get().Allocate(byte_count, use)), byte_count_(byte_count), use_(use) {}
 
 Block::~Block() {
-  if (data_ != nullptr) MemoryPool::Get().Free(data_, byte_count_, use_);
+  if (data_ == nullptr) return;
+  if (use_ == BlockUse::kSecret) explicit_bzero(data_, byte_count_);
+  MemoryPool::Get().Free(data_, byte_count_, use_);
 }
 
 }  // namespace keylease::ckks

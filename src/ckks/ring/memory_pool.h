@@ -28,7 +28,13 @@ inline constexpr size_t kDefaultMaxIdleBytes = size_t{512} << 20;
 // replacement.
 void SetMaxIdleBytes(size_t max_idle_bytes, size_t key_budget_bytes = 0);
 
-enum class BlockUse : bool { kGeneral, kKey };
+enum class BlockUse : uint8_t {
+  kGeneral,
+  // Part of a resident evaluation key.
+  kKey,
+  // Excluded from core dumps, and overwritten with zeros when it is freed.
+  kSecret,
+};
 
 // An uninitialized block, aligned to 64 bytes. Kernels may read 64 bytes past its end.
 class Block {

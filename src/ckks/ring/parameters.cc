@@ -4,25 +4,18 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <mutex>
 
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "ckks/errors.h"
+#include "ckks/ring/catalog.h"
 #include "ckks/ring/modulus.h"
 
 namespace keylease::ckks {
 namespace {
 
 constexpr uint64_t kGaloisGenerator = 3;
-constexpr char kCustomName[] = "custom";
-constexpr size_t kMaxModelRingDegree = 8192;
-
-struct BuiltInSet {
-  std::string name;
-  size_t ring_degree;
-  // The data primes, then the special prime.
-  std::vector<uint64_t> primes;
-};
 
 absl::Status ValidateShape(size_t ring_degree, size_t prime_count) {
   if (!std::has_single_bit(ring_degree) || ring_degree < kMinRingDegree ||
@@ -79,30 +72,22 @@ absl::StatusOr<std::vector<uint64_t>> SelectPrimes(size_t ring_degree,
   return primes;
 }
 
-BuiltInSet MakeBuiltInSet(std::string name, size_t ring_degree, size_t limb_count,
-                          int first_bit_count, int rescale_bit_count) {
-  std::vector<int> bit_sizes(limb_count + 1, rescale_bit_count);
-  bit_sizes.front() = first_bit_count;
-  bit_sizes.back() = 50;
-  return {std::move(name), ring_degree, SelectPrimes(ring_degree, bit_sizes).value()};
-}
-
-const std::vector<BuiltInSet>& GetBuiltInSets() {
-  static const auto& built_in_sets = *[] {
-    auto* sets = new std::vector{MakeBuiltInSet("small", 8192, 4, 47, 39),
-                                 MakeBuiltInSet("medium", 16384, 8, 50, 45),
-                                 MakeBuiltInSet("full", 32768, 16, 50, 45)};
-    for (size_t degree = kMinRingDegree; degree <= kMaxModelRingDegree; degree *= 2) {
-      sets->push_back(MakeBuiltInSet(fmt::format("model-{}", degree), degree, 16, 50, 45));
-    }
-    return sets;
-  }();
-  return built_in_sets;
+// Selects them at the first use of each set, because the search takes up to a millisecond.
+const std::vector<uint64_t>& GetBuiltInPrimes(const BuiltInSet& set) {
+  static std::mutex& mutex = *new std::mutex;
+  static auto& primes_by_set = *new std::map<const BuiltInSet*, std::vector<uint64_t>>;
+  const std::lock_guard lock(mutex);
+  std::vector<uint64_t>& primes = primes_by_set[&set];
+  if (primes.empty()) primes = SelectPrimes(set.ring_degree, set.bit_sizes).value();
+  return primes;
 }
 
 const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>& primes) {
   for (const BuiltInSet& set : GetBuiltInSets()) {
-    if (set.ring_degree == ring_degree && set.primes == primes) return &set;
+    if (set.ring_degree == ring_degree && set.bit_sizes.size() == primes.size() &&
+        GetBuiltInPrimes(set) == primes) {
+      return &set;
+    }
   }
   return nullptr;
 }
@@ -110,10 +95,9 @@ const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>
 }  // namespace
 
 Parameters::Parameters(size_t ring_degree, std::vector<uint64_t> primes)
-    : ring_degree_(ring_degree), data_primes_(primes), special_prime_(primes.back()) {
-  const BuiltInSet* built_in_set = FindBuiltInSet(ring_degree, primes);
-  name_ = built_in_set != nullptr ? built_in_set->name : kCustomName;
-  data_primes_.pop_back();
+    : ring_degree_(ring_degree),
+      primes_(primes),
+      built_in_set_(FindBuiltInSet(ring_degree, primes)) {
   static_assert(std::endian::native == std::endian::little, "all formats are little-endian");
   primes.insert(primes.begin(), ring_degree);
   digest_ = ComputeDigest(
@@ -122,10 +106,11 @@ Parameters::Parameters(size_t ring_degree, std::vector<uint64_t> primes)
 
 absl::StatusOr<Parameters> Parameters::FromName(std::string_view name) {
   for (const BuiltInSet& set : GetBuiltInSets()) {
-    if (set.name == name) return Parameters(set.ring_degree, set.primes);
+    if (set.name == name) return Parameters(set.ring_degree, GetBuiltInPrimes(set));
   }
   return MakeArgumentError(
-      "unknown parameter set {}; use small, medium, full, or model-N with N a power of two from {} "
+      "unknown parameter set {}; use auto, small, medium, full, or model-N with N a power of two "
+      "from {} "
       "to {}",
       QuoteText(name), kMinRingDegree, kMaxModelRingDegree);
 }
@@ -150,37 +135,61 @@ absl::StatusOr<Parameters> Parameters::FromBitSizes(size_t ring_degree,
 
 v1::ParameterSet Parameters::ToProto() const {
   v1::ParameterSet proto;
-  proto.set_name(name_);
+  proto.set_name(GetName());
   proto.set_ring_degree(ring_degree_);
-  proto.mutable_data_primes()->Add(data_primes_.begin(), data_primes_.end());
-  proto.set_special_prime(special_prime_);
+  proto.mutable_data_primes()->Add(primes_.begin(), primes_.end() - 1);
+  proto.set_special_prime(GetSpecialPrime());
   return proto;
 }
 
-bool Parameters::IsBuiltIn() const { return name_ != kCustomName; }
+const std::string& Parameters::GetName() const {
+  static const std::string& custom_name = *new std::string("custom");
+  return IsBuiltIn() ? built_in_set_->name : custom_name;
+}
+
+bool Parameters::IsCatalogPool() const { return IsBuiltIn() && built_in_set_->is_catalog_pool; }
 
 bool Parameters::IsSecure() const {
   static const auto& max_bit_counts = *new std::map<size_t, int>{
       {2048, 54}, {4096, 109}, {8192, 218}, {16384, 438}, {32768, 881}, {65536, 1747}};
   const auto limit = max_bit_counts.find(ring_degree_);
-  return limit != max_bit_counts.end() &&
-         GetModulusBits(GetMaxLimbCount()) + std::log2(special_prime_) <= limit->second;
+  return limit != max_bit_counts.end() && GetModulusBits(GetPool()) <= limit->second;
 }
 
-size_t Parameters::GetPackedLimbBytes(size_t limb_index, size_t limb_count) const {
-  return ring_degree_ / 8 * std::bit_width(GetPrime(limb_index, limb_count));
-}
-
-double Parameters::GetModulusBits(size_t limb_count) const {
+double Parameters::GetModulusBits(PrimeSet primes) const {
   double bit_count = 0;
-  for (size_t index = 0; index < limb_count; ++index) bit_count += std::log2(data_primes_[index]);
+  for (const size_t index : primes) bit_count += std::log2(primes_[index]);
   return bit_count;
+}
+
+uint64_t Parameters::ReduceProduct(PrimeSet primes, size_t prime_index) const {
+  const Modulus modulus(primes_[prime_index]);
+  uint64_t product = 1;
+  for (const size_t index : primes) product = modulus.Multiply(product, primes_[index]);
+  return product;
+}
+
+size_t Parameters::GetPackedBytes(PrimeSet primes) const {
+  size_t bit_count = 0;
+  for (const size_t index : primes) bit_count += std::bit_width(primes_[index]);
+  return ring_degree_ / 8 * bit_count;
+}
+
+absl::Status Parameters::ValidateBasis(const Basis& basis) const {
+  if (!basis.data.IsEmpty() && (basis.data & basis.special).IsEmpty() &&
+      GetPool().Contains(basis.GetPrimes())) {
+    return absl::OkStatus();
+  }
+  return MakeArgumentError(
+      "the basis of {} has no data prime, repeats a prime, or is outside the {} primes of "
+      "parameter set {}",
+      DescribeBasis(basis), primes_.size(), GetName());
 }
 
 absl::Status Parameters::ValidateLimbCount(size_t limb_count) const {
   if (limb_count >= 1 && limb_count <= GetMaxLimbCount()) return absl::OkStatus();
   return MakeArgumentError("limb_count {} is outside 1 to {}, the range of parameter set {}",
-                           limb_count, GetMaxLimbCount(), name_);
+                           limb_count, GetMaxLimbCount(), GetName());
 }
 
 uint32_t Parameters::GetGaloisElement(int64_t steps) const {

@@ -3,32 +3,34 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "ckks/ring/basis.h"
 #include "keylease/v1/keys.pb.h"
 
 namespace keylease::ckks {
 
 inline constexpr size_t kMinRingDegree = 256;
 inline constexpr size_t kMaxRingDegree = 65536;
+inline constexpr size_t kMaxModelRingDegree = 8192;
 inline constexpr size_t kMaxLimbCount = 60;
 inline constexpr int kMinPrimeBits = 20;
 inline constexpr int kMaxPrimeBits = 60;
 
-// The primes of a polynomial: Q is its leading data primes, and QP adds the special prime P.
-enum class Basis { kQ, kQP };
+struct BuiltInSet;
 
-inline size_t CountTotalLimbs(size_t limb_count, Basis basis) {
-  return basis == Basis::kQP ? limb_count + 1 : limb_count;
-}
-
-// A validated ring degree N, chain of data primes and special prime. Immutable.
+// A validated ring degree N and pool of primes. Immutable.
+//
+// A value may be on any primes of the pool. Chain keys, and SEAL, read the pool as a chain: the
+// last prime is the special prime, and a value on `limb_count` limbs has the first `limb_count`.
 class Parameters {
  public:
-  // `name` is "small", "medium", "full" or "model-N" with N a power of two from 256 to 8192.
+  // `name` is "small", "medium", "full", "model-N" with N a power of two from 256 to 8192, or the
+  // name of a pool of the catalog.
   static absl::StatusOr<Parameters> FromName(std::string_view name);
   // Requires distinct primes of 20 to 60 bits, each 1 modulo 2N. The name comes from the values,
   // not from `proto`: a built-in name if they are that set's, and "custom" otherwise.
@@ -39,33 +41,46 @@ class Parameters {
 
   v1::ParameterSet ToProto() const;
 
-  const std::string& GetName() const { return name_; }
-  // Whether FromName knows the set.
-  bool IsBuiltIn() const;
+  const std::string& GetName() const;
+  // Whether FromName knows the set, and whether GetCatalog has it.
+  bool IsBuiltIn() const { return built_in_set_ != nullptr; }
+  bool IsCatalogPool() const;
   size_t GetRingDegree() const { return ring_degree_; }
   size_t GetSlotCount() const { return ring_degree_ / 2; }
-  // The number of data primes.
-  size_t GetMaxLimbCount() const { return data_primes_.size(); }
-  // A value on `limb_count` limbs uses the first `limb_count`. A rescale drops the last of those.
-  const std::vector<uint64_t>& GetDataPrimes() const { return data_primes_; }
-  uint64_t GetSpecialPrime() const { return special_prime_; }
-  // The prime of a limb in a polynomial of `limb_count` data limbs. The special limb is last.
-  uint64_t GetPrime(size_t limb_index, size_t limb_count) const {
-    return limb_index == limb_count ? special_prime_ : data_primes_[limb_index];
+
+  const std::vector<uint64_t>& GetPrimes() const { return primes_; }
+  uint64_t GetPrime(size_t prime_index) const { return primes_[prime_index]; }
+  PrimeSet GetPool() const { return PrimeSet::MakePrefix(primes_.size()); }
+  // log2 of the product of `primes`.
+  double GetModulusBits(PrimeSet primes) const;
+  // The product of `primes` modulo the prime at `prime_index`.
+  uint64_t ReduceProduct(PrimeSet primes, size_t prime_index) const;
+  // The bytes of one bit-packed limb for each of `primes`.
+  size_t GetPackedBytes(PrimeSet primes) const;
+  // Returns INVALID_ARGUMENT unless `basis` has a data prime, and all of its primes are distinct
+  // and in the pool.
+  absl::Status ValidateBasis(const Basis& basis) const;
+
+  // The chain. The index of its special prime is GetMaxLimbCount().
+  size_t GetMaxLimbCount() const { return primes_.size() - 1; }
+  std::span<const uint64_t> GetDataPrimes() const { return {primes_.data(), GetMaxLimbCount()}; }
+  uint64_t GetSpecialPrime() const { return primes_.back(); }
+  double GetModulusBits(size_t limb_count) const {
+    return GetModulusBits(PrimeSet::MakePrefix(limb_count));
   }
-  // The bytes of that limb when it is bit-packed.
-  size_t GetPackedLimbBytes(size_t limb_index, size_t limb_count) const;
-  // log2 of the product of the first `limb_count` data primes.
-  double GetModulusBits(size_t limb_count) const;
+  Basis GetChainBasis(size_t limb_count, bool has_special_prime = false) const {
+    return {PrimeSet::MakePrefix(limb_count),
+            has_special_prime ? PrimeSet{GetMaxLimbCount()} : PrimeSet()};
+  }
+  // Returns INVALID_ARGUMENT unless 1 <= limb_count <= GetMaxLimbCount().
+  absl::Status ValidateLimbCount(size_t limb_count) const;
+
   // SHA-256 of the ring degree and the primes.
   const std::string& GetDigest() const { return digest_; }
 
-  // Whether log2(QP) is within the HomomorphicEncryption.org limit for 128-bit classical security
-  // with a ternary secret, which SEAL also applies.
+  // Whether the whole pool is within the HomomorphicEncryption.org limit for 128-bit classical
+  // security with a ternary secret, which SEAL also applies.
   bool IsSecure() const;
-
-  // Returns INVALID_ARGUMENT unless 1 <= limb_count <= GetMaxLimbCount().
-  absl::Status ValidateLimbCount(size_t limb_count) const;
 
   // The Galois element that moves slot i + steps to slot i, for any `steps`. This is the only
   // normalization of steps: equal rotations have equal elements, and the identity has element 1.
@@ -77,13 +92,12 @@ class Parameters {
   bool operator==(const Parameters& other) const { return digest_ == other.digest_; }
 
  private:
-  // The last of `primes` is the special prime.
   Parameters(size_t ring_degree, std::vector<uint64_t> primes);
 
-  std::string name_;
   size_t ring_degree_;
-  std::vector<uint64_t> data_primes_;
-  uint64_t special_prime_;
+  std::vector<uint64_t> primes_;
+  // Null for a custom set.
+  const BuiltInSet* built_in_set_;
   std::string digest_;
 };
 

@@ -2,33 +2,68 @@
 
 #include <algorithm>
 
+#include "ckks/ring/basis_conversion.h"
+
 namespace keylease::ckks {
+namespace {
 
-Remainder::Remainder(const LimbKernels& kernels, const uint64_t* limb, size_t ring_degree)
-    : ring_degree_(ring_degree),
-      low_(ring_degree * sizeof(int64_t)),
-      low_prime_(kernels.GetModulus().GetValue()) {
-  kernels.InverseNtt(limb, low_.GetData<int64_t>());
+bool IsMixedRadix(PrimeSet divisor) { return divisor.GetCount() <= kMaxMixedRadixPrimeCount; }
+
+int64_t* GetSignedLimb(Polynomial& polynomial, size_t prime_index) {
+  return reinterpret_cast<int64_t*>(polynomial.GetLimb(prime_index).data());
 }
 
-void Remainder::Extend(const LimbKernels& kernels, const uint64_t* limb) {
-  const Modulus& modulus = kernels.GetModulus();
-  high_ = Block(ring_degree_ * sizeof(int64_t));
-  high_prime_ = modulus.GetValue();
-  kernels.InverseNtt(limb, high_.GetData<int64_t>());
-  kernels.ScaleDifference(high_.GetData<int64_t>(), low_.GetData<int64_t>(), low_prime_ / 2,
-                          modulus.Invert(low_prime_), high_.GetData<int64_t>());
+}  // namespace
+
+Remainder::Remainder(const Context& context, const ParallelFor& parallel_for,
+                     const RemainderRequest& request)
+    : context_(&context),
+      divisor_(request.divisor),
+      coefficients_(context.GetRingDegree(), {divisor_}) {
+  ForEachPrime(parallel_for, divisor_, [&](size_t index) {
+    context.GetKernels(index).InverseNtt(request.polynomial->GetLimb(index).data(),
+                                         GetSignedLimb(coefficients_, index));
+  });
+  if (!IsMixedRadix(divisor_)) {
+    coefficients_ = ConvertBasis(context, parallel_for, coefficients_, request.targets);
+  } else if (divisor_.GetCount() == 2) {
+    const uint64_t low_prime = context.GetParameters().GetPrime(divisor_.GetFirst());
+    const LimbKernels& kernels = context.GetKernels(divisor_.GetLast());
+    int64_t* const high = GetSignedLimb(coefficients_, divisor_.GetLast());
+    kernels.ScaleDifference(high, GetSignedLimb(coefficients_, divisor_.GetFirst()), low_prime / 2,
+                            kernels.GetModulus().Invert(low_prime), high);
+  }
 }
 
-Coefficients Remainder::GetCoefficients() const {
-  return {.low = low_.GetData<int64_t>(),
-          .magnitude = std::max(low_prime_, high_prime_) / 2,
-          .high = high_.GetData<int64_t>(),
-          .high_factor = low_prime_};
+Coefficients Remainder::GetCoefficients(size_t prime_index) const {
+  const Parameters& parameters = context_->GetParameters();
+  const auto get_limb = [this](size_t index) {
+    return reinterpret_cast<const int64_t*>(coefficients_.GetLimb(index).data());
+  };
+  if (!IsMixedRadix(divisor_)) return {get_limb(prime_index), parameters.GetPrime(prime_index)};
+  const uint64_t low_prime = parameters.GetPrime(divisor_.GetFirst());
+  return {.low = get_limb(divisor_.GetFirst()),
+          .magnitude = std::max(low_prime, parameters.GetPrime(divisor_.GetLast())) / 2,
+          .high = divisor_.GetCount() == 2 ? get_limb(divisor_.GetLast()) : nullptr,
+          .high_factor = low_prime};
 }
 
-uint64_t Remainder::ReduceDivisor(const Modulus& modulus) const {
-  return modulus.Multiply(low_prime_, high_prime_);
+std::vector<Remainder> ComputeRemainders(const Context& context, const ParallelFor& parallel_for,
+                                         std::span<const RemainderRequest> requests) {
+  // Either the many small remainders share the threads, or the steps of each large one do.
+  const bool are_small = std::all_of(requests.begin(), requests.end(), [](const auto& request) {
+    return IsMixedRadix(request.divisor);
+  });
+  const ParallelFor sequential;
+  std::vector<Remainder> remainders(requests.size());
+  RunLoop(are_small ? parallel_for : sequential, requests.size(), [&](size_t index) {
+    remainders[index] = Remainder(context, are_small ? sequential : parallel_for, requests[index]);
+  });
+  return remainders;
+}
+
+size_t CountRemainderLimbs(PrimeSet divisor, PrimeSet targets) {
+  return (IsMixedRadix(divisor) ? divisor : targets).GetCount();
 }
 
 }  // namespace keylease::ckks

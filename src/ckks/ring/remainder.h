@@ -1,34 +1,50 @@
-// The centered remainder of a polynomial modulo one or two primes. Key switches use remainders as
-// digits, and divisions subtract them.
+// The centered remainder of a polynomial modulo the product of some of its primes. Key switches use
+// remainders as digits, and divisions subtract them.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "ckks/kernels/limb_kernels.h"
-#include "ckks/ring/context.h"
-#include "ckks/ring/memory_pool.h"
+#include "ckks/ring/parallel_for.h"
+#include "ckks/ring/polynomial.h"
 
 namespace keylease::ckks {
 
-// Its coefficients are low + high * low_prime.
+// A remainder modulo at most this many primes is held as a mixed-radix integer, which the first
+// pass of a forward NTT reduces. A larger one is converted to each target prime beforehand.
+inline constexpr size_t kMaxMixedRadixPrimeCount = 2;
+
+struct RemainderRequest {
+  const Polynomial* polynomial;
+  // Not empty, and covered by the polynomial.
+  PrimeSet divisor;
+  // The primes that the remainder is transformed to. None is in `divisor`.
+  PrimeSet targets;
+};
+
 class Remainder {
  public:
   Remainder() = default;
-  // The remainder modulo the prime of `kernels`, where the polynomial has the NTT `limb`.
-  Remainder(const LimbKernels& kernels, const uint64_t* limb, size_t ring_degree);
+  Remainder(const Context& context, const ParallelFor& parallel_for,
+            const RemainderRequest& request);
 
-  // Multiplies the modulus by a second prime. It works on coefficients, to save a forward NTT.
-  void Extend(const LimbKernels& kernels, const uint64_t* limb);
-
-  // The input of a forward NTT modulo any prime.
-  Coefficients GetCoefficients() const;
-  // The product of the primes, modulo `modulus`.
-  uint64_t ReduceDivisor(const Modulus& modulus) const;
+  // The input of a forward NTT modulo one of the target primes.
+  Coefficients GetCoefficients(size_t prime_index) const;
 
  private:
-  size_t ring_degree_ = 0;
-  Block low_;
-  uint64_t low_prime_ = 0;
-  Block high_;
-  uint64_t high_prime_ = 1;
+  const Context* context_ = nullptr;
+  PrimeSet divisor_;
+  // Not in NTT form. Either the centered digits by prime of the divisor, with the first least
+  // significant, or the residues by target prime.
+  Polynomial coefficients_;
 };
+
+std::vector<Remainder> ComputeRemainders(const Context& context, const ParallelFor& parallel_for,
+                                         std::span<const RemainderRequest> requests);
+
+// The limbs that a remainder holds. While it is computed, a converted one also holds a limb per
+// prime of the divisor.
+size_t CountRemainderLimbs(PrimeSet divisor, PrimeSet targets);
 
 }  // namespace keylease::ckks

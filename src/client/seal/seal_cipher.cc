@@ -30,10 +30,7 @@ Slots MakeTestSlots(size_t slot_count) {
 
 // The largest scale at which the product of `factor_count` unit values fits `limb_count` limbs.
 double ChooseTestScale(const ckks::Parameters& parameters, size_t limb_count, int factor_count) {
-  double modulus_bits = 0;
-  for (size_t index = 0; index < limb_count; ++index) {
-    modulus_bits += std::log2(parameters.GetDataPrimes()[index]);
-  }
+  const double modulus_bits = parameters.GetModulusBits(limb_count);
   return std::exp2(std::floor(std::min(kMaxTestScaleBits, (modulus_bits - 3) / factor_count)));
 }
 
@@ -54,29 +51,56 @@ absl::StatusOr<ckks::Ciphertext> ApplyKey(const ckks::Evaluator& evaluator,
     KL_ASSIGN_OR_RETURN(const ckks::Ciphertext square, evaluator.Multiply(ciphertext, ciphertext));
     return evaluator.Relinearize(square, key);
   }
-  if (key.GetSlice().role() == v1::KEY_ROLE_CONJUGATION) {
+  // Every Galois element is a rotation, or the negative of one: a rotation and a conjugation.
+  const ckks::Parameters& parameters = evaluator.GetContext().GetParameters();
+  uint32_t element = key.GetSlice().galois_element();
+  if (!parameters.GetRotationSteps(element).ok()) {
     for (std::complex<double>& slot : slots) slot = std::conj(slot);
-    return evaluator.Conjugate(ciphertext, key);
+    element = 2 * parameters.GetRingDegree() - element;
   }
-  KL_ASSIGN_OR_RETURN(const int64_t steps, evaluator.GetContext().GetParameters().GetRotationSteps(
-                                               key.GetSlice().galois_element()));
+  KL_ASSIGN_OR_RETURN(const int64_t steps, parameters.GetRotationSteps(element));
   std::rotate(slots.begin(), slots.begin() + steps, slots.end());
-  return evaluator.Rotate(ciphertext, key);
+  return key.GetSlice().role() == v1::KEY_ROLE_CONJUGATION ? evaluator.Conjugate(ciphertext, key)
+                                                           : evaluator.Rotate(ciphertext, key);
 }
 
 }  // namespace
 
-absl::StatusOr<std::string> SealCipher::Encrypt(std::span<const std::complex<double>> slots,
-                                                size_t limb_count, double scale) const {
+absl::StatusOr<std::string> SealCipher::EncryptSlots(std::span<const std::complex<double>> slots,
+                                                     const EncryptionOptions& options) const {
+  KL_RETURN_IF_ERROR(ckks::ValidateCiphertextShape(
+      context_->GetParameters(), {.basis = {options.primes}, .compaction = options.compaction}));
   Slots all_slots(slots.begin(), slots.end());
   all_slots.resize(context_->GetParameters().GetSlotCount());
   KL_ASSIGN_OR_RETURN(const ckks::Ciphertext ciphertext,
-                      EncryptInSeal(all_slots, limb_count, scale));
-  return ckks::SerializeCiphertext(*context_, ciphertext);
+                      EncryptInSeal(all_slots, options.primes, options.scale));
+  if (!options.compaction) return ckks::SerializeCiphertext(*context_, ciphertext);
+  return ckks::SerializeCompactCiphertext(*context_, ciphertext, *options.compaction);
+}
+
+absl::StatusOr<std::string> SealCipher::EncryptCoefficients(
+    std::span<const double> coefficients, const EncryptionOptions& options) const {
+  std::vector<double> all_coefficients(coefficients.begin(), coefficients.end());
+  all_coefficients.resize(context_->GetRingDegree());
+  return EncryptSlots(ckks::ConvertCoefficientsToSlots(*context_, std::move(all_coefficients)),
+                      options);
+}
+
+absl::StatusOr<std::vector<double>> SealCipher::DecryptCoefficients(
+    const ckks::Ciphertext& ciphertext) const {
+  KL_ASSIGN_OR_RETURN(const Slots slots, Decrypt(ciphertext));
+  return ckks::ConvertSlotsToCoefficients(*context_, slots);
 }
 
 absl::StatusOr<Slots> SealCipher::Decrypt(const ckks::Ciphertext& ciphertext) const {
   const ckks::Parameters& parameters = context_->GetParameters();
+  if (ciphertext.GetLimbCount() > parameters.GetMaxLimbCount() ||
+      ciphertext.GetBasis() != parameters.GetChainBasis(ciphertext.GetLimbCount())) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("SEAL cannot decrypt a ciphertext on {}, which is no level of its chain",
+                    ckks::DescribeBasis(ciphertext.GetBasis())));
+  }
   const std::string exported = ExportSealCiphertext(parameters, ciphertext, minor_version_);
   const std::lock_guard lock(callback_mutex_);
   KL_ASSIGN_OR_RETURN(Slots slots, callbacks_.decrypt(exported));
@@ -115,7 +139,7 @@ absl::Status SealCipher::CheckKey(const v1::GenerationIdentity& identity,
   Slots slots = MakeTestSlots(parameters.GetSlotCount());
   const int factor_count = slice.role() == v1::KEY_ROLE_RELINEARIZATION ? 2 : 1;
   KL_ASSIGN_OR_RETURN(const ckks::Ciphertext input,
-                      EncryptInSeal(slots, slice.limb_count(),
+                      EncryptInSeal(slots, ckks::PrimeSet::MakePrefix(slice.limb_count()),
                                     ChooseTestScale(parameters, slice.limb_count(), factor_count)));
   const ckks::Evaluator evaluator(context_);
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext output, ApplyKey(evaluator, bound_key, input, slots));
@@ -128,8 +152,11 @@ absl::Status SealCipher::CheckKey(const v1::GenerationIdentity& identity,
                                ckks::DescribeKeySlice(slice)));
 }
 
-absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots, size_t limb_count,
+absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots,
+                                                           ckks::PrimeSet primes,
                                                            double scale) const {
+  const size_t limb_count = primes.GetLast() + 1;
+  KL_RETURN_IF_ERROR(context_->GetParameters().ValidateLimbCount(limb_count));
   std::unique_lock lock(callback_mutex_);
   KL_ASSIGN_OR_RETURN(const std::string bytes, callbacks_.encrypt(slots, limb_count, scale));
   lock.unlock();
@@ -144,7 +171,7 @@ absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots, s
                     ciphertext.GetLimbCount(), ciphertext.scale, limb_count, scale));
   }
   for (ckks::Polynomial& polynomial : ciphertext.polynomials) {
-    polynomial.Truncate(limb_count, ckks::Basis::kQ);
+    polynomial.Truncate({primes});
   }
   return ciphertext;
 }

@@ -29,9 +29,14 @@ class SealCipher final : public SlotCipher {
   SealCipher(std::shared_ptr<const ckks::Context> context, SealCallbacks callbacks)
       : context_(std::move(context)), callbacks_(std::move(callbacks)) {}
 
-  absl::StatusOr<std::string> Encrypt(std::span<const std::complex<double>> slots,
-                                      size_t limb_count, double scale) const override;
+  // SEAL encrypts on data primes of the chain only, and decrypts only on a prefix of them.
+  absl::StatusOr<std::string> EncryptSlots(std::span<const std::complex<double>> slots,
+                                           const EncryptionOptions& options) const override;
+  absl::StatusOr<std::string> EncryptCoefficients(std::span<const double> coefficients,
+                                                  const EncryptionOptions& options) const override;
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
+  absl::StatusOr<std::vector<double>> DecryptCoefficients(
+      const ckks::Ciphertext& ciphertext) const override;
 
   // Returns a serialized ciphertext of public values, by which this secret can be recognized.
   absl::StatusOr<std::string> CreateFingerprint() const;
@@ -39,13 +44,13 @@ class SealCipher final : public SlotCipher {
   // encryptor adds no more noise than the error bounds assume.
   absl::Status CheckFingerprint(std::string_view fingerprint) const;
 
-  // Applies the key to a fresh ciphertext. Returns KEY_MISMATCH unless the decrypted result is the
-  // rotation, conjugate or square that the key's label promises.
+  // Applies a chain key to a fresh ciphertext. Returns KEY_MISMATCH unless the decrypted result is
+  // the rotation, conjugate or square that the key's label promises.
   absl::Status CheckKey(const v1::GenerationIdentity& identity,
                         const ckks::SerializedKey& key) const;
 
  private:
-  absl::StatusOr<ckks::Ciphertext> EncryptInSeal(const Slots& slots, size_t limb_count,
+  absl::StatusOr<ckks::Ciphertext> EncryptInSeal(const Slots& slots, ckks::PrimeSet primes,
                                                  double scale) const;
   absl::Status CheckTestCiphertext(std::string_view serialized, std::string_view problem) const;
 

@@ -6,13 +6,12 @@
 #include <cmath>
 #include <optional>
 
+#include "ckks/keys/key_writer.h"
 #include "client/little_endian.h"
 #include "client/seal/seal_hashing.h"
 
 namespace keylease::client {
 namespace {
-
-using ckks::Basis;
 
 // The members of a serialized Ciphertext that precede its residues.
 struct [[gnu::packed]] CiphertextFields {
@@ -24,20 +23,18 @@ struct [[gnu::packed]] CiphertextFields {
   uint64_t correction_factor = 1;
 };
 
-std::vector<uint64_t> GetPrimes(const ckks::Parameters& parameters, size_t limb_count,
-                                Basis basis) {
-  std::vector<uint64_t> primes = parameters.GetDataPrimes();
-  primes.resize(limb_count);
-  if (basis == Basis::kQP) primes.push_back(parameters.GetSpecialPrime());
-  return primes;
+enum class Level { kData, kKey };
+
+// Every level of SEAL has the first primes of the pool.
+std::span<const uint64_t> GetPrimes(const ckks::Parameters& parameters, size_t prime_count) {
+  return std::span(parameters.GetPrimes()).first(prime_count);
 }
 
 absl::Status MakeParametersError(const ckks::Parameters& parameters) {
   return MakeSealError(fmt::format(
       "is of another kind or has other parameters than CKKS with poly_modulus_degree {} and "
       "coeff_modulus [{}]",
-      parameters.GetRingDegree(),
-      fmt::join(GetPrimes(parameters, parameters.GetMaxLimbCount(), Basis::kQP), ", ")));
+      parameters.GetRingDegree(), fmt::join(parameters.GetPrimes(), ", ")));
 }
 
 absl::Status ReadResidues(SealReader& reader, std::span<const uint64_t> primes,
@@ -55,14 +52,16 @@ absl::Status ReadResidues(SealReader& reader, std::span<const uint64_t> primes,
 // Reads what follows a Ciphertext's header. Key digits are ciphertexts over QP, on all limbs.
 // Without `expand_seed`, the second polynomial of a seeded ciphertext stays uninitialized.
 absl::StatusOr<ckks::Ciphertext> ReadCiphertext(SealReader& reader,
-                                                const ckks::Parameters& parameters, Basis basis,
+                                                const ckks::Parameters& parameters, Level level,
                                                 bool expand_seed = true) {
   KL_ASSIGN_OR_RETURN(const auto id, reader.ReadField<SealParametersId>());
   KL_ASSIGN_OR_RETURN(const auto fields, reader.ReadField<CiphertextFields>());
   const size_t ring_degree = parameters.GetRingDegree();
-  const size_t limb_count = basis == Basis::kQP ? parameters.GetMaxLimbCount() : fields.prime_count;
+  const size_t limb_count =
+      level == Level::kKey ? parameters.GetMaxLimbCount() : fields.prime_count;
   if (!parameters.ValidateLimbCount(limb_count).ok()) return MakeParametersError(parameters);
-  const std::vector<uint64_t> primes = GetPrimes(parameters, limb_count, basis);
+  const ckks::Basis basis = parameters.GetChainBasis(limb_count, level == Level::kKey);
+  const std::span<const uint64_t> primes = GetPrimes(parameters, basis.GetPrimes().GetCount());
   if (id != ComputeSealParametersId(ring_degree, primes) || fields.ring_degree != ring_degree ||
       fields.prime_count != primes.size()) {
     return MakeParametersError(parameters);
@@ -76,9 +75,9 @@ absl::StatusOr<ckks::Ciphertext> ReadCiphertext(SealReader& reader,
     return MakeSealError("is not a CKKS ciphertext of two polynomials in NTT form");
   }
   ckks::Ciphertext ciphertext{.scale = fields.scale};
-  KL_RETURN_IF_ERROR(ReadResidues(
-      reader, primes, ciphertext.polynomials.emplace_back(ring_degree, limb_count, basis)));
-  ckks::Polynomial& mask = ciphertext.polynomials.emplace_back(ring_degree, limb_count, basis);
+  KL_RETURN_IF_ERROR(
+      ReadResidues(reader, primes, ciphertext.polynomials.emplace_back(ring_degree, basis)));
+  ckks::Polynomial& mask = ciphertext.polynomials.emplace_back(ring_degree, basis);
   if (!is_seeded) {
     KL_RETURN_IF_ERROR(ReadResidues(reader, primes, mask));
     return ciphertext;
@@ -105,7 +104,7 @@ absl::Status ReadKey(SealReader& reader, const std::shared_ptr<const ckks::Conte
     const bool is_used = slice != nullptr && digit_index < slice->limb_count();
     KL_RETURN_IF_ERROR(reader.ReadNestedHeader());
     KL_ASSIGN_OR_RETURN(ckks::Ciphertext digit,
-                        ReadCiphertext(reader, parameters, Basis::kQP, is_used));
+                        ReadCiphertext(reader, parameters, Level::kKey, is_used));
     if (!is_used) continue;
     writer->SetDigit(digit_index,
                      {std::move(digit.polynomials.front()), std::move(digit.polynomials.back())});
@@ -129,7 +128,8 @@ const v1::KeySlice* FindSlice(std::span<const v1::KeySlice> slices, uint64_t ent
 absl::StatusOr<ckks::Ciphertext> ImportSealCiphertext(const ckks::Parameters& parameters,
                                                       std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(SealReader reader, SealReader::Open(bytes));
-  KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext, ReadCiphertext(reader, parameters, Basis::kQ));
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
+                      ReadCiphertext(reader, parameters, Level::kData));
   KL_RETURN_IF_ERROR(reader.CheckEnd());
   return ciphertext;
 }
@@ -146,8 +146,8 @@ std::string ExportSealCiphertext(const ckks::Parameters& parameters,
     }
   }
   std::string body;
-  AppendField(body, ComputeSealParametersId(parameters.GetRingDegree(),
-                                            GetPrimes(parameters, limb_count, Basis::kQ)));
+  AppendField(
+      body, ComputeSealParametersId(parameters.GetRingDegree(), GetPrimes(parameters, limb_count)));
   AppendField(body, CiphertextFields{.polynomial_count = ciphertext.polynomials.size(),
                                      .ring_degree = parameters.GetRingDegree(),
                                      .prime_count = limb_count,
@@ -160,8 +160,7 @@ absl::StatusOr<std::vector<ckks::SerializedKey>> ImportSealKeys(
     std::span<const v1::KeySlice> slices, std::string_view bytes) {
   const ckks::Parameters& parameters = context->GetParameters();
   const size_t ring_degree = parameters.GetRingDegree();
-  const std::vector<uint64_t> primes =
-      GetPrimes(parameters, parameters.GetMaxLimbCount(), Basis::kQP);
+  const std::vector<uint64_t>& primes = parameters.GetPrimes();
   KL_ASSIGN_OR_RETURN(SealReader reader, SealReader::Open(bytes));
   KL_ASSIGN_OR_RETURN(const auto id, reader.ReadField<SealParametersId>());
   if (id != ComputeSealParametersId(ring_degree, primes)) return MakeParametersError(parameters);

@@ -19,14 +19,14 @@ namespace keylease::client {
 absl::StatusOr<ckks::Ciphertext> ImportSealCiphertext(const ckks::Parameters& parameters,
                                                       std::string_view bytes);
 
-// Requires a ciphertext over Q.
+// Requires a ciphertext on a level of the chain.
 std::string ExportSealCiphertext(const ckks::Parameters& parameters,
                                  const ckks::Ciphertext& ciphertext,
                                  uint8_t minor_version = kDefaultSealMinorVersion);
 
-// Reads serialized RelinKeys or GaloisKeys, and returns those of `slices` that they contain, each
-// cut to its slice. Nothing proves yet that the keys are what SEAL's container says; see
-// SealCipher::CheckKey. A serialized SecretKey is refused with INVALID_ARGUMENT.
+// Reads serialized RelinKeys or GaloisKeys, and returns those of the chain keys `slices` that they
+// contain, each cut to its slice. Nothing proves yet that the keys are what SEAL's container says;
+// see SealCipher::CheckKey. A serialized SecretKey is refused with INVALID_ARGUMENT.
 absl::StatusOr<std::vector<ckks::SerializedKey>> ImportSealKeys(
     const std::shared_ptr<const ckks::Context>& context, const v1::GenerationIdentity& identity,
     std::span<const v1::KeySlice> slices, std::string_view bytes);

@@ -7,6 +7,7 @@
 #include "base/file_io.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
+#include "ckks/keys/key_summation.h"
 #include "client/seal/seal_format.h"
 #include "plan/plan.h"
 
@@ -79,6 +80,17 @@ absl::Status SaveFingerprint(const Client& client, const v1::GenerationIdentity&
   return WriteFileAtomically(path, fingerprint);
 }
 
+// The keys to read from SEAL, each deep enough for every key that is summed from it.
+absl::StatusOr<std::vector<v1::KeySlice>> ListChainSlices(const ckks::Parameters& parameters,
+                                                          std::span<const v1::KeySlice> slices) {
+  std::vector<v1::KeySlice> chain_slices;
+  for (const v1::KeySlice& slice : slices) {
+    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(parameters, slice));
+    plan::MergeKey(ckks::GetChainSlice(parameters, slice), chain_slices);
+  }
+  return chain_slices;
+}
+
 absl::StatusOr<const ckks::SerializedKey*> FindImportedKey(
     const std::vector<ckks::SerializedKey>& keys, const v1::KeySlice& slice) {
   const auto key = std::find_if(keys.begin(), keys.end(), [&](const ckks::SerializedKey& other) {
@@ -123,20 +135,23 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
                       options.key_options.slices
                           ? *options.key_options.slices
                           : ListRequiredSealKeys(client, parameters, options.extend));
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::KeySlice> chain_slices,
+                      ListChainSlices(parameters, slices));
   std::vector<ckks::SerializedKey> keys;
   for (const std::string_view bytes : serialized_keys) {
-    KL_ASSIGN_OR_RETURN(auto imported_keys, ImportSealKeys(context, identity, slices, bytes));
+    KL_ASSIGN_OR_RETURN(auto imported_keys, ImportSealKeys(context, identity, chain_slices, bytes));
     std::move(imported_keys.begin(), imported_keys.end(), std::back_inserter(keys));
   }
   if (!options.extend) KL_RETURN_IF_ERROR(SaveFingerprint(client, identity, cipher));
-  for (const v1::KeySlice& slice : slices) {
+  for (const v1::KeySlice& slice : chain_slices) {
     KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key, FindImportedKey(keys, slice));
     KL_RETURN_IF_ERROR(cipher.CheckKey(identity, *key));
   }
-  const KeyFactory get_key =
-      [&keys](const v1::KeySlice& slice) -> absl::StatusOr<ckks::SerializedKey> {
-    KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key, FindImportedKey(keys, slice));
-    return *key;
+  const KeyFactory get_key = [&](const v1::KeySlice& slice) -> absl::StatusOr<ckks::SerializedKey> {
+    KL_ASSIGN_OR_RETURN(const ckks::SerializedKey* key,
+                        FindImportedKey(keys, ckks::GetChainSlice(parameters, slice)));
+    if (!slice.has_shape() && slice.limb_count() == key->entry.slice().limb_count()) return *key;
+    return ckks::SumChainKey(context, identity, *key, slice);
   };
   return client.GetKeyService().Install(identity, parameters, slices, get_key, options.key_options);
 }

@@ -60,6 +60,9 @@ class Emitter {
   const GraphNode& GetNode() const { return graph_.nodes[id_]; }
   const NodeScale& GetScale() const { return schedule_.scales[id_]; }
   size_t GetLimbCount() const { return GetScale().GetWorkingLimbCount(); }
+  Basis GetBasis(bool has_special_prime) const {
+    return parameters_.GetChainBasis(GetLimbCount(), has_special_prime);
+  }
 
   // The instruction of kSumChunks prepares one chunk's addend.
   bool IsPerBatch() const {
@@ -82,9 +85,9 @@ class Emitter {
 
   uint32_t AddValue(const CiphertextShape& shape, double scale) {
     v1::PlanValue& value = *plan_.add_values();
-    value.set_limb_count(shape.limb_count);
+    value.set_limb_count(shape.basis.data.GetCount());
     value.set_polynomial_count(shape.polynomial_count);
-    value.set_has_special_prime(shape.basis == Basis::kQP);
+    value.set_has_special_prime(!shape.basis.special.IsEmpty());
     value.set_scale(scale);
     value.set_memory_bytes(ckks::GetCiphertextBytes(parameters_, shape));
     value.set_wire_bytes(ckks::GetSerializedCiphertextBytes(parameters_, shape));
@@ -97,9 +100,9 @@ class Emitter {
     constant.set_repeat_count(graph_.records_per_chunk);
     constant.set_scale(scale);
     constant.set_limb_count(GetLimbCount());
-    constant.set_has_special_prime(basis == Basis::kQP);
-    constant.set_memory_bytes(ckks::GetPlaintextBytes(
-        parameters_, values.size() * graph_.records_per_chunk, GetLimbCount(), basis));
+    constant.set_has_special_prime(!basis.special.IsEmpty());
+    constant.set_memory_bytes(
+        ckks::GetPlaintextBytes(parameters_, values.size() * graph_.records_per_chunk, basis));
     constant.set_digest(ComputeDigest(parameters_.GetDigest() + constant.SerializeAsString()));
     const auto [entry, is_new] = constants_.try_emplace(constant.digest(), plan_.constants_size());
     if (is_new) *plan_.add_constants() = std::move(constant);
@@ -114,8 +117,8 @@ class Emitter {
     emitted.cost = cost;
     // Besides the evaluator's own memory: a tensor product, and a copy with fewer limbs.
     emitted.scratch_bytes = ckks::GetWorkspaceBytes(parameters_, GetLimbCount()) +
-                            ckks::GetCiphertextBytes(parameters_, {GetLimbCount(), 3, Basis::kQP}) +
-                            ckks::GetCiphertextBytes(parameters_, {GetLimbCount(), 2, Basis::kQP});
+                            ckks::GetCiphertextBytes(parameters_, {GetBasis(true), 3}) +
+                            ckks::GetCiphertextBytes(parameters_, {GetBasis(true), 2});
     return emitted;
   }
 
@@ -134,7 +137,7 @@ class Emitter {
     emitted.instruction.set_allows_two_prime_digits(has_two_primes);
     *emitted.instruction.mutable_key_switch() = key;
     emitted.keys = {key};
-    return AddResult(emitted, {GetLimbCount(), 2, Basis::kQP}, plan_.values(operand).scale());
+    return AddResult(emitted, {GetBasis(true), 2}, plan_.values(operand).scale());
   }
 
   uint32_t EmitRotation(uint32_t operand, uint32_t galois_element,
@@ -151,7 +154,8 @@ class Emitter {
     if (is_new) {
       EmittedInstruction& emitted = AddInstruction({operand}, GetDivisionCost(value.limb_count()));
       emitted.instruction.mutable_mod_down();
-      entry->second = AddResult(emitted, {value.limb_count()}, value.scale());
+      entry->second =
+          AddResult(emitted, {parameters_.GetChainBasis(value.limb_count())}, value.scale());
     }
     return entry->second;
   }
@@ -162,16 +166,16 @@ class Emitter {
       EmittedInstruction& emitted = AddInstruction({value}, GetDivisionCost(limb_count));
       emitted.instruction.mutable_rescale();
       scale /= static_cast<double>(parameters_.GetDataPrimes()[limb_count - 1]);
-      value = AddResult(emitted, {limb_count - 1}, scale);
+      value = AddResult(emitted, {parameters_.GetChainBasis(limb_count - 1)}, scale);
     }
     return value;
   }
 
-  Basis GetSumBasis(const std::vector<uint32_t>& operands) const {
+  Basis GetSumBasis(size_t limb_count, const std::vector<uint32_t>& operands) const {
     const bool has_special_prime = std::any_of(operands.begin(), operands.end(), [&](uint32_t id) {
       return plan_.values(id).has_special_prime();
     });
-    return has_special_prime ? Basis::kQP : Basis::kQ;
+    return parameters_.GetChainBasis(limb_count, has_special_prime);
   }
 
   uint32_t EmitSum(const std::vector<uint32_t>& operands, size_t limb_count, double scale) {
@@ -182,13 +186,13 @@ class Emitter {
       term.set_left(index);
       term.set_multiplier(1);
     }
-    return AddResult(emitted, {limb_count, 2, GetSumBasis(operands)}, scale);
+    return AddResult(emitted, {GetSumBasis(limb_count, operands)}, scale);
   }
 
   uint32_t EmitNode() {
     const GraphNode& node = GetNode();
     if (node.kind == NodeKind::kInput) {
-      return AddValue({.limb_count = GetLimbCount(), .is_seeded = true}, GetScale().scale);
+      return AddValue({.basis = GetBasis(false), .is_seeded = true}, GetScale().scale);
     }
     uint32_t value = node_values_[node.GetOperand()];
     switch (node.kind) {
@@ -231,7 +235,7 @@ class Emitter {
   uint32_t EmitMask(uint32_t operand) {
     EmittedInstruction& emitted = AddInstruction({operand}, GetDivisionCost(GetLimbCount()));
     emitted.instruction.mutable_mask_records()->set_scale(GetPlaintextScale());
-    return AddResult(emitted, {GetLimbCount()}, GetScale().unrescaled_scale);
+    return AddResult(emitted, {GetBasis(false)}, GetScale().unrescaled_scale);
   }
 
   uint32_t EmitCombine() {
@@ -249,12 +253,13 @@ class Emitter {
     EmittedInstruction& emitted = AddInstruction(
         operands, (operands.size() + node.HasProduct()) * GetElementwiseCost(GetLimbCount()));
     if (has_constant) {
-      combine.set_constant(AddConstant(node.constants, GetScale().unrescaled_scale, Basis::kQ));
+      combine.set_constant(
+          AddConstant(node.constants, GetScale().unrescaled_scale, GetBasis(false)));
       emitted.constants = {combine.constant()};
     }
     *emitted.instruction.mutable_combine() = std::move(combine);
     const uint32_t sum =
-        AddResult(emitted, {GetLimbCount(), node.HasProduct() ? 3U : 2U, GetSumBasis(operands)},
+        AddResult(emitted, {GetSumBasis(GetLimbCount(), operands), node.HasProduct() ? 3U : 2U},
                   GetScale().unrescaled_scale);
     if (!node.HasProduct()) return sum;
     return EmitKeySwitch(sum, plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetLimbCount()),
@@ -338,7 +343,7 @@ class Emitter {
           ckks::GetWorkspaceBytes(parameters_, GetLimbCount(), all_keys.size());
       sums.values.resize(sums.indices.size());
       for (uint32_t& value : sums.values) {
-        value = AddResult(emitted, {GetLimbCount(), 2, Basis::kQP}, GetScale().unrescaled_scale);
+        value = AddResult(emitted, {GetBasis(true), 2}, GetScale().unrescaled_scale);
       }
     }
   }
@@ -359,7 +364,7 @@ class Emitter {
     std::rotate(weights.rbegin(), weights.rbegin() + giant_step, weights.rend());
     auto& term = *emitted.instruction.mutable_sum_rotations()->add_terms();
     term.set_galois_element(pending.galois_element);
-    term.set_constant(AddConstant(weights, GetPlaintextScale(), Basis::kQP));
+    term.set_constant(AddConstant(weights, GetPlaintextScale(), GetBasis(true)));
     term.set_sum_index(sums.indices.try_emplace(giant_step, sums.indices.size()).first->second);
     emitted.constants.push_back(term.constant());
     emitted.cost += GetElementwiseCost(GetLimbCount());

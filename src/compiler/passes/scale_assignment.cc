@@ -24,7 +24,7 @@ constexpr double kMinOutputMagnitude = 1.0 / 8;
 
 // Continues the chain with its last prime, so that a refusal can state the limbs that it needs.
 double GetPrime(const ckks::Parameters& parameters, size_t index) {
-  const std::vector<uint64_t>& primes = parameters.GetDataPrimes();
+  const std::span<const uint64_t> primes = parameters.GetDataPrimes();
   return static_cast<double>(primes[std::min(index, primes.size() - 1)]);
 }
 

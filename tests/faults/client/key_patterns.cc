@@ -80,8 +80,8 @@ void AddSecretPatterns(const std::shared_ptr<const ckks::Context>& context,
   for (const size_t bit_count : {8, 32, 64}) {
     add_form("coefficients", PackValues(coefficients, kCoefficientCount, bit_count));
   }
-  for (size_t limb_index = 0; limb_index < polynomial.GetTotalLimbCount(); ++limb_index) {
-    const uint64_t prime = context->GetParameters().GetPrime(limb_index, polynomial.GetLimbCount());
+  for (const size_t limb_index : polynomial.GetPrimes()) {
+    const uint64_t prime = context->GetParameters().GetPrime(limb_index);
     const auto limb = polynomial.GetLimb(limb_index);
     add_form("NTT form", PackValues(limb, kResidueCount, 64));
     add_form("bit-packed NTT form", PackValues(limb, kResidueCount, std::bit_width(prime)));
@@ -124,14 +124,13 @@ std::vector<std::string> ListResidentLimbs(const std::shared_ptr<const ckks::Con
       RequireValue(ckks::ResidentKey::Load(context, identity, key.entry, key.bytes));
   const ckks::BoundKey bound =
       RequireValue(resident->Bind(identity, key.entry.key_digest(), key.entry.slice()));
-  const size_t limb_count = key.entry.slice().limb_count();
   std::vector<std::string> limbs;
-  for (size_t digit_index = 0; digit_index < limb_count; ++digit_index) {
-    for (size_t limb_index = 0; limb_index <= limb_count; ++limb_index) {
+  for (size_t digit_index = 0; digit_index < bound.GetShape().digits.size(); ++digit_index) {
+    for (const size_t limb_index : bound.GetShape().GetBasis().GetPrimes()) {
       for (const size_t half_index : {0, 1}) {
-        limbs.emplace_back(reinterpret_cast<const char*>(
-                               bound.GetLimbs(digit_index, limb_index, limb_count)[half_index]),
-                           context->GetParameters().GetPackedLimbBytes(limb_index, limb_count));
+        limbs.emplace_back(
+            reinterpret_cast<const char*>(bound.GetLimbs({digit_index, limb_index})[half_index]),
+            context->GetParameters().GetPackedBytes({limb_index}));
       }
     }
   }

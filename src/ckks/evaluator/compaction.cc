@@ -1,0 +1,157 @@
+#include "ckks/evaluator/compaction.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+
+#include "ckks/errors.h"
+#include "ckks/kernels/limb_kernels.h"
+
+namespace keylease::ckks {
+namespace {
+
+uint32_t CountBits(uint64_t prime) { return std::bit_width(prime); }
+
+bool IsExact(uint64_t prime, uint32_t bit_count) {
+  return bit_count == 0 || bit_count == CountBits(prime);
+}
+
+template <typename Visit>
+void ForEachSelected(const CoefficientSelection& selection, const Visit& visit) {
+  const bool is_dense = selection.run_length == selection.period;
+  const size_t run_length = is_dense ? selection.end : selection.run_length;
+  const size_t period = is_dense ? selection.end : selection.period;
+  for (size_t begin = 0; begin < selection.end; begin += period) {
+    const size_t end = std::min<size_t>(begin + run_length, selection.end);
+    for (size_t index = begin; index < end; ++index) visit(index);
+  }
+}
+
+// Appends integers of at most 60 bits to a little-endian bit string.
+class BitWriter {
+ public:
+  explicit BitWriter(uint8_t* bytes) : bytes_(bytes) {}
+
+  void Write(uint64_t value, uint32_t bit_count) {
+    word_ |= value << word_bit_count_;
+    word_bit_count_ += bit_count;
+    if (word_bit_count_ < 64) return;
+    std::memcpy(bytes_, &word_, sizeof(word_));
+    bytes_ += sizeof(word_);
+    word_bit_count_ -= 64;
+    word_ = value >> (bit_count - word_bit_count_);
+  }
+  void Flush() { std::memcpy(bytes_, &word_, (word_bit_count_ + 7) / 8); }
+
+ private:
+  uint8_t* bytes_;
+  uint64_t word_ = 0;
+  uint32_t word_bit_count_ = 0;
+};
+
+// The inverse of BitWriter. Bits beyond the end are zero.
+class BitReader {
+ public:
+  explicit BitReader(std::span<const uint8_t> bytes) : bytes_(bytes) {}
+
+  uint64_t Read(uint32_t bit_count) {
+    const size_t byte_offset = bit_offset_ / 8;
+    Uint128 window = 0;
+    if (byte_offset + sizeof(window) <= bytes_.size()) [[likely]] {
+      std::memcpy(&window, &bytes_[byte_offset], sizeof(window));
+    } else {
+      for (size_t index = bytes_.size(); index > byte_offset; --index) {
+        window = window << 8 | bytes_[index - 1];
+      }
+    }
+    const auto value = static_cast<uint64_t>(window >> bit_offset_ % 8);
+    bit_offset_ += bit_count;
+    return value & ((uint64_t{1} << bit_count) - 1);
+  }
+
+ private:
+  std::span<const uint8_t> bytes_;
+  size_t bit_offset_ = 0;
+};
+
+}  // namespace
+
+size_t CoefficientSelection::GetCount() const {
+  return size_t{end} / period * run_length + std::min(end % period, run_length);
+}
+
+absl::Status ValidateCompaction(const Parameters& parameters, PrimeSet primes,
+                                const Compaction& compaction) {
+  const size_t degree = parameters.GetRingDegree();
+  const auto [period, run_length, end] = compaction.selection;
+  if (run_length == 0 || run_length > period || period > degree || end == 0 || end > degree) {
+    return MakeArgumentError(
+        "the coefficient selection with period {}, run_length {} and end {} is invalid at "
+        "ring_degree {}",
+        period, run_length, end, degree);
+  }
+  const uint32_t max_bit_count =
+      primes.GetCount() == 1 ? CountBits(parameters.GetPrime(primes.GetFirst())) : 0;
+  if (std::max(compaction.c0_bit_count, compaction.c1_bit_count) <= max_bit_count) {
+    return absl::OkStatus();
+  }
+  return MakeArgumentError("c0_bit_count {} or c1_bit_count {} exceeds {}, the limit on primes {}",
+                           compaction.c0_bit_count, compaction.c1_bit_count, max_bit_count,
+                           DescribePrimes(primes));
+}
+
+double GetCompactionErrorBound(uint64_t prime, uint32_t bit_count) {
+  if (IsExact(prime, bit_count)) return 0;
+  // Half a step and the error of the fixed-point ratio, then the rounding back to an integer.
+  const double step = std::ldexp(prime, -static_cast<int>(bit_count));
+  return step * (0.5 + std::ldexp(prime, -64)) + 0.5;
+}
+
+CompactLimbCodec::CompactLimbCodec(uint64_t prime, const CoefficientSelection& selection,
+                                   uint32_t bit_count)
+    : prime_(prime),
+      selection_(selection),
+      bit_count_(bit_count == 0 ? CountBits(prime) : bit_count),
+      is_exact_(IsExact(prime, bit_count)) {}
+
+void CompactLimbCodec::Encode(const LimbKernels& kernels, std::span<const uint64_t> limb,
+                              uint8_t* bytes) const {
+  const Block scratch(limb.size_bytes());
+  auto* const coefficients = scratch.GetData<int64_t>();
+  kernels.InverseNtt(limb.data(), coefficients);
+  // Copies, which the written bytes cannot alias.
+  const uint64_t prime = prime_;
+  const uint32_t bit_count = bit_count_;
+  const uint64_t mask = (uint64_t{1} << bit_count) - 1;
+  const uint64_t ratio = is_exact_ ? 0 : (Uint128{1} << (64 + bit_count)) / prime;
+  BitWriter writer(bytes);
+  ForEachSelected(selection_, [&](size_t index) {
+    const uint64_t residue = coefficients[index] + (coefficients[index] >> 63 & prime);
+    const auto rounded = static_cast<uint64_t>((Uint128{residue} * ratio + (1ULL << 63)) >> 64);
+    writer.Write(ratio == 0 ? residue : rounded & mask, bit_count);
+  });
+  writer.Flush();
+}
+
+bool CompactLimbCodec::Decode(const LimbKernels& kernels, const uint8_t* bytes,
+                              std::span<uint64_t> limb) const {
+  if (selection_.GetCount() < limb.size()) std::fill(limb.begin(), limb.end(), 0);
+  const uint64_t prime = prime_;
+  const uint32_t bit_count = bit_count_;
+  const bool is_exact = is_exact_;
+  BitReader reader({bytes, GetByteCount()});
+  uint64_t maximum = 0;
+  ForEachSelected(selection_, [&](size_t index) {
+    const uint64_t value = reader.Read(bit_count);
+    const Uint128 product = Uint128{value << (64 - bit_count)} * prime;
+    limb[index] = is_exact ? value : static_cast<uint64_t>((product + (1ULL << 63)) >> 64);
+    maximum = std::max(maximum, limb[index]);
+  });
+  if (maximum >= prime || reader.Read(7) != 0) return false;
+  kernels.ForwardNtt(reinterpret_cast<const int64_t*>(limb.data()), prime, limb.size(),
+                     Reduction::kCanonical, limb.data());
+  return true;
+}
+
+}  // namespace keylease::ckks

@@ -1,0 +1,63 @@
+// The coefficient form of a serialized ciphertext, which omits what decryption does not need.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "absl/status/status.h"
+#include "ckks/ring/context.h"
+
+namespace keylease::ckks {
+
+// The coefficients i with i < end and i % period < run_length.
+struct CoefficientSelection {
+  bool Contains(size_t index) const { return index < end && index % period < run_length; }
+  size_t GetCount() const;
+  bool operator==(const CoefficientSelection&) const = default;
+
+  uint32_t period = 1;
+  uint32_t run_length = 1;
+  uint32_t end = 0;
+};
+
+// Coefficient i of the message depends on all of c1, but only on coefficient i of c0.
+struct Compaction {
+  bool operator==(const Compaction&) const = default;
+
+  // Of c0.
+  CoefficientSelection selection;
+  // Zero keeps the residues exact. Otherwise the ciphertext has one prime q of at least this many
+  // bits, and a shorter count rounds each coefficient to a multiple of q / 2^count. A seeded
+  // ciphertext has no c1_bit_count.
+  uint32_t c0_bit_count = 0;
+  uint32_t c1_bit_count = 0;
+};
+
+absl::Status ValidateCompaction(const Parameters& parameters, PrimeSet primes,
+                                const Compaction& compaction);
+
+// Bounds the error that `bit_count` adds to one coefficient modulo `prime`. The error is close to
+// uniform, so its variance is a third of the square.
+double GetCompactionErrorBound(uint64_t prime, uint32_t bit_count);
+
+// The rest is for src/ckks: one limb as bit-packed coefficients, padded to a whole byte.
+class CompactLimbCodec {
+ public:
+  CompactLimbCodec(uint64_t prime, const CoefficientSelection& selection, uint32_t bit_count);
+
+  size_t GetByteCount() const { return (selection_.GetCount() * bit_count_ + 7) / 8; }
+
+  // `limb` is in NTT form.
+  void Encode(const LimbKernels& kernels, std::span<const uint64_t> limb, uint8_t* bytes) const;
+  // Returns false if a residue is not below the prime, or the padding is not zero.
+  bool Decode(const LimbKernels& kernels, const uint8_t* bytes, std::span<uint64_t> limb) const;
+
+ private:
+  uint64_t prime_;
+  CoefficientSelection selection_;
+  uint32_t bit_count_;
+  bool is_exact_;
+};
+
+}  // namespace keylease::ckks

@@ -15,6 +15,7 @@
 
 #include "net/frames/message.h"
 #include "net/frames/tls_session.h"
+#include "net/identity.h"
 
 namespace keylease::net {
 
@@ -63,7 +64,7 @@ class FrameConnection {
 
   // Only for a FrameHandler, on a connection whose peer has an identity.
   const Identity& GetPeer() {
-    if (!peer_) peer_ = running_session_->GetPeerIdentity();
+    if (!peer_) peer_ = ParseIdentityUri(running_session_->GetPeerCertificate().identity_uri);
     return *peer_;
   }
 

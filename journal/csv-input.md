@@ -6,7 +6,7 @@ A misread cell is a wrong answer that no ciphertext check can catch, because the
 encrypted correctly. A skipped row is as bad: every later score lands beside the wrong patient. Hospital
 files come from spreadsheets, so a reader that accepts only RFC 4180 would refuse most of them.
 
-## Decisions
+## First decisions
 
 libcsv splits cells, in strict mode. In its lenient mode a stray quote joins rows silently. What we
 wrote is only the inference of the layout, from the first 1,000 rows.
@@ -61,3 +61,88 @@ which cannot be read twice, is copied.
 showed the generation committed at once. The process was waiting in gRPC's shutdown. The likely cause is
 its backup poller, which a blocked write starts and which polls for 10 s. With gRPC kept initialized until
 exit, six of six runs took at most 1.6 s, under a higher load.
+
+## Records keep their identity
+
+### Problem
+
+The 65 variants above were all harmless forms of a correct file. Damaged files were another matter: the
+reader skipped what it did not recognize. Each of these exited with 0 under 0.3.0, and I reproduced all
+but the last with its program.
+
+| File | 0.3.0 |
+|---|---|
+| `age,bmi⏎,⏎61.0,27.5` | Dropped the empty record, so each patient got the next one's result |
+| `A17,61,27.5⏎id,age,bmi⏎k33,50,22`, as after `shuf` | Took the first record for a title |
+| `61,27.5⏎50;22⏎38;24`, as after `cat` | The same |
+| `age⇥cd4⇥bmi⏎61⇥1.250⇥27,5`, with `bmi` unused | Read 1.25 |
+| `<5⏎112.5`; `1,2,3,4⏎5,6,7,8`; `day_1,day_3,day_2` | A record as the header, a header as a record, columns out of order |
+| A last row `Average,50,25` | Scored it |
+| `t,dose` for the columns `t` and `T` | Read both from `t` |
+| A file that is rewritten between the three passes | Scores under other patients |
+
+R's `"age","systolic","diastolic","note"⏎"1",67,142,88,""` gave 67 and 142 for the two pressures.
+
+### One pass
+
+| Option | Verdict |
+|---|---|
+| Keep three passes, and compare a hash of each | Detects a rewrite, but a pipe still needs a cleartext copy |
+| Encrypt under CKKS while reading | No temporary numbers, but the record count, which selects the plan and is in the job's header, is known only at the end. A retry and `--check` would need the records again |
+| Parse once into a spool under AES-GCM, with a key that lives only in the process | Chosen. The encryptor keeps its rewindable source. It costs 8 bytes a value in `$TMPDIR`, and nothing below 1 MiB |
+
+One pass can still splice two versions of a file at a block boundary, so size and modification time are
+compared after each block. Inputs that name the same file or pipe share one reader. Identifiers stay in
+memory, at their text plus 4 bytes each, because they are verified as a whole before the first is written.
+
+The same spool withholds an output from a pipe until every value is verified, and from a file system
+without `O_TMPFILE`, where a named temporary file would outlive `SIGKILL` during the whole decryption.
+
+`encrypt` of 1,000,000 rows with 30 features and an identifier (228 MB, `full`), alternating, at a load
+average of 55 on 32 cores:
+
+| | Wall time | User time | Peak memory |
+|---|---|---|---|
+| Three passes | 23.0, 23.6, 20.6 s | 13.4, 12.3, 12.4 s | 209, 218, 203 MB |
+| One pass | 16.4, 20.6, 11.9 s | 9.0, 8.7, 10.3 s | 245, 243, 220 MB |
+
+libcsv and number parsing are now under a tenth of the profile. Page faults (17%) and the transforms lead.
+
+### Fewer guesses
+
+| Question | Options | Chosen |
+|---|---|---|
+| What is a title? | Anything above the header; nothing; a row that is no record under any delimiter | The third. `Exported on May 5, 2024` passes above three columns, and `Year,2024,,` does not |
+| Records with one more cell than the header | A trailing delimiter; R's row names; refuse | R's only with R's quoting. I first wanted to accept a trailing delimiter if the last column is used, but `age,bmi⏎1,67,` has both readings even then |
+| A row of empty cells | Skip; refuse | A record without values, unless an identifier column shows that nobody is meant, or no record follows. Below the table it shifts nobody and spreadsheets save many, so it is reported. With `--on-invalid skip` it gets its empty row there too |
+| `1.250` without proof of the separator | Always refuse; follow the delimiter | Follow it, unless any column of any row contradicts it, or the same column has plain integers outside a comma-separated table. Always refusing would reject every table with three decimals |
+| Summary rows | Labels; arithmetic | Labels. The last of the records 1, 2, 3 is the sum of the others. A patient with such a label needs `--no-summary-rows`. A summary with an unknown label is still scored |
+| A contradiction under `--on-invalid skip` | Skip the record; refuse the file | Refuse for a second header, another decimal separator or a wrong cell count, because they put the other records in doubt |
+
+I first split summary labels at `_` too. By estimate, a few of a million base64url pseudonyms would then
+have been refused for starting with `sum_`.
+
+### What the tests found
+
+`DamagedExportTest` saves parts of the examples in random dialects and damages them in 12 ways. It runs
+4,000 seeds, and 200,000 passed once. It found three misreadings in the new code:
+
+- Ditto marks in two rows are valid CSV, and swallowed a record. The check for that counted delimiters
+  after the cell had been trimmed, so it missed tables with spaces.
+- The same marks in the first two rows of one column became its header.
+- I had accepted a space as a thousands separator, so the extra cell in `7 115.7354` gave 7115.7354.
+
+It also failed twice for damage that leaves no trace of a record: a blank line, and an empty last row.
+Those are reported as skipped, and the test no longer produces them.
+
+Of 208 variants of three record files and a trace, none was misread, except that a circuit without
+`columns` cannot notice exchanged columns with arbitrary names. The summary now says which columns were
+read by position. `1,040.0` was refused although it has one reading, and is now accepted.
+
+### Limits of the process and the file system
+
+Under `ulimit -v` of 2 GB, `run` aborted when it started a thread: each one reserves a stack and an arena
+of 64 MiB. The client now starts one thread per 512 MiB of such a limit, and works from 1 GB. At 500 MB
+it fails with `LIMIT_EXCEEDED`. NFS lacks `O_TMPFILE` and `RENAME_NOREPLACE`, and locks only what is open
+for writing, so never a directory. A preloaded library imposes those three rules in a test; no real NFS
+server was used.

@@ -8,6 +8,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/encrypted_spool.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 
 namespace keylease {
@@ -102,6 +103,10 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OpenOutputFile(const fs::path& path,
   const std::optional<int> descriptor = FindNamedDescriptor(path);
   std::error_code error;
   const fs::file_status status = fs::status(path, error);
+  if (!path.has_filename() || is_directory(status)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the output " + QuoteText(path.string()) +
+                                                      " is not a file; choose another path");
+  }
   if (descriptor || (exists(status) && !is_regular_file(status))) {
     KL_ASSIGN_OR_RETURN(FileDescriptor file, OpenOrDuplicate(path, descriptor, O_WRONLY));
     if ((fcntl(file.Get(), F_GETFL) & O_ACCMODE) == O_RDONLY) {
@@ -109,7 +114,6 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OpenOutputFile(const fs::path& path,
     }
     return std::make_unique<SpooledFile>(std::make_unique<StreamFile>(path, std::move(file)));
   }
-  if (!path.has_filename()) return MakeFileError("create", path, EISDIR);
   const fs::path resolved_path = fs::weakly_canonical(path, error);
   if (error) return MakeFileError("resolve", path, error.value());
   KL_ASSIGN_OR_RETURN(std::unique_ptr<AtomicFile> file, AtomicFile::Create(resolved_path, mode));

@@ -45,6 +45,7 @@ TEST(TableReaderTest, ReadsNamedColumnsInEverySavedForm) {
        "Ward 4, export\n\nBlood Pressure , note, AGE,\n120.5,\"a\nb\",45,\n \n-0.25,,61,\n,,,\n",
        "age|blood_pressure\n45|120.5\n61|-0.25\n", ",age,blood_pressure\n0,45,120.5\n1,61,-0.25\n",
        "\"age\" \"blood.pressure\"\n\"1\" 45 120.5\n\"2\" 61 -0.25\n",
+       "\"age\" \"blood_pressure\"\n\"P1\" 45 120.5\n\"P2\" 61 -0.25\n",
        "Exported on May 5, 2024\nid,age,blood_pressure\na,45,120.5\nb,61,-0.25\n",
        "age,blood_pressure\n45,\"120,5\"\n61,\"-0,25\"\n"});
 }
@@ -146,6 +147,7 @@ TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
   late_evidence += "61\t1.250\t27,5\n";
   ExpectErrors(kNamedSchema, {{"age\tblood_pressure\tbmi\n61\t1.250\t27,5\n", "is ambiguous"},
                               {"age\tblood_pressure\n61\t1.250\n61\t850\n", "1.25 or 1250"},
+                              {"age\tblood_pressure\n1.250\t1.250.000\n", "is ambiguous"},
                               {late_evidence.c_str(), "1.25 or 1250"}});
   EXPECT_THAT(ReadTable("age\tblood_pressure\tbmi\n61\t1.250\t27.5\n", kNamedSchema)->values,
               ElementsAre(61, 1.25));
@@ -161,7 +163,13 @@ TEST(TableReaderTest, ReadsThousandsSeparatorsThatCanBeNothingElse) {
                                    {"0.5,1 040\n", "is not a number"}});
 }
 
+TEST(TableReaderTest, NeverScoresASecondHeader) {
+  ExpectErrors(kPositionalSchema, {{",0,1\n0,5,6\n,0,1\n0,7,8\n", "row 3 is a second header"}});
+  ExpectErrors(TableSchema{2, {}, "id"}, {{"id,1,2\na,5,6\nid,1,2\n", "row 3 is a second header"}});
+}
+
 TEST(TableReaderTest, NeverScoresASummaryRow) {
+  ExpectSampleValues(kNamedSchema, {"id,age,blood_pressure\nsum_Qx,45,120.5\nMax Roe,61,-0.25\n"});
   ExpectErrors(kNamedSchema,
                {{"id,age,blood_pressure\na,1,2\nAverage,50,25\n", "row 3 has the label"},
                 {"n,age,blood_pressure\nWard A Total,1,2\nb,1,2\n", "row 2 has the label"},

@@ -1,4 +1,7 @@
 // How `run`, `encrypt` and `job result` read their inputs and write their outputs.
+#include <csignal>
+#include <future>
+
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -25,6 +28,24 @@ class InputCommandTest : public CommandTest {
   std::string SubmitLabelledJob() const {
     RunJson("encrypt score --input in.csv --id-column id --output job.batch");
     return RunJson("submit job.batch")["job_id"];
+  }
+
+  void SignalWorkers(int signal_number) const {
+    for (const char* name : {"worker-0", "worker-1"}) {
+      ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, signal_number).ok());
+    }
+  }
+
+  // Pauses the workers, and returns the exit code of `run`, whose job has been accepted.
+  std::future<int> StartWaitingRun() const {
+    SignalWorkers(SIGSTOP);
+    std::future<int> exit_code = std::async(std::launch::async, [this] {
+      return RunShell("keylease run score --input in.csv --id-column id --output out.csv --check");
+    });
+    while (RunJson("job list")["jobs"].empty() &&
+           exit_code.wait_for(std::chrono::milliseconds(10)) == std::future_status::timeout) {
+    }
+    return exit_code;
   }
 
   test::TestCluster cluster_;
@@ -94,6 +115,29 @@ TEST_F(InputCommandTest, InvalidRecordsAreListedOrSkippedInTheirRows) {
   ExpectFailure("run" + arguments + "out.csv --on-invalid skip", "INVALID_INPUT", "ambiguous");
   WriteText("gaps.csv", "a,b\n1,2\nb,a\n1,2\n");
   ExpectFailure("run" + arguments + "out.csv --on-invalid skip", "INVALID_INPUT", "second header");
+}
+
+TEST_F(InputCommandTest, RewritingTheInputDuringAJobChangesNothing) {
+  std::future<int> exit_code = StartWaitingRun();
+  EXPECT_EQ(RunShell("printf 'id,a,b\\np1,9,9\\np2,0,0\\n' > in.csv"), 0);
+  SignalWorkers(SIGCONT);
+  ASSERT_EQ(exit_code.get(), 0);
+  EXPECT_THAT(ReadText("out.csv"), MatchesRegex(scores_));
+}
+
+TEST_F(InputCommandTest, RevocationDuringAJobKeepsItsLabels) {
+  std::future<int> exit_code = StartWaitingRun();
+  const std::string job_id = RunJson("job list")["jobs"][0]["job_id"];
+  const std::string tenant =
+      fmt::format("hospital --cluster '{}'", cluster_.GetDirectory().GetPath().string());
+  RunJson("tenant revoke --all " + tenant);
+  EXPECT_EQ(exit_code.get(), 1);
+  SignalWorkers(SIGCONT);
+  RunJson(fmt::format("tenant issue-certificate {} --home '{}'", tenant, home_.string()));
+  RunJson("job result --output out.csv " + job_id);
+  EXPECT_THAT(ReadText("out.csv"), MatchesRegex(scores_));
+  RunJson("job delete " + job_id);
+  EXPECT_TRUE(std::filesystem::is_empty(home_ / "identifiers"));
 }
 
 TEST_F(InputCommandTest, ResultTakesOnlyTheLabelsOfItsBatch) {

@@ -101,9 +101,10 @@ std::optional<char> InferDecimalSeparator(std::string_view cell) {
   const size_t index = cell.find_last_of(".,");
   if (index == std::string_view::npos || MayGroupThousands(cell)) return std::nullopt;
   const char separator = cell[index];
-  return ParseNumber(cell, separator) || ParseGroupedNumber(cell, separator)
-             ? std::optional(separator)
-             : std::nullopt;
+  if (ParseNumber(cell, separator) || ParseGroupedNumber(cell, separator)) return separator;
+  // "1.250.000" proves the decimal comma.
+  const char other_separator = separator == '.' ? ',' : '.';
+  return ParseGroupedNumber(cell, other_separator) ? std::optional(other_separator) : std::nullopt;
 }
 
 bool IsDataCell(std::string_view cell) {

@@ -60,9 +60,10 @@ bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count
 bool IsSummaryLabel(std::string_view cell) {
   // Identifiers such as "P0017" take this exit.
   if (cell.size() < 3 || cell.size() > 64 || absl::ascii_isdigit(cell.back())) return false;
+  // Not split at '_' or '-': among a million base64url pseudonyms, some start with "sum_".
   const std::vector<std::string> words =
       absl::StrSplit(absl::AsciiStrToLower(std::string(cell.substr(0, cell.find('(')))),
-                     absl::ByAnyChar(" :.*_"), absl::SkipEmpty());
+                     absl::ByAnyChar(" :.*"), absl::SkipEmpty());
   if (words.empty()) return false;
   const auto is_aggregate = [](std::string_view word) {
     return Contains(
@@ -74,7 +75,7 @@ bool IsSummaryLabel(std::string_view cell) {
         word);
   };
   return is_aggregate(words.front()) || is_aggregate(words.back()) ||
-         (words.size() == 1 && Contains({"min", "max", "all"}, words[0]));
+         (words.size() == 1 && Contains({"min", "max", "all", "grand_total"}, words[0]));
 }
 
 }  // namespace keylease::cli

@@ -35,18 +35,20 @@ bool HasColumn(std::span<const std::string> labels, const std::string& name) {
   return !name.empty() && client::CountMatchingColumns({&name, 1}, labels) > 0;
 }
 
-// R's write.table quotes the header and the row numbers but no value, and gives the column of row
-// numbers no header cell.
-bool HasRowNumbersOfR(const PreviewRow& header, Rows records) {
-  const auto starts_with_row_number = [&](const PreviewRow& row) {
+// R's write.table quotes the header and the row names but no value, and gives the column of row
+// names no header cell. Other programs write the same with a header cell lost, so beside another
+// delimiter than R's own, only row numbers count.
+bool HasRowNamesOfR(const PreviewRow& header, Rows records, char delimiter) {
+  const auto starts_with_row_name = [&](const PreviewRow& row) {
     const std::string& cell = row.cells[0];
     return row.cells.size() == header.cells.size() + 1 && row.text.starts_with('"') &&
-           !cell.empty() && std::all_of(cell.begin(), cell.end(), absl::ascii_isdigit) &&
+           !cell.empty() &&
+           (delimiter == ' ' || std::all_of(cell.begin(), cell.end(), absl::ascii_isdigit)) &&
            std::count(row.text.begin(), row.text.end(), '"') < 2 * std::ssize(row.cells);
   };
   const auto has_last_value = [](const PreviewRow& row) { return !row.cells.back().empty(); };
   return header.text.starts_with('"') && !header.cells[0].empty() &&
-         std::all_of(records.begin(), records.end(), starts_with_row_number) &&
+         std::all_of(records.begin(), records.end(), starts_with_row_name) &&
          std::any_of(records.begin(), records.end(), has_last_value);
 }
 
@@ -63,7 +65,7 @@ absl::StatusOr<TableLayout> MakeHeaderLayout(Rows rows, const TableSchema& schem
     return MakeInputError("row {} is aligned with spaces; separate the cells with commas",
                           header.number);
   }
-  if (HasRowNumbersOfR(header, records)) {
+  if (HasRowNamesOfR(header, records, delimiter)) {
     layout.header.insert(layout.header.begin(), "");
   } else if (layout.cell_count > header.cells.size()) {
     return MakeInputError(
@@ -244,7 +246,7 @@ Candidate MakeCandidate(const CsvFile& file, char delimiter) {
   std::map<size_t, size_t> row_counts;
   for (const CsvRow& row : candidate.preview.rows) ++row_counts[row.cells.size()];
   // A table of one column often has a space in its header.
-  const size_t min_row_count = delimiter == ' ' ? 2 : 1;
+  const size_t min_row_count = delimiter == ' ' && !file.GetHead().starts_with('"') ? 2 : 1;
   for (const auto& [cell_count, row_count] : row_counts) {
     if (cell_count > 1 && row_count >= min_row_count) {
       candidate.regular_row_count = std::max(candidate.regular_row_count, row_count);

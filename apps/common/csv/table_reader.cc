@@ -16,13 +16,16 @@ namespace {
 
 // Concatenated files repeat the header, perhaps with the columns in another order.
 bool RepeatsHeader(const CsvRow& row, const TableLayout& layout) {
-  const auto is_text = [&](size_t index) {
-    return !row.cells[index].empty() && row.cells[index][0] > '9';
-  };
-  if (layout.header.empty() ||
-      std::none_of(layout.column_indexes.begin(), layout.column_indexes.end(), is_text)) {
-    return false;
+  if (layout.header.empty()) return false;
+  // The labels of the values may be numbers, as in "id,1,2".
+  if (std::equal(layout.header.begin(), layout.header.end(), row.cells.begin())) {
+    return !std::all_of(layout.header.begin(), layout.header.end(), IsDataCell);
   }
+  const auto is_text = [&](size_t index) {
+    return static_cast<unsigned char>(row.cells[index][0]) > '9';
+  };
+  if (std::none_of(layout.column_indexes.begin(), layout.column_indexes.end(), is_text))
+    return false;
   const std::vector<std::string> labels = layout.GetColumnLabels();
   return 2 * client::CountMatchingColumns(labels, row.cells) >= labels.size();
 }

@@ -4,9 +4,9 @@
 
 #include "bench/store/benchmarks.h"
 #include "bench/store/collector.h"
-#include "runtime/await.h"
+#include "runtime/blocking.h"
 #include "store/disk/posix_disk.h"
-#include "store/replica/committer.h"
+#include "store/replica/async_store.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -31,32 +31,50 @@ std::string GetName(uint64_t index) { return GetIndexedName("input-", index); }
 class SegmentLayout final : public Layout {
  public:
   explicit SegmentLayout(const fs::path& directory)
-      : store_(LocalStore::Open(DataDirectory(CreatePosixDisk(), directory), 0, 1).value()) {}
+      : store_(LocalStore::Open(DataDirectory(CreatePosixDisk(), directory), 0, 1).value()) {
+    CallOnLoop(*runtime_, [this] {
+      async_store_.emplace(*runtime_, store_);
+      maintenance_.Spawn(MaintainDisk());
+    });
+  }
+  ~SegmentLayout() override {
+    CallOnLoop(*runtime_, [this] {
+      maintenance_.CancelTasks();
+      async_store_.reset();
+    });
+  }
 
   void Put(const std::string& name, const std::string& content) override {
     v1::StoredObject object;
     object.set_name("inputs/" + name);
     object.set_size(content.size());
     object.set_digest(std::string(kDigestSize, 'd'));
-    ThrowIfError(AwaitResult<absl::Status>([&](auto done) {
-      committer_.CommitAsync(ObjectWrite{object, std::make_shared<std::string>(content)}, done);
-    }));
+    Commit(ObjectWrite{object, Buffer(content)});
   }
 
   std::string Get(const std::string& name) override {
     const v1::ObjectEntry entry = store_->GetIndex().FindName("inputs/" + name)->entry.value();
-    return store_->ReadContent(entry, 0, entry.size()).value();
+    return std::string(store_->ReadContent(entry, 0, entry.size()).value().GetView());
   }
 
   void DeleteObjects(uint64_t begin, uint64_t end) override {
-    ThrowIfError(AwaitResult<absl::Status>([&](auto done) {
-      committer_.CommitAsync(MakeRange("inputs/" + GetName(begin), "inputs/" + GetName(end)), done);
-    }));
+    Commit(MakeRange("inputs/" + GetName(begin), "inputs/" + GetName(end)));
   }
 
  private:
-  const std::unique_ptr<LocalStore> store_;
-  Committer committer_{*store_};
+  void Commit(Change change) {
+    ThrowIfError(RunOnLoop(*runtime_, async_store_->Commit(std::move(change), Urgency::kUrgent)));
+  }
+  Task<void> MaintainDisk() {
+    while ((co_await async_store_->MaintainDisk({.is_caught_up = true})).ok()) {
+      co_await runtime_->Sleep(std::chrono::milliseconds(500));
+    }
+  }
+
+  const std::shared_ptr<LocalStore> store_;
+  const std::unique_ptr<AsioRuntime> runtime_ = AsioRuntime::Create({});
+  std::optional<AsyncStore> async_store_;
+  TaskGroup maintenance_;
 };
 
 // One file per object, without the index that it would also need.

@@ -46,9 +46,7 @@ class GatewayNode final : public Node {
 
 absl::StatusOr<std::unique_ptr<Node>> StartGateway(const v1::NodeConfig& config) {
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  KL_ASSIGN_OR_RETURN(
-      auto stores,
-      store::CreateStoreClient(config.tls(), {.short_lived_prefix = std::string(kInputRoot)}));
+  KL_ASSIGN_OR_RETURN(auto stores, store::CreateStoreClient(config.tls()));
   auto node = std::make_unique<GatewayNode>(config, tls, std::move(stores));
   KL_RETURN_IF_ERROR(node->Start(config, tls));
   return node;

@@ -10,10 +10,11 @@ using std::chrono::milliseconds;
 // Returns the allowed operations as letters: write, read, list, delete.
 std::string ListAllowedOperations(Role role, const std::string& prefix) {
   std::map<char, v1::StoreRequest> requests;
-  requests['w'].mutable_put()->set_name(prefix + "name");
+  requests['w'].mutable_write()->add_changes()->mutable_put()->set_name(prefix + "name");
   requests['r'].mutable_read()->set_name(prefix + "name");
   *requests['l'].mutable_scan()->mutable_range() = MakeRange(prefix, GetPrefixEnd(prefix));
-  *requests['d'].mutable_delete_range() = MakeRange(prefix + "name");
+  *requests['d'].mutable_write()->add_changes()->mutable_delete_range() =
+      MakeRange(prefix + "name");
   std::string letters;
   for (const char letter : {'w', 'r', 'l', 'd'}) {
     if (CheckAccess({role, "node"}, requests[letter]).ok()) letters += letter;

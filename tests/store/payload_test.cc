@@ -1,7 +1,6 @@
 // Inputs and results, which bypass the page cache and have a cache of their own.
 #include <fmt/format.h>
 
-#include <future>
 #include <latch>
 
 #include "base/object_names.h"
@@ -77,23 +76,6 @@ TEST_F(PayloadTest, DeletedAndRefusedContentIsNotReturned) {
   EXPECT_EQ(GetOutcome(client_.Get(reference)), "DELETED");
 }
 
-TEST_F(PayloadTest, AwaitReturnsALaterWriteOrFailsWithoutOne) {
-  v1::ObjectReference reference;
-  reference.set_name(name_);
-  reference.set_size(content_.size());
-  reference.set_digest(ComputeDigest(content_));
-  const auto await_content = [&] {
-    const auto content = std::make_shared<std::promise<absl::StatusOr<std::string>>>();
-    client_.AwaitAsync(reference, [content](auto result) { content->set_value(result); });
-    return content->get_future();
-  };
-  EXPECT_EQ(GetOutcome(await_content().get()), "NOT_FOUND");
-
-  auto content = await_content();
-  client_.PutAsync(0, name_, content_, [](const auto& /*reference*/) {});
-  EXPECT_TRUE(content.get().value() == content_);
-}
-
 TEST_F(PayloadTest, DeferredWritesCommitWithoutAnUrgentOne) {
   const auto client =
       CreateStoreClient(group_.GetAuthority().IssueFiles(Role::kCoordinator, "node"),
@@ -120,38 +102,27 @@ TEST(DirectIoTest, UsesThePageCacheForAnAlignmentThatTheDeviceRefuses) {
   EXPECT_EQ(GetOutcome(reader->Read(2, bytes, bytes.size())), "IO_ERROR");
 }
 
-TEST(PayloadCacheTest, DropsTheOldestEntriesBySizeAndByAge) {
-  PayloadCache cache(10);
-  for (const char* name : {"a", "b", "b", "c"}) {
-    cache.Insert(name, "digest", std::make_shared<std::string>(4, *name));
-  }
-  cache.Insert("large", "digest", std::make_shared<std::string>(11, 'x'));
-  EXPECT_EQ(cache.Take("large", "digest"), nullptr);
-  EXPECT_EQ(cache.Take("a", "digest"), nullptr);
-  EXPECT_EQ(cache.Take("b", "other"), nullptr);
-  cache.RemoveExpired(Clock::now() - std::chrono::hours(1));
-  EXPECT_THAT(cache.Take("b", "digest"), testing::Pointee(std::string("bbbb")));
-  EXPECT_EQ(cache.Take("b", "digest"), nullptr);
-  cache.RemoveExpired(Clock::time_point::max());
-  EXPECT_EQ(cache.Take("c", "digest"), nullptr);
-}
-
-TEST(PayloadCacheTest, AnswersEveryWaitingReaderOnce) {
-  std::vector<std::string> contents;
-  const auto record = [&](const SharedBytes& bytes) {
-    contents.push_back(bytes ? *bytes : "none");
+TEST(PayloadCacheTest, DropsEntriesBySizeByAgeAndByName) {
+  PayloadCache cache(12);
+  const TimePoint now;
+  const auto insert = [&](const char* name, size_t size) {
+    v1::StoredObject object;
+    object.set_name(name);
+    object.set_digest("digest");
+    cache.Insert(object, Buffer(std::string(size, *name)), now);
   };
-  {
-    PayloadCache cache(10);
-    cache.Insert("early", "digest", std::make_shared<std::string>("early"));
-    for (const char* name : {"early", "late", "late", "expired"}) {
-      cache.TakeAsync(name, "digest", record);
-    }
-    cache.Insert("late", "digest", std::make_shared<std::string>("late"));
-    cache.RemoveExpired(Clock::time_point::max());
-    cache.TakeAsync("abandoned", "digest", record);
-  }
-  EXPECT_THAT(contents, testing::ElementsAre("early", "late", "late", "none", "none"));
+  for (const char* name : {"a", "b", "b", "c", "d"}) insert(name, 4);
+  insert("large", 13);
+  EXPECT_FALSE(cache.Take("large", "digest"));
+  EXPECT_FALSE(cache.Take("a", "digest"));
+  EXPECT_FALSE(cache.Take("b", "other"));
+  cache.RemoveExpired(now);
+  cache.RemoveRange(MakeRange("bb", "d"));
+  EXPECT_FALSE(cache.Take("c", "digest"));
+  EXPECT_EQ(cache.Take("b", "digest").value().GetView(), "bbbb");
+  EXPECT_FALSE(cache.Take("b", "digest"));
+  cache.RemoveExpired(now + std::chrono::hours(1));
+  EXPECT_FALSE(cache.Take("d", "digest"));
 }
 
 }  // namespace

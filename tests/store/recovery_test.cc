@@ -7,9 +7,9 @@
 #include <random>
 #include <thread>
 
-#include "net/frames/socket.h"
+#include "runtime/asio/socket.h"
 #include "runtime/await.h"
-#include "store/client/write_operation.h"
+#include "store/client/quorum_operations.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -150,7 +150,7 @@ TEST_F(RecoveryTest, PausedReplicaBlocksNoOperation) {
     group_.StopNode(slot);
     {
       // Like a paused process, this socket completes connections and reads nothing.
-      const auto listener = net::ListenOnAddress(group_.GetConfig(slot).node().address());
+      const auto listener = ListenOnAddress(group_.GetConfig(slot).node().address());
       ASSERT_EQ(listener.status(), absl::OkStatus());
       // The timeout is shorter than that of a connection, so only hedging can succeed.
       const auto client = group_.CreateClient(milliseconds(4500));
@@ -323,15 +323,16 @@ TEST_F(BackgroundRepairTest, KeepsAcknowledgedChangesWhileDisksAreReplacedUnderL
 }
 
 TEST(AcknowledgmentTest, DoesNotCountOnceTheOtherReplicaKnowsOfARestart) {
-  const auto make_acknowledgment = [](std::initializer_list<uint64_t> incarnations) {
-    v1::StoreResponse response;
-    response.mutable_incarnations()->Add(incarnations.begin(), incarnations.end());
-    return response;
+  const auto make_acknowledgment = [](size_t slot, std::initializer_list<uint64_t> incarnations) {
+    Reply reply{slot};
+    reply.response.set_is_serving(true);
+    reply.response.mutable_incarnations()->Add(incarnations.begin(), incarnations.end());
+    return reply;
   };
-  const v1::StoreResponse first = make_acknowledgment({1, 2, 3});
-  EXPECT_TRUE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 2, 9})));
-  EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({9, 2, 3})));
-  EXPECT_FALSE(AreAcknowledgmentsConsistent(0, first, 1, make_acknowledgment({1, 9, 3})));
+  const Reply first = make_acknowledgment(0, {1, 2, 3});
+  EXPECT_TRUE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {1, 2, 9})));
+  EXPECT_FALSE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {9, 2, 3})));
+  EXPECT_FALSE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {1, 9, 3})));
 }
 
 }  // namespace

@@ -4,10 +4,18 @@
 
 #include <fstream>
 
-#include "base/object_names.h"
-#include "runtime/await.h"
+#include "runtime/blocking.h"
 
 namespace keylease::store {
+namespace {
+
+Task<Reply> CallOnNewChannel(Runtime& runtime, v1::StoreGroup group, size_t slot,
+                             v1::StoreRequest request, Buffer payload) {
+  ReplicaChannel channel(runtime, group, slot);
+  co_return co_await channel.Call(request, std::move(payload));
+}
+
+}  // namespace
 
 std::string GetOutcome(const absl::Status& status) {
   return status.ok() ? "OK" : std::string(GetErrorCodeName(GetErrorCode(status)));
@@ -48,7 +56,7 @@ TestGroup::TestGroup(const StoreOptions& options, std::filesystem::path root) : 
     *configs_[slot].mutable_tls() = authority_.IssueFiles(Role::kStore, node.name());
     for (v1::NodeConfig& config : configs_) *config.add_peers() = node;
   }
-  credentials_ = net::TlsCredentials::Load(configs_[0].tls()).value();
+  runtime_ = AsioRuntime::Create({TlsCredentials::Load(configs_[0].tls()).value()});
   client_ = CreateClient(std::chrono::seconds(60));
 }
 
@@ -64,7 +72,7 @@ void TestGroup::StartAllNodes() {
 }
 
 absl::Status TestGroup::StartNode(size_t slot) {
-  KL_ASSIGN_OR_RETURN(nodes_[slot], StartStoreWithOptions(configs_[slot], options_));
+  KL_ASSIGN_OR_RETURN(nodes_[slot], StartStore(configs_[slot], options_));
   return absl::OkStatus();
 }
 
@@ -82,9 +90,7 @@ std::filesystem::path TestGroup::GetDataDirectory(size_t slot) const {
 
 std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds timeout,
                                                      Role role) const {
-  auto client =
-      CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout, std::string(kInputRoot)})
-          .value();
+  auto client = CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout}).value();
   client->SetGroups(GetStoreGroups(configs_[0]));
   return client;
 }
@@ -92,9 +98,10 @@ std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds t
 absl::Status TestGroup::PutAtReplica(size_t slot, const std::string& name,
                                      const std::string& content, const std::string& digest) {
   v1::StoreRequest request;
-  request.mutable_put()->set_name(name);
-  request.mutable_put()->set_size(content.size());
-  request.mutable_put()->set_digest(digest.empty() ? ComputeDigest(content) : digest);
+  v1::StoredObject& object = *request.mutable_write()->add_changes()->mutable_put();
+  object.set_name(name);
+  object.set_size(content.size());
+  object.set_digest(digest.empty() ? ComputeDigest(content) : digest);
   return CallReplica(slot, request, content).status;
 }
 
@@ -104,7 +111,7 @@ uint64_t TestGroup::GetIncarnation(size_t slot) {
 
 absl::Status TestGroup::DeleteAtReplica(size_t slot, const std::string& name) {
   v1::StoreRequest request;
-  *request.mutable_delete_range() = MakeRange(name);
+  *request.mutable_write()->add_changes()->mutable_delete_range() = MakeRange(name);
   return CallReplica(slot, request, "").status;
 }
 
@@ -114,7 +121,7 @@ bool TestGroup::ReplicaHas(size_t slot, const std::string& name, const std::stri
   request.mutable_read()->set_digest(ComputeDigest(content));
   request.mutable_read()->set_length(content.size());
   const Reply reply = CallReplica(slot, request, "");
-  return reply.status.ok() && reply.payload == content;
+  return reply.status.ok() && reply.payload.GetView() == content;
 }
 
 v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std::string& content) {
@@ -125,13 +132,8 @@ v1::ObjectReference TestGroup::PutEverywhere(const std::string& name, const std:
 }
 
 Reply TestGroup::CallReplica(size_t slot, v1::StoreRequest request, const std::string& payload) {
-  request.set_slot(slot);
-  net::FrameChannel channel(credentials_, configs_[slot].node().address(), Role::kStore);
-  return AwaitResult<Reply>([&](auto done) {
-    const absl::Status status =
-        SendRequest(channel, request, std::make_shared<std::string>(payload), done);
-    if (!status.ok()) done({status});
-  });
+  return RunOnLoop(*runtime_, CallOnNewChannel(*runtime_, GetStoreGroups(configs_[0]).front(), slot,
+                                               std::move(request), Buffer(payload)));
 }
 
 }  // namespace keylease::store

@@ -10,8 +10,10 @@
 #include <string>
 #include <vector>
 
+#include "runtime/asio/asio_runtime.h"
 #include "store/client/protocol.h"
 #include "store/client/quorum_client.h"
+#include "store/client/replica_channel.h"
 #include "store/replica/store_node.h"
 #include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
@@ -89,7 +91,7 @@ class TestGroup {
   const test::TemporaryDirectory directory_;
   std::array<v1::NodeConfig, kReplicaCount> configs_;
   std::array<std::unique_ptr<Node>, kReplicaCount> nodes_;
-  std::shared_ptr<net::TlsCredentials> credentials_;
+  std::unique_ptr<AsioRuntime> runtime_;
   std::unique_ptr<StoreClient> client_;
 };
 

@@ -15,7 +15,6 @@
 
 #include "net/frames/message.h"
 #include "net/frames/tls_session.h"
-#include "net/identity.h"
 
 namespace keylease::net {
 
@@ -61,12 +60,6 @@ class FrameConnection {
   // Calls `handle_frame` for each received frame, and returns the error that ended the connection.
   // Reading pauses while more than `max_unsent_bytes` wait to be sent.
   absl::Status Run(TlsSession& session, size_t max_unsent_bytes, const FrameHandler& handle_frame);
-
-  // Only for a FrameHandler, on a connection whose peer has an identity.
-  const Identity& GetPeer() {
-    if (!peer_) peer_ = ParseIdentityUri(running_session_->GetPeerCertificate().identity_uri);
-    return *peer_;
-  }
 
  private:
   // Small frames are appended to one `prefix`, so that they share TLS records.
@@ -115,7 +108,6 @@ class FrameConnection {
   std::mutex session_mutex_;
   // Set during Run.
   TlsSession* running_session_ = nullptr;
-  std::optional<Identity> peer_;
   Clock::time_point next_direct_write_time_;
   std::deque<OutputBlock> output_blocks_;
   size_t output_offset_ = 0;

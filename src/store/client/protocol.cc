@@ -7,30 +7,6 @@
 #include "base/identifiers.h"
 
 namespace keylease::store {
-namespace {
-
-Reply ParseReply(absl::StatusOr<net::Frame> frame) {
-  if (!frame.ok()) return {frame.status()};
-  Reply reply{.payload = std::move(frame->payload)};
-  if (!reply.response.ParseFromString(frame->header) ||
-      reply.response.incarnations_size() != kReplicaCount) {
-    return {MakeError(ErrorCode::kUnavailable, "a store sent a malformed response")};
-  }
-  reply.status = FromErrorProto(reply.response.error());
-  return reply;
-}
-
-}  // namespace
-
-absl::Status SendRequest(net::FrameChannel& channel, const v1::StoreRequest& request,
-                         SharedBytes payload, std::function<void(Reply)> done) {
-  return channel.Call(
-      request.SerializeAsString(), std::move(payload), request.read().length(),
-      [done = std::move(done)](absl::StatusOr<net::Frame> frame) {
-        done(ParseReply(std::move(frame)));
-      },
-      request.is_deferrable() ? kMaxDeferral : Clock::duration());
-}
 
 absl::Status ValidateObjectName(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameSize && name.front() != '\xff') {
@@ -53,14 +29,14 @@ absl::Status ValidateListLimit(size_t limit) {
                    fmt::format("limit is {}, but must be 1 to {}", limit, kMaxListLimit));
 }
 
-absl::Status ValidateRange(const v1::NameRange& range) {
+absl::Status ValidateRange(std::string_view begin, std::string_view end) {
   const size_t max_bound_size = kMaxNameSize + 1;
-  if (range.begin().size() <= max_bound_size && range.end().size() <= max_bound_size) {
+  if (begin.size() <= max_bound_size && end.size() <= max_bound_size) {
     return absl::OkStatus();
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    fmt::format("the bounds of a name range have {} and {} bytes; the limit is {}",
-                               range.begin().size(), range.end().size(), max_bound_size));
+                               begin.size(), end.size(), max_bound_size));
 }
 
 absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t offset,
@@ -69,12 +45,6 @@ absl::Status ValidateByteRange(std::string_view name, uint64_t size, uint64_t of
   return MakeObjectError(
       ErrorCode::kInvalidArgument, name,
       fmt::format("has {} bytes, but offset is {} and length is {}", size, offset, length));
-}
-
-StreamedPayload StreamBytes(SharedBytes bytes, uint64_t offset, uint64_t length) {
-  return {length, [bytes = std::move(bytes), offset](size_t piece_offset, std::span<char> piece) {
-            bytes->copy(piece.data(), piece.size(), offset + piece_offset);
-          }};
 }
 
 v1::ObjectReference MakeReference(uint32_t group, const v1::StoredObject& object) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/combinators.h"
+
 namespace keylease::store {
 namespace {
 
@@ -19,72 +21,82 @@ std::chrono::duration<double> GetIdleHedgeDelay(size_t byte_count) {
          std::chrono::duration<double>(static_cast<double>(byte_count) / kExpectedBytesPerSecond);
 }
 
+template <typename Value>
+Value GetMedian(std::array<Value, kReplicaCount> values) {
+  std::ranges::sort(values);
+  return values[1];
+}
+
 }  // namespace
 
-Clock::duration HedgeDelay::GetDelay(size_t byte_count) const {
+Duration HedgeDelay::GetDelay(size_t byte_count) const {
   const double factor = std::clamp(kDelayPerAverageLatency * average_ratio_, 1.0, kMaxDelayFactor);
-  return std::chrono::duration_cast<Clock::duration>(factor * GetIdleHedgeDelay(byte_count));
+  return std::chrono::duration_cast<Duration>(factor * GetIdleHedgeDelay(byte_count));
 }
 
-void HedgeDelay::RecordLatency(size_t byte_count, Clock::duration latency) {
+void HedgeDelay::RecordLatency(size_t byte_count, Duration latency) {
   const double ratio = std::min(latency / GetIdleHedgeDelay(byte_count), kMaxDelayFactor);
-  // A concurrent update may be lost, which an average tolerates.
-  average_ratio_ = std::lerp(average_ratio_.load(), ratio, kLatestLatencyWeight);
+  average_ratio_ = std::lerp(average_ratio_, ratio, kLatestLatencyWeight);
 }
 
-ReplicaGroup::ReplicaGroup(const std::shared_ptr<net::TlsCredentials>& credentials,
-                           const v1::StoreGroup& description)
-    : description_(description),
-      channels_{{{credentials, description.addresses(0), Role::kStore},
-                 {credentials, description.addresses(1), Role::kStore},
-                 {credentials, description.addresses(2), Role::kStore}}} {}
-
-absl::Status ReplicaGroup::Send(size_t slot, const v1::StoreRequest& request, SharedBytes payload,
-                                std::function<void(Reply)> done) {
-  return SendRequest(channels_[slot], request, std::move(payload),
-                     [this, slot, done = std::move(done)](Reply reply) {
-                       is_unavailable_[slot] = !reply.response.is_serving();
-                       done(std::move(reply));
-                     });
+ReplicaGroup::ReplicaGroup(Runtime& runtime, const v1::StoreGroup& description)
+    : runtime_(runtime),
+      description_(description),
+      replicas_{
+          {{{runtime, description, 0}}, {{runtime, description, 1}}, {{runtime, description, 2}}}} {
 }
 
-void ReplicaGroup::RequestRepair(size_t slot, const std::string& name) {
-  v1::StoreRequest request;
-  request.set_group(description_.index());
-  request.set_slot(slot);
-  request.set_repair(name);
-  Send(slot, request, nullptr, [](const Reply&) {}).IgnoreError();
+void ReplicaGroup::Send(size_t slot, v1::StoreRequest& request, Buffer payload,
+                        ReplyHandler handle_reply) {
+  ReplicaState& replica = replicas_[slot];
+  calls_.Spawn(ForwardResult(replica.channel.Call(request, std::move(payload)),
+                             [this, &replica, handle_reply = std::move(handle_reply)](Reply reply) {
+                               replica.is_unavailable = !reply.response.is_serving();
+                               if (reply.response.has_writable_bytes()) {
+                                 replica.writable_bytes = reply.response.writable_bytes();
+                               }
+                               if (!replica.is_unavailable)
+                                 replica.next_probe_time = runtime_.GetTime() + kProbeInterval;
+                               handle_reply(std::move(reply));
+                             }));
 }
 
 std::array<size_t, kReplicaCount> ReplicaGroup::RankReplicas(size_t affinity) {
   std::array<size_t, kReplicaCount> slots{};
-  std::array<Clock::duration, kReplicaCount> ages{};
+  std::array<Duration, kReplicaCount> ages{};
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     slots[slot] = (affinity % kReplicaCount + slot) % kReplicaCount;
-    ages[slot] = channels_[slot].GetBacklog().oldest_call_age;
+    ages[slot] = replicas_[slot].channel.GetBacklog().oldest_call_age;
+    if (replicas_[slot].is_unavailable) MaybeProbe(slot);
   }
-  const Clock::duration median_age =
-      std::clamp(ages[0], std::min(ages[1], ages[2]), std::max(ages[1], ages[2]));
-  std::array<int, kReplicaCount> penalties{};
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
-    if (ages[slot] > 2 * median_age + kSlowReplicaMargin) penalties[slot] = 1;
-    if (!is_unavailable_[slot]) continue;
-    penalties[slot] = 2;
-    MaybeProbe(slot);
-  }
-  std::stable_sort(slots.begin(), slots.end(),
-                   [&](size_t left, size_t right) { return penalties[left] < penalties[right]; });
+  const Duration slow_age = 2 * GetMedian(ages) + kSlowReplicaMargin;
+  std::ranges::stable_sort(slots, {}, [&](size_t slot) {
+    return std::pair(replicas_[slot].is_unavailable, ages[slot] > slow_age);
+  });
   return slots;
 }
 
+bool ReplicaGroup::HasQuorum() {
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) MaybeProbe(slot);
+  return std::ranges::count(replicas_, false, &ReplicaState::is_unavailable) >=
+         static_cast<ptrdiff_t>(kQuorumSize);
+}
+
+std::optional<uint64_t> ReplicaGroup::GetWritableBytes() {
+  std::array<std::optional<uint64_t>, kReplicaCount> byte_counts;
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    MaybeProbe(slot);
+    if (!replicas_[slot].is_unavailable) byte_counts[slot] = replicas_[slot].writable_bytes;
+  }
+  return GetMedian(byte_counts);
+}
+
 void ReplicaGroup::MaybeProbe(size_t slot) {
-  const Clock::time_point now = Clock::now();
-  if (now < next_probe_times_[slot].load()) return;
-  next_probe_times_[slot] = now + kProbeInterval;
+  const TimePoint now = runtime_.GetTime();
+  if (now < replicas_[slot].next_probe_time) return;
+  replicas_[slot].next_probe_time = now + kProbeInterval;
   v1::StoreRequest request;
-  request.set_group(description_.index());
-  request.set_slot(slot);
-  Send(slot, request, nullptr, [](const Reply&) {}).IgnoreError();
+  Send(slot, request, {}, [](const Reply& /*reply*/) {});
 }
 
 }  // namespace keylease::store

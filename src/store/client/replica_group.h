@@ -1,39 +1,41 @@
-// A client's connections to the three replicas of a group.
+// A client's connections to the three replicas of a group, and what it knows of their state.
 #pragma once
 
 #include <array>
-#include <atomic>
-#include <memory>
+#include <functional>
+#include <optional>
 
 #include "store/client/protocol.h"
+#include "store/client/replica_channel.h"
 
 namespace keylease::store {
 
-// How long an operation waits before it asks another replica. The delay follows the recent
-// latencies, because hedging everything would multiply the load of a busy group. Thread-safe.
+// How long an operation waits before it sends to another replica. The delay follows the recent
+// latencies, because hedging everything would multiply the load of a busy group.
 class HedgeDelay {
  public:
-  Clock::duration GetDelay(size_t byte_count) const;
-  void RecordLatency(size_t byte_count, Clock::duration latency);
+  Duration GetDelay(size_t byte_count) const;
+  void RecordLatency(size_t byte_count, Duration latency);
 
  private:
   // The moving average of latency divided by the delay of an idle group.
-  std::atomic<double> average_ratio_ = 0;
+  double average_ratio_ = 0;
 };
 
-// Thread-safe. The destructor waits for the callbacks.
+// Not thread-safe.
 class ReplicaGroup {
  public:
-  ReplicaGroup(const std::shared_ptr<net::TlsCredentials>& credentials,
-               const v1::StoreGroup& description);
+  using ReplyHandler = std::function<void(Reply)>;
 
+  ReplicaGroup(Runtime& runtime, const v1::StoreGroup& description);
+
+  Runtime& GetRuntime() const { return runtime_; }
   const v1::StoreGroup& GetDescription() const { return description_; }
+  ReplicaChannel& GetChannel(size_t slot) { return replicas_[slot].channel; }
 
-  // Like SendRequest.
-  absl::Status Send(size_t slot, const v1::StoreRequest& request, SharedBytes payload,
-                    std::function<void(Reply)> done);
-  // Asks the replica to verify or fetch `name`, without waiting for the outcome.
-  void RequestRepair(size_t slot, const std::string& name);
+  // The request continues until its reply or the group's destruction, whatever happens to the
+  // caller. `handle_reply` may run before this returns.
+  void Send(size_t slot, v1::StoreRequest& request, Buffer payload, ReplyHandler handle_reply);
 
   // Returns the slots in the order in which to try them: starting at `affinity` modulo 3, except
   // that replicas that are down, recovering or much slower than the others come last.
@@ -41,21 +43,32 @@ class ReplicaGroup {
 
   // Reads and writes have separate delays, as only writes wait for the disk.
   HedgeDelay& GetHedgeDelay(const v1::StoreRequest& request) {
-    return request.has_put() || request.has_delete_range() ? write_delay_ : read_delay_;
+    return request.has_write() ? write_delay_ : read_delay_;
   }
 
-  size_t GetBacklogBytes(size_t slot) const { return channels_[slot].GetBacklog().byte_count; }
+  // These two use the latest replies, and request new ones if those are old.
+  bool HasQuorum();
+  // Returns what two replicas can still take, or nothing before two have replied.
+  std::optional<uint64_t> GetWritableBytes();
 
  private:
+  struct ReplicaState {
+    ReplicaChannel channel;
+    // Whether the last call failed or found the replica recovering.
+    bool is_unavailable = false;
+    std::optional<uint64_t> writable_bytes;
+    // Each reply postpones it.
+    TimePoint next_probe_time = TimePoint::min();
+  };
+
   void MaybeProbe(size_t slot);
 
+  Runtime& runtime_;
   const v1::StoreGroup description_;
   HedgeDelay read_delay_;
   HedgeDelay write_delay_;
-  // Whether the last call failed or found the replica recovering.
-  std::array<std::atomic<bool>, kReplicaCount> is_unavailable_{};
-  std::array<std::atomic<Clock::time_point>, kReplicaCount> next_probe_times_{};
-  std::array<net::FrameChannel, kReplicaCount> channels_;
+  std::array<ReplicaState, kReplicaCount> replicas_;
+  TaskGroup calls_;
 };
 
 }  // namespace keylease::store

@@ -12,6 +12,12 @@ void StoreClient::DeleteAsync(uint32_t group, std::string name, StatusCallback d
   DeleteRangeAsync(group, std::move(name), std::move(end), std::move(done));
 }
 
+void StoreClient::PutInAnyGroupAsync(std::string name, std::string content,
+                                     Callback<v1::ObjectReference> done) {
+  const uint32_t group = ChooseGroup(name);
+  PutAsync(group, std::move(name), std::move(content), std::move(done));
+}
+
 uint32_t StoreClient::ChooseGroup(std::string_view name) const {
   const std::vector<uint32_t> groups = GetGroupIndexes();
   if (groups.size() == 1) return groups.front();
@@ -67,7 +73,5 @@ absl::Status StoreClient::DeleteRange(uint32_t group, std::string begin, std::st
 absl::Status StoreClient::Delete(uint32_t group, std::string name) {
   return AwaitResult<absl::Status>([&](auto done) { DeleteAsync(group, std::move(name), done); });
 }
-
-std::string GetNameSuccessor(std::string_view name) { return std::string(name) + '\0'; }
 
 }  // namespace keylease::store

@@ -1,4 +1,4 @@
-// Quorum access to the immutable objects of the store groups.
+// ObjectStore for threads other than an event loop: with callbacks, or blocking.
 #pragma once
 
 #include <cstddef>
@@ -8,42 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/status.h"
-#include "keylease/v1/common.pb.h"
+#include "store/client/object_store.h"
 
 namespace keylease::store {
-
-// A name is non-empty UTF-8 text of at most kMaxNameSize bytes. Names are ordered bytewise.
-inline constexpr size_t kMaxNameSize = 1024;
-inline constexpr size_t kMaxObjectSize = size_t{512} << 20;
-inline constexpr size_t kMaxListLimit = 1000;
-// List returns the content of objects of at most this size.
-inline constexpr size_t kMaxListedContentSize = size_t{16} << 10;
-
-struct Object {
-  v1::ObjectReference reference;
-  std::string content;
-};
-
-struct ListRequest {
-  std::string prefix;
-  // Only names greater than this are listed.
-  std::string start_after;
-  // From 1 to kMaxListLimit.
-  size_t limit = kMaxListLimit;
-  bool include_content = false;
-};
-
-struct ScanResult {
-  // The undeleted objects below `end`.
-  std::vector<Object> objects;
-  std::string end;
-  // Whether a tombstone overlaps the scanned names.
-  bool has_tombstone = false;
-};
-
-// Returns whether the bytes of a range are correct. It may be called once per replica.
-using RangeVerifier = std::function<bool(std::string_view bytes)>;
 
 // A client of all store groups of a cluster. Thread-safe. The factory is in quorum_client.h.
 //
@@ -75,15 +42,16 @@ class StoreClient {
   virtual v1::ObjectReference PutAsync(uint32_t group, std::string name, std::string content,
                                        Callback<v1::ObjectReference> done) = 0;
 
+  virtual void PutInAnyGroupAsync(std::string name, std::string content,
+                                  Callback<v1::ObjectReference> done);
+
   // Returns the content from one replica, verified against `reference.digest`.
   // Fails with DELETED, with NOT_FOUND, or with DATA_LOSS if
   // no replica has content with that digest. A replica that missed a deletion may still return the
   // content.
   virtual void GetAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
 
-  // Like GetAsync for an input or a result whose Put may be in progress. A replica answers as soon
-  // as it has received the content, so success does not mean that it is durable. NOT_FOUND takes
-  // up to about 1 s.
+  // Repeats GetAsync for up to 2 s while it fails with NOT_FOUND.
   virtual void AwaitAsync(const v1::ObjectReference& reference, Callback<std::string> done) = 0;
 
   // Like GetAsync for bytes [offset, offset + length), which only `verify` checks. If it returns
@@ -132,8 +100,5 @@ class StoreClient {
   absl::Status DeleteRange(uint32_t group, std::string begin, std::string end);
   absl::Status Delete(uint32_t group, std::string name);
 };
-
-// Returns the least name greater than `name`.
-std::string GetNameSuccessor(std::string_view name);
 
 }  // namespace keylease::store

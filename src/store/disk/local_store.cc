@@ -81,7 +81,9 @@ absl::Status ApplyChange(const Change& change, IndexBatch& batch) {
   entry.set_digest(write.object.digest());
   entry.set_segment(write.location.extent.segment);
   entry.set_offset(write.location.extent.offset);
-  if (write.content && !write.location.segment) entry.set_inline_content(*write.content);
+  if (write.content && !write.location.segment) {
+    entry.set_inline_content(std::string(write.content->GetView()));
+  }
   return batch.PutObject(write.object.name(), std::move(entry), write.policy);
 }
 
@@ -114,12 +116,11 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
       segments_(std::move(segments)),
       has_lost_data_(has_lost_data) {}
 
-absl::Status LocalStore::WriteDedicatedSegment(ObjectWrite& write) {
+absl::StatusOr<AppendedContent> LocalStore::WriteDedicatedSegment(const ObjectWrite& write) {
   KL_RETURN_IF_ERROR(CheckFreeSpace(write.object));
   pending_bytes_ += write.object.size();
   const absl::Cleanup subtract_size = [&] { pending_bytes_ -= write.object.size(); };
-  KL_ASSIGN_OR_RETURN(write.location, segments_->WriteDedicatedSegment(*write.content));
-  return absl::OkStatus();
+  return segments_->WriteDedicatedSegment(write.content->GetView());
 }
 
 std::vector<absl::Status> LocalStore::Commit(std::span<Change> changes) {
@@ -154,7 +155,7 @@ void LocalStore::AppendContents(std::span<Change> changes, std::vector<absl::Sta
     if (!space) space = directory_.GetSpace();
     statuses[index] = ReserveSpace(*space, write->object);
     if (!statuses[index].ok() || write->object.size() <= kMaxInlineSize) continue;
-    requests.push_back({GetObjectKind(write->object.name()), *write->content});
+    requests.push_back({GetObjectKind(write->object.name()), write->content->GetView()});
     change_indexes.push_back(index);
   }
   std::vector<absl::StatusOr<AppendedContent>> outcomes = segments_->Append(requests);
@@ -184,15 +185,15 @@ absl::Status LocalStore::ReserveSpace(DiskSpace& space, const v1::StoredObject& 
                                object.size(), space.free_bytes, space.free_bytes - writable_bytes));
 }
 
-absl::StatusOr<std::string> LocalStore::ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
-                                                    uint64_t length) const {
+absl::StatusOr<Buffer> LocalStore::ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                               uint64_t length) const {
   if (!HasContent(entry)) {
     return MakeError(ErrorCode::kDataLoss, "this replica has no copy of the content");
   }
-  if (entry.segment() == 0) return entry.inline_content().substr(offset, length);
-  std::string bytes(length, '\0');
-  KL_RETURN_IF_ERROR(
-      segments_->ReadExtent({entry.segment(), entry.offset() + offset, length}, bytes));
+  if (entry.segment() == 0) return Buffer(entry.inline_content().substr(offset, length));
+  Buffer bytes = Buffer::Allocate(length);
+  KL_RETURN_IF_ERROR(segments_->ReadExtent({entry.segment(), entry.offset() + offset, length},
+                                           bytes.GetMutableSpan()));
   return bytes;
 }
 

@@ -17,8 +17,9 @@ namespace keylease::store {
 struct ObjectWrite {
   // Its digest is trusted. Readers and the scrubber verify it.
   v1::StoredObject object;
-  // Without content, the replica records only that the object exists, even on a full disk.
-  SharedBytes content;
+  // Without content or location, the replica records only that the object exists, even on a full
+  // disk.
+  std::optional<Buffer> content;
   ConflictPolicy policy = ConflictPolicy::kKeepExisting;
   // Set once the content is in a segment.
   AppendedContent location;
@@ -58,15 +59,15 @@ class LocalStore {
   static constexpr uint64_t kMinDedicatedSize = uint64_t{8} << 20;
 
   // A corrupt index is set aside, and a new one is built from its intact rows. That also happens
-  // if `is_index_corrupt`, which means that CheckHealth has failed with DATA_LOSS.
+  // if `is_index_corrupt`, which means that MaintainDisk has failed with DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<LocalStore>> Open(const DataDirectory& directory,
                                                           uint32_t group, uint64_t incarnation,
                                                           bool is_index_corrupt = false);
   LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> index,
              std::unique_ptr<SegmentFiles> segments, bool has_lost_data);
 
-  // Sets `write.location`.
-  absl::Status WriteDedicatedSegment(ObjectWrite& write);
+  // Returns the `location` for `write`.
+  absl::StatusOr<AppendedContent> WriteDedicatedSegment(const ObjectWrite& write);
   // Makes `changes` durable, in order, and returns their outcomes. Besides the errors of
   // IndexBatch, a write may fail with DISK_FULL. One thread may call it at a time.
   std::vector<absl::Status> Commit(std::span<Change> changes);
@@ -74,8 +75,8 @@ class LocalStore {
   absl::Status CheckFreeSpace(const v1::StoredObject& object);
 
   // Returns unverified bytes of the object with `entry`, or DATA_LOSS.
-  absl::StatusOr<std::string> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
-                                          uint64_t length) const;
+  absl::StatusOr<Buffer> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
+                                     uint64_t length) const;
   // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
   // Makes the next read of the object with `entry` use the disk.

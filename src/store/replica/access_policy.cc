@@ -5,7 +5,7 @@
 #include "base/identifiers.h"
 #include "base/object_names.h"
 #include "store/client/object_kind.h"
-#include "store/client/store_client.h"
+#include "store/client/object_store.h"
 
 namespace keylease::store {
 namespace {
@@ -83,10 +83,14 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
     return require((GetKinds(name) & allowed) != 0, action, name);
   };
   switch (request.operation_case()) {
-    case v1::StoreRequest::kPut:
-      return require_kind(permissions.writable, "write", request.put().name());
-    case v1::StoreRequest::kDeleteRange:
-      return require(permissions.may_delete, "delete from", request.delete_range().begin());
+    case v1::StoreRequest::kWrite:
+      for (const v1::StoreChange& change : request.write().changes()) {
+        KL_RETURN_IF_ERROR(
+            change.has_put()
+                ? require_kind(permissions.writable, "write", change.put().name())
+                : require(permissions.may_delete, "delete from", change.delete_range().begin()));
+      }
+      break;
     case v1::StoreRequest::kRead:
       return require_kind(permissions.readable, "read", request.read().name());
     case v1::StoreRequest::kScan: {

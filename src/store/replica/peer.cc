@@ -1,37 +1,41 @@
 #include "store/replica/peer.h"
 
+#include <fmt/format.h>
+
 #include "base/digest.h"
-#include "runtime/await.h"
+#include "runtime/combinators.h"
+#include "store/client/protocol.h"
 
 namespace keylease::store {
 
-absl::StatusOr<v1::StoreResponse> Peer::Call(v1::StoreRequest request) {
-  auto reply = AwaitResult<Reply>([&](auto done) { CallAsync(std::move(request), done); });
-  KL_RETURN_IF_ERROR(reply.status);
-  return std::move(reply.response);
+Task<absl::StatusOr<v1::StoreResponse>> Peer::Call(v1::StoreRequest request) {
+  Reply reply = co_await channel_.Call(request);
+  KL_CO_RETURN_IF_ERROR(reply.status);
+  co_return std::move(reply.response);
 }
 
-void Peer::FetchAsync(const v1::StoredObject& object, StoreClient::Callback<std::string> done) {
+Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::string name) {
+  v1::StoreRequest request;
+  *request.mutable_scan()->mutable_range() = MakeRange(name);
+  request.mutable_scan()->set_limit(1);
+  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
+  if (response.page().objects().empty()) co_return std::nullopt;
+  co_return response.page().objects(0);
+}
+
+Task<absl::StatusOr<Buffer>> Peer::FetchContent(v1::StoredObject object) {
   v1::StoreRequest request;
   request.mutable_read()->set_name(object.name());
   request.mutable_read()->set_digest(object.digest());
   request.mutable_read()->set_length(object.size());
-  CallAsync(std::move(request), [this, object, done = std::move(done)](Reply reply) {
-    if (!reply.status.ok()) return done(reply.status);
-    if (ComputeDigest(reply.payload) == object.digest()) return done(std::move(reply.payload));
-    v1::StoreRequest repair;
-    repair.set_repair(object.name());
-    CallAsync(std::move(repair), [](const Reply&) {});
-    done(MakeObjectError(ErrorCode::kDataLoss, object.name(),
-                         "is corrupt at " + channel_.GetAddress()));
-  });
-}
-
-void Peer::CallAsync(v1::StoreRequest request, const std::function<void(Reply)>& done) {
-  request.set_group(group_);
-  request.set_slot(slot_);
-  const absl::Status status = SendRequest(channel_, request, nullptr, done);
-  if (!status.ok()) done({status});
+  const Reply reply = co_await channel_.Call(request);
+  KL_CO_RETURN_IF_ERROR(reply.status);
+  const std::string digest = co_await ProcessBytes(
+      runtime_, object.size(), [bytes = reply.payload] { return ComputeDigest(bytes.GetView()); });
+  if (digest == object.digest()) co_return reply.payload;
+  channel_.RequestRepair(object.name());
+  co_return MakeObjectError(ErrorCode::kDataLoss, object.name(),
+                            fmt::format("is corrupt in slot {}", GetSlot()));
 }
 
 }  // namespace keylease::store

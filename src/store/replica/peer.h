@@ -1,39 +1,30 @@
-// A replica's connection to another replica of its group.
+// A replica's requests to another replica of its group.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <optional>
 #include <string>
 
-#include "store/client/protocol.h"
+#include "store/client/replica_channel.h"
 
 namespace keylease::store {
 
-// Thread-safe. The methods return what the peer has, whether or not it has caught up.
+// The methods return what the peer has, whether or not it has caught up. Not thread-safe.
 class Peer {
  public:
-  Peer(std::shared_ptr<net::TlsCredentials> credentials, std::string address, uint32_t group,
-       size_t slot)
-      : group_(group),
-        slot_(slot),
-        channel_(std::move(credentials), std::move(address), Role::kStore) {}
+  Peer(Runtime& runtime, const v1::StoreGroup& group, size_t slot)
+      : runtime_(runtime), channel_(runtime, group, slot) {}
 
-  absl::StatusOr<v1::StoreResponse> Call(v1::StoreRequest request);
-
+  Task<absl::StatusOr<v1::StoreResponse>> Call(v1::StoreRequest request);
+  // Returns no object if the peer has none under `name`.
+  Task<absl::StatusOr<std::optional<v1::StoredObject>>> FindObject(std::string name);
   // Reads all of `object`. Fails with DATA_LOSS unless the content matches its digest.
-  void FetchAsync(const v1::StoredObject& object, StoreClient::Callback<std::string> done);
+  Task<absl::StatusOr<Buffer>> FetchContent(v1::StoredObject object);
 
-  // Makes the pending and all later calls fail.
-  void Close() { channel_.Close(); }
-
-  size_t GetSlot() const { return slot_; }
+  size_t GetSlot() const { return channel_.GetSlot(); }
 
  private:
-  void CallAsync(v1::StoreRequest request, const std::function<void(Reply)>& done);
-
-  const uint32_t group_;
-  const size_t slot_;
-  net::FrameChannel channel_;
+  Runtime& runtime_;
+  ReplicaChannel channel_;
 };
 
 }  // namespace keylease::store

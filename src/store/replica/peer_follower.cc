@@ -1,101 +1,94 @@
 #include "store/replica/peer_follower.h"
 
-#include <condition_variable>
-
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/object_names.h"
-#include "runtime/await.h"
-#include "runtime/periodic_thread.h"
 
 namespace keylease::store {
 namespace {
 
 constexpr std::chrono::milliseconds kCatchUpInterval{25};
-constexpr uint64_t kMaxInFlightBytes = uint64_t{32} << 20;
+constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
+constexpr uint64_t kMinCopyCostBytes = uint64_t{32} << 10;
 
-// Bounds the bytes of the asynchronous calls in progress, and collects their first error.
-class CallWindow {
- public:
-  ~CallWindow() { WaitForAll().IgnoreError(); }
-
-  // Waits for space and returns the callback of a new call.
-  Committer::StatusCallback AddCall(uint64_t byte_count) {
-    std::unique_lock lock(mutex_);
-    call_ended_.wait(lock, [this] { return byte_count_ < kMaxInFlightBytes; });
-    byte_count_ += byte_count + 1;
-    return [this, byte_count](const absl::Status& status) {
-      const std::lock_guard callback_lock(mutex_);
-      status_.Update(status);
-      byte_count_ -= byte_count + 1;
-      call_ended_.notify_one();
-    };
-  }
-
-  absl::Status GetFirstError() {
-    const std::lock_guard lock(mutex_);
-    return status_;
-  }
-
-  absl::Status WaitForAll() {
-    std::unique_lock lock(mutex_);
-    call_ended_.wait(lock, [this] { return byte_count_ == 0; });
-    return status_;
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable call_ended_;
-  // Each call counts one more byte, so that this is zero only without calls.
-  uint64_t byte_count_ = 0;
-  absl::Status status_;
+// What a page has and the local index lacks.
+struct PageDifference {
+  std::vector<Change> tombstones;
+  std::vector<v1::StoredObject> objects;
+  // These have other content here.
+  std::vector<std::string> conflicting_names;
 };
+
+absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::StorePage& page) {
+  const RecentChanges& recent_changes = index.GetRecentChanges();
+  PageDifference difference;
+  for (const v1::NameRange& tombstone : page.tombstones()) {
+    if (recent_changes.Contains(tombstone)) continue;
+    KL_ASSIGN_OR_RETURN(const bool is_known, index.IsRangeDeleted(tombstone));
+    if (!is_known) difference.tombstones.emplace_back(tombstone);
+  }
+  for (const v1::StoredObject& object : page.objects()) {
+    if (recent_changes.Contains(object)) continue;
+    KL_ASSIGN_OR_RETURN(const NameState local, index.FindName(object.name()));
+    if (local.entry && local.entry->digest() != object.digest()) {
+      difference.conflicting_names.push_back(object.name());
+    } else if (!local.entry && !local.is_deleted) {
+      difference.objects.push_back(object);
+    }
+  }
+  return difference;
+}
 
 }  // namespace
 
-PeerFollower::PeerFollower(Context& context, Peer& peer)
-    : context_(context), peer_(peer), thread_(StartPeriodicThread([this](const std::stop_token&) {
-        const absl::Status status = RunRound();
-        const std::lock_guard lock(mutex_);
-        if (!status.ok() && last_error_.ok() && is_caught_up_) {
-          LogEvent(LogLevel::kWarning, "anti_entropy_failed", {{"error", status}});
-        }
-        last_error_ = status;
-        return is_caught_up_ ? context_.options.anti_entropy_interval : kCatchUpInterval;
-      })) {}
-
-absl::Status PeerFollower::GetLastError() const {
-  const std::lock_guard lock(mutex_);
-  return last_error_;
+PeerFollower::PeerFollower(Context& context, Peer& peer) : context_(context), peer_(peer) {
+  task_.Spawn(RunRounds());
 }
 
-absl::Status PeerFollower::RunRound() {
+Task<void> PeerFollower::RunRounds() {
+  // After a failure of the index, this replica is reopened.
+  const auto cursor = co_await context_.store.Call(
+      [slot = GetPeerSlot()](LocalStore& store) { return store.GetIndex().GetPeerCursor(slot); });
+  progress_.cursor = cursor.value_or(v1::LogPosition());
+  while (true) {
+    const absl::Status status = co_await RunRound();
+    if (!status.ok() && progress_.last_error.ok() && progress_.is_caught_up) {
+      LogEvent(LogLevel::kWarning, "anti_entropy_failed", {{"error", status}});
+    }
+    progress_.last_error = status;
+    co_await context_.runtime.Sleep(progress_.is_caught_up ? context_.options.anti_entropy_interval
+                                                           : kCatchUpInterval);
+  }
+}
+
+Task<absl::Status> PeerFollower::RunRound() {
   // Only these sequential calls set the incarnation, so a delayed message cannot restore an old
   // one.
-  KL_ASSIGN_OR_RETURN(const v1::StoreResponse response, peer_.Call({}));
-  const uint64_t incarnation = response.incarnations(static_cast<int>(peer_.GetSlot()));
-  if (peer_incarnation_.exchange(incarnation) != incarnation) observed_heads_.clear();
-  if (response.applied_sequences_size() == kReplicaCount) {
-    context_.applied_sequences[peer_.GetSlot()] =
-        response.applied_sequences(static_cast<int>(context_.slot));
+  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await peer_.Call({}));
+  const int local_slot = static_cast<int>(context_.slot);
+  const uint64_t incarnation = response.incarnations(static_cast<int>(GetPeerSlot()));
+  if (std::exchange(progress_.peer_incarnation, incarnation) != incarnation)
+    observed_heads_.clear();
+  if (local_slot < response.applied_sequences_size()) {
+    progress_.sequence_applied_by_peer = response.applied_sequences(local_slot);
   }
-  if (is_caught_up_) {
+  if (progress_.is_caught_up) {
     const std::optional<v1::LogPosition> head = TakeDelayedHead(response.log_head());
-    return head ? FollowLog(*head) : absl::OkStatus();
+    co_return head ? co_await FollowLog(*head) : absl::OkStatus();
   }
-  if (response.is_rebuilding()) context_.has_rebuilt_peer = true;
+  progress_.was_peer_rebuilding |= response.is_rebuilding();
   // What the peer commits after this head is acknowledged with the present incarnation, so a client
   // does not count it together with an acknowledgment of an earlier process in this slot.
-  if (response.incarnations(static_cast<int>(context_.slot)) != context_.incarnation) {
-    return MakeError(ErrorCode::kUnavailable, "a peer has not yet connected to this process");
+  if (response.incarnations(local_slot) != context_.incarnation) {
+    co_return MakeError(ErrorCode::kUnavailable, "a peer has not yet connected to this process");
   }
-  KL_RETURN_IF_ERROR(FollowLog(response.log_head()));
-  is_caught_up_ = true;
-  return absl::OkStatus();
+  KL_CO_RETURN_IF_ERROR(co_await FollowLog(response.log_head()));
+  progress_.is_caught_up = true;
+  co_return absl::OkStatus();
 }
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {
-  const Clock::time_point now = Clock::now();
+  const TimePoint now = context_.runtime.GetTime();
   observed_heads_.emplace_back(now + context_.options.anti_entropy_delay, head);
   std::optional<v1::LogPosition> delayed_head;
   for (; !observed_heads_.empty() && observed_heads_.front().first <= now;
@@ -105,102 +98,112 @@ std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPositi
   return delayed_head;
 }
 
-absl::Status PeerFollower::FollowLog(const v1::LogPosition& head) {
-  KL_ASSIGN_OR_RETURN(v1::LogPosition cursor,
-                      context_.store.GetIndex().GetPeerCursor(peer_.GetSlot()));
+Task<absl::Status> PeerFollower::FollowLog(v1::LogPosition head) {
+  const v1::LogPosition& cursor = progress_.cursor;
   while (cursor.incarnation() != head.incarnation() || cursor.sequence() < head.sequence()) {
     v1::StoreRequest request;
     *request.mutable_read_log()->mutable_after() = cursor;
     request.mutable_read_log()->set_last_sequence(head.sequence());
-    const absl::StatusOr<v1::StorePage> page = RequestPage(std::move(request));
-    if (HasErrorCode(page.status(), ErrorCode::kFailedPrecondition)) return CompareAllNames(head);
-    KL_RETURN_IF_ERROR(page.status());
-    KL_RETURN_IF_ERROR(ApplyPage(*page));
-    cursor = page->last_position();
-    KL_RETURN_IF_ERROR(SaveCursor(cursor));
+    absl::StatusOr<v1::StorePage> page = co_await RequestPage(std::move(request));
+    if (HasErrorCode(page.status(), ErrorCode::kFailedPrecondition)) {
+      co_return co_await CompareAllNames(head);
+    }
+    KL_CO_RETURN_IF_ERROR(page.status());
+    const v1::LogPosition position = page->last_position();
+    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(*std::move(page)));
+    KL_CO_RETURN_IF_ERROR(co_await SaveCursor(position));
   }
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
-absl::Status PeerFollower::CompareAllNames(const v1::LogPosition& head) {
+Task<absl::Status> PeerFollower::CompareAllNames(v1::LogPosition head) {
   v1::StoreRequest request;
   request.mutable_scan()->set_limit(kMaxListLimit);
   v1::NameRange& range = *request.mutable_scan()->mutable_range();
   range.set_end(GetPrefixEnd(""));
   while (range.begin() < range.end()) {
-    KL_ASSIGN_OR_RETURN(const v1::StorePage page, RequestPage(request));
-    KL_RETURN_IF_ERROR(ApplyPage(page));
+    KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
     range.set_begin(page.end());
+    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
   }
-  return SaveCursor(head);
+  co_return co_await SaveCursor(std::move(head));
 }
 
-absl::StatusOr<v1::StorePage> PeerFollower::RequestPage(v1::StoreRequest request) {
-  KL_ASSIGN_OR_RETURN(v1::StoreResponse response, peer_.Call(std::move(request)));
-  if (response.incarnations(static_cast<int>(peer_.GetSlot())) != peer_incarnation_) {
-    return MakeError(ErrorCode::kUnavailable, "a peer restarted while its changes were read");
+Task<absl::StatusOr<v1::StorePage>> PeerFollower::RequestPage(v1::StoreRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(v1::StoreResponse response, co_await peer_.Call(std::move(request)));
+  if (response.incarnations(static_cast<int>(GetPeerSlot())) != progress_.peer_incarnation) {
+    co_return MakeError(ErrorCode::kUnavailable, "a peer restarted while its changes were read");
   }
-  return std::move(*response.mutable_page());
+  co_return std::move(*response.mutable_page());
 }
 
-absl::Status PeerFollower::ApplyPage(const v1::StorePage& page) {
-  const RecentChanges& recent_changes = context_.store.GetIndex().GetRecentChanges();
-  CallWindow window;
-  for (const v1::NameRange& tombstone : page.tombstones()) {
-    if (recent_changes.Contains(tombstone)) continue;
-    KL_ASSIGN_OR_RETURN(const bool is_known, context_.store.GetIndex().IsRangeDeleted(tombstone));
-    if (!is_known) context_.committer.CommitAsync(tombstone, window.AddCall(0));
-  }
-  KL_RETURN_IF_ERROR(window.WaitForAll());
-
-  const std::lock_guard lock(context_.copy_mutex);
-  for (const v1::StoredObject& object : page.objects()) {
-    if (recent_changes.Contains(object)) continue;
-    KL_ASSIGN_OR_RETURN(const NameState local, context_.store.GetIndex().FindName(object.name()));
-    if (local.entry) {
-      if (local.entry->digest() != object.digest()) context_.repairer.RequestRepair(object.name());
-    } else if (!local.is_deleted) {
-      KL_RETURN_IF_ERROR(window.GetFirstError());
-      CopyObjectAsync(object, window.AddCall(object.size()));
+Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
+  const Semaphore::Permit lock = co_await context_.copy_lock.Acquire();
+  const auto compare = [page = std::make_shared<v1::StorePage>(std::move(page))](
+                           LocalStore& store) { return ComparePage(store.GetIndex(), *page); };
+  KL_CO_ASSIGN_OR_RETURN(PageDifference difference, co_await context_.store.Call(compare));
+  if (!difference.tombstones.empty()) {
+    for (const absl::Status& status :
+         co_await context_.store.Commit(std::move(difference.tombstones), Urgency::kUrgent)) {
+      KL_CO_RETURN_IF_ERROR(status);
     }
+    KL_CO_ASSIGN_OR_RETURN(difference, co_await context_.store.Call(compare));
   }
-  return window.WaitForAll();
+  for (const std::string& name : difference.conflicting_names)
+    context_.repairer.RequestRepair(name);
+  CopyWindow window{Semaphore(context_.runtime, kMaxCopyBytes)};
+  std::vector<Task<void>> copies;
+  copies.reserve(difference.objects.size());
+  for (v1::StoredObject& object : difference.objects) {
+    copies.push_back(CopyInWindow(std::move(object), window));
+  }
+  // No copy is cancelled, because it must report what it has committed.
+  co_await WhenAll(context_.runtime, std::move(copies));
+  co_return window.first_error;
 }
 
-void PeerFollower::CopyObjectAsync(const v1::StoredObject& object, Committer::StatusCallback done) {
+Task<void> PeerFollower::CopyInWindow(v1::StoredObject object, CopyWindow& window) {
+  const Semaphore::Permit permit =
+      co_await window.budget.Acquire(std::max(object.size(), kMinCopyCostBytes));
+  if (window.first_error.ok()) window.first_error.Update(co_await CopyObject(std::move(object)));
+}
+
+Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
   static prometheus::Counter& copied_bytes =
       GetCounter("store_copied_bytes_total", "Content bytes fetched by catch-up and anti-entropy");
-  const auto store_object = [this, object, done](SharedBytes content) {
-    const bool has_content = content != nullptr;
-    context_.committer.CommitAsync(
-        ObjectWrite{object, std::move(content)},
-        [this, name = object.name(), has_content, done](const absl::Status& status) {
-          const bool is_conflict = HasErrorCode(status, ErrorCode::kAlreadyExists);
-          if (!has_content || is_conflict) context_.repairer.RequestRepair(name);
-          done(is_conflict || HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus()
-                                                                        : status);
-        });
-  };
-  // Neither a full disk nor a corrupt copy stops catch-up, and the name must not appear unused.
-  if (!context_.store.CheckFreeSpace(object).ok()) return store_object(nullptr);
-  peer_.FetchAsync(object, [this, object, store_object,
-                            done = std::move(done)](absl::StatusOr<std::string> content) {
-    if (HasErrorCode(content.status(), ErrorCode::kDeleted)) {
-      return context_.committer.CommitAsync(MakeRange(object.name()), done);
+  AsyncStore& store = context_.store;
+  absl::Status status =
+      co_await store.Call([object](LocalStore& local) { return local.CheckFreeSpace(object); });
+  if (status.ok()) {
+    absl::StatusOr<Buffer> content = co_await peer_.FetchContent(object);
+    status = content.status();
+    // The peer has replaced the content, and a later log entry records that.
+    if (HasErrorCode(status, ErrorCode::kNotFound)) co_return absl::OkStatus();
+    if (HasErrorCode(status, ErrorCode::kDeleted)) {
+      co_return co_await store.Commit(MakeRange(object.name()), Urgency::kUrgent);
     }
-    // The peer has replaced the content, and a later log entry says so.
-    if (HasErrorCode(content.status(), ErrorCode::kNotFound)) return done(absl::OkStatus());
-    if (HasErrorCode(content.status(), ErrorCode::kDataLoss)) return store_object(nullptr);
-    if (!content.ok()) return done(content.status());
-    copied_bytes.Increment(static_cast<double>(content->size()));
-    store_object(std::make_shared<std::string>(*std::move(content)));
-  });
+    if (status.ok()) {
+      copied_bytes.Increment(static_cast<double>(object.size()));
+      status = co_await store.Commit(ObjectWrite{object, *std::move(content)}, Urgency::kUrgent);
+    }
+  }
+  // Neither a full disk nor a corrupt copy stops catch-up, and the name must not appear unused.
+  if (HasErrorCode(status, ErrorCode::kDiskFull) || HasErrorCode(status, ErrorCode::kDataLoss)) {
+    status = co_await store.Commit(ObjectWrite{object}, Urgency::kUrgent);
+    context_.repairer.ReportMissingContent();
+  }
+  if (HasErrorCode(status, ErrorCode::kAlreadyExists)) {
+    context_.repairer.RequestRepair(object.name());
+    co_return absl::OkStatus();
+  }
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 
-absl::Status PeerFollower::SaveCursor(const v1::LogPosition& position) {
-  return AwaitResult<absl::Status>([&](auto done) {
-    context_.committer.CommitAsync(PeerCursor{peer_.GetSlot(), position}, done);
-  });
+Task<absl::Status> PeerFollower::SaveCursor(v1::LogPosition position) {
+  KL_CO_RETURN_IF_ERROR(
+      co_await context_.store.Commit(PeerCursor{GetPeerSlot(), position}, Urgency::kUrgent));
+  progress_.cursor = std::move(position);
+  co_return absl::OkStatus();
 }
 
 }  // namespace keylease::store

@@ -3,164 +3,260 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/object_names.h"
-#include "runtime/await.h"
-#include "runtime/periodic_thread.h"
+#include "runtime/backoff.h"
 
 namespace keylease::store {
 namespace {
 
-constexpr std::chrono::milliseconds kRepairInterval{100};
-constexpr std::chrono::seconds kRepairRetryDelay{1};
-// Further requests are dropped; the next scrub or read repeats them.
-constexpr size_t kMaxRequestedNameCount = 100'000;
-constexpr size_t kScrubPageSize = 64;
+// Beyond these counts a name is dropped. The next scrub or read requests it again.
+constexpr size_t kMaxConcurrentRequestCount = 4096;
+constexpr size_t kMaxRememberedNameCount = 100'000;
+constexpr size_t kRepairPageSize = 256;
+constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
+constexpr Backoff::Options kRetryBackoff{std::chrono::milliseconds(100), std::chrono::seconds(4)};
 // Scrubbing counts a smaller object as this size, for its seek.
 constexpr uint64_t kMinScrubCostBytes = 32 << 10;
+constexpr uint64_t kScrubStepBytes = uint64_t{1} << 20;
 
-// Returns no object if `peer` has none under `name`.
-absl::StatusOr<std::optional<v1::StoredObject>> FindAtPeer(Peer& peer, const std::string& name) {
-  v1::StoreRequest request;
-  *request.mutable_scan()->mutable_range() = MakeRange(name);
-  request.mutable_scan()->set_limit(1);
-  KL_ASSIGN_OR_RETURN(const v1::StoreResponse response, peer.Call(std::move(request)));
-  if (response.page().objects().empty()) return std::nullopt;
-  return response.page().objects(0);
+struct LocalCopy {
+  NameState state;
+  bool is_intact = false;
+};
+
+absl::StatusOr<LocalCopy> ExamineCopy(LocalStore& store, const std::string& name) {
+  KL_ASSIGN_OR_RETURN(NameState state, store.GetIndex().FindName(name));
+  if (!state.entry) return LocalCopy{std::move(state)};
+  // A reader may have found bytes that are corrupt only in the page cache.
+  store.EvictFromPageCache(*state.entry);
+  const absl::Status status = store.VerifyContent(*state.entry);
+  if (!HasErrorCode(status, ErrorCode::kDataLoss)) KL_RETURN_IF_ERROR(status);
+  return LocalCopy{std::move(state), status.ok()};
+}
+
+struct ScrubStep {
+  std::vector<std::string> suspect_names;
+  uint64_t verified_bytes = 0;
+  uint64_t cost_bytes = 0;
+  // Where the next step starts.
+  std::string end;
+};
+
+absl::StatusOr<ScrubStep> ScrubObjects(LocalStore& store, const v1::NameRange& range) {
+  KL_ASSIGN_OR_RETURN(const IndexPage page,
+                      store.GetIndex().Scan(range, kScrubStepBytes / kMinScrubCostBytes));
+  ScrubStep step{.end = page.end};
+  for (const auto& [name, entry] : page.objects) {
+    if (step.cost_bytes >= kScrubStepBytes) {
+      step.end = name;
+      break;
+    }
+    if (HasContent(entry) && !store.VerifyContent(entry).ok()) step.suspect_names.push_back(name);
+    step.verified_bytes += entry.size();
+    step.cost_bytes += std::max(entry.size(), kMinScrubCostBytes);
+  }
+  return step;
 }
 
 }  // namespace
 
-Repairer::Repairer(LocalStore& store, Committer& committer, std::array<Peer*, 2> peers,
+Repairer::Repairer(Runtime& runtime, AsyncStore& store, std::array<Peer, 2>& peers,
                    const StoreOptions& options)
-    : store_(store),
-      committer_(committer),
+    : runtime_(runtime),
+      store_(store),
       peers_(peers),
       options_(options),
-      repair_thread_(StartPeriodicThread([this](const std::stop_token& stop) {
-        RepairRequestedObjects(stop);
-        return kRepairInterval;
-      })),
-      scrub_thread_(StartPeriodicThread([this](const std::stop_token& stop) {
-        // Only the index can fail here, and LocalStore::MaintainDisk reports that.
-        ScrubAllObjects(stop).IgnoreError();
-        return options_.scrub_interval;
-      })) {}
+      copy_budget_(runtime, kMaxCopyBytes),
+      work_added_(runtime) {
+  tasks_.Spawn(RunRetries());
+  tasks_.Spawn(RunScrubber());
+}
 
 void Repairer::RequestRepair(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  if (requested_names_.size() < kMaxRequestedNameCount) requested_names_.insert(name);
+  if (names_in_progress_.size() >= kMaxConcurrentRequestCount) return;
+  tasks_.Spawn(IgnoreResult(RepairOnce(name)));
+}
+
+void Repairer::ReportMissingContent() {
+  may_lack_content_ = true;
+  ++missing_content_report_count_;
+  work_added_.NotifyAll();
 }
 
 void Repairer::ReportLostSegments(const std::set<uint64_t>& segments) {
-  const std::lock_guard lock(mutex_);
+  if (segments.empty()) return;
+  LogEvent(LogLevel::kError, "store_segments_lost", {{"count", segments.size()}});
   lost_segments_.insert(segments.begin(), segments.end());
-  if (!segments.empty()) lacks_objects_ = true;
+  work_added_.NotifyAll();
 }
 
-absl::Status Repairer::RequestKnownRepairs() {
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      store_.GetIndex().ListNamesWithoutContent("", kMaxListLimit));
-  for (const std::string& name : names) RequestRepair(name);
-  std::unique_lock lock(mutex_);
-  const std::set<uint64_t> segments = std::exchange(lost_segments_, {});
-  lock.unlock();
-  if (!names.empty()) lacks_objects_ = true;
-  v1::NameRange range = MakeRange("", GetPrefixEnd(""));
-  while (!segments.empty() && range.begin() < range.end()) {
-    KL_ASSIGN_OR_RETURN(const IndexPage page, store_.GetIndex().Scan(range, kMaxListLimit));
-    for (const auto& [name, entry] : page.objects) {
-      if (segments.contains(entry.segment())) RequestRepair(name);
+Task<absl::Status> Repairer::RepairOnce(std::string name) {
+  if (!names_in_progress_.insert(name).second) co_return absl::OkStatus();
+  const absl::Status status = co_await RepairObject(name);
+  names_in_progress_.erase(name);
+  if (status.ok() || HasErrorCode(status, ErrorCode::kDeleted)) {
+    failed_names_.erase(name);
+    damaged_names_.erase(name);
+    co_return absl::OkStatus();
+  }
+  if (failed_names_.size() >= kMaxRememberedNameCount) {
+    if (!failed_names_.contains(name)) damaged_names_.erase(name);
+  } else if (failed_names_.insert(name).second) {
+    if (HasErrorCode(status, ErrorCode::kDataLoss)) {
+      LogEvent(LogLevel::kError, "object_repair_failed", {{"object", name}, {"error", status}});
     }
-    range.set_begin(page.end);
+    work_added_.NotifyAll();
   }
-  return absl::OkStatus();
+  co_return status;
 }
 
-void Repairer::RepairRequestedObjects(const std::stop_token& stop) {
-  RequestKnownRepairs().IgnoreError();
-  std::unique_lock lock(mutex_);
-  const std::set<std::string> names = std::exchange(requested_names_, {});
-  lock.unlock();
-  bool has_retries = false;
-  for (const std::string& name : names) {
-    if (stop.stop_requested()) return;
-    const absl::Status status = RepairObject(name);
-    if (status.ok() || HasErrorCode(status, ErrorCode::kDeleted)) continue;
-    RequestRepair(name);
-    has_retries = true;
-  }
-  if (!has_retries) lacks_objects_ = false;
-  if (has_retries) SleepUnlessStopped(kRepairRetryDelay, stop);
-}
-
-absl::Status Repairer::RepairObject(const std::string& name) {
-  KL_ASSIGN_OR_RETURN(const NameState local, store_.GetIndex().FindName(name));
-  if (local.is_deleted) return absl::OkStatus();
-  // A reader may have found bytes that are corrupt only in the page cache.
-  if (local.entry) store_.EvictFromPageCache(*local.entry);
-  if (local.entry && HasErrorCode(store_.VerifyContent(*local.entry), ErrorCode::kDataLoss)) {
-    lacks_objects_ = true;
-    return CopyFromAnyPeer(DescribeObject(name, *local.entry), ConflictPolicy::kKeepExisting);
-  }
-
+Task<absl::Status> Repairer::RepairObject(std::string name) {
+  KL_CO_ASSIGN_OR_RETURN(const LocalCopy local, co_await store_.Call([name](LocalStore& store) {
+    return ExamineCopy(store, name);
+  }));
+  if (local.state.is_deleted) co_return absl::OkStatus();
+  const std::optional<v1::ObjectEntry>& entry = local.state.entry;
   absl::Status status;
-  std::vector<v1::StoredObject> versions;
-  for (Peer* peer : peers_) {
-    const auto version = FindAtPeer(*peer, name);
-    status.Update(version.status());
-    if (version.ok() && *version) versions.push_back(**version);
-    if (!versions.empty() && !local.entry) {
-      return CopyFromAnyPeer(versions.front(), ConflictPolicy::kKeepExisting);
+  if (entry && !local.is_intact) {
+    damaged_names_.insert(name);
+    status = MakeObjectError(ErrorCode::kDataLoss, name, "has no intact copy on any peer");
+  }
+
+  // Both peers are queried at once, so that a paused one delays nothing that the other can supply.
+  using Version = absl::StatusOr<std::optional<v1::StoredObject>>;
+  AsyncQueue<std::pair<Peer*, Version>> versions(runtime_);
+  TaskGroup queries;
+  for (Peer& peer : peers_) {
+    queries.Spawn(ForwardResult(peer.FindObject(name), [&versions, &peer](Version version) {
+      versions.Push({&peer, std::move(version)});
+    }));
+  }
+  std::vector<v1::StoredObject> other_versions;
+  for (size_t count = 0; count < peers_.size(); ++count) {
+    const auto [peer, version] = co_await versions.Pop();
+    if (!version.ok()) status = version.status();
+    if (!version.ok() || !*version) continue;
+    if (entry && (*version)->digest() != entry->digest()) {
+      other_versions.push_back(**version);
+      continue;
     }
-    if (!versions.empty() && versions.back().digest() == local.entry->digest()) {
-      return absl::OkStatus();
+    if (local.is_intact) co_return absl::OkStatus();
+    status = co_await CopyObject(*peer, **version, ConflictPolicy::kKeepExisting);
+    if (status.ok() || HasErrorCode(status, ErrorCode::kDeleted) ||
+        HasErrorCode(status, ErrorCode::kDiskFull)) {
+      co_return status;
     }
   }
   // Only content that a quorum holds can have been acknowledged.
-  if (versions.size() < kQuorumSize || versions[0].digest() != versions[1].digest()) return status;
-  return CopyFromAnyPeer(versions.front(), ConflictPolicy::kReplaceExisting);
+  if (other_versions.size() < kQuorumSize ||
+      other_versions[0].digest() != other_versions[1].digest()) {
+    co_return status;
+  }
+  for (Peer& peer : peers_) {
+    status = co_await CopyObject(peer, other_versions[0], ConflictPolicy::kReplaceExisting);
+    if (status.ok()) break;
+  }
+  co_return status;
 }
 
-absl::Status Repairer::CopyFromAnyPeer(const v1::StoredObject& object, ConflictPolicy policy) {
+Task<absl::Status> Repairer::CopyObject(Peer& peer, v1::StoredObject object,
+                                        ConflictPolicy policy) {
   static prometheus::Counter& repair_count =
       GetCounter("store_repairs_total", "Missing or corrupt objects fetched again from a peer");
-  KL_RETURN_IF_ERROR(store_.CheckFreeSpace(object));
-  absl::Status status;
-  for (Peer* peer : peers_) {
-    auto content = AwaitResult<absl::StatusOr<std::string>>(
-        [&](auto done) { peer->FetchAsync(object, done); });
-    if (!content.ok()) {
-      if (!IsRetryable(status)) status = content.status();
-      continue;
-    }
-    KL_RETURN_IF_ERROR(AwaitResult<absl::Status>([&](auto done) {
-      committer_.CommitAsync(
-          ObjectWrite{object, std::make_shared<std::string>(*std::move(content)), policy}, done);
-    }));
-    repair_count.Increment();
-    LogEvent(LogLevel::kWarning, "object_repaired", {{"object", object.name()}});
-    return absl::OkStatus();
-  }
-  return status;
+  const Semaphore::Permit permit = co_await copy_budget_.Acquire(object.size());
+  KL_CO_RETURN_IF_ERROR(
+      co_await store_.Call([object](LocalStore& store) { return store.CheckFreeSpace(object); }));
+  KL_CO_ASSIGN_OR_RETURN(Buffer content, co_await peer.FetchContent(object));
+  KL_CO_RETURN_IF_ERROR(
+      co_await store_.Commit(ObjectWrite{object, std::move(content), policy}, Urgency::kUrgent));
+  repair_count.Increment();
+  LogEvent(LogLevel::kWarning, "object_repaired", {{"object", object.name()}});
+  co_return absl::OkStatus();
 }
 
-absl::Status Repairer::ScrubAllObjects(const std::stop_token& stop) {
-  static prometheus::Counter& scrubbed_bytes =
-      GetCounter("store_scrubbed_bytes_total", "Content bytes verified by scrubbing");
-  KL_RETURN_IF_ERROR(store_.GetIndex().VerifyChecksums());
-  v1::NameRange range = MakeRange("", GetPrefixEnd(""));
-  while (range.begin() < range.end() && !stop.stop_requested()) {
-    KL_ASSIGN_OR_RETURN(const IndexPage page, store_.GetIndex().Scan(range, kScrubPageSize));
-    for (const auto& [name, entry] : page.objects) {
-      // RepairObject reads the entry again, so an object deleted meanwhile is not reported.
-      if (!store_.VerifyContent(entry).ok()) RequestRepair(name);
-      scrubbed_bytes.Increment(static_cast<double>(entry.size()));
-      const uint64_t cost = std::max(entry.size(), kMinScrubCostBytes);
-      const std::chrono::nanoseconds pause(cost * std::nano::den / options_.scrub_bytes_per_second);
-      if (!SleepUnlessStopped(pause, stop)) break;
+Task<absl::Status> Repairer::RepairNames(std::vector<std::string> names) {
+  for (size_t begin = 0; begin < names.size(); begin += kRepairPageSize) {
+    std::vector<Task<absl::Status>> repairs;
+    for (size_t index = begin; index < std::min(begin + kRepairPageSize, names.size()); ++index) {
+      repairs.push_back(RepairOnce(std::move(names[index])));
     }
+    for (const absl::Status& status : co_await WhenAll(runtime_, std::move(repairs))) {
+      if (HasErrorCode(status, ErrorCode::kDiskFull)) co_return status;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<void> Repairer::RunRetries() {
+  for (Backoff backoff(runtime_, kRetryBackoff);; co_await backoff.Wait()) {
+    while (!may_lack_content_ && lost_segments_.empty() && failed_names_.empty()) {
+      backoff.Reset();
+      co_await work_added_.Wait();
+    }
+    // A full disk is reported by the status, and a failure of the index by its maintenance.
+    co_await IgnoreResult(RepairNames({failed_names_.begin(), failed_names_.end()}));
+    if (!lost_segments_.empty()) co_await IgnoreResult(RepairLostSegments());
+    if (may_lack_content_) co_await IgnoreResult(RepairMissingContent());
+  }
+}
+
+Task<absl::Status> Repairer::RepairLostSegments() {
+  const std::set<uint64_t> segments = lost_segments_;
+  for (v1::NameRange range = MakeRange("", GetPrefixEnd("")); range.begin() < range.end();) {
+    KL_CO_ASSIGN_OR_RETURN(const IndexPage page, co_await store_.Call([range](LocalStore& store) {
+      return store.GetIndex().Scan(range, kMaxListLimit);
+    }));
+    std::vector<std::string> names;
+    for (const auto& [name, entry] : page.objects) {
+      if (segments.contains(entry.segment())) names.push_back(name);
+    }
+    KL_CO_RETURN_IF_ERROR(co_await RepairNames(std::move(names)));
     range.set_begin(page.end);
   }
-  return absl::OkStatus();
+  for (const uint64_t segment : segments) lost_segments_.erase(segment);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Repairer::RepairMissingContent() {
+  const uint64_t report_count = missing_content_report_count_;
+  for (std::string begin;;) {
+    KL_CO_ASSIGN_OR_RETURN(
+        std::vector<std::string> names, co_await store_.Call([begin](LocalStore& store) {
+          return store.GetIndex().ListNamesWithoutContent(begin, kRepairPageSize);
+        }));
+    if (names.empty()) {
+      if (begin.empty() && report_count == missing_content_report_count_) may_lack_content_ = false;
+      co_return absl::OkStatus();
+    }
+    begin = GetNameSuccessor(names.back());
+    KL_CO_RETURN_IF_ERROR(co_await RepairNames(std::move(names)));
+  }
+}
+
+Task<void> Repairer::RunScrubber() {
+  while (true) {
+    // Only the index can fail here, and its maintenance reports that.
+    co_await IgnoreResult(ScrubAllObjects());
+    co_await runtime_.Sleep(options_.scrub_interval);
+  }
+}
+
+Task<absl::Status> Repairer::ScrubAllObjects() {
+  static prometheus::Counter& scrubbed_bytes =
+      GetCounter("store_scrubbed_bytes_total", "Content bytes verified by scrubbing");
+  KL_CO_RETURN_IF_ERROR(
+      co_await store_.Call([](LocalStore& store) { return store.GetIndex().VerifyChecksums(); }));
+  for (v1::NameRange range = MakeRange("", GetPrefixEnd("")); range.begin() < range.end();) {
+    KL_CO_ASSIGN_OR_RETURN(const ScrubStep step, co_await store_.Call([range](LocalStore& store) {
+      return ScrubObjects(store, range);
+    }));
+    // A repair reads the entry again, so an object that was deleted meanwhile is not reported.
+    for (const std::string& name : step.suspect_names) RequestRepair(name);
+    scrubbed_bytes.Increment(static_cast<double>(step.verified_bytes));
+    range.set_begin(step.end);
+    co_await runtime_.Sleep(
+        Duration(step.cost_bytes * std::nano::den / options_.scrub_bytes_per_second));
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace keylease::store

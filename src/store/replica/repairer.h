@@ -2,52 +2,68 @@
 #pragma once
 
 #include <array>
-#include <mutex>
 #include <set>
 #include <string>
-#include <thread>
 
-#include "store/replica/committer.h"
+#include "store/replica/async_store.h"
 #include "store/replica/peer.h"
 #include "store/replica/store_options.h"
 
 namespace keylease::store {
 
-// Thread-safe. `store`, `committer` and `peers` must outlive it.
+// Not thread-safe.
 class Repairer {
  public:
-  Repairer(LocalStore& store, Committer& committer, std::array<Peer*, 2> peers,
+  // `store` and `peers` must outlive this.
+  Repairer(Runtime& runtime, AsyncStore& store, std::array<Peer, 2>& peers,
            const StoreOptions& options);
 
   // Fetches the object in the background if it is missing or corrupt here, or if both peers agree
-  // on other content.
+  // on other content. A failed repair is retried.
   void RequestRepair(const std::string& name);
+  // Call it after recording an object without its content.
+  void ReportMissingContent();
   // Repairs the objects in `segments`.
   void ReportLostSegments(const std::set<uint64_t>& segments);
 
   // Whether objects are known to be missing or corrupt here.
-  bool LacksObjects() const { return lacks_objects_; }
+  bool LacksObjects() const {
+    return may_lack_content_ || !lost_segments_.empty() || !damaged_names_.empty();
+  }
 
  private:
-  absl::Status RequestKnownRepairs();
-  void RepairRequestedObjects(const std::stop_token& stop);
-  absl::Status RepairObject(const std::string& name);
-  absl::Status CopyFromAnyPeer(const v1::StoredObject& object, ConflictPolicy policy);
-  absl::Status ScrubAllObjects(const std::stop_token& stop);
+  // Skips a name that is being repaired, and records a failure for a retry.
+  Task<absl::Status> RepairOnce(std::string name);
+  Task<absl::Status> RepairObject(std::string name);
+  Task<absl::Status> CopyObject(Peer& peer, v1::StoredObject object, ConflictPolicy policy);
+  // Returns DISK_FULL if any repair has failed with it, and otherwise OK.
+  Task<absl::Status> RepairNames(std::vector<std::string> names);
 
-  LocalStore& store_;
-  Committer& committer_;
-  const std::array<Peer*, 2> peers_;
+  Task<void> RunRetries();
+  // These two end early if the disk is full.
+  Task<absl::Status> RepairLostSegments();
+  Task<absl::Status> RepairMissingContent();
+
+  Task<void> RunScrubber();
+  Task<absl::Status> ScrubAllObjects();
+
+  Runtime& runtime_;
+  AsyncStore& store_;
+  std::array<Peer, 2>& peers_;
   const StoreOptions options_;
-  std::atomic<bool> lacks_objects_ = false;
+  // Bounds the bytes that are being copied.
+  Semaphore copy_budget_;
 
-  std::mutex mutex_;
-  // Guarded by `mutex_`.
-  std::set<std::string> requested_names_;
+  std::set<std::string> names_in_progress_;
+  std::set<std::string> failed_names_;
+  // Their content has failed verification here.
+  std::set<std::string> damaged_names_;
   std::set<uint64_t> lost_segments_;
-
-  std::jthread repair_thread_;
-  std::jthread scrub_thread_;
+  // Whether the index may have objects without content.
+  bool may_lack_content_ = true;
+  uint64_t missing_content_report_count_ = 0;
+  Condition work_added_;
+  TaskGroup tasks_;
 };
 
 }  // namespace keylease::store

@@ -1,0 +1,157 @@
+#include "store/client/object_store.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/digest.h"
+#include "base/object_names.h"
+#include "runtime/combinators.h"
+#include "store/client/protocol.h"
+
+namespace keylease::store {
+
+uint32_t ObjectStore::ChooseGroup(std::string_view name) { return RankGroups(name, 0).front(); }
+
+std::optional<uint64_t> ObjectStore::GetWritableBytes() {
+  const std::vector<uint32_t> groups = GetGroupIndexes();
+  uint64_t total_bytes = 0;
+  bool is_known = !groups.empty();
+  for (const uint32_t group : groups) {
+    const std::optional<uint64_t> bytes = GetGroupHealth(group).writable_bytes;
+    total_bytes += bytes.value_or(0);
+    is_known = is_known && bytes;
+  }
+  return is_known ? std::optional(total_bytes) : std::nullopt;
+}
+
+std::vector<uint32_t> ObjectStore::RankGroups(std::string_view name, size_t size) {
+  std::vector<uint32_t> groups = GetGroupIndexes();
+  if (groups.size() <= 1) return {groups.empty() ? 0 : groups.front()};
+  // Whether it has a quorum, whether it has space, its score and its index. The greatest is best.
+  std::vector<std::tuple<bool, bool, std::string, uint32_t>> candidates;
+  for (const uint32_t group : groups) {
+    const GroupHealth health = GetGroupHealth(group);
+    candidates.emplace_back(health.has_quorum, health.writable_bytes.value_or(UINT64_MAX) > size,
+                            ComputeDigest(std::to_string(group).append("/").append(name)), group);
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::ranges::transform(candidates, groups.begin(),
+                         [](const auto& candidate) { return std::get<uint32_t>(candidate); });
+  return groups;
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::Put(uint32_t group, std::string name,
+                                                           Buffer content, std::string digest) {
+  return PutInGroups({group}, std::move(name), std::move(content), std::move(digest));
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInAnyGroup(std::string name,
+                                                                     Buffer content,
+                                                                     std::string digest) {
+  std::vector<uint32_t> groups = RankGroups(name, content.GetSize());
+  co_return co_await PutInGroups(std::move(groups), std::move(name), std::move(content),
+                                 std::move(digest));
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<uint32_t> groups,
+                                                                   std::string name, Buffer content,
+                                                                   std::string digest) {
+  KL_CO_RETURN_IF_ERROR(ValidateObjectName(name));
+  KL_CO_RETURN_IF_ERROR(ValidateObjectSize(name, content.GetSize()));
+  if (digest.empty()) {
+    digest = co_await ProcessBytes(runtime_, content.GetSize(),
+                                   [content] { return ComputeDigest(content.GetView()); });
+  }
+  v1::ObjectReference reference;
+  reference.set_name(std::move(name));
+  reference.set_size(content.GetSize());
+  reference.set_digest(std::move(digest));
+  absl::Status status;
+  for (const uint32_t group : groups) {
+    reference.set_group(group);
+    status = co_await WriteObject(reference, content);
+    if (status.ok()) co_return reference;
+    if (!HasErrorCode(status, ErrorCode::kDiskFull)) break;
+  }
+  co_return status;
+}
+
+Task<absl::StatusOr<Buffer>> ObjectStore::Get(v1::ObjectReference reference) {
+  const uint64_t size = reference.size();
+  RangeVerifier verify = [digest = reference.digest()](std::string_view bytes) {
+    return ComputeDigest(bytes) == digest;
+  };
+  return GetRange(std::move(reference), 0, size, std::move(verify));
+}
+
+Task<absl::StatusOr<Buffer>> ObjectStore::GetRange(v1::ObjectReference reference, uint64_t offset,
+                                                   uint64_t length, RangeVerifier verify) {
+  KL_CO_RETURN_IF_ERROR(ValidateObjectSize(reference.name(), reference.size()));
+  KL_CO_RETURN_IF_ERROR(ValidateByteRange(reference.name(), reference.size(), offset, length));
+  co_return co_await ReadBytes(std::move(reference), offset, length, std::move(verify));
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::Stat(uint32_t group, std::string name) {
+  KL_CO_ASSIGN_OR_RETURN(Object object,
+                         co_await FindName(group, std::move(name), /*include_content=*/false));
+  co_return std::move(object.reference);
+}
+
+Task<absl::StatusOr<Object>> ObjectStore::GetByName(uint32_t group, std::string name) {
+  KL_CO_ASSIGN_OR_RETURN(Object object,
+                         co_await FindName(group, std::move(name), /*include_content=*/true));
+  if (object.reference.size() > kMaxListedContentSize) {
+    KL_CO_ASSIGN_OR_RETURN(const Buffer content, co_await Get(object.reference));
+    object.content = content.GetView();
+  }
+  co_return object;
+}
+
+Task<absl::StatusOr<Object>> ObjectStore::FindName(uint32_t group, std::string name,
+                                                   bool include_content) {
+  KL_CO_RETURN_IF_ERROR(ValidateObjectName(name));
+  KL_CO_ASSIGN_OR_RETURN(ScanResult result,
+                         co_await ScanNames(group, {.begin = name,
+                                                    .end = GetNameSuccessor(name),
+                                                    .include_content = include_content,
+                                                    .requires_two_copies = true}));
+  if (!result.objects.empty()) co_return std::move(result.objects.front());
+  co_return result.has_tombstone ? MakeDeletedError(name) : MakeNotFoundError(name);
+}
+
+Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, ListRequest request) {
+  KL_CO_RETURN_IF_ERROR(ValidateListLimit(request.limit));
+  ScanOptions options{.begin = std::max(request.prefix, GetNameSuccessor(request.start_after)),
+                      .end = GetPrefixEnd(request.prefix),
+                      .include_content = request.include_content};
+  std::vector<Object> objects;
+  while (objects.size() < request.limit && options.begin < options.end) {
+    options.limit = request.limit - objects.size();
+    KL_CO_ASSIGN_OR_RETURN(ScanResult page, co_await ScanNames(group, options));
+    std::ranges::move(page.objects, std::back_inserter(objects));
+    options.begin = std::move(page.end);
+  }
+  // The replicas' pages may have different names, so their union can exceed the limit.
+  objects.resize(std::min(objects.size(), request.limit));
+  co_return objects;
+}
+
+Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string begin,
+                                                   std::string end, size_t limit) {
+  KL_CO_RETURN_IF_ERROR(ValidateListLimit(limit));
+  co_return co_await ScanNames(group, {std::move(begin), std::move(end), limit});
+}
+
+Task<absl::Status> ObjectStore::DeleteRange(uint32_t group, std::string begin, std::string end) {
+  KL_CO_RETURN_IF_ERROR(ValidateRange(begin, end));
+  co_return co_await DeleteNames(group, std::move(begin), std::move(end));
+}
+
+Task<absl::Status> ObjectStore::Delete(uint32_t group, std::string name) {
+  std::string end = GetNameSuccessor(name);
+  return DeleteRange(group, std::move(name), std::move(end));
+}
+
+std::string GetNameSuccessor(std::string_view name) { return std::string(name) + '\0'; }
+
+}  // namespace keylease::store

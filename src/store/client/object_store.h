@@ -1,0 +1,155 @@
+// Quorum access to the immutable objects of the store groups.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "keylease/v1/common.pb.h"
+#include "runtime/buffer.h"
+#include "runtime/runtime.h"
+
+namespace keylease::store {
+
+// A name is non-empty UTF-8 text of at most kMaxNameSize bytes. Names are ordered bytewise.
+inline constexpr size_t kMaxNameSize = 1024;
+inline constexpr size_t kMaxObjectSize = size_t{512} << 20;
+inline constexpr size_t kMaxListLimit = 1000;
+// List returns the content of objects of at most this size.
+inline constexpr size_t kMaxListedContentSize = size_t{16} << 10;
+
+struct Object {
+  v1::ObjectReference reference;
+  std::string content;
+};
+
+struct ListRequest {
+  std::string prefix;
+  // Only names greater than this are listed.
+  std::string start_after;
+  // From 1 to kMaxListLimit.
+  size_t limit = kMaxListLimit;
+  bool include_content = false;
+};
+
+struct ScanResult {
+  // The undeleted objects below `end`.
+  std::vector<Object> objects;
+  std::string end;
+  // Whether a tombstone overlaps the scanned names.
+  bool has_tombstone = false;
+};
+
+// Returns whether the bytes of a range are correct. It may be called once per replica, one call at
+// a time. It may run on a pool, even after a cancellation, so it must own what it uses.
+using RangeVerifier = std::function<bool(std::string_view bytes)>;
+
+// A client of all store groups of a cluster. The factory is in quorum_store.h. It must outlive its
+// tasks, and is not thread-safe.
+//
+// Transient failures are retried until a timeout. Every task may fail with UNAVAILABLE (no quorum
+// in time, or a group that SetGroups has not named yet), PERMISSION_DENIED (docs/storage.md) and
+// INVALID_ARGUMENT. A write or a deletion that failed or was cancelled may still take effect.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Adds `groups`, which must be committed ones. A group is never removed and keeps its addresses,
+  // so an outdated list has no effect. No connection is made until a group is used.
+  virtual void SetGroups(const std::vector<v1::StoreGroup>& groups) = 0;
+  // In ascending order.
+  virtual std::vector<uint32_t> GetGroupIndexes() const = 0;
+  // Returns a group by rendezvous hashing of `name`, passing over those that are full or have no
+  // quorum, or 0 if none is known. The result for a name can change, so record it.
+  uint32_t ChooseGroup(std::string_view name);
+  // Returns how many bytes of inputs, keys and results the groups can still take, by their latest
+  // responses, or nothing until every group has responded.
+  std::optional<uint64_t> GetWritableBytes();
+
+  // Succeeds once 2 of 3 replicas have synchronized `content` to disk. Repeating it with equal
+  // content succeeds. Fails with ALREADY_EXISTS if the name has other content, DELETED if the name
+  // has a tombstone, DISK_FULL, and LIMIT_EXCEEDED above kMaxObjectSize. A caller that has the
+  // SHA-256 of `content` passes it as `digest`.
+  Task<absl::StatusOr<v1::ObjectReference>> Put(uint32_t group, std::string name, Buffer content,
+                                                std::string digest = {});
+  // Put for an input, a key or a result. It tries the groups in the order of ChooseGroup, and fails
+  // with DISK_FULL only if all are full.
+  Task<absl::StatusOr<v1::ObjectReference>> PutInAnyGroup(std::string name, Buffer content,
+                                                          std::string digest = {});
+
+  // Returns the content from one replica, verified against `reference.digest`. Fails with DELETED,
+  // with NOT_FOUND, or with DATA_LOSS if no replica has content with that digest. A replica that
+  // missed a deletion may still return the content.
+  Task<absl::StatusOr<Buffer>> Get(v1::ObjectReference reference);
+  // Like Get for bytes [offset, offset + length), which only `verify` checks. If it returns false,
+  // that replica is told to scrub the object and another replica is read. Concurrent calls use
+  // several replicas and connections; ranges of 1 to 8 MiB are the most efficient.
+  Task<absl::StatusOr<Buffer>> GetRange(v1::ObjectReference reference, uint64_t offset,
+                                        uint64_t length, RangeVerifier verify);
+
+  // Reads a quorum, so it observes every Put and deletion that has succeeded. Fails with DELETED,
+  // or with NOT_FOUND if two caught-up replicas have neither the object nor a tombstone.
+  Task<absl::StatusOr<v1::ObjectReference>> Stat(uint32_t group, std::string name);
+  // Stat and the verified content.
+  Task<absl::StatusOr<Object>> GetByName(uint32_t group, std::string name);
+  // Returns the undeleted objects of a quorum in name order. Fewer than `request.limit` objects
+  // means that there are no more.
+  Task<absl::StatusOr<std::vector<Object>>> List(uint32_t group, ListRequest request);
+  // Lists the first names of [begin, end) as List does, without content. The result ends early
+  // where a replica has more than `limit` objects or a few thousand tombstones.
+  Task<absl::StatusOr<ScanResult>> Scan(uint32_t group, std::string begin, std::string end,
+                                        size_t limit);
+
+  // Permanently deletes the names in [begin, end) and refuses later writes to them. Idempotent.
+  // Adjacent and overlapping ranges are coalesced, and replace the tombstones inside them.
+  Task<absl::Status> DeleteRange(uint32_t group, std::string begin, std::string end);
+  // Permanently deletes `name`, whether or not it was written. Idempotent.
+  Task<absl::Status> Delete(uint32_t group, std::string name);
+
+ protected:
+  struct ScanOptions {
+    std::string begin;
+    std::string end;
+    size_t limit = 1;
+    bool include_content = false;
+    // An object that only one of two reachable replicas has is first copied to the other, so that
+    // every later read sees it too.
+    bool requires_two_copies = false;
+  };
+
+  // What the latest responses of a group imply.
+  struct GroupHealth {
+    bool has_quorum = true;
+    std::optional<uint64_t> writable_bytes;
+  };
+
+  explicit ObjectStore(Runtime& runtime) : runtime_(runtime) {}
+  Runtime& GetRuntime() const { return runtime_; }
+
+  // The public methods validate their arguments and call these.
+  virtual GroupHealth GetGroupHealth(uint32_t group) = 0;
+  virtual Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) = 0;
+  virtual Task<absl::StatusOr<Buffer>> ReadBytes(v1::ObjectReference reference, uint64_t offset,
+                                                 uint64_t length, RangeVerifier verify) = 0;
+  virtual Task<absl::StatusOr<ScanResult>> ScanNames(uint32_t group, ScanOptions options) = 0;
+  virtual Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) = 0;
+
+ private:
+  // Returns the groups in the order in which to try them for an object of `size` bytes.
+  std::vector<uint32_t> RankGroups(std::string_view name, size_t size);
+  Task<absl::StatusOr<v1::ObjectReference>> PutInGroups(std::vector<uint32_t> groups,
+                                                        std::string name, Buffer content,
+                                                        std::string digest);
+  Task<absl::StatusOr<Object>> FindName(uint32_t group, std::string name, bool include_content);
+
+  Runtime& runtime_;
+};
+
+// Returns the least name greater than `name`.
+std::string GetNameSuccessor(std::string_view name);
+
+}  // namespace keylease::store

@@ -1,0 +1,105 @@
+#include "store/client/quorum_call.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace keylease::store {
+namespace {
+
+constexpr size_t kMinBytesPerMillisecond = 4 << 10;
+constexpr std::chrono::milliseconds kMaxRetryDelay{250};
+// Bounds the memory that a paused replica holds. Anti-entropy delivers what it is not sent.
+constexpr size_t kMaxBroadcastBacklogBytes = size_t{16} << 20;
+// The third copy of a smaller object is urgent too, because the two fastest replicas then decide
+// the latency of a small job.
+constexpr size_t kMinDeferredSpareSize = size_t{256} << 10;
+
+}  // namespace
+
+QuorumCall::QuorumCall(ReplicaGroup& group, Request request, Duration timeout)
+    : group_(group),
+      request_(std::move(request)),
+      ranked_slots_(group.RankReplicas(request_.affinity)),
+      replies_(group.GetRuntime()) {
+  const bool sends_to_all =
+      request_.is_broadcast &&
+      group.GetChannel(ranked_slots_.back()).GetBacklog().byte_count < kMaxBroadcastBacklogBytes;
+  for (size_t count = 0; count < request_.required_reply_count; ++count) SendToNextReplica();
+  if (sends_to_all && contacted_count_ < kReplicaCount) {
+    SendTo(ranked_slots_[contacted_count_++], /*is_spare=*/GetByteCount() >= kMinDeferredSpareSize);
+  }
+  timer_.Spawn(RetryUntilTimeout(
+      timeout + std::chrono::milliseconds(GetByteCount() / kMinBytesPerMillisecond)));
+}
+
+Task<absl::StatusOr<Reply>> QuorumCall::WaitForReply() {
+  // The replies so far were inconclusive, and no other is expected.
+  if (replies_.IsEmpty() && std::ranges::none_of(replicas_, &ReplicaState::is_in_flight)) {
+    SendToNextReplica();
+  }
+  return replies_.Pop();
+}
+
+void QuorumCall::SendTo(size_t slot, bool is_spare) {
+  replicas_[slot].is_in_flight = true;
+  replicas_[slot].send_time = group_.GetRuntime().GetTime();
+  request_.header.set_is_deferrable(is_spare || request_.is_background);
+  group_.Send(slot, request_.header, request_.payload, [self = std::weak_ptr(self_)](Reply reply) {
+    if (const auto call = self.lock()) call->ReceiveReply(std::move(reply));
+  });
+}
+
+void QuorumCall::SendToNextReplica() {
+  if (contacted_count_ < kReplicaCount) SendTo(ranked_slots_[contacted_count_++]);
+}
+
+void QuorumCall::ReceiveReply(Reply reply) {
+  ReplicaState& replica = replicas_[reply.slot];
+  replica.is_in_flight = false;
+  replica.last_error = reply.status;
+  if (reply.status.ok() && !reply.response.is_serving()) {
+    replica.last_error = MakeError(ErrorCode::kUnavailable, "the replica is catching up");
+  }
+  if (HasErrorCode(reply.status, ErrorCode::kInvalidArgument) ||
+      HasErrorCode(reply.status, ErrorCode::kPermissionDenied)) {
+    return replies_.Push(reply.status);
+  }
+  replies_.Push(std::move(reply));
+  if (!replica.last_error.ok()) return SendToNextReplica();
+  group_.GetHedgeDelay(request_.header)
+      .RecordLatency(GetByteCount(), group_.GetRuntime().GetTime() - replica.send_time);
+}
+
+Task<void> QuorumCall::RetryUntilTimeout(Duration timeout) {
+  Runtime& runtime = group_.GetRuntime();
+  const TimePoint deadline = runtime.GetTime() + timeout;
+  for (Duration delay = group_.GetHedgeDelay(request_.header).GetDelay(GetByteCount());;) {
+    co_await runtime.Sleep(std::min(delay, deadline - runtime.GetTime()));
+    if (runtime.GetTime() >= deadline) break;
+    if (delay < kMaxRetryDelay) delay *= 2;
+    if (contacted_count_ < kReplicaCount) {
+      SendToNextReplica();
+      continue;
+    }
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      if (!replicas_[slot].is_in_flight && !replicas_[slot].is_retry_exempt) SendTo(slot);
+    }
+  }
+  replies_.Push(MakeNoQuorumError());
+}
+
+absl::Status QuorumCall::MakeNoQuorumError() const {
+  std::string message =
+      fmt::format("store group {} has no quorum", group_.GetDescription().index());
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const ReplicaState& replica = replicas_[slot];
+    const char* outcome = replica.is_in_flight ? "no response" : "responded";
+    message +=
+        fmt::format("; slot {}: {}", slot,
+                    replica.last_error.ok() ? outcome : std::string(replica.last_error.message()));
+  }
+  return MakeError(ErrorCode::kUnavailable, message);
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,72 @@
+// The hedging, retries and timeout that all operations on a group share.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "runtime/synchronization.h"
+#include "store/client/replica_group.h"
+
+namespace keylease::store {
+
+// Sends one request to replicas for as long as its owner waits for replies. It first sends to as
+// few as can decide the outcome; to another when one is inconclusive or slow; and to all again
+// after a growing delay. Requests that are in flight at its destruction continue.
+class QuorumCall {
+ public:
+  struct Request {
+    v1::StoreRequest header;
+    Buffer payload;
+    // Requests with equal affinity prefer the same replicas.
+    size_t affinity = 0;
+    // How many replies can decide the outcome.
+    size_t required_reply_count = kQuorumSize;
+    // Whether the third replica gets the request at once, unless its backlog is large.
+    bool is_broadcast = false;
+    // Whether every replica may defer the commit.
+    bool is_background = false;
+  };
+
+  // `group` must outlive this.
+  QuorumCall(ReplicaGroup& group, Request request, Duration timeout);
+
+  // Returns the next reply, which may be a replica's error. Fails at the timeout, and if a replica
+  // finds the request invalid or forbidden.
+  Task<absl::StatusOr<Reply>> WaitForReply();
+  // Whether retries leave out `slot`.
+  void SetRetryExempt(size_t slot, bool is_exempt) { replicas_[slot].is_retry_exempt = is_exempt; }
+
+  const v1::StoreRequest& GetHeader() const { return request_.header; }
+
+ private:
+  struct ReplicaState {
+    bool is_in_flight = false;
+    bool is_retry_exempt = false;
+    // For the message of a timeout.
+    absl::Status last_error;
+    TimePoint send_time;
+  };
+
+  size_t GetByteCount() const {
+    return request_.payload.GetSize() + request_.header.read().length();
+  }
+  void SendTo(size_t slot, bool is_spare = false);
+  void SendToNextReplica();
+  void ReceiveReply(Reply reply);
+  Task<void> RetryUntilTimeout(Duration timeout);
+  absl::Status MakeNoQuorumError() const;
+
+  ReplicaGroup& group_;
+  Request request_;
+  const std::array<size_t, kReplicaCount> ranked_slots_;
+  // How many of `ranked_slots_` have been sent the request.
+  size_t contacted_count_ = 0;
+  std::array<ReplicaState, kReplicaCount> replicas_;
+  AsyncQueue<absl::StatusOr<Reply>> replies_;
+  // Tells the handlers of late replies that this is gone.
+  const std::shared_ptr<QuorumCall> self_{this, [](QuorumCall* /*call*/) {}};
+  TaskGroup timer_;
+};
+
+}  // namespace keylease::store

@@ -1,0 +1,213 @@
+#include "store/client/quorum_operations.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "base/digest.h"
+#include "runtime/combinators.h"
+
+namespace keylease::store {
+namespace {
+
+// The latest reply of each slot.
+using Replies = std::array<std::optional<Reply>, kReplicaCount>;
+
+absl::Status GetChangeStatus(const Reply& reply, int index) {
+  const auto& errors = reply.response.change_errors();
+  return reply.status.ok() && index < errors.size() ? FromErrorProto(errors[index]) : reply.status;
+}
+
+// Returns the outcome of change `index` if `latest` decides it, together with an earlier reply.
+std::optional<absl::Status> DecideChange(const Replies& replies, const Reply& latest, int index) {
+  const absl::Status status = GetChangeStatus(latest, index);
+  if (HasErrorCode(status, ErrorCode::kDeleted)) return status;
+  for (const std::optional<Reply>& other : replies) {
+    if (!other || other->slot == latest.slot) continue;
+    const absl::Status other_status = GetChangeStatus(*other, index);
+    if (status.ok() && other_status.ok() && AreAcknowledgmentsConsistent(latest, *other)) {
+      return status;
+    }
+    for (const ErrorCode code : {ErrorCode::kAlreadyExists, ErrorCode::kDiskFull}) {
+      if (HasErrorCode(status, code) && HasErrorCode(other_status, code)) return status;
+    }
+  }
+  return std::nullopt;
+}
+
+// Merges the pages of a scan.
+class PageMerger {
+ public:
+  PageMerger(ReplicaGroup& group, const v1::ScanRequest& request, size_t required_copy_count)
+      : group_(group), request_(request), required_copy_count_(required_copy_count) {}
+
+  // Returns nothing until the pages decide every name.
+  std::optional<ScanResult> AddPage(size_t slot, v1::StorePage page) {
+    const bool is_retry = pages_[slot].has_value();
+    pages_[slot] = std::move(page);
+    if (std::ranges::count(pages_, false, &std::optional<v1::StorePage>::has_value) > 1) return {};
+    ScanResult result{.end = request_.range().end()};
+    for (const auto& [name, versions] : CollectVersions(result)) {
+      if (ResolveName(versions, result.objects)) continue;
+      // The third replica usually decides, so a repair is requested only once that has failed.
+      if (is_retry) group_.GetChannel(slot).RequestRepair(std::string(name));
+      return std::nullopt;
+    }
+    return result;
+  }
+
+ private:
+  using Versions = std::array<const v1::StoredObject*, kReplicaCount>;
+
+  // Returns the undeleted names that all pages cover. Sets `end` and `has_tombstone` of `result`.
+  std::map<std::string_view, Versions> CollectVersions(ScanResult& result) const {
+    std::map<std::string_view, Versions> versions_by_name;
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      if (!pages_[slot]) continue;
+      result.end = std::min(result.end, pages_[slot]->end());
+      for (const v1::StoredObject& object : pages_[slot]->objects()) {
+        versions_by_name[object.name()][slot] = &object;
+      }
+    }
+    versions_by_name.erase(versions_by_name.lower_bound(result.end), versions_by_name.end());
+    for (const std::optional<v1::StorePage>& page : pages_) {
+      if (!page) continue;
+      for (const v1::NameRange& tombstone : page->tombstones()) {
+        result.has_tombstone = true;
+        versions_by_name.erase(versions_by_name.lower_bound(tombstone.begin()),
+                               versions_by_name.lower_bound(tombstone.end()));
+      }
+    }
+    return versions_by_name;
+  }
+
+  // Appends the object, if it exists, and returns whether the name is decided.
+  bool ResolveName(const Versions& versions, std::vector<Object>& objects) const {
+    std::map<std::string_view, std::vector<size_t>> slots_by_digest;
+    size_t absent_count = 0;
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      if (versions[slot] != nullptr) {
+        slots_by_digest[versions[slot]->digest()].push_back(slot);
+      } else if (pages_[slot]) {
+        ++absent_count;
+      }
+    }
+    if (absent_count >= kQuorumSize) return true;
+    const size_t required_count = slots_by_digest.size() > 1 ? kQuorumSize : required_copy_count_;
+    for (const auto& [digest, slots] : slots_by_digest) {
+      if (slots.size() < required_count) continue;
+      for (const size_t slot : slots) {
+        const v1::StoredObject& stored = *versions[slot];
+        const bool has_content =
+            request_.include_content() && stored.size() <= kMaxListedContentSize;
+        if (has_content && ComputeDigest(stored.content()) != stored.digest()) {
+          group_.GetChannel(slot).RequestRepair(stored.name());
+          continue;
+        }
+        objects.push_back(
+            {MakeReference(group_.GetDescription().index(), stored), stored.content()});
+        return true;
+      }
+    }
+    return false;
+  }
+
+  ReplicaGroup& group_;
+  const v1::ScanRequest& request_;
+  const size_t required_copy_count_;
+  std::array<std::optional<v1::StorePage>, kReplicaCount> pages_;
+};
+
+}  // namespace
+
+bool AreAcknowledgmentsConsistent(const Reply& first, const Reply& second) {
+  const auto agree_on = [&](size_t slot) {
+    return first.response.incarnations(static_cast<int>(slot)) ==
+           second.response.incarnations(static_cast<int>(slot));
+  };
+  return first.response.is_serving() && second.response.is_serving() && agree_on(first.slot) &&
+         agree_on(second.slot);
+}
+
+Task<std::vector<absl::Status>> WriteToQuorum(ReplicaGroup& group, QuorumCall::Request request,
+                                              Duration timeout) {
+  const int change_count = request.header.write().changes_size();
+  std::vector<absl::Status> statuses(change_count);
+  std::vector<int> undecided_indexes(change_count);
+  std::iota(undecided_indexes.begin(), undecided_indexes.end(), 0);
+  QuorumCall call(group, std::move(request), timeout);
+  Replies replies;
+  while (!undecided_indexes.empty()) {
+    absl::StatusOr<Reply> reply = co_await call.WaitForReply();
+    std::erase_if(undecided_indexes, [&](int index) {
+      const auto status = reply.ok() ? DecideChange(replies, *reply, index) : reply.status();
+      if (status) statuses[index] = *status;
+      return status.has_value();
+    });
+    if (!reply.ok()) break;
+    // A complete acknowledgment is repeated only if another one contradicts it.
+    const bool is_serving = reply->status.ok() && reply->response.is_serving();
+    call.SetRetryExempt(reply->slot, is_serving && reply->response.change_errors().empty());
+    for (const std::optional<Reply>& other : replies) {
+      if (is_serving && other && other->slot != reply->slot && other->response.is_serving() &&
+          !AreAcknowledgmentsConsistent(*reply, *other)) {
+        call.SetRetryExempt(reply->slot, false);
+        call.SetRetryExempt(other->slot, false);
+      }
+    }
+    replies[reply->slot] = *std::move(reply);
+  }
+  co_return statuses;
+}
+
+Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall::Request request,
+                                                Duration timeout, RangeVerifier verify) {
+  enum class Copy { kUnknown, kAbsent, kCorrupt };
+  std::array<Copy, kReplicaCount> copies{};
+  const auto verifier = std::make_shared<RangeVerifier>(std::move(verify));
+  QuorumCall call(group, std::move(request), timeout);
+  const v1::ReadObjectRequest& read = call.GetHeader().read();
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(const Reply reply, co_await call.WaitForReply());
+    if (HasErrorCode(reply.status, ErrorCode::kDeleted)) co_return reply.status;
+    if (reply.status.ok()) {
+      // Verified bytes are right even if the replica is still catching up.
+      const bool is_verified = reply.payload.GetSize() == read.length() &&
+                               co_await ProcessBytes(group.GetRuntime(), read.length(),
+                                                     [verifier, bytes = reply.payload] {
+                                                       return (*verifier)(bytes.GetView());
+                                                     });
+      if (is_verified) co_return reply.payload;
+      group.GetChannel(reply.slot).RequestRepair(read.name());
+    }
+    copies[reply.slot] = Copy::kUnknown;
+    if (!reply.response.is_serving()) continue;
+    if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
+      copies[reply.slot] = Copy::kCorrupt;
+    } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
+      copies[reply.slot] = Copy::kAbsent;
+    }
+    if (static_cast<size_t>(std::ranges::count(copies, Copy::kAbsent)) >= kQuorumSize) {
+      co_return MakeNotFoundError(read.name());
+    }
+    if (std::ranges::count(copies, Copy::kUnknown) == 0) {
+      co_return MakeObjectError(ErrorCode::kDataLoss, read.name(),
+                                "fails verification on every replica that has it");
+    }
+  }
+}
+
+Task<absl::StatusOr<ScanResult>> ScanQuorum(ReplicaGroup& group, QuorumCall::Request request,
+                                            Duration timeout, size_t required_copy_count) {
+  QuorumCall call(group, std::move(request), timeout);
+  PageMerger merger(group, call.GetHeader().scan(), required_copy_count);
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(Reply reply, co_await call.WaitForReply());
+    if (!reply.status.ok() || !reply.response.is_serving()) continue;
+    if (auto result = merger.AddPage(reply.slot, std::move(*reply.response.mutable_page()))) {
+      co_return *std::move(result);
+    }
+  }
+}
+
+}  // namespace keylease::store

@@ -1,0 +1,174 @@
+#include "store/client/quorum_store.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "base/logging.h"
+#include "store/client/object_kind.h"
+#include "store/client/quorum_operations.h"
+
+namespace keylease::store {
+namespace {
+
+// Consecutive ranges of an object alternate between replicas at this granularity.
+constexpr uint64_t kStripeSize = uint64_t{1} << 20;
+constexpr std::chrono::milliseconds kBatchDelay{5};
+constexpr size_t kMaxBatchedContentSize = size_t{64} << 10;
+constexpr size_t kMaxBatchContentSize = size_t{1} << 20;
+
+bool IsValidGroup(const v1::StoreGroup& group) {
+  const std::set names(group.node_names().begin(), group.node_names().end());
+  return group.addresses_size() == kReplicaCount &&
+         (names.empty() ||
+          (names.size() == kReplicaCount && group.node_names_size() == kReplicaCount));
+}
+
+// The changes that share one request.
+struct WriteBatch {
+  v1::StoreRequest header;
+  std::string contents;
+  std::vector<Promise<absl::Status>> outcomes;
+};
+
+class QuorumStore final : public ObjectStore {
+ public:
+  QuorumStore(Runtime& runtime, const QuorumOptions& options)
+      : ObjectStore(runtime), options_(options) {}
+
+  void SetGroups(const std::vector<v1::StoreGroup>& descriptions) override {
+    for (const v1::StoreGroup& description : descriptions) {
+      if (!IsValidGroup(description)) {
+        LogEvent(LogLevel::kError, "store_group_invalid", {{"group", description.index()}});
+        continue;
+      }
+      ReplicaGroup*& group = groups_by_index_[description.index()];
+      // A known group changes only by gaining its nodes' names.
+      if (group == nullptr ||
+          group->GetDescription().node_names_size() < description.node_names_size()) {
+        group = &all_groups_.emplace_back(GetRuntime(), description);
+      }
+    }
+  }
+
+  std::vector<uint32_t> GetGroupIndexes() const override {
+    std::vector<uint32_t> indexes;
+    indexes.reserve(groups_by_index_.size());
+    for (const auto& [index, group] : groups_by_index_) indexes.push_back(index);
+    return indexes;
+  }
+
+ private:
+  GroupHealth GetGroupHealth(uint32_t index) override {
+    ReplicaGroup& group = *groups_by_index_.at(index);
+    return {group.HasQuorum(), group.GetWritableBytes()};
+  }
+
+  Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) override {
+    v1::StoreChange change;
+    change.mutable_put()->set_name(std::move(*reference.mutable_name()));
+    change.mutable_put()->set_size(reference.size());
+    change.mutable_put()->set_digest(std::move(*reference.mutable_digest()));
+    return WriteChange(reference.group(), std::move(change), std::move(content));
+  }
+
+  Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) override {
+    v1::StoreChange change;
+    *change.mutable_delete_range() = MakeRange(std::move(begin), std::move(end));
+    return WriteChange(group, std::move(change), {});
+  }
+
+  Task<absl::StatusOr<Buffer>> ReadBytes(v1::ObjectReference reference, uint64_t offset,
+                                         uint64_t length, RangeVerifier verify) override {
+    KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(reference.group()));
+    const size_t stripe_index = offset / std::max(length, kStripeSize);
+    QuorumCall::Request request{.affinity = HashName(reference.name()) + stripe_index,
+                                .required_reply_count = 1};
+    v1::ReadObjectRequest& read = *request.header.mutable_read();
+    read.set_name(std::move(*reference.mutable_name()));
+    read.set_digest(std::move(*reference.mutable_digest()));
+    read.set_offset(offset);
+    read.set_length(length);
+    co_return co_await ReadFromAnyReplica(*group, std::move(request), options_.timeout,
+                                          std::move(verify));
+  }
+
+  Task<absl::StatusOr<ScanResult>> ScanNames(uint32_t index, ScanOptions options) override {
+    KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
+    QuorumCall::Request request{.affinity = HashName(options.begin)};
+    v1::ScanRequest& scan = *request.header.mutable_scan();
+    *scan.mutable_range() = MakeRange(std::move(options.begin), std::move(options.end));
+    scan.set_limit(options.limit);
+    scan.set_include_content(options.include_content);
+    co_return co_await ScanQuorum(*group, std::move(request), options_.timeout,
+                                  options.requires_two_copies ? kQuorumSize : 1);
+  }
+
+  absl::StatusOr<ReplicaGroup*> FindGroup(uint32_t index) const {
+    const auto group = groups_by_index_.find(index);
+    if (group != groups_by_index_.end()) return group->second;
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("store group {} is not known to this node", index));
+  }
+
+  Task<absl::Status> WriteChange(uint32_t index, v1::StoreChange change, Buffer content) {
+    KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
+    if (options_.is_background && content.GetSize() <= kMaxBatchedContentSize) {
+      Future<absl::Status> outcome(GetRuntime());
+      AddToBatch(*group, std::move(change), content, outcome.GetPromise());
+      co_return co_await outcome;
+    }
+    // Inputs are deleted within seconds. Anti-entropy makes the third copy of those that remain.
+    QuorumCall::Request request{
+        .payload = std::move(content),
+        .affinity = HashName(change.put().name()),
+        .is_broadcast = GetObjectKind(change.put().name()) != ObjectKind::kInput,
+        .is_background = options_.is_background};
+    *request.header.mutable_write()->add_changes() = std::move(change);
+    co_return (co_await WriteToQuorum(*group, std::move(request), options_.timeout)).front();
+  }
+
+  void AddToBatch(ReplicaGroup& group, v1::StoreChange change, const Buffer& content,
+                  Promise<absl::Status> outcome) {
+    std::weak_ptr<WriteBatch>& open_batch = open_batches_[group.GetDescription().index()];
+    std::shared_ptr<WriteBatch> batch = open_batch.lock();
+    if (!batch || batch->outcomes.size() == kMaxChangeCount ||
+        batch->contents.size() >= kMaxBatchContentSize) {
+      open_batch = batch = std::make_shared<WriteBatch>();
+      batch_tasks_.Spawn(SendBatch(group, batch));
+    }
+    *batch->header.mutable_write()->add_changes() = std::move(change);
+    batch->contents.append(content.GetView());
+    batch->outcomes.push_back(std::move(outcome));
+  }
+
+  Task<void> SendBatch(ReplicaGroup& group, std::shared_ptr<WriteBatch> open_batch) {
+    co_await GetRuntime().Sleep(kBatchDelay);
+    WriteBatch batch = std::move(*std::exchange(open_batch, nullptr));
+    QuorumCall::Request request{.header = std::move(batch.header),
+                                .payload = Buffer(std::move(batch.contents)),
+                                .is_broadcast = true,
+                                .is_background = true};
+    const auto statuses = co_await WriteToQuorum(group, std::move(request), options_.timeout);
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      batch.outcomes[index].SetValue(statuses[index]);
+    }
+  }
+
+  const QuorumOptions options_;
+  // A replaced group stays here, because operations may still use it.
+  std::deque<ReplicaGroup> all_groups_;
+  std::map<uint32_t, ReplicaGroup*> groups_by_index_;
+  // By group. A batch expires when it is sent.
+  std::map<uint32_t, std::weak_ptr<WriteBatch>> open_batches_;
+  TaskGroup batch_tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> CreateQuorumStore(Runtime& runtime, const QuorumOptions& options) {
+  return std::make_unique<QuorumStore>(runtime, options);
+}
+
+}  // namespace keylease::store

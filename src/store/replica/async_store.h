@@ -1,0 +1,91 @@
+// A LocalStore for the event loop: calls on the disk pool, group commit and the payload cache.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "net/frames/message.h"
+#include "runtime/combinators.h"
+#include "runtime/synchronization.h"
+#include "store/disk/local_store.h"
+#include "store/replica/payload_cache.h"
+
+namespace keylease::store {
+
+// A deferrable change waits a little for the commit of an urgent one, which saves its own.
+enum class Urgency { kUrgent, kDeferrable };
+
+// Not thread-safe.
+class AsyncStore {
+ public:
+  static constexpr size_t kMaxConcurrentCalls = 6;
+  // With this many threads, commits and maintenance never wait for other calls.
+  static constexpr size_t kDiskThreadCount = kMaxConcurrentCalls + 2;
+
+  AsyncStore(Runtime& runtime, std::shared_ptr<LocalStore> store);
+
+  // Returns `function(LocalStore&)`, called on the disk pool. `function` must own what it uses.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&, LocalStore&>> Call(Function function) {
+    return CallOnPool(runtime_, call_slots_, store_, std::move(function));
+  }
+
+  // Returns each change's outcome once it is durable. Cancellation does not withdraw the changes.
+  Task<std::vector<absl::Status>> Commit(std::vector<Change> changes, Urgency urgency);
+  Task<absl::Status> Commit(Change change, Urgency urgency);
+
+  // Returns unverified bytes of an object as a message's payload. Fails with DELETED, NOT_FOUND,
+  // INVALID_ARGUMENT, or DATA_LOSS if the content is lost here.
+  Task<absl::StatusOr<net::Message>> Read(v1::ReadObjectRequest request);
+
+  // As LocalStore::MaintainDisk.
+  Task<absl::StatusOr<DiskReport>> MaintainDisk(GroupState group);
+  // Returns how long the disk has been busy with the present commit or maintenance.
+  Duration GetOldestWriteAge() const;
+
+  // Entries may not be durable yet. Failed writes and deletions remove theirs.
+  PayloadCache& GetPayloadCache() { return payloads_; }
+  // Only for the methods that do not block.
+  const ObjectIndex& GetIndex() const { return store_->GetIndex(); }
+  bool HasLostData() const { return store_->HasLostData(); }
+
+ private:
+  struct PendingCommit {
+    std::vector<Change> changes;
+    Promise<std::vector<absl::Status>> outcome;
+  };
+
+  template <typename Function, typename Result = std::invoke_result_t<Function&, LocalStore&>>
+  static Task<Result> CallOnPool(Runtime& runtime, Semaphore slots,
+                                 std::shared_ptr<LocalStore> store, Function function) {
+    Semaphore::Permit permit = co_await slots.Acquire();
+    co_return co_await RunOnPool(
+        runtime, Pool::kDisk,
+        [store = std::move(store), permit = std::move(permit),
+         function = std::move(function)]() mutable { return function(*store); });
+  }
+
+  net::PayloadSource StreamContent(v1::ObjectEntry entry, uint64_t offset, uint64_t length);
+  Task<void> RunCommits();
+  Task<void> WaitForUrgentChange();
+  // Commits the first pending changes.
+  Task<void> CommitPendingChanges();
+
+  Runtime& runtime_;
+  const std::shared_ptr<LocalStore> store_;
+  Semaphore call_slots_;
+  // Leaves most of `call_slots_` to reads.
+  Semaphore dedicated_write_slots_;
+  PayloadCache payloads_;
+  std::deque<PendingCommit> pending_commits_;
+  size_t pending_bytes_ = 0;
+  bool has_urgent_change_ = false;
+  Condition changes_added_;
+  // TimePoint::max() while none is running.
+  TimePoint commit_start_time_ = TimePoint::max();
+  TimePoint maintenance_start_time_ = TimePoint::max();
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::store

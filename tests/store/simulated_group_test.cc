@@ -1,0 +1,199 @@
+// Directed cases on real stores and clients in the simulator, where time is exact.
+#include "tests/store_fakes/simulated_group.h"
+
+#include <fmt/format.h>
+
+#include "base/metrics.h"
+#include "base/object_names.h"
+#include "store/client/quorum_store.h"
+#include "store/client/replica_channel.h"
+#include "tests/store_fakes/test_group.h"
+
+namespace keylease::store {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class SimulatedGroupTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(first_.RunUntilServing());
+    client_->SetGroups({first_.GetDescription()});
+  }
+
+  SimulatedGroup& AddSecondGroup() {
+    EXPECT_TRUE(second_.emplace(simulator_, 1, kOptions).RunUntilServing());
+    client_->SetGroups({second_->GetDescription()});
+    return *second_;
+  }
+
+  // Returns how many of 20 new results went to group 1.
+  int CountResultsInSecondGroup() {
+    int count = 0;
+    for (int index = 0; index < 20; ++index) {
+      const std::string name = GetResultPrefix("tenant", "job") + std::to_string(result_count_++);
+      const auto reference = simulator_.RunTask(client_->PutInAnyGroup(name, content_)).value();
+      EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(reference))), "OK");
+      count += static_cast<int>(reference.group());
+    }
+    return count;
+  }
+
+  void SetFreeBytes(uint64_t free_bytes) {
+    for (size_t slot = 0; slot < kReplicaCount; ++slot)
+      first_.GetDisk(slot).SetFreeBytes(free_bytes);
+  }
+
+  static constexpr StoreOptions kOptions{.anti_entropy_delay = std::chrono::hours(1),
+                                         .check_access = AllowAllAccess};
+  // Below the reserve that stops inputs, keys and results, and above that of other objects.
+  static constexpr uint64_t kFullDiskFreeBytes = uint64_t{512} << 20;
+
+  simulation::Simulator simulator_{1};
+  SimulatedGroup first_{simulator_, 0, kOptions};
+  std::optional<SimulatedGroup> second_;
+  Runtime& runtime_ = simulator_.AddNode("client", Role::kGateway);
+  const std::unique_ptr<ObjectStore> client_ = CreateQuorumStore(runtime_);
+  const Buffer content_{std::string(5000, 'c')};
+  int result_count_ = 0;
+};
+
+TEST_F(SimulatedGroupTest, AddingAGroupCuresAFullOne) {
+  SetFreeBytes(kFullDiskFreeBytes);
+  for (const std::string& name :
+       {GetInputPrefix("cell", "1", "tenant", "job"), GetKeyName("tenant", "secret", "key"),
+        GetResultPrefix("tenant", "job")}) {
+    EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->PutInAnyGroup(name, content_))), "DISK_FULL");
+  }
+  AddSecondGroup();
+  // The first of these meet the full group before its responses report that.
+  EXPECT_EQ(CountResultsInSecondGroup(), 20);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, GetPlanName("tenant", "a"), content_))),
+            "OK");
+
+  simulator_.RunFor(seconds(1));
+  EXPECT_TRUE(first_.GetStatus(0).is_degraded());
+  client_->ChooseGroup("refresh");
+  simulator_.RunFor(seconds(1));
+  for (const char* tenant : {"a", "b", "c", "d", "e"}) EXPECT_EQ(client_->ChooseGroup(tenant), 1);
+  EXPECT_EQ(client_->GetWritableBytes(), SimulatedDisk::kCapacityBytes - (uint64_t{1} << 30));
+
+  SetFreeBytes(SimulatedDisk::kCapacityBytes);
+  simulator_.RunFor(seconds(1));
+  EXPECT_FALSE(first_.GetStatus(0).is_degraded());
+  EXPECT_THAT(CountResultsInSecondGroup(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
+}
+
+TEST_F(SimulatedGroupTest, GroupWithoutAQuorumIsPassedOver) {
+  AddSecondGroup();
+  first_.CrashStore(0, SimulatedGroup::Crash::kProcess);
+  first_.CrashStore(1, SimulatedGroup::Crash::kProcess);
+  client_->ChooseGroup("refresh");
+  simulator_.RunFor(seconds(1));
+  EXPECT_EQ(CountResultsInSecondGroup(), 20);
+}
+
+TEST_F(SimulatedGroupTest, FrozenDiskIsReportedWithoutAnyRequest) {
+  simulator_.SetPoolDelay(first_.GetName(0), Pool::kDisk, seconds(30));
+  simulator_.RunFor(seconds(6));
+  EXPECT_FALSE(first_.GetStatus(0).serving());
+  EXPECT_THAT(first_.GetStatus(0).detail(), testing::HasSubstr("has not completed a write"));
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, "name", content_), seconds(1))), "OK");
+  simulator_.SetPoolDelay(first_.GetName(0), Pool::kDisk, {});
+  EXPECT_TRUE(first_.RunUntilServing());
+}
+
+TEST_F(SimulatedGroupTest, PausedReplicaDoesNotDelayARepair) {
+  for (size_t paused = 0; paused < kReplicaCount; ++paused) {
+    for (const size_t distance : {1, 2}) {
+      const std::string& lacking = first_.GetName((paused + distance) % kReplicaCount);
+      const std::string name = fmt::format("{}/{}", paused, distance);
+      // The misdirected address keeps the object from one replica.
+      v1::StoreGroup description = first_.GetDescription();
+      description.set_addresses(static_cast<int>((paused + distance) % kReplicaCount), "none:1");
+      const auto writer = CreateQuorumStore(runtime_);
+      writer->SetGroups({description});
+      ASSERT_EQ(GetOutcome(simulator_.RunTask(writer->Put(0, name, content_))), "OK");
+
+      simulator_.PauseNode(first_.GetName(paused));
+      const Duration start_time = simulator_.GetElapsedTime();
+      EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Stat(0, name))), "OK");
+      EXPECT_LT(simulator_.GetElapsedTime() - start_time, milliseconds(500)) << lacking;
+      simulator_.ResumeNode(first_.GetName(paused));
+      simulator_.RunFor(seconds(1));
+    }
+  }
+}
+
+TEST_F(SimulatedGroupTest, MisdirectedAddressGivesNoQuorumWithOrWithoutNames) {
+  first_.CrashStore(0);
+  first_.CrashStore(1);
+  v1::StoreGroup description = first_.GetDescription();
+  simulator_.RedirectAddress(description.addresses(1), description.addresses(2));
+  for (const char* reason : {"store-2", "reached slot 2"}) {
+    const auto client = CreateQuorumStore(runtime_);
+    client->SetGroups({description});
+    const absl::Status status = simulator_.RunTask(client->Put(0, "name", content_)).status();
+    EXPECT_EQ(GetOutcome(status), "UNAVAILABLE");
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr(reason));
+    description.clear_node_names();
+  }
+}
+
+TEST_F(SimulatedGroupTest, OutdatedAndInvalidGroupsAreIgnored) {
+  v1::StoreGroup outdated = first_.GetDescription();
+  outdated.set_addresses(0, "none:1");
+  outdated.set_addresses(1, "none:2");
+  v1::StoreGroup repeated_name = first_.GetDescription();
+  repeated_name.set_index(1);
+  repeated_name.set_node_names(1, repeated_name.node_names(0));
+  client_->SetGroups({outdated, repeated_name});
+  EXPECT_THAT(client_->GetGroupIndexes(), testing::ElementsAre(0));
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, "name", content_))), "OK");
+}
+
+Task<absl::Status> PutContent(ObjectStore& client, std::string name, std::string content) {
+  co_return (co_await client.Put(0, std::move(name), Buffer(std::move(content)))).status();
+}
+
+TEST_F(SimulatedGroupTest, BackgroundChangesShareRequestsAndKeepTheirOwnOutcomes) {
+  const auto client = CreateQuorumStore(runtime_, {.is_background = true});
+  client->SetGroups({first_.GetDescription()});
+  ASSERT_EQ(simulator_.RunTask(PutContent(*client, "taken", "first")), absl::OkStatus());
+  std::vector<Task<absl::Status>> changes;
+  changes.push_back(PutContent(*client, "taken", "second"));
+  changes.push_back(client->Delete(0, "deleted"));
+  changes.push_back(PutContent(*client, "deleted", "late"));
+  // These fill more than one request.
+  for (size_t index = 0; index < 2 * kMaxChangeCount; ++index) {
+    changes.push_back(PutContent(*client, std::to_string(index), std::string(index, 'x')));
+  }
+  const prometheus::Counter& requests = GetCounter("store_requests_total", "");
+  const double request_count = requests.Value();
+  const auto statuses = simulator_.RunTask(WhenAll(runtime_, std::move(changes)));
+  EXPECT_LT(requests.Value() - request_count, 50);
+  EXPECT_EQ(GetOutcome(statuses[0]), "ALREADY_EXISTS");
+  EXPECT_EQ(GetOutcome(statuses[2]), "DELETED");
+  EXPECT_EQ(std::ranges::count_if(statuses, &absl::Status::ok), statuses.size() - 2);
+  for (const size_t index : {size_t{0}, size_t{700}, 2 * kMaxChangeCount - 1}) {
+    EXPECT_EQ(simulator_.RunTask(client->GetByName(0, std::to_string(index))).value().content,
+              std::string(index, 'x'));
+  }
+}
+
+TEST_F(SimulatedGroupTest, MalformedWritesAreRefused) {
+  ReplicaChannel channel(runtime_, first_.GetDescription(), 0);
+  for (const uint64_t size : {uint64_t{4}, uint64_t{6}, UINT64_MAX}) {
+    v1::StoreRequest request;
+    v1::StoredObject& object = *request.mutable_write()->add_changes()->mutable_put();
+    object.set_name("name");
+    object.set_size(size);
+    object.set_digest(ComputeDigest("12345"));
+    EXPECT_EQ(GetOutcome(simulator_.RunTask(channel.Call(request, Buffer("12345"))).status),
+              "INVALID_ARGUMENT");
+  }
+}
+
+}  // namespace
+}  // namespace keylease::store

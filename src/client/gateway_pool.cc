@@ -12,14 +12,10 @@ using namespace std::chrono_literals;
 
 // Probes detect an unresponsive gateway. This timeout only ends a call that its handler lost.
 constexpr auto kAttemptTimeout = 10min;
-constexpr auto kSilenceCheckInterval = 250ms;
-constexpr auto kSilenceBeforeProbe = 400ms;
-constexpr auto kSharedProbeTimeout = 400ms;
-constexpr auto kProbeTimeout = 800ms;
-// One thread at a time encrypts for a connection. A request takes the next connection when the
-// previous ones each have this many more bytes outstanding, so a light client opens only one.
-constexpr size_t kBytesPerConnection = 2 << 20;
-constexpr size_t kConnectionsPerGateway = 4;
+// What socket buffers and a proxy hold of a streamed request.
+constexpr size_t kBufferedStreamBytes = 8 << 20;
+// Each stall doubles the timeout of the next attempt.
+constexpr int kMaxStallCount = 8;
 constexpr auto kInitialBackoff = 10ms;
 constexpr auto kMaxBackoff = 400ms;
 
@@ -27,16 +23,6 @@ constexpr auto kMaxBackoff = 400ms;
 double DrawFraction() {
   thread_local std::minstd_rand generator{std::random_device()()};
   return std::uniform_real_distribution<double>()(generator);
-}
-
-// Returns whether the gateway answered.
-bool SendProbe(GatewayPool::Stub& stub, std::chrono::milliseconds timeout) {
-  grpc::ClientContext context;
-  SetTimeout(context, timeout);
-  v1::GetTenantResponse response;
-  const grpc::Status status = stub.GetTenant(&context, {}, &response);
-  // Only a gateway's own errors have details.
-  return status.ok() || !status.error_details().empty();
 }
 
 void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
@@ -57,26 +43,9 @@ absl::Status MakeShutdownError() {
 
 GatewayPool::GatewayPool(const TlsContext& tls, const std::vector<std::string>& addresses,
                          RetryOptions retry_options)
-    : retry_options_(retry_options), preferred_index_(std::random_device()() % addresses.size()) {
-  for (const std::string& address : addresses) {
-    Gateway& gateway = gateways_.emplace_back(Gateway{.address = address});
-    const auto create_stub = [&] {
-      return v1::Gateway::NewStub(tls.CreateChannel(address, Role::kGateway));
-    };
-    gateway.probe_stub = create_stub();
-    while (gateway.connections.size() < kConnectionsPerGateway)
-      gateway.connections.push_back({create_stub()});
-  }
-}
+    : retry_options_(retry_options), connections_(tls, addresses) {}
 
 GatewayPool::~GatewayPool() { Shutdown(); }
-
-void GatewayPool::OpenConnections() const {
-  for (const Gateway& gateway : gateways_) {
-    SendProbe(*gateway.connections.front().stub, kProbeTimeout);
-    if (gateways_.size() > 1) SendProbe(*gateway.probe_stub, kProbeTimeout);
-  }
-}
 
 void GatewayPool::Shutdown() {
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests;
@@ -86,21 +55,22 @@ void GatewayPool::Shutdown() {
     delayed_requests.swap(delayed_requests_);
     changed_.notify_all();
   }
-  for (size_t index = 0; index < gateways_.size(); ++index) CancelAttempts(index);
+  connections_.Shutdown();
   for (const auto& request : delayed_requests) FinishRequest(*request, MakeShutdownError());
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return open_request_count_ == 0; });
 }
 
-absl::Status GatewayPool::CallBlocking(
-    const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& call) {
+absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
+  KL_RETURN_IF_ERROR(ClaimNetwork());
   for (RetryState retry;;) {
-    KL_ASSIGN_OR_RETURN(const Attempt attempt, BeginAttempt(kBytesPerConnection));
-    const grpc::Status status = call(*attempt.connection->stub, *attempt.context);
-    const Verdict verdict = EndAttempt(attempt, status, retry);
-    if (!verdict.retry_delay) return verdict.status;
+    KL_ASSIGN_OR_RETURN(Attempt attempt, connections_.BeginAttempt(kBufferedStreamBytes));
+    const grpc::Status status =
+        call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); });
+    const RetryDecision decision = EndAttempt(std::move(attempt), status, retry);
+    if (!decision.retry_delay) return decision.status;
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, *verdict.retry_delay, [this] { return is_shut_down_; });
+    changed_.wait_for(lock, *decision.retry_delay, [this] { return is_shut_down_; });
   }
 }
 
@@ -111,7 +81,7 @@ uint64_t GatewayPool::GetOverloadedCount() const {
 
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   if (request->job_header == nullptr || request->is_admitted) {
-    return SendAttempt(request, /*asks_for_admission=*/false);
+    return SendAttempt(request, /*requests_admission=*/false);
   }
   const absl::StatusOr<bool> needs_admission = backoff_.CheckSubmission();
   if (needs_admission.ok()) return SendAttempt(request, *needs_admission);
@@ -119,34 +89,32 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
 }
 
 void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
-                              bool asks_for_admission) {
-  const absl::StatusOr<Attempt> attempt =
-      BeginAttempt(asks_for_admission ? 0 : request->request_bytes);
+                              bool requests_admission) {
+  absl::StatusOr<Attempt> attempt =
+      connections_.BeginAttempt(requests_admission ? 0 : request->request_bytes);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
-  auto finish_attempt = [this, request, asks_for_admission,
-                         running =
-                             std::make_shared<Attempt>(*attempt)](const grpc::Status& status) {
-    if (request->job_header != nullptr) backoff_.RecordAnswer(FromGrpcStatus(status));
-    const Verdict verdict = EndAttempt(*running, status, request->retry);
-    // The context refers to its channel. Released before the pool can end, it is never the last
-    // reference, so gRPC's own thread never destroys the channel.
-    running->context.reset();
-    if (!asks_for_admission || !status.ok()) return ApplyRetryDecision(request, verdict);
-    request->is_admitted = true;
-    ScheduleAttempt(request, {});
-  };
-  Stub& stub = *attempt->connection->stub;
-  if (asks_for_admission) {
-    return SendAdmissionRequest(stub, *attempt->context, *request->job_header,
-                                std::move(finish_attempt));
+  Stub& stub = *attempt->stub;
+  grpc::ClientContext& context = *attempt->context;
+  SetTimeout(context, kAttemptTimeout);
+  auto finish_attempt =
+      [this, request, requests_admission,
+       running = std::make_shared<Attempt>(*std::move(attempt))](const grpc::Status& status) {
+        if (request->job_header != nullptr) backoff_.RecordAnswer(FromGrpcStatus(status));
+        const RetryDecision decision = EndAttempt(std::move(*running), status, request->retry);
+        if (!requests_admission || !status.ok()) return ApplyRetryDecision(request, decision);
+        request->is_admitted = true;
+        ScheduleAttempt(request, {});
+      };
+  if (requests_admission) {
+    return SendAdmissionRequest(stub, context, *request->job_header, std::move(finish_attempt));
   }
-  request->start_attempt(stub, *attempt->context, std::move(finish_attempt));
+  request->start_attempt(stub, context, std::move(finish_attempt));
 }
 
 void GatewayPool::ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
-                                     const Verdict& verdict) {
-  verdict.retry_delay ? ScheduleAttempt(request, *verdict.retry_delay)
-                      : FinishRequest(*request, verdict.status);
+                                     const RetryDecision& decision) {
+  decision.retry_delay ? ScheduleAttempt(request, *decision.retry_delay)
+                       : FinishRequest(*request, decision.status);
 }
 
 void GatewayPool::ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request,
@@ -173,46 +141,24 @@ void GatewayPool::FinishRequest(const AsyncRequest& request, const absl::Status&
   if (--open_request_count_ == 0) changed_.notify_all();
 }
 
-absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes) {
-  auto context = std::make_shared<grpc::ClientContext>();
-  SetTimeout(*context, kAttemptTimeout);
-  const std::lock_guard lock(mutex_);
-  if (is_shut_down_) return MakeShutdownError();
-  Gateway& gateway = gateways_[preferred_index_];
-  if (gateway.contexts.empty()) gateway.silent_since = Clock::now();
-  ScheduleSilenceCheck();
-  const auto connection = std::min_element(gateway.connections.begin(), gateway.connections.end(),
-                                           [](const Connection& left, const Connection& right) {
-                                             return left.request_bytes / kBytesPerConnection <
-                                                    right.request_bytes / kBytesPerConnection;
-                                           });
-  connection->request_bytes += request_bytes;
-  return Attempt{preferred_index_, &*connection, request_bytes, context,
-                 gateway.contexts.insert(gateway.contexts.end(), context)};
-}
-
-GatewayPool::Verdict GatewayPool::EndAttempt(const Attempt& attempt,
-                                             const grpc::Status& grpc_status, RetryState& retry) {
+GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, const grpc::Status& grpc_status,
+                                                   RetryState& retry) {
   absl::Status status = FromGrpcStatus(grpc_status);
-  const std::lock_guard lock(mutex_);
-  Gateway& gateway = gateways_[attempt.gateway_index];
-  gateway.contexts.erase(attempt.registration);
-  attempt.connection->request_bytes -= attempt.request_bytes;
-  if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
-  if (HasErrorCode(status, ErrorCode::kOverloaded)) {
-    ++overloaded_count_;
-  } else if (IsRetryable(status)) {
-    status = AddContext(status, "gateway " + gateway.address);
-    if (preferred_index_ == attempt.gateway_index) {
-      preferred_index_ = (preferred_index_ + 1) % gateways_.size();
-    }
-    return DecideRetry(status, retry);
+  const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
+  const bool has_failed = IsRetryable(status) && !is_overloaded;
+  if (has_failed) {
+    status = AddContext(status, "gateway " + connections_.GetAddress(attempt.gateway_index));
   }
-  gateway.silent_since = Clock::now();
+  const bool has_stalled = connections_.EndAttempt(std::move(attempt), has_failed);
+  if (has_stalled && ++retry.stall_count <= kMaxStallCount) retry.unavailable_since.reset();
+  const std::lock_guard lock(mutex_);
+  if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
+  if (is_overloaded) ++overloaded_count_;
   return DecideRetry(status, retry);
 }
 
-GatewayPool::Verdict GatewayPool::DecideRetry(const absl::Status& status, RetryState& retry) const {
+GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
+                                                    RetryState& retry) const {
   if (!IsRetryable(status)) return {status};
   const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
   if (is_overloaded) retry.unavailable_since.reset();
@@ -232,51 +178,6 @@ GatewayPool::Verdict GatewayPool::DecideRetry(const absl::Status& status, RetryS
   // The random extra keeps refused clients from returning together.
   const auto delay = (hint > 0ms ? hint : backoff) * (1 + DrawFraction() / 2);
   return {status, std::chrono::duration_cast<Clock::duration>(delay)};
-}
-
-void GatewayPool::ScheduleSilenceCheck() {
-  if (gateways_.size() == 1 || std::exchange(is_silence_check_scheduled_, true)) return;
-  probe_loop_.PostAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
-}
-
-void GatewayPool::CheckSilence() {
-  for (size_t index = 0; index < gateways_.size(); ++index) {
-    Gateway& gateway = gateways_[index];
-    std::unique_lock lock(mutex_);
-    const Clock::time_point silent_since = gateway.silent_since;
-    if (gateway.contexts.empty() || Clock::now() - silent_since < kSilenceBeforeProbe) continue;
-    lock.unlock();
-    const size_t responsive_index = FindResponsiveGateway(index);
-    lock.lock();
-    const bool is_still_silent = std::exchange(gateway.silent_since, Clock::now()) == silent_since;
-    if (responsive_index == index || !is_still_silent) continue;
-    preferred_index_ = responsive_index;
-    lock.unlock();
-    CancelAttempts(index);
-  }
-  const std::lock_guard lock(mutex_);
-  is_silence_check_scheduled_ = false;
-  const auto is_busy = [](const Gateway& gateway) { return !gateway.contexts.empty(); };
-  if (std::any_of(gateways_.begin(), gateways_.end(), is_busy)) ScheduleSilenceCheck();
-}
-
-size_t GatewayPool::FindResponsiveGateway(size_t silent_index) const {
-  // A TLS handshake takes about 10 ms of CPU time, so the one in use is tried first.
-  if (SendProbe(*gateways_[silent_index].connections.front().stub, kSharedProbeTimeout)) {
-    return silent_index;
-  }
-  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
-    const size_t index = (silent_index + offset) % gateways_.size();
-    if (SendProbe(*gateways_[index].probe_stub, kProbeTimeout)) return index;
-  }
-  return silent_index;
-}
-
-void GatewayPool::CancelAttempts(size_t gateway_index) {
-  std::unique_lock lock(mutex_);
-  const auto contexts = gateways_[gateway_index].contexts;
-  lock.unlock();
-  for (const auto& context : contexts) context->TryCancel();
 }
 
 }  // namespace keylease::client

@@ -14,6 +14,8 @@
 #include <vector>
 
 #include "base/status.h"
+#include "client/fork_guard.h"
+#include "client/gateway_connections.h"
 #include "client/submission_backoff.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/grpc/rpc.h"
@@ -29,10 +31,7 @@ struct RetryOptions {
   std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
 };
 
-// All calls go to one gateway until it fails, then to the next. A gateway that has been silent
-// with calls outstanding is probed, and then again on a separate connection; if it does not answer
-// and another does, its calls move there. So a paused gateway costs under 2 s, while a slow
-// transfer or a long poll is left alone.
+// GatewayConnections chooses the gateway of each attempt.
 //
 // SubmitJob normally sends its payload with the header, and backs off after a refusal as
 // SubmissionBackoff says. Thread-safe.
@@ -52,8 +51,8 @@ class GatewayPool {
               RetryOptions retry_options);
   ~GatewayPool();
 
-  // Opens the connections that light traffic and failovers use, instead of at their first use.
-  void OpenConnections() const;
+  // Opens the connections that light traffic uses, instead of at their first use.
+  void OpenConnections() { connections_.OpenConnections(); }
 
   // Ends the outstanding and all later requests with CANCELLED, and waits for the callbacks.
   void Shutdown();
@@ -63,6 +62,7 @@ class GatewayPool {
   template <typename Request, typename Response>
   void CallAsync(Method<Request, Response> method, Request request,
                  std::type_identity_t<Callback<Response>> callback) {
+    if (absl::Status status = ClaimNetwork(); !status.ok()) return callback(status);
     ScheduleAttempt(OpenRequest(method, std::move(request), std::move(callback)), {});
   }
 
@@ -72,6 +72,10 @@ class GatewayPool {
                                                   Request request) {
     auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
     auto future = promise->get_future();
+    if (absl::Status status = ClaimNetwork(); !status.ok()) {
+      promise->set_value(status);
+      return future;
+    }
     StartAttempt(OpenRequest(
         method, std::move(request),
         [promise](absl::StatusOr<Response> response) { promise->set_value(std::move(response)); }));
@@ -83,8 +87,11 @@ class GatewayPool {
     return StartCall(method, std::move(request)).get();
   }
 
-  // Repeats a blocking call that streams a large request, on the caller's thread.
-  absl::Status CallBlocking(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& call);
+  // A call that streams a large request. It calls `record_progress` after each message.
+  using StreamingCall = std::function<grpc::Status(Stub&, grpc::ClientContext&,
+                                                   const std::function<void()>& record_progress)>;
+  // Repeats `call` on the caller's thread.
+  absl::Status CallBlocking(const StreamingCall& call);
 
   // The number of attempts that the service has answered with OVERLOADED.
   uint64_t GetOverloadedCount() const;
@@ -94,39 +101,17 @@ class GatewayPool {
   using AttemptCallback = std::function<void(grpc::Status)>;
   using AttemptStarter = std::function<void(Stub&, grpc::ClientContext&, AttemptCallback)>;
 
-  struct Connection {
-    std::unique_ptr<Stub> stub;
-    // Of the attempts in progress.
-    size_t request_bytes = 0;
-  };
-
-  struct Gateway {
-    std::string address;
-    // Each connects at its first use.
-    std::vector<Connection> connections;
-    std::unique_ptr<Stub> probe_stub;
-    // The attempts in progress.
-    std::list<std::shared_ptr<grpc::ClientContext>> contexts;
-    // The last answer, or the start of the oldest attempt after an idle period.
-    Clock::time_point silent_since;
-  };
-
-  struct Attempt {
-    size_t gateway_index;
-    Connection* connection;
-    size_t request_bytes;
-    std::shared_ptr<grpc::ClientContext> context;
-    std::list<std::shared_ptr<grpc::ClientContext>>::iterator registration;
-  };
+  using Attempt = GatewayConnections::Attempt;
 
   struct RetryState {
     int failure_count = 0;
+    int stall_count = 0;
     std::optional<Clock::time_point> unavailable_since;
     std::optional<Clock::time_point> overloaded_since;
   };
 
   // What follows an attempt: a retry after `retry_delay` if that is set, and else `status`.
-  struct Verdict {
+  struct RetryDecision {
     absl::Status status;
     std::optional<Clock::duration> retry_delay;
   };
@@ -165,38 +150,29 @@ class GatewayPool {
   }
 
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
-  void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool asks_for_admission);
-  void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request, const Verdict& verdict);
+  void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool requests_admission);
+  void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
+                          const RetryDecision& decision);
   void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
-  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);
-  Verdict EndAttempt(const Attempt& attempt, const grpc::Status& grpc_status, RetryState& retry);
-  Verdict DecideRetry(const absl::Status& status, RetryState& retry) const;
-  void ScheduleSilenceCheck();
-  void CheckSilence();
-  // Returns `silent_index` unless that gateway does not answer and another does.
-  size_t FindResponsiveGateway(size_t silent_index) const;
-  void CancelAttempts(size_t gateway_index);
+  RetryDecision EndAttempt(Attempt attempt, const grpc::Status& grpc_status, RetryState& retry);
+  RetryDecision DecideRetry(const absl::Status& status, RetryState& retry) const;
 
   const RetryOptions retry_options_;
   SubmissionBackoff backoff_;
+  GatewayConnections connections_;
 
-  // Guards the members below, apart from the addresses and stubs.
+  // Guards the members below.
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<Gateway> gateways_;
-  size_t preferred_index_;
   // Decremented only under the lock.
   std::atomic<size_t> open_request_count_ = 0;
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
   uint64_t overloaded_count_ = 0;
-  bool is_silence_check_scheduled_ = false;
   bool is_shut_down_ = false;
 
   EventLoop attempt_loop_;
-  // Blocks in probes, so it is separate from `attempt_loop_`.
-  EventLoop probe_loop_;
 };
 
 }  // namespace keylease::client

@@ -349,21 +349,23 @@ absl::StatusOr<KeyFactory> KeyService::MakeKeyFactory(
 absl::Status KeyService::UploadKey(const v1::CommitKeysRequest& commit,
                                    const ckks::SerializedKey& key) const {
   const std::string_view bytes = key.bytes;
-  return gateways_.CallBlocking([&](GatewayPool::Stub& stub, grpc::ClientContext& context) {
-    v1::ManifestEntry entry;
-    const auto writer = stub.UploadKey(&context, &entry);
-    v1::UploadKeyRequest request;
-    *request.mutable_identity() = commit.identity();
-    *request.mutable_parameters() = commit.parameters();
-    *request.mutable_entry() = key.entry;
-    for (size_t offset = 0; offset < bytes.size(); offset += kUploadMessageBytes) {
-      request.mutable_data()->assign(bytes.substr(offset, kUploadMessageBytes));
-      if (!writer->Write(request)) break;
-      request.Clear();
-    }
-    writer->WritesDone();
-    return writer->Finish();
-  });
+  return gateways_.CallBlocking(
+      [&](GatewayPool::Stub& stub, grpc::ClientContext& context, const auto& record_progress) {
+        v1::ManifestEntry entry;
+        const auto writer = stub.UploadKey(&context, &entry);
+        v1::UploadKeyRequest request;
+        *request.mutable_identity() = commit.identity();
+        *request.mutable_parameters() = commit.parameters();
+        *request.mutable_entry() = key.entry;
+        for (size_t offset = 0; offset < bytes.size(); offset += kUploadMessageBytes) {
+          request.mutable_data()->assign(bytes.substr(offset, kUploadMessageBytes));
+          if (!writer->Write(request)) break;
+          record_progress();
+          request.Clear();
+        }
+        writer->WritesDone();
+        return writer->Finish();
+      });
 }
 
 absl::StatusOr<v1::Manifest> KeyService::Commit(const v1::CommitKeysRequest& request,

@@ -1,1 +1,1 @@
-keylease_add_test(client keylease_client)
+keylease_add_test(client keylease_client keylease_test_support)

@@ -8,6 +8,7 @@
 
 #include "runtime/await.h"
 #include "tests/client/test_support.h"
+#include "tests/support/tcp_relay.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::client {
@@ -43,13 +44,15 @@ absl::Status TakeNextStatus(std::deque<absl::Status>& errors) {
 class ScriptedGateway final : public v1::Gateway::Service {
  public:
   ScriptedGateway(const TlsContext& tls, Backend& backend)
-      : backend_(backend), server_(tls.StartServer(address_, {this}).value()) {}
+      : backend_(backend),
+        server_(tls.StartServer(address_, {this}, {.keepalive_timeout = kTenantKeepaliveTimeout})
+                    .value()) {}
   ~ScriptedGateway() override { StopServer(*server_); }
 
   const std::string& GetAddress() const { return address_; }
 
-  grpc::Status GetTenant(grpc::ServerContext* context, const v1::GetTenantRequest* /*request*/,
-                         v1::GetTenantResponse* /*response*/) override {
+  grpc::Status Ping(grpc::ServerContext* context, const v1::PingRequest* /*request*/,
+                    v1::PingResponse* /*response*/) override {
     Enter(*context);
     return grpc::Status::OK;
   }
@@ -208,6 +211,38 @@ TEST_F(JobServiceTest, LeavesAPausedGateway) {
   backend_.pause_on_submission = true;
   EXPECT_THAT(RunAsync(Connect(), batch_), IsOk());
   EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+TEST_F(JobServiceTest, ReplacesAConnectionThatAFirewallHasDropped) {
+  test::TcpRelay firewall(first_.GetAddress());
+  JobService& jobs = Connect({firewall.GetAddress()}, {.unavailable_timeout = 1ms});
+  ASSERT_THAT(jobs.Submit(batch_), IsOk());
+  firewall.DropConnections();
+  EXPECT_THAT(jobs.Submit(batch_), IsOk());
+  EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+TEST_F(JobServiceTest, SendsAPayloadOnceOverASlowLink) {
+  // The payload takes longer than a transport keepalive would wait behind it.
+  constexpr size_t kBytesPerSecond = 100'000;
+  const test::TcpRelay first_link(first_.GetAddress(), kBytesPerSecond);
+  const test::TcpRelay second_link(second_.GetAddress(), kBytesPerSecond);
+  JobService& jobs =
+      Connect({first_link.GetAddress(), second_link.GetAddress()}, {.unavailable_timeout = 0ms});
+  const MemoryBatch batch({}, {std::string(22 * kBytesPerSecond, 'x')});
+  EXPECT_THAT(jobs.Submit(batch.CopyWithNewJobId()), IsOk());
+  EXPECT_EQ(backend_.submitted_job_ids.size(), 1);
+}
+
+TEST_F(JobServiceTest, SpreadsLargeRequestsOverTheGateways) {
+  GatewayConnections connections(authority_.IssueContext(Role::kTenant, "tenant"),
+                                 {first_.GetAddress(), second_.GetAddress()});
+  const auto small = connections.BeginAttempt(1000).value();
+  const auto large = connections.BeginAttempt(4 << 20).value();
+  const auto next = connections.BeginAttempt(4 << 20).value();
+  EXPECT_EQ(large.gateway_index, small.gateway_index);
+  EXPECT_NE(next.gateway_index, large.gateway_index);
+  for (const auto& attempt : {small, large, next}) connections.EndAttempt(attempt, false);
 }
 
 TEST_F(JobServiceTest, UploadsPartsAgainAfterUploadTokensExpire) {

@@ -40,7 +40,9 @@ def print_coverage(histories: list[History]) -> None:
             call["code"] for call in submissions if "payload_index" in call
         ),
         "with upload tokens": format_counts(
-            f"{call['upload tokens']} {call['code']}" for call in submissions if "upload_tokens" in call
+            f"{call['upload_tokens']} {call['code']}"
+            for call in submissions
+            if "upload_tokens" in call
         ),
         "batches that missed their window": sum(
             not job.records and any(call["code"] == "DELETED" for call in job.list_calls("submit"))

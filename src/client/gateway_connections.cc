@@ -1,0 +1,245 @@
+#include "client/gateway_connections.h"
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+
+#include "base/status.h"
+
+namespace keylease::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Duration = GatewayConnections::Clock::duration;
+
+// One thread at a time encrypts for a connection. A call takes the next connection or gateway when
+// the previous ones each have this many more bytes outstanding.
+constexpr size_t kBytesPerConnection = 2 << 20;
+constexpr size_t kConnectionsPerGateway = 4;
+
+constexpr Duration kCheckInterval = 100ms;
+// A connection is pinged after this time without progress, and suspected after as much again.
+constexpr Duration kPingDelay = 400ms;
+// A firewall may have dropped a connection that was idle for this long, so a ping precedes the
+// next request. No payload can then explain that the ping is late.
+constexpr Duration kIdleTimeBeforePing = 1s;
+// A gateway has failed if it takes this long, and this many times as long as another. The factor
+// covers the round trips of a TLS handshake.
+constexpr Duration kMinFailureTimeout = 600ms;
+constexpr int kProbeLatencyFactor = 6;
+constexpr Duration kMinStallTimeout = 1500ms;
+constexpr size_t kSlowestBytesPerMillisecond = 32;
+constexpr Duration kUnreachableTimeout = 10s;
+constexpr Duration kLinkDelayLifetime = 5min;
+
+}  // namespace
+
+GatewayConnections::GatewayConnections(const TlsContext& tls,
+                                       const std::vector<std::string>& addresses)
+    : addresses_(addresses), preferred_index_(std::random_device()() % addresses.size()) {
+  for (const std::string& address : addresses) {
+    const StubFactory create_stub = [tls, address] {
+      return v1::Gateway::NewStub(
+          tls.CreateChannel({address, Role::kGateway, ""}, kTenantKeepaliveTimeout));
+    };
+    Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
+    while (gateway.connections.size() < kConnectionsPerGateway) {
+      gateway.connections.push_back(std::make_shared<Connection>());
+    }
+  }
+}
+
+void GatewayConnections::OpenConnections() {
+  for (size_t index = 0; index < addresses_.size(); ++index) {
+    absl::ReleasableMutexLock lock(&mutex_);
+    GatewayStub& first_stub = gateways_[index].connections.front()->stub;
+    if (!first_stub) first_stub = gateways_[index].create_stub();
+    const GatewayStub stub = first_stub;
+    lock.Release();
+    grpc::ClientContext context;
+    SetTimeout(context, 1s);
+    v1::PingResponse response;
+    stub->Ping(&context, {}, &response);
+  }
+}
+
+absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(size_t request_bytes) {
+  auto context = std::make_shared<grpc::ClientContext>();
+  const absl::MutexLock lock(&mutex_);
+  if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
+  const size_t gateway_index = ChooseGateway();
+  Gateway& gateway = gateways_[gateway_index];
+  const std::shared_ptr<Connection>& connection = *std::ranges::min_element(
+      gateway.connections, {},
+      [](const auto& candidate) { return candidate->request_bytes / kBytesPerConnection; });
+  if (connection->contexts.empty()) {
+    const Clock::time_point now = Clock::now();
+    if (!connection->stub) {
+      connection->stub = gateway.create_stub();
+    } else if (!connection->ping && now - connection->progress_time > kIdleTimeBeforePing) {
+      connection->ping = std::make_unique<Ping>(connection->stub);
+      connection->bytes_ahead_of_ping = 0;
+    }
+    connection->progress_time = now;
+  }
+  connection->request_bytes += request_bytes;
+  ++attempt_count_;
+  ScheduleCheck();
+  const auto registration = connection->contexts.insert(connection->contexts.end(), context);
+  return Attempt{connection->stub, context, gateway_index, request_bytes, connection, registration};
+}
+
+void GatewayConnections::RecordProgress(const Attempt& attempt) {
+  const absl::MutexLock lock(&mutex_);
+  attempt.connection->progress_time = Clock::now();
+}
+
+bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
+  const absl::MutexLock lock(&mutex_);
+  // Moved here so that it releases its references under the lock, where they are never the last.
+  const Attempt ended = std::move(attempt);
+  Connection& connection = *ended.connection;
+  connection.contexts.erase(ended.registration);
+  connection.request_bytes -= ended.request_bytes;
+  --attempt_count_;
+  if (!has_failed) {
+    connection.progress_time = Clock::now();
+  } else if (!connection.has_stalled) {
+    gateways_[ended.gateway_index].failure_time = Clock::now();
+    if (preferred_index_ == ended.gateway_index) {
+      preferred_index_ = (preferred_index_ + 1) % gateways_.size();
+    }
+  }
+  return connection.has_stalled;
+}
+
+void GatewayConnections::Shutdown() {
+  Contexts cancelled;
+  {
+    const absl::MutexLock lock(&mutex_);
+    is_shut_down_ = true;
+    for (const Gateway& gateway : gateways_) {
+      for (const auto& connection : gateway.connections) {
+        std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
+      }
+    }
+  }
+  for (const auto& context : cancelled) context->TryCancel();
+}
+
+size_t GatewayConnections::ChooseGateway() const {
+  size_t best_index = preferred_index_;
+  std::tuple<bool, bool, size_t> best_rank = {true, true, SIZE_MAX};
+  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
+    const size_t index = (preferred_index_ + offset) % gateways_.size();
+    const Gateway& gateway = gateways_[index];
+    size_t request_bytes = 0;
+    for (const auto& connection : gateway.connections) request_bytes += connection->request_bytes;
+    const std::tuple rank = {gateway.failure_time.has_value(), gateway.is_suspected,
+                             request_bytes / kBytesPerConnection};
+    if (rank < best_rank) std::tie(best_index, best_rank) = std::pair(index, rank);
+  }
+  return best_index;
+}
+
+void GatewayConnections::ScheduleCheck() {
+  if (std::exchange(is_check_scheduled_, true)) return;
+  check_loop_.PostAfter(kCheckInterval, [this] { CheckGateways(); });
+}
+
+void GatewayConnections::CheckGateways() {
+  Contexts cancelled;
+  {
+    const absl::MutexLock lock(&mutex_);
+    is_check_scheduled_ = false;
+    if (is_shut_down_) return;
+    retired_connections_.remove_if([](const auto& retired) {
+      return retired->contexts.empty() && retired->ping->IsFinished();
+    });
+    const Clock::time_point now = Clock::now();
+    for (size_t index = 0; index < gateways_.size(); ++index) CheckGateway(index, now, cancelled);
+    if (attempt_count_ > 0) ScheduleCheck();
+  }
+  for (const auto& context : cancelled) context->TryCancel();
+}
+
+void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point now,
+                                      Contexts& cancelled) {
+  Gateway& gateway = gateways_[gateway_index];
+  if (gateway.failure_time) {
+    gateway.probe.Update(now);
+    if (gateway.probe.HasRespondedSince(*gateway.failure_time)) gateway.failure_time.reset();
+  }
+  gateway.is_suspected = false;
+  for (std::shared_ptr<Connection>& connection : gateway.connections) {
+    const Health health = CheckConnection(gateway_index, *connection, now);
+    gateway.is_suspected |= health == Health::kSuspected;
+    if (health == Health::kResponsive || health == Health::kSuspected) continue;
+    if (health == Health::kFailedGateway) gateway.failure_time = now;
+    connection->has_stalled = health == Health::kStalledConnection;
+    std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
+    connection->ping->Cancel();
+    retired_connections_.push_back(std::exchange(connection, std::make_shared<Connection>()));
+  }
+}
+
+GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_index,
+                                                               Connection& connection,
+                                                               Clock::time_point now) {
+  std::unique_ptr<Ping>& ping = connection.ping;
+  if (ping && ping->IsFinished()) {
+    if (ping->HasResponse()) {
+      connection.progress_time =
+          std::max(connection.progress_time, ping->GetStartTime() + ping->GetLatency());
+      RecordLinkDelay(ping->GetLatency(), now);
+    }
+    ping.reset();
+  }
+  if (connection.contexts.empty()) return Health::kResponsive;
+  if (!ping) {
+    if (now - connection.progress_time < kPingDelay) return Health::kResponsive;
+    ping = std::make_unique<Ping>(connection.stub);
+    connection.bytes_ahead_of_ping = connection.request_bytes;
+  }
+  const Clock::time_point waiting_since = std::max(ping->GetStartTime(), connection.progress_time);
+  const Duration wait_time = now - waiting_since;
+  if (wait_time < kPingDelay) return Health::kResponsive;
+
+  GatewayProbe& probe = gateways_[gateway_index].probe;
+  probe.Update(now);
+  const Duration unresponsive_time = probe.GetUnresponsiveTime(now);
+  if (unresponsive_time > kUnreachableTimeout) return Health::kFailedGateway;
+  if (unresponsive_time >= kCheckInterval) {
+    for (size_t offset = 1; offset < gateways_.size(); ++offset) {
+      GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
+      other.Update(now);
+      if (other.HasRespondedSince(waiting_since)) {
+        const Duration timeout =
+            std::max(kMinFailureTimeout, kProbeLatencyFactor * other.GetLatency());
+        return unresponsive_time > timeout ? Health::kFailedGateway : Health::kSuspected;
+      }
+      if (other.GetUnresponsiveTime(now) < kPingDelay) break;
+    }
+  }
+  const Duration stall_timeout =
+      std::max({kMinStallTimeout, kProbeLatencyFactor * probe.GetLatency(), 2 * GetLinkDelay(now),
+                Duration(1ms * (connection.bytes_ahead_of_ping / kSlowestBytesPerMillisecond))});
+  if (!probe.HasRespondedSince(waiting_since) || wait_time < stall_timeout) {
+    return Health::kSuspected;
+  }
+  // A payload in either direction may be that slow, so the next attempt gets twice the time.
+  if (connection.bytes_ahead_of_ping > 0) RecordLinkDelay(wait_time, now);
+  return Health::kStalledConnection;
+}
+
+Duration GatewayConnections::GetLinkDelay(Clock::time_point now) const {
+  return now - link_delay_time_ < kLinkDelayLifetime ? link_delay_ : Duration::zero();
+}
+
+void GatewayConnections::RecordLinkDelay(Duration delay, Clock::time_point now) {
+  if (delay < GetLinkDelay(now)) return;
+  link_delay_ = delay;
+  link_delay_time_ = now;
+}
+
+}  // namespace keylease::client

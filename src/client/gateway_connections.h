@@ -1,0 +1,124 @@
+// Chooses a gateway and a connection for each call, and ends calls that can make no progress.
+#pragma once
+
+#include <chrono>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/base/thread_annotations.h"
+#include "absl/status/statusor.h"
+#include "absl/synchronization/mutex.h"
+#include "client/gateway_probe.h"
+#include "net/grpc/rpc.h"
+#include "runtime/event_loop.h"
+
+namespace keylease::client {
+
+// A call takes the responsive gateway with the fewest outstanding bytes, so a light client stays on
+// one connection and a busy one spreads over all gateways.
+//
+// No fixed timeout can tell a slow link from a failure, so failures are judged by comparison. A
+// connection with calls and no response is pinged. If that ping is late too, its gateway and
+// another are probed on separate connections:
+//
+//   Only the other responds   The gateway has failed. Its calls are cancelled, within 2 s.
+//   The gateway responds      The connection is slow or was dropped. It is replaced after a timeout
+//                             that grows with the bytes ahead of the ping and with each expiry.
+//   Neither responds          The calls are cancelled after 10 s.
+//
+// Thread-safe.
+class GatewayConnections {
+ private:
+  struct Connection;
+
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // One call in progress. Pass it to EndAttempt.
+  struct Attempt {
+    GatewayStub stub;
+    std::shared_ptr<grpc::ClientContext> context;
+    size_t gateway_index;
+    size_t request_bytes;
+    std::shared_ptr<Connection> connection;
+    std::list<std::shared_ptr<grpc::ClientContext>>::iterator registration;
+  };
+
+  // Requires at least one address. Each connection opens at its first use.
+  GatewayConnections(const TlsContext& tls, const std::vector<std::string>& addresses);
+  ~GatewayConnections() { Shutdown(); }
+
+  const std::string& GetAddress(size_t gateway_index) const { return addresses_[gateway_index]; }
+
+  // Opens one connection to each gateway that responds within a second.
+  void OpenConnections();
+
+  // Fails with CANCELLED after Shutdown.
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);
+  // The transport has taken another message of a streamed request.
+  void RecordProgress(const Attempt& attempt);
+  // `has_failed` makes later calls avoid the gateway until it responds to a probe. Returns whether
+  // the attempt was cancelled with a stalled connection to a responsive gateway.
+  bool EndAttempt(Attempt attempt, bool has_failed);
+
+  // Cancels all attempts.
+  void Shutdown();
+
+ private:
+  using Contexts = std::list<std::shared_ptr<grpc::ClientContext>>;
+
+  struct Connection {
+    GatewayStub stub;
+    // Of the attempts in progress.
+    Contexts contexts;
+    size_t request_bytes = 0;
+    // The last response or progress, or the start of an attempt on the idle connection.
+    Clock::time_point progress_time;
+    std::unique_ptr<Ping> ping;
+    size_t bytes_ahead_of_ping = 0;
+    bool has_stalled = false;
+  };
+
+  struct Gateway {
+    StubFactory create_stub;
+    GatewayProbe probe;
+    std::vector<std::shared_ptr<Connection>> connections;
+    std::optional<Clock::time_point> failure_time;
+    // Whether one of its connections has a late ping.
+    bool is_suspected = false;
+  };
+
+  enum class Health { kResponsive, kSuspected, kStalledConnection, kFailedGateway };
+
+  size_t ChooseGateway() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ScheduleCheck() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CheckGateways();
+  void CheckGateway(size_t gateway_index, Clock::time_point now, Contexts& cancelled)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Health CheckConnection(size_t gateway_index, Connection& connection, Clock::time_point now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The longest recent wait for a ping behind payloads.
+  Clock::duration GetLinkDelay(Clock::time_point now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordLinkDelay(Clock::duration delay, Clock::time_point now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::vector<std::string> addresses_;
+
+  mutable absl::Mutex mutex_;
+  std::vector<Gateway> gateways_ ABSL_GUARDED_BY(mutex_);
+  // Replaced connections, until their attempts have ended. gRPC's threads must not destroy one.
+  std::list<std::shared_ptr<Connection>> retired_connections_ ABSL_GUARDED_BY(mutex_);
+  size_t preferred_index_ ABSL_GUARDED_BY(mutex_);
+  size_t attempt_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Clock::duration link_delay_ ABSL_GUARDED_BY(mutex_){};
+  Clock::time_point link_delay_time_ ABSL_GUARDED_BY(mutex_);
+  bool is_check_scheduled_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_shut_down_ ABSL_GUARDED_BY(mutex_) = false;
+
+  EventLoop check_loop_;
+};
+
+}  // namespace keylease::client

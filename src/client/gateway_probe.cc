@@ -1,0 +1,53 @@
+#include "client/gateway_probe.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "net/grpc/rpc.h"
+
+namespace keylease::client {
+namespace {
+
+constexpr std::chrono::seconds kProbeInterval{1};
+// Enough for a TLS handshake through a queue of two seconds.
+constexpr std::chrono::seconds kProbeTimeout{10};
+
+}  // namespace
+
+Ping::Ping(GatewayStub stub, std::optional<std::chrono::seconds> timeout) : stub_(std::move(stub)) {
+  if (timeout) SetTimeout(context_, *timeout);
+  stub_->async()->Ping(&context_, &request_, &response_, [this](const grpc::Status& status) {
+    // A gateway's own errors have details, and no transport error is UNIMPLEMENTED.
+    has_response_ = status.ok() || !status.error_details().empty() ||
+                    status.error_code() == grpc::StatusCode::UNIMPLEMENTED;
+    latency_ = Clock::now() - start_time_;
+    finished_.Notify();
+  });
+}
+
+Ping::~Ping() {
+  Cancel();
+  finished_.WaitForNotification();
+}
+
+void GatewayProbe::Update(Clock::time_point now) {
+  // Pings of an earlier series tell nothing about the present.
+  if (now - last_start_time_ > 2 * kProbeInterval) unresponsive_since_.reset();
+  pings_.remove_if([&](const Ping& ping) {
+    if (!ping.IsFinished()) return false;
+    if (ping.HasResponse()) {
+      latency_ = ping.GetLatency();
+      response_time_ = std::max(response_time_, ping.GetStartTime() + latency_);
+      unresponsive_since_.reset();
+      idle_stub_ = ping.GetStub();
+    }
+    return true;
+  });
+  if (now - last_start_time_ < kProbeInterval) return;
+  last_start_time_ = now;
+  if (!unresponsive_since_) unresponsive_since_ = now;
+  pings_.emplace_back(idle_stub_ ? std::exchange(idle_stub_, nullptr) : create_stub_(),
+                      kProbeTimeout);
+}
+
+}  // namespace keylease::client

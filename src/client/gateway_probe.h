@@ -1,0 +1,80 @@
+// Whether a connection or a gateway responds, measured with the call Ping.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "absl/synchronization/notification.h"
+#include "keylease/v1/gateway.grpc.pb.h"
+
+namespace keylease::client {
+
+using GatewayStub = std::shared_ptr<v1::Gateway::Stub>;
+// Returns a stub with a connection of its own.
+using StubFactory = std::function<GatewayStub()>;
+
+// One call, which starts at construction. Destruction cancels it and waits for its callback, so a
+// lock that other gRPC callbacks take must be held then only if IsFinished().
+class Ping {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit Ping(GatewayStub stub, std::optional<std::chrono::seconds> timeout = {});
+  ~Ping();
+
+  void Cancel() { context_.TryCancel(); }
+
+  const GatewayStub& GetStub() const { return stub_; }
+  Clock::time_point GetStartTime() const { return start_time_; }
+  bool IsFinished() const { return finished_.HasBeenNotified(); }
+
+  // These require IsFinished(). A gateway's own error is a response too.
+  bool HasResponse() const { return has_response_; }
+  Clock::duration GetLatency() const { return latency_; }
+
+ private:
+  const GatewayStub stub_;
+  const Clock::time_point start_time_ = Clock::now();
+  grpc::ClientContext context_;
+  v1::PingRequest request_;
+  v1::PingResponse response_;
+  bool has_response_ = false;
+  Clock::duration latency_{};
+  absl::Notification finished_;
+};
+
+// Pings one address on connections that carry nothing else, so that a response never waits behind
+// a payload. Not thread-safe.
+class GatewayProbe {
+ public:
+  using Clock = Ping::Clock;
+
+  explicit GatewayProbe(StubFactory create_stub) : create_stub_(std::move(create_stub)) {}
+
+  // Collects the finished pings, and starts another if none has started for a second. While one is
+  // outstanding, the next takes a new connection, which a load balancer may route elsewhere.
+  void Update(Clock::time_point now);
+
+  bool HasRespondedSince(Clock::time_point time) const { return response_time_ >= time; }
+  // Of the last response.
+  Clock::duration GetLatency() const { return latency_; }
+  // The time since the first ping that no response has followed, or zero.
+  Clock::duration GetUnresponsiveTime(Clock::time_point now) const {
+    return now - unresponsive_since_.value_or(now);
+  }
+
+ private:
+  StubFactory create_stub_;
+  // The stub of the last response, unless a ping is using it.
+  GatewayStub idle_stub_;
+  std::list<Ping> pings_;
+  Clock::time_point last_start_time_;
+  Clock::time_point response_time_;
+  Clock::duration latency_{};
+  std::optional<Clock::time_point> unresponsive_since_;
+};
+
+}  // namespace keylease::client

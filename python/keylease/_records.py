@@ -12,6 +12,7 @@ from keylease import _core
 from keylease._core import ValueLayout
 from keylease._numbers import (
     NUMERIC_KINDS,
+    SEQUENCE_TYPES,
     Floats,
     Numbers,
     convert_numbers,
@@ -86,7 +87,8 @@ def _assign_records(inputs: Any, layouts: Sequence[ValueLayout]) -> list[tuple[V
 
 
 def _open_records(records: Any, layout: ValueLayout, description: str) -> Table | None:
-    if isinstance(records, Mapping) and not layout.columns:
+    first_row = records[0] if type(records) in SEQUENCE_TYPES and len(records) > 0 else records
+    if isinstance(first_row, Mapping) and not layout.columns:
         raise InvalidInputError(
             f"{description} has no column names to match a mapping with; declare its columns, or "
             "pass an array"

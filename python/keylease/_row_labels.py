@@ -92,7 +92,11 @@ def _decode_level(column: LabelTexts) -> RowIndex:
 
     texts = column.texts
     if column.type == _TEXT:
-        return pd.Index(texts)
+        try:
+            return pd.Index(texts)
+        except UnicodeEncodeError:
+            # Identifiers from a file that is not UTF-8 do not fit pandas' string dtype.
+            return pd.Index(texts, dtype=object)
     if column.type == "int64":
         return pd.Index(np.fromiter(map(int, texts), np.int64, len(texts)))
     if column.type in _PARSERS:

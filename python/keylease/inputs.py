@@ -9,7 +9,7 @@ import numpy as np
 
 from keylease._constants import convert_constant
 from keylease._numbers import Floats, convert_numbers
-from keylease._records import Records
+from keylease._records import Records, check_positional_labels
 from keylease._tables import match_columns, open_table
 from keylease.errors import InvalidCircuitError
 from keylease.values import ConstantLike, Node, Value
@@ -86,12 +86,18 @@ class Input(Value):
         table = open_table(samples, "samples")
         if table is None:
             matrix = convert_numbers(samples, "samples")
+        elif table.is_single_row:
+            raise InvalidCircuitError(
+                "samples has one dimension, expected a table with a row per sample"
+            )
         elif names is not None:
             matrix = table.read_columns(match_columns(names, table.column_labels, "samples"))
         else:
             matrix = table.read_all_columns()
             if all(isinstance(label, str) for label in table.column_labels):
                 names = tuple(table.column_labels)
+            else:
+                check_positional_labels({"samples": table.column_labels})
         lower, upper = estimate_ranges(matrix, margin)
         return cls(name, minimum=lower, maximum=upper, columns=names)
 

@@ -171,6 +171,10 @@ def test_inputs_without_names_must_not_contradict_their_labels():
     for columns in (["day_1", "day_3", "day_2"], [0, 2, 1]):
         with pytest.raises(keylease.InvalidInputError, match="order"):
             evaluate(x, frame.set_axis(columns, axis=1))
+    with pytest.raises(keylease.InvalidInputError, match="order"):
+        Input.from_samples("x", frame.set_axis([0, 2, 1], axis=1))
+    with pytest.raises(keylease.InvalidInputError, match="no column names"):
+        evaluate(x, frame.to_dict("records"))
 
 
 class Kilograms(np.ndarray):

@@ -3,7 +3,10 @@
 import datetime
 import pickle
 import shutil
+import subprocess
+import sys
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -21,6 +24,7 @@ INDEXES = [
     pd.RangeIndex(4),
     pd.Index([10, -1, 2, 2], name="patient"),
     pd.Index(["a,b", "", "é\n", "007"], dtype=object),
+    pd.Index(["\udcff", "a", "b", "c"], dtype=object),
     pd.Index([0.1, np.nan, 2, 1e300]),
     pd.CategoricalIndex(list("wxyz")),
     pd.Index([uuid.UUID(int=number) for number in range(4)]),
@@ -141,3 +145,23 @@ def test_running_a_circuit_never_changes_what_its_name_means(hospital):
     digests = [TWICE.digest, thrice.digest]
     assert [old_result.circuit_digest, new_result.circuit_digest] == digests
     assert [job.circuit_digest for job in hospital.list_jobs()] == digests
+
+
+def test_command_line_and_python_exchange_labels(hospital, tmp_path):
+    def run_command(*arguments):
+        program = Path(sys.executable).parent / "keylease"
+        subprocess.run([program, *arguments, "--home", hospital.home], cwd=tmp_path, check=True)
+
+    (tmp_path / "in.csv").write_text("id,before\np1,999\np2,10\np3,\np4,\np5,20\np6,999\n")
+    options = ["--id-column", "id", "--on-invalid", "skip", "--output", "batch"]
+    run_command("encrypt", "twice", "--input", "in.csv", *options)
+    result = hospital.submit_batch(EncryptedBatch.load(tmp_path / "batch")).get_result()
+    assert_rows(
+        result, pd.read_csv(tmp_path / "in.csv", index_col="id")["before"].replace(999, np.nan) * 2
+    )
+    assert list(result.skipped) == [0, 2, 3, 5]
+
+    patients = make_patients(pd.Index([1, 2, 0], name="patient"))
+    job = hospital.submit(TWICE, patients)
+    run_command("job", "result", job.job_id, "--output", "out.csv")
+    assert_rows(job.get_result(), pd.read_csv(tmp_path / "out.csv", index_col="patient")["output"])

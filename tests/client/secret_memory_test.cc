@@ -42,14 +42,19 @@ Occurrences SearchWritableMemory(const std::vector<uint64_t>& inverted_words) {
   return occurrences;
 }
 
+// Takes words from the middle of the limb, because registers may keep the last residues. It inverts
+// them in place, so that the test itself copies none to its stack.
+std::vector<uint64_t> InvertWords(std::span<const uint64_t> limb) {
+  std::vector<uint64_t> words(limb.begin() + 64, limb.begin() + 128);
+  for (uint64_t& word : words) __atomic_fetch_xor(&word, ~uint64_t{0}, __ATOMIC_RELAXED);
+  std::sort(words.begin(), words.end());
+  return words;
+}
+
 TEST(SecretMemoryTest, ASecretIsOutsideCoreDumpsAndLeavesNoCopy) {
   const auto context = ckks::Context::FromName("model-256").value();
   std::optional<SecretKey> secret(context);
-  // From the middle of the limb, because registers may keep a polynomial's last residues.
-  std::vector<uint64_t> inverted_words;
-  for (const uint64_t word : secret->GetPolynomial().GetLimb(0).subspan(64, 64))
-    inverted_words.push_back(~word);
-  std::sort(inverted_words.begin(), inverted_words.end());
+  const std::vector<uint64_t> inverted_words = InvertWords(secret->GetPolynomial().GetLimb(0));
   const v1::GenerationIdentity identity = secret->MakeIdentity("tenant", 1);
   const ckks::SerializedKey key =
       GenerateKey(*secret, identity, ListWholeKeys(context->GetParameters(), {{1}}).back()).value();

@@ -76,7 +76,7 @@ std::shared_ptr<grpc::Channel> ClusterClient::GetChannel(const v1::NodeDescripti
   std::shared_ptr<grpc::Channel>& channel = channels_by_name_[node.name()];
   // A new channel connects at once, without the backoff of one that has failed.
   if (!channel || channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
-    channel = tls_.CreateChannel(node.address(), *ParseRole(node.role()));
+    channel = tls_.CreateChannel(GetEndpoint(node));
   }
   return channel;
 }
@@ -159,16 +159,27 @@ absl::Status ClusterClient::CreateMetadataCluster(std::chrono::seconds timeout) 
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
-  return RegisterStoreGroups();
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
+  KL_RETURN_IF_ERROR(RegisterStoreGroups(cell.cell()));
+  return UndrainRemovedWorkers(cell.cell());
 }
 
-absl::Status ClusterClient::RegisterStoreGroups() const {
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
+absl::Status ClusterClient::UndrainRemovedWorkers(const v1::CellRecord& cell) const {
+  for (const std::string& name : cell.draining_workers()) {
+    if (directory_.FindNode(name).ok()) continue;
+    v1::SetWorkerDrainingRequest request;
+    request.set_worker(name);
+    KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::SetWorkerDraining, request).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterClient::RegisterStoreGroups(const v1::CellRecord& cell) const {
   v1::NodeConfig config;
   config.mutable_peers()->Add(directory_.GetNodes().begin(), directory_.GetNodes().end());
   const std::vector<v1::StoreGroup> groups = GetStoreGroups(config);
   KL_RETURN_IF_ERROR(directory_.MarkStoreGroupsRegistered());
-  for (size_t index = cell.cell().store_groups_size(); index < groups.size(); ++index) {
+  for (size_t index = cell.store_groups_size(); index < groups.size(); ++index) {
     KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
   }
   return absl::OkStatus();

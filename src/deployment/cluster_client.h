@@ -66,7 +66,9 @@ class ClusterClient {
       grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
       const Request& request) const;
   std::shared_ptr<grpc::Channel> GetChannel(const v1::NodeDescription& node) const;
-  absl::Status RegisterStoreGroups() const;
+  absl::Status RegisterStoreGroups(const v1::CellRecord& cell) const;
+  // Otherwise a later worker of the same name would get no task.
+  absl::Status UndrainRemovedWorkers(const v1::CellRecord& cell) const;
 
   const ClusterDirectory directory_;
   const TlsContext tls_;

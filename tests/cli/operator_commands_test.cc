@@ -154,6 +154,50 @@ TEST_F(OperatorCommandTest, StoresAreAddedAndReplaced) {
   for (int count = 0; count < 4; ++count) RunJob();
 }
 
+TEST_F(OperatorCommandTest, AStoreGroupThatFailedToStartIsNeverUsedAndCanBeRemoved) {
+  PrepareJobs();
+  WriteText("c/data/store-3", "This file is in the way of the data directory.");
+  ExpectFailure("cluster up c --store-groups 2", "FAILED_PRECONDITION", "store-3");
+  RunJson("cluster down c coordinator-0 coordinator-1 store-4 store-5");
+  RunJson("cluster start c coordinator-0 coordinator-1");
+  EXPECT_EQ(RunJson("cluster top c --interval 0.1")["store_group_count"], 1);
+  RunJob();
+  RunJson("cluster up c --store-groups 1");
+  EXPECT_THAT(RunText("cluster status c"), ::testing::Not(HasSubstr("store-3")));
+}
+
+TEST_F(OperatorCommandTest, AStoreIsNotReplacedWhileItsPeersLackObjects) {
+  PrepareJobs();
+  RunJob();
+  for (const std::string name : {"store-0", "store-1", "store-2"})
+    RunJson("cluster down c " + name);
+  for (const std::string name : {"store-0", "store-1", "store-2"}) {
+    std::filesystem::rename(GetPath("c/data/" + name + "/segments"), GetPath(name));
+  }
+  RunJson("cluster up c");
+  ASSERT_TRUE(test::WaitUntil([&] { return GetNode("store-1")["state"] == "degraded"; }));
+  EXPECT_THAT(FetchHttp(GetNode("store-1")["metrics_address"], "/health"),
+              HasSubstr("missing or corrupt"));
+  ExpectFailure("cluster replace-store c store-0", "FAILED_PRECONDITION", "missing or corrupt");
+
+  // One store's files are found again.
+  std::filesystem::copy(GetPath("store-0"), GetPath("c/data/store-0/segments"));
+  ASSERT_TRUE(test::WaitUntil([&] {
+    return GetNode("store-1")["state"] == "serving" && GetNode("store-2")["state"] == "serving";
+  }));
+  RunJson("cluster replace-store c store-0");
+  RunJob();
+}
+
+TEST_F(OperatorCommandTest, ARemovedWorkerLeavesNoDrainToItsSuccessor) {
+  RunJson("cluster drain c worker-1");
+  RunJson("cluster down c worker-1");
+  RunJson("cluster up c --workers 1");
+  RunJson("cluster up c --workers 2");
+  EXPECT_THAT(RunText("cluster top c --interval 0.1"),
+              ::testing::AllOf(HasSubstr("worker-1"), ::testing::Not(HasSubstr("draining"))));
+}
+
 TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   RunJson("tenant create hospital --cluster c --home h");
   ExpectFailure("tenant create hospital --cluster c --home other", "ALREADY_EXISTS",

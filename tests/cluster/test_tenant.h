@@ -68,7 +68,7 @@ class TestTenant {
 
 std::vector<std::string> ListNodeNames(const TestCluster& cluster, Role role);
 
-// Reads the stores directly, with a gateway's certificate.
+// Reads the stores directly, with an operator's certificate.
 std::unique_ptr<store::StoreClient> OpenStores(const TestCluster& cluster);
 
 // Returns once every finished job has left etcd.

@@ -136,12 +136,16 @@ TEST_F(DamagedDiskTest, ContentWithoutAnIndexIsQuarantinedIfAPeerHasLostDataToo)
   const uint64_t content_bytes = GetAllocatedBytes(GetPath(0, "segments"));
   for (size_t slot = 0; slot < kReplicaCount; ++slot) fs::remove_all(GetPath(slot, "index"));
   group_.StartAllNodes();
-  // Space is returned in order, so the inherited segments have been examined once this is gone.
+  ASSERT_TRUE(WaitUntil(
+      [&] { return group_.GetStatus(0).detail().find("quarantine") != std::string::npos; }));
+  // The maintenance that removes this file would have removed the inherited ones first.
   group_.PutEverywhere("large", GenerateRandomBytes(9'000'000));
   ASSERT_EQ(group_.DeleteAtReplica(0, "large"), absl::OkStatus());
   ASSERT_TRUE(WaitUntil([&] { return GetAllocatedBytes(GetPath(0, "segments")) < 9'000'000; }));
   EXPECT_GE(GetAllocatedBytes(GetPath(0, "segments")), content_bytes);
-  EXPECT_THAT(group_.GetStatus(0).detail(), testing::HasSubstr("quarantine"));
+
+  fs::remove_all(GetPath(0, "quarantine"));
+  EXPECT_TRUE(WaitUntil([&] { return GetAllocatedBytes(GetPath(0, "segments")) == 0; }));
 }
 
 TEST_F(DamagedDiskTest, DamagedIndexIsRemovedOnceIntactPeersHaveBeenCopied) {

@@ -104,6 +104,21 @@ TEST_F(SimulatedGroupTest, FrozenDiskIsReportedWithoutAnyRequest) {
   EXPECT_TRUE(first_.RunUntilServing());
 }
 
+TEST_F(SimulatedGroupTest, EmptyStoreInALostSlotEndsTheWaitOfARestartedOne) {
+  first_.CrashStore(2);
+  const auto reference = simulator_.RunTask(client_->Put(0, "name", content_)).value();
+  first_.CrashStore(0);
+  first_.CrashStore(1);
+  first_.StartStore(1);
+  first_.StartStore(2);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Stat(0, "name"))), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(reference))), "OK");
+  first_.ReplaceDisk(0);
+  ASSERT_TRUE(first_.RunUntilServing());
+  first_.CrashStore(1);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "name"))), "OK");
+}
+
 TEST_F(SimulatedGroupTest, PausedReplicaDoesNotDelayARepair) {
   for (size_t paused = 0; paused < kReplicaCount; ++paused) {
     for (const size_t distance : {1, 2}) {

@@ -257,6 +257,41 @@ class RocksDatabase final : public Database {
   std::map<std::string, ino_t> inodes_by_name_;
 };
 
+// A manifest is a sequence of records in blocks of 32 KiB. A record's header has its payload's
+// size.
+constexpr size_t kRecordHeaderSize = 7;
+
+size_t GetPayloadSize(std::string_view record) {
+  return static_cast<uint8_t>(record[4]) | static_cast<uint8_t>(record[5]) << 8;
+}
+
+// Returns what remains of `records` after those that are complete.
+std::string_view SkipCompleteRecords(std::string_view records) {
+  while (records.size() >= kRecordHeaderSize &&
+         kRecordHeaderSize + GetPayloadSize(records) <= records.size()) {
+    records.remove_prefix(kRecordHeaderSize + GetPayloadSize(records));
+  }
+  return records;
+}
+
+// RocksDB takes a record that extends past the end of the manifest for a torn write, and silently
+// forgets the tables of all later ones. It is corrupt instead if its size is wrong in one bit.
+absl::Status CheckManifestEnd(const fs::path& directory) {
+  constexpr size_t kManifestBlockSize = size_t{32} << 10;
+  const std::string current = ReadFile(directory / "CURRENT").value_or("");
+  const fs::path path = directory / current.substr(0, current.find('\n'));
+  const std::string manifest = ReadFile(path).value_or("");
+  const std::string_view rest = SkipCompleteRecords(
+      std::string_view(manifest).substr(manifest.size() - manifest.size() % kManifestBlockSize));
+  for (size_t bit = 0; bit < 16 && rest.size() >= kRecordHeaderSize; ++bit) {
+    const size_t size = kRecordHeaderSize + (GetPayloadSize(rest) ^ (size_t{1} << bit));
+    if (size <= rest.size() && SkipCompleteRecords(rest.substr(size)).empty()) {
+      return MakeError(ErrorCode::kDataLoss, path.string() + " has a record with a corrupt size");
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Reads from both ends of the file, so that one corrupt block loses only its own rows.
 absl::Status SalvageTableFile(const fs::path& path, const Disk::RowVisitor& visit) {
   rocksdb::SstFileReader reader({});
@@ -308,6 +343,7 @@ absl::StatusOr<std::unique_ptr<Database>> OpenRocksDatabase(const fs::path& dire
       !fs::exists(directory / "CURRENT", ignored)) {
     return MakeError(ErrorCode::kDataLoss, (directory / "CURRENT").string() + " is missing");
   }
+  KL_RETURN_IF_ERROR(CheckManifestEnd(directory));
   auto database = std::make_unique<RocksDatabase>(directory);
   rocksdb::DBOptions options = MakeDatabaseOptions();
   // A store whose disk is nearly full must be able to start.

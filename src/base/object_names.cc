@@ -36,9 +36,14 @@ std::string GetCellInputPrefix(std::string_view cell) {
   return fmt::format("{}{}/inputs/", kInputRoot, cell);
 }
 
-std::string GetInputPrefix(std::string_view cell, std::string_view admission_number,
-                           std::string_view tenant, std::string_view job_id) {
-  return fmt::format("{}{}/{}/{}/", GetCellInputPrefix(cell), admission_number, tenant, job_id);
+std::string GetTenantInputPrefix(std::string_view tenant) {
+  // No cell has this name.
+  return fmt::format("{}_inputs/{}/", kInputRoot, tenant);
+}
+
+std::string GetInputPrefix(std::string_view tenant, std::string_view admission_number,
+                           std::string_view job_id) {
+  return fmt::format("{}{}/{}/", GetTenantInputPrefix(tenant), admission_number, job_id);
 }
 
 std::string GetTenantResultPrefix(std::string_view tenant) {

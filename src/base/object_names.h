@@ -21,10 +21,12 @@ std::string GetManifestName(std::string_view tenant, std::string_view secret_key
 
 // Starts the name of every input, and of no other object.
 inline constexpr std::string_view kInputRoot = "cells/";
-// Inputs sort by admission number, so that one range covers all that can no longer be accepted.
+// The inputs that releases up to 0.3 stored.
 std::string GetCellInputPrefix(std::string_view cell);
-std::string GetInputPrefix(std::string_view cell, std::string_view admission_number,
-                           std::string_view tenant, std::string_view job_id);
+// A tenant's inputs are in order of admission number.
+std::string GetTenantInputPrefix(std::string_view tenant);
+std::string GetInputPrefix(std::string_view tenant, std::string_view admission_number,
+                           std::string_view job_id);
 
 // Followed by the job identifier and a slash.
 std::string GetTenantResultPrefix(std::string_view tenant);

@@ -1,88 +1,63 @@
 // The active coordinator of a cell, from its election until it loses the lead.
 #pragma once
 
-#include <functional>
 #include <memory>
 
-#include "base/digest.h"
-#include "base/identifiers.h"
-#include "coordinator/admission_control.h"
-#include "coordinator/collector.h"
-#include "coordinator/generation_manager.h"
-#include "coordinator/job_manager.h"
-#include "coordinator/key_collector.h"
-#include "coordinator/retention.h"
-#include "coordinator/stream_set.h"
-#include "coordinator/tombstone_merger.h"
-#include "coordinator/worker_pool.h"
-#include "keylease/v1/node.pb.h"
+#include "coordinator/dispatcher.h"
+#include "coordinator/peer_set.h"
+#include "coordinator/shard/shard.h"
 
 namespace keylease::coordinator {
 
-absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
-    const v1::ClusterSettings& settings, uint64_t epoch);
-
+// Connects the gateways to the shard, and the shard to the scheduler. Not thread-safe.
 class Term {
  public:
-  using GatewayStreams = StreamSet<v1::GatewayToCoordinator, v1::CoordinatorToGateway>;
+  struct Dependencies {
+    Runtime& runtime;
+    const v1::NodeConfig& config;
+    metadata::CellSession& session;
+    store::ObjectStore& stores;
+  };
 
-  // The references must outlive the term.
-  static absl::StatusOr<std::unique_ptr<Term>> Start(const v1::NodeConfig& config,
-                                                     metadata::CellSession& session,
-                                                     store::StoreClient& stores,
-                                                     ObjectCaches& caches, CellRecords records);
-  ~Term();
+  // The dependencies must outlive the term. `records` come from TakeOverCell.
+  Term(const Dependencies& dependencies, std::unique_ptr<scheduler::Scheduler> scheduler,
+       CellRecords records);
 
-  // These three are thread-safe.
-  TermContext& GetContext() { return context_; }
-  GatewayStreams& GetGatewayStreams() { return gateways_; }
-  WorkerPool::Streams& GetWorkerStreams() { return workers_.GetStreams(); }
+  // `connection` is from a gateway or a worker.
+  void Attach(net::Connection connection);
+  size_t CountResponsiveGateways() const { return gateways_.CountResponsivePeers(); }
+  size_t CountResponsiveWorkers() const { return dispatcher_.CountResponsiveWorkers(); }
+  std::vector<v1::StoreGroup> GetStoreGroups() const;
 
-  // The operator's calls, for use on the loop. Answer them only when their effect is durable.
-  absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request);
-  absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request);
-  absl::StatusOr<v1::CellRecord> AddStoreGroup(const v1::StoreGroup& group);
-  absl::StatusOr<v1::CellRecord> SetWorkerDraining(const v1::SetWorkerDrainingRequest& request);
-  absl::StatusOr<v1::GetCellResponse> GetCell(const v1::GetCellRequest& request);
+  // Runs `task` until it finishes or the term ends.
+  void Spawn(Task<void> task) { tasks_.Spawn(std::move(task)); }
+
+  // The operator's calls. Each finishes once its effect is durable; run it with Spawn.
+  Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
+  Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
+  Task<absl::StatusOr<v1::CellRecord>> AddStoreGroup(v1::StoreGroup group);
+  Task<absl::StatusOr<v1::CellRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
+  Task<absl::StatusOr<v1::GetCellResponse>> GetCell(v1::GetCellRequest request);
 
  private:
-  Term(const v1::NodeConfig& config, metadata::CellSession& session, store::StoreClient& stores,
-       ObjectCaches& caches, std::unique_ptr<scheduler::Scheduler> scheduler, CellRecords& records);
+  using Gateways = PeerSet<v1::GatewayToCoordinator, v1::CoordinatorToGateway>;
 
-  absl::Status Recover();
-  absl::StatusOr<v1::TenantRecord> PublishTenant(const absl::StatusOr<v1::TenantRecord*>& tenant);
-  void SendInitialGatewayState(const GatewayStreams::PeerPointer& peer);
-  void HandleGatewayMessage(const GatewayStreams::PeerPointer& peer,
-                            v1::GatewayToCoordinator& message);
-  void HandleRequest(v1::TenantRequest& request, Reply reply);
-  // With `circuit_name`, the reply has no other circuit.
-  void ReplyWithTenant(const absl::Status& status, v1::TenantRecord& tenant,
-                       const std::optional<std::string>& circuit_name, Reply reply);
-  // Calls `handle` with the job, or replies with the reason why there is none.
-  void VisitJob(const v1::TenantRecord& tenant, const std::string& job_id, Reply reply,
-                std::function<void(const JobPointer&, Reply)> handle);
-  void FinishBatch();
+  Task<absl::StatusOr<v1::TenantRecord>> PublishTenant(absl::StatusOr<v1::TenantRecord*> tenant);
+  Task<absl::StatusOr<v1::CellRecord>> PublishCell(absl::Status change_status);
+  void SendInitialState(Gateways::Peer& gateway);
+  void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
+  Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
 
   const v1::NodeConfig& config_;
-  const std::string upload_token_key_ = GenerateRandomBytes(kDigestSize);
-  const std::unique_ptr<scheduler::Scheduler> scheduler_;
-  TermContext context_;
-  Registry registry_;
-  JobTable table_;
-  RecordBackup backup_{context_, registry_};
-  AdmissionNumbers admission_numbers_{context_.GetEpoch()};
-  Collector collector_{context_, registry_, table_, admission_numbers_};
-  const JobManager::Dependencies dependencies_;
-  JobManager jobs_{dependencies_};
-  AdmissionControl admissions_{dependencies_, jobs_};
-  RetentionSweeper retention_{context_, registry_, table_, jobs_};
-  TombstoneMerger tombstone_merger_{context_, registry_, table_};
-  KeyCollector key_collector_{context_, registry_, backup_};
-  WorkerPool workers_{context_, registry_, *scheduler_};
-  GenerationManager generations_;
-  GatewayStreams gateways_;
-  // The earliest timer that was set for the scheduler.
-  EventLoop::Clock::time_point wake_time_;
+  metadata::CellSession& session_;
+  store::ObjectStore& stores_;
+  const std::string upload_token_key_;
+  // Only its store groups may leave the process: a reference to any other could become invalid.
+  v1::CellRecord durable_cell_;
+  Dispatcher dispatcher_;
+  Shard shard_;
+  Gateways gateways_;
+  TaskGroup tasks_;
 };
 
 }  // namespace keylease::coordinator

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "absl/strings/numbers.h"
 #include "base/metrics.h"
-#include "base/status.h"
-#include "net/grpc/rpc.h"
-#include "runtime/interruptible_sleep.h"
+#include "runtime/combinators.h"
+#include "runtime/synchronization.h"
 
 namespace keylease::metadata {
 namespace {
@@ -17,116 +17,148 @@ using std::chrono::milliseconds;
 
 // A request that reaches a paused member or leader blocks for seconds, so attempts are short. They
 // get longer with the request's size, and with each timeout in case the members are only slow.
-constexpr milliseconds kFirstAttemptTimeout{400};
-constexpr milliseconds kMaxAttemptTimeout{4000};
+constexpr Duration kFirstAttemptTimeout = milliseconds(400);
+constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+constexpr Duration kReadTimeout = milliseconds(800);
 constexpr size_t kRequestBytesPerMillisecond = 4096;
-constexpr milliseconds kRetryDelay{20};
-
-etcd::TxnRequest MakeGuardedRequest(const std::string& leader_key, const std::string& expected,
-                                    const std::string& next) {
-  etcd::TxnRequest request;
-  etcd::Compare& guard = *request.add_compare();
-  guard.set_key(leader_key);
-  if (expected.empty()) {
-    guard.set_version(0);
-  } else {
-    guard.set_target(etcd::Compare::VALUE);
-    guard.set_value(expected);
-  }
-  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
-  put.set_key(leader_key);
-  put.set_value(next);
-  // With two operations, even an empty transaction exceeds the limit of a sole voter.
-  request.add_success()->mutable_request_range()->set_key(leader_key);
-  request.add_failure()->mutable_request_range()->set_key(leader_key);
-  return request;
-}
+constexpr Duration kRetryDelay = milliseconds(20);
 
 std::string GetFirstValue(const etcd::RangeResponse& response) {
   return response.kvs().empty() ? std::string() : response.kvs(0).value();
 }
 
+void AddPut(std::string key, std::string value, etcd::TxnRequest& request) {
+  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
+  put.set_key(std::move(key));
+  put.set_value(std::move(value));
+}
+
+Task<absl::StatusOr<std::string>> ReadMemberValue(EtcdMember& member, std::string key,
+                                                  Duration timeout) {
+  etcd::RangeRequest request;
+  request.set_key(std::move(key));
+  KL_CO_ASSIGN_OR_RETURN(const etcd::RangeResponse response,
+                         co_await member.ReadRange(std::move(request), timeout));
+  co_return GetFirstValue(response);
+}
+
+Task<absl::StatusOr<StoredCell>> ReadMemberCell(EtcdMember& member, std::string cell_name) {
+  CellReader reader(cell_name);
+  while (!reader.IsComplete()) {
+    KL_CO_RETURN_IF_ERROR(
+        reader.AddPage(co_await member.ReadRange(reader.GetNextRequest(), kMaxAttemptTimeout)));
+  }
+  co_return reader.TakeCell();
+}
+
 }  // namespace
 
-CellStorage::CellStorage(const CampaignConfig& config)
-    : cell_name_(config.cell_name),
+CellStorage::CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name)
+    : runtime_(&runtime),
+      members_(std::move(members)),
+      cell_name_(std::move(cell_name)),
       cell_prefix_(GetCellPrefix(cell_name_)),
       leader_key_(cell_prefix_ + kLeaderKey),
-      members_(config.member_channels.begin(), config.member_channels.end()) {}
+      // Outside the cell's prefix, because a standby writes it and no checksum covers it.
+      handover_key_(fmt::format("{}{}:handover", kCellRoot, cell_name_)) {}
 
-template <typename Attempt>
-auto CellStorage::Retry(const RetryLimit& limit, size_t request_bytes, Attempt attempt) {
+void CellStorage::RecordFailure() {
   static prometheus::Counter& failure_counter =
       GetCounter("metadata_failed_requests_total", "etcd requests that failed or timed out.");
-  milliseconds timeout =
-      kFirstAttemptTimeout + milliseconds(request_bytes / kRequestBytesPerMillisecond);
-  // A pause of this process counts as one attempt at most, however long it lasts.
-  for (Clock::duration elapsed{};;) {
-    const Clock::time_point start_time = Clock::now();
-    auto result = attempt(members_[member_index_], timeout);
-    if (result.ok()) return result;
-    failure_counter.Increment();
-    SkipMember();
-    elapsed += std::min<Clock::duration>(Clock::now() - start_time, timeout) + kRetryDelay;
-    if (elapsed >= limit.timeout || !SleepUnlessStopped(kRetryDelay, limit.stop_token)) {
-      return result;
-    }
-    if (absl::IsDeadlineExceeded(result.status())) {
-      timeout = std::min(timeout * 3 / 2, kMaxAttemptTimeout);
-    }
-  }
+  failure_counter.Increment();
+  SkipMember();
 }
 
-absl::StatusOr<std::string> CellStorage::ReadValue(const std::string& key) {
-  return Retry({}, 0, [&](const EtcdClient& member, milliseconds timeout) {
-    return member.ReadValue(key, 2 * timeout);
-  });
+Task<absl::StatusOr<std::string>> CellStorage::ReadValue(std::string key) {
+  auto value = co_await ReadMemberValue(*members_[member_index_], std::move(key), kReadTimeout);
+  if (!value.ok()) RecordFailure();
+  co_return value;
 }
 
-absl::Status CellStorage::Advance(const std::string& expected, const std::string& next,
-                                  WriteSet&& writes, const RetryLimit& limit) {
-  etcd::TxnRequest request = MakeGuardedRequest(leader_key_, expected, next);
-  for (auto& [key, value] : writes) {
-    etcd::RequestOp& operation = *request.add_success();
-    if (value) {
-      operation.mutable_request_put()->set_key(cell_prefix_ + key);
-      operation.mutable_request_put()->set_value(*std::move(value));
-    } else {
-      operation.mutable_request_delete_range()->set_key(cell_prefix_ + key);
-    }
-  }
-  const auto response =
-      Retry(limit, request.ByteSizeLong(), [&](const EtcdClient& member, milliseconds timeout) {
-        return member.RunTransaction(request, timeout);
-      });
-  if (!response.ok()) {
-    return MakeError(ErrorCode::kUnavailable, "no etcd member confirmed the transaction: " +
-                                                  std::string(response.status().message()));
-  }
-  if (!response->succeeded() && GetFirstValue(response->responses(0).response_range()) != next) {
-    return MakeError(ErrorCode::kFailedPrecondition, "another coordinator has taken over the cell");
-  }
-  return absl::OkStatus();
+Task<absl::Status> CellStorage::RequestHandover(uint64_t epoch) {
+  etcd::TxnRequest request;
+  AddPut(handover_key_, std::to_string(epoch), request);
+  co_return (co_await RetryTransaction(std::move(request), {})).status();
 }
 
-absl::StatusOr<std::string> CellStorage::ReadAgreedLeaderRecord() const {
+Task<absl::StatusOr<std::string>> CellStorage::ReadAgreedLeaderRecord() const {
+  AsyncQueue<absl::StatusOr<std::string>> responses(*runtime_);
+  TaskGroup reads;
+  for (const auto& member : members_) {
+    reads.Spawn(ForwardResult(ReadMemberValue(*member, leader_key_, kMaxAttemptTimeout),
+                              [&](auto response) { responses.Push(std::move(response)); }));
+  }
   std::vector<std::string> copies;
   for (size_t count = 0; count < members_.size(); ++count) {
-    const EtcdClient& member = members_[(member_index_ + count) % members_.size()];
-    auto copy = member.ReadValue(leader_key_, kFirstAttemptTimeout);
-    if (copy.ok()) copies.push_back(*std::move(copy));
-    if (auto choice = ChooseLeaderRecord(copies)) return *std::move(choice);
+    absl::StatusOr<std::string> response = co_await responses.Pop();
+    if (response.ok()) copies.push_back(*std::move(response));
+    if (auto choice = ChooseLeaderRecord(copies)) co_return *std::move(choice);
   }
-  return MakeError(ErrorCode::kUnavailable, "no two etcd members returned the leader record");
+  co_return MakeError(ErrorCode::kUnavailable, "no two etcd members returned the leader record");
 }
 
-absl::StatusOr<StoredCell> CellStorage::ReadVerifiedCell(const v1::LeaderRecord& leader) const {
+Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnRequest request,
+                                                                      Duration timeout) {
+  Duration attempt_timeout =
+      kFirstAttemptTimeout + milliseconds(request.ByteSizeLong() / kRequestBytesPerMillisecond);
+  // A pause of this process counts as one attempt at most, however long it lasts.
+  for (Duration elapsed{};;) {
+    const TimePoint start_time = runtime_->GetTime();
+    auto response = co_await members_[member_index_]->RunTransaction(request, attempt_timeout);
+    if (response.ok()) co_return response;
+    RecordFailure();
+    elapsed += std::min(runtime_->GetTime() - start_time, attempt_timeout) + kRetryDelay;
+    if (elapsed >= timeout) {
+      co_return MakeError(ErrorCode::kUnavailable, "no etcd member confirmed the transaction: " +
+                                                       std::string(response.status().message()));
+    }
+    if (absl::IsDeadlineExceeded(response.status())) {
+      attempt_timeout = std::min(attempt_timeout * 3 / 2, kMaxAttemptTimeout);
+    }
+    co_await runtime_->Sleep(kRetryDelay);
+  }
+}
+
+Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected, std::string next,
+                                                           WriteSet writes, Duration timeout) {
+  etcd::TxnRequest request;
+  etcd::Compare& guard = *request.add_compare();
+  guard.set_key(leader_key_);
+  if (expected.empty()) {
+    guard.set_version(0);
+  } else {
+    guard.set_target(etcd::Compare::VALUE);
+    guard.set_value(std::move(expected));
+  }
+  request.add_failure()->mutable_request_range()->set_key(leader_key_);
+  // With these two operations, every transaction exceeds the limit of a sole voter.
+  request.add_success()->mutable_request_range()->set_key(handover_key_);
+  AddPut(leader_key_, next, request);
+  for (auto& [key, value] : writes) {
+    if (value) {
+      AddPut(cell_prefix_ + key, *std::move(value), request);
+    } else {
+      request.add_success()->mutable_request_delete_range()->set_key(cell_prefix_ + key);
+    }
+  }
+  KL_CO_ASSIGN_OR_RETURN(const etcd::TxnResponse response,
+                         co_await RetryTransaction(std::move(request), timeout));
+  const std::string value = GetFirstValue(response.responses(0).response_range());
+  if (!response.succeeded() && value != next) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "another coordinator has taken over the cell");
+  }
+  uint64_t handover_epoch = 0;
+  co_return response.succeeded() && absl::SimpleAtoi(value, &handover_epoch) ? handover_epoch : 0;
+}
+
+Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord leader) const {
   std::set<uint64_t> expected_checksums;
   if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());
   absl::Status status;
   for (size_t count = 0; count < members_.size(); ++count) {
     absl::StatusOr<StoredCell> cell =
-        members_[(member_index_ + count) % members_.size()].ReadCell(cell_name_);
+        co_await ReadMemberCell(*members_[(member_index_ + count) % members_.size()], cell_name_);
     status.Update(cell.status());
     if (!cell.ok()) continue;
     // A member that was paused can return old data to a linearizable read (etcd issue 20418).
@@ -135,14 +167,14 @@ absl::StatusOr<StoredCell> CellStorage::ReadVerifiedCell(const v1::LeaderRecord&
       status.Update(MakeError(ErrorCode::kUnavailable, "a member has another leader record"));
       continue;
     }
-    if (expected_checksums.contains(cell->content_checksum)) return cell;
+    if (expected_checksums.contains(cell->content_checksum)) co_return cell;
     if (!leader.has_content_checksum()) expected_checksums.insert(cell->content_checksum);
   }
-  KL_RETURN_IF_ERROR(status);
-  return MakeError(ErrorCode::kDataLoss,
-                   fmt::format("the records of cell {} are damaged on every metadata node; restore "
-                               "a metadata directory",
-                               cell_name_));
+  KL_CO_RETURN_IF_ERROR(status);
+  co_return MakeError(ErrorCode::kDataLoss,
+                      fmt::format("the records of cell {} are damaged on every metadata node; "
+                                  "restore a metadata directory",
+                                  cell_name_));
 }
 
 }  // namespace keylease::metadata

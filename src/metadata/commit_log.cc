@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <zstd.h>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/format_version.h"
 #include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
@@ -57,6 +58,21 @@ absl::StatusOr<std::vector<Mutation>> DecodeSegment(const std::string& frame) {
   return mutations;
 }
 
+void RemoveSuperseded(std::vector<Mutation>& mutations) {
+  absl::flat_hash_set<std::string_view> later_keys;
+  later_keys.reserve(mutations.size());
+  std::vector<bool> is_superseded(mutations.size());
+  for (size_t index = mutations.size(); index-- > 0;) {
+    is_superseded[index] = !later_keys.insert(mutations[index].key).second;
+  }
+  std::vector<Mutation> kept;
+  kept.reserve(later_keys.size());
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    if (!is_superseded[index]) kept.push_back(std::move(mutations[index]));
+  }
+  mutations = std::move(kept);
+}
+
 }  // namespace
 
 absl::StatusOr<Snapshot> CommitLog::Recover(StoredCell cell, Clock::time_point now) {
@@ -86,6 +102,7 @@ absl::StatusOr<WriteSet> CommitLog::Append(std::vector<Mutation> mutations, Cloc
   WriteSet writes;
   size_t byte_count = 0;
   if (!mutations.empty()) {
+    RemoveSuperseded(mutations);
     KL_ASSIGN_OR_RETURN(std::string frame, EncodeSegment(mutations));
     byte_count = frame.size();
     std::string name = fmt::format("{:016x}-{:016x}", epoch_, next_segment_index_);

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "metadata/cell_session.h"
-#include "metadata/cell_storage.h"
+#include "metadata/mutation.h"
+#include "metadata/stored_cell.h"
 
 namespace keylease::metadata {
 

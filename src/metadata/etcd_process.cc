@@ -18,7 +18,7 @@
 #include "base/identifiers.h"
 #include "base/program.h"
 #include "base/status.h"
-#include "metadata/cell_session.h"
+#include "metadata/mutation.h"
 #include "net/identity.h"
 #include "net/node.h"
 

@@ -14,7 +14,7 @@
 #include "absl/status/statusor.h"
 #include "etcd/api.pb.h"
 #include "keylease/v1/metadata.pb.h"
-#include "metadata/cell_session.h"
+#include "metadata/mutation.h"
 
 namespace keylease::metadata {
 

@@ -84,13 +84,12 @@ absl::Status ReplaceRecoveryMarker(const EtcdClient& member) {
 Supervisor::Supervisor(v1::NodeConfig config, const TlsContext& tls)
     : config_(std::move(config)),
       members_(GetPeers(config_, Role::kMetadata)),
-      local_etcd_(tls.CreateChannel(config_.node().etcd_client_address(), Role::kMetadata)) {
+      local_etcd_(tls.CreateChannel(GetEtcdEndpoint(config_.node()))) {
   state_.set_name(config_.node().name());
   for (const v1::NodeDescription& member : members_) {
     if (member.name() == state_.name()) continue;
-    peers_.push_back(
-        {member, v1::Supervisor::NewStub(tls.CreateChannel(member.address(), Role::kMetadata)),
-         EtcdClient(tls.CreateChannel(member.etcd_client_address(), Role::kMetadata))});
+    peers_.push_back({member, v1::Supervisor::NewStub(tls.CreateChannel(GetEndpoint(member))),
+                      EtcdClient(tls.CreateChannel(GetEtcdEndpoint(member)))});
   }
 }
 

@@ -113,10 +113,15 @@ TEST_F(TenantQuotaTest, TheInputQuotaCountsEveryUploadUntilItsJobEnds) {
   using Calls = client::GatewayPool::Calls;
   v1::SubmitJobRequest submission;
   *submission.mutable_header() = upload.header();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(gateways.Call(&Calls::UploadJobPart, upload).status(), absl::OkStatus());
+  }
+  // A third copy is accepted only once the first two have been deleted.
+  EXPECT_THAT(gateways.Call(&Calls::UploadJobPart, upload).status(),
+              HasCode(ErrorCode::kOverloaded));
+  ASSERT_TRUE(WaitUntil([&] { return gateways.Call(&Calls::UploadJobPart, upload).ok(); }));
   *submission.add_upload_tokens() =
       gateways.Call(&Calls::UploadJobPart, upload).value().upload_token();
-  EXPECT_EQ(gateways.Call(&Calls::UploadJobPart, upload).status(), absl::OkStatus());
-  EXPECT_THAT(gateways.Call(&Calls::UploadJobPart, upload).status(), IsLimitError("input quota"));
   const TestBatch second_batch = batch_.CopyWithNewJobId();
   EXPECT_THAT(client->GetJobService().Submit(second_batch.ciphertexts).status(),
               HasCode(ErrorCode::kOverloaded));

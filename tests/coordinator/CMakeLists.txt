@@ -1,1 +1,1 @@
-keylease_add_test(coordinator keylease_coordinator keylease_store_fakes)
+keylease_add_test(coordinator keylease_coordinator keylease_compiler keylease_etcd_model keylease_store_fakes)

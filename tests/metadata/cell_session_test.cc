@@ -3,18 +3,13 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <atomic>
 #include <csignal>
-#include <future>
-#include <numeric>
 
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
-#include "metadata/cell_storage.h"
 #include "net/grpc/rpc.h"
 #include "tests/metadata/metadata_fixture.h"
-#include "tests/support/wait_until.h"
 
 namespace keylease::metadata {
 namespace {
@@ -27,7 +22,6 @@ using CellSessionTest = MetadataFixture;
 TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
   constexpr int kCommitCount = 20'000;
   Snapshot expected;
-  std::vector<int> callback_order;
   {
     const auto session = BecomeLeader("coordinator-0");
     EXPECT_EQ(session->GetEpoch(), 1);
@@ -38,16 +32,10 @@ TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
       expected[key] = expected[shared_key] = key;
       if (is_delete) expected.erase(shared_key);
       session->Commit({Mutation::Put(key, key), Mutation::Put(shared_key, "overwritten"),
-                       is_delete ? Mutation::Delete(shared_key) : Mutation::Put(shared_key, key)},
-                      [&, index](const absl::Status& status) {
-                        if (status.ok()) callback_order.push_back(index);
-                      });
+                       is_delete ? Mutation::Delete(shared_key) : Mutation::Put(shared_key, key)});
     }
-    ASSERT_EQ(CommitAndWait(*session, {}), absl::OkStatus());
+    ASSERT_EQ(session->CommitAndWait({}), absl::OkStatus());
   }
-  std::vector<int> expected_order(kCommitCount);
-  std::iota(expected_order.begin(), expected_order.end(), 0);
-  EXPECT_EQ(callback_order, expected_order);
   const auto successor = BecomeLeader("coordinator-1");
   EXPECT_GT(successor->GetEpoch(), 1);
   EXPECT_EQ(successor->TakeSnapshot(), expected);
@@ -62,9 +50,9 @@ TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
                       GenerateRandomBytes(kMaxCommitBytes / kMaxCommitMutationCount - 8)));
   }
   const auto session = BecomeLeader("coordinator-0");
-  EXPECT_EQ(CommitAndWait(*session, mutations), absl::OkStatus());
+  EXPECT_EQ(session->CommitAndWait(mutations), absl::OkStatus());
   mutations.push_back(Mutation::Delete("excess"));
-  EXPECT_THAT(CommitAndWait(*session, mutations).ToString(), testing::HasSubstr("exceeds"));
+  EXPECT_THAT(session->CommitAndWait(mutations).ToString(), testing::HasSubstr("exceeds"));
 }
 
 TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
@@ -73,7 +61,7 @@ TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
   {
     const auto session = BecomeLeader("coordinator-0");
     for (size_t index = 0; index < record_count; ++index) {
-      ASSERT_EQ(CommitAndWait(*session, {Mutation::Put(std::to_string(index), value)}),
+      ASSERT_EQ(session->CommitAndWait({Mutation::Put(std::to_string(index), value)}),
                 absl::OkStatus());
     }
   }
@@ -81,46 +69,41 @@ TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
 }
 
 TEST_F(CellSessionTest, SupersededSessionWritesNothing) {
-  std::atomic<int> loss_count = 0;
-  const auto first = BecomeLeader("coordinator-0", [&](const absl::Status&) { ++loss_count; });
-  ASSERT_EQ(CommitAndWait(*first, {Mutation::Put("key", "first")}), absl::OkStatus());
+  const auto first = BecomeLeader("coordinator-0");
+  ASSERT_EQ(first->CommitAndWait({Mutation::Put("key", "first")}), absl::OkStatus());
   const auto second = BecomeLeader("coordinator-0");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(HasErrorCode(CommitAndWait(*first, {Mutation::Put("key", "stale")}),
-                             ErrorCode::kUnavailable));
-    EXPECT_EQ(loss_count, 1);
+    EXPECT_THAT(first->CommitAndWait({Mutation::Put("key", "stale")}).ToString(),
+                testing::HasSubstr("another coordinator has taken over"));
   }
   EXPECT_GT(second->GetEpoch(), first->GetEpoch());
   EXPECT_THAT(ReadCell(), ElementsAre(Pair("key", "first")));
 }
 
-TEST_F(CellSessionTest, StandbyTakesOverOnlyFromASilentLeader) {
+TEST_F(CellSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
   CampaignConfig standby_config = MakeConfig("coordinator-1");
   standby_config.takeover_timeout = std::chrono::minutes(5);
   {
     const auto leader = BecomeLeader("coordinator-0");
-    std::stop_source stop;
-    auto standby = std::async([&] { return Campaign(standby_config, {}, stop.get_token()); });
-    EXPECT_EQ(standby.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
-    stop.request_stop();
-    EXPECT_TRUE(HasErrorCode(standby.get().status(), ErrorCode::kCancelled));
+    EXPECT_EQ(RunOnLoop(*runtime_, WithTimeout(*runtime_, std::chrono::seconds(1),
+                                               Campaign(*runtime_, standby_config)))
+                  .status(),
+              MakeTimeoutError(std::chrono::seconds(1)));
   }
   // The resignation makes the long timeout irrelevant.
-  standby_config.heartbeat_interval = std::chrono::hours(1);
-  const auto silent_leader = Campaign(standby_config, {}, {}).value();
-  EXPECT_GT(BecomeLeader("coordinator-0")->GetEpoch(), silent_leader->GetEpoch());
-  EXPECT_FALSE(CommitAndWait(*silent_leader, {}).ok());
+  standby_config.session.heartbeat_interval = std::chrono::hours(1);
+  const auto stalled_leader = RunCampaign(standby_config).value();
+  EXPECT_GT(BecomeLeader("coordinator-0")->GetEpoch(), stalled_leader->GetEpoch());
+  EXPECT_FALSE(stalled_leader->CommitAndWait({}).ok());
 }
 
 TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
-  CellStorage storage(MakeConfig("coordinator-0"));
-  const CellStorage::RetryLimit limit{std::chrono::seconds(60)};
-  ASSERT_EQ(storage.Advance("", "1", {{"records/key", "old"}}, limit), absl::OkStatus());
-  EXPECT_EQ(storage.Advance("", "1", {{"records/key", "retry"}}, limit), absl::OkStatus());
+  ASSERT_EQ(CompareAndSwap("", "1", {{"records/key", "old"}}), absl::OkStatus());
+  EXPECT_EQ(CompareAndSwap("", "1", {{"records/key", "retry"}}), absl::OkStatus());
   EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
               ElementsAre(Pair("key", "old")));
-  ASSERT_EQ(storage.Advance("1", "2", {{"records/key", "new"}}, limit), absl::OkStatus());
-  EXPECT_TRUE(HasErrorCode(storage.Advance("", "1", {{"records/key", "old"}}, limit),
+  ASSERT_EQ(CompareAndSwap("1", "2", {{"records/key", "new"}}), absl::OkStatus());
+  EXPECT_TRUE(HasErrorCode(CompareAndSwap("", "1", {{"records/key", "old"}}),
                            ErrorCode::kFailedPrecondition));
   EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
               ElementsAre(Pair("key", "new")));
@@ -131,17 +114,15 @@ TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
   record.set_format_version(1);
   record.set_epoch(7);
   CampaignConfig config = MakeConfig("coordinator-0");
-  config.log_retention = {};
-  CellStorage storage(config);
-  const CellStorage::RetryLimit limit{config.commit_timeout};
-  ASSERT_EQ(storage.Advance("", record.SerializeAsString(),
-                            {{"records/kept", "1"}, {"records/removed", "2"}}, limit),
+  config.session.log_retention = {};
+  ASSERT_EQ(CompareAndSwap("", record.SerializeAsString(),
+                           {{"records/kept", "1"}, {"records/removed", "2"}}),
             absl::OkStatus());
-  const auto session = Campaign(config, {}, {}).value();
+  const auto session = RunCampaign(config).value();
   EXPECT_THAT(session->TakeSnapshot(), ElementsAre(Pair("kept", "1"), Pair("removed", "2")));
-  ASSERT_TRUE(record.ParseFromString(storage.ReadLeaderRecord().value()));
+  ASSERT_TRUE(record.ParseFromString(ReadLeaderRecord()));
   EXPECT_EQ(record.format_version(), 3);
-  ASSERT_EQ(CommitAndWait(*session, {Mutation::Delete("removed")}), absl::OkStatus());
+  ASSERT_EQ(session->CommitAndWait({Mutation::Delete("removed")}), absl::OkStatus());
   EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
               ElementsAre(Pair("kept", "1")));
 }
@@ -153,10 +134,8 @@ TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
   const std::string bytes = record.SerializeAsString();
   record.set_checksum(ComputeKeyChecksum(kLeaderKey, bytes.substr(0, bytes.size() - 8)));
   const CampaignConfig config = MakeConfig("coordinator-0");
-  ASSERT_TRUE(CellStorage(config)
-                  .Advance("", record.SerializeAsString(), {}, {config.commit_timeout})
-                  .ok());
-  EXPECT_TRUE(HasErrorCode(Campaign(config, {}, {}).status(), ErrorCode::kFailedPrecondition));
+  ASSERT_TRUE(CompareAndSwap("", record.SerializeAsString(), {}).ok());
+  EXPECT_TRUE(HasErrorCode(RunCampaign(config).status(), ErrorCode::kFailedPrecondition));
 }
 
 TEST_F(CellSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover) {
@@ -164,10 +143,9 @@ TEST_F(CellSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover
   record.set_format_version(2);
   record.set_resigned(true);
   const CampaignConfig config = MakeConfig("coordinator-0");
-  ASSERT_EQ(CellStorage(config).Advance("", record.SerializeAsString(), {{"log/0-0", "damaged"}},
-                                        {config.commit_timeout}),
+  ASSERT_EQ(CompareAndSwap("", record.SerializeAsString(), {{"log/0-0", "damaged"}}),
             absl::OkStatus());
-  const absl::Status status = Campaign(config, {}, {}).status();
+  const absl::Status status = RunCampaign(config).status();
   EXPECT_TRUE(HasErrorCode(status, ErrorCode::kDataLoss)) << status;
   EXPECT_THAT(status.ToString(), testing::HasSubstr("log/0-0"));
 }
@@ -176,7 +154,7 @@ TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
   const auto session = BecomeLeader("coordinator-0");
   for (const std::string& name : members_) {
     ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGSTOP).ok());
-    EXPECT_EQ(CommitAndWait(*session, {Mutation::Put(name, "value")}), absl::OkStatus());
+    EXPECT_EQ(session->CommitAndWait({Mutation::Put(name, "value")}), absl::OkStatus());
     ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGCONT).ok());
   }
   EXPECT_EQ(ReadCell().size(), members_.size());
@@ -184,11 +162,10 @@ TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
 
 TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
   CampaignConfig config = MakeConfig("coordinator-0");
-  config.commit_timeout = std::chrono::seconds(2);
-  std::atomic<bool> is_lost = false;
-  const auto session = Campaign(config, [&](const absl::Status&) { is_lost = true; }, {}).value();
+  config.session.commit_timeout = std::chrono::seconds(2);
+  const auto session = RunCampaign(config).value();
   KillMembers({"metadata-0", "metadata-1"});
-  EXPECT_TRUE(test::WaitUntil([&] { return is_lost.load(); }));
+  EXPECT_TRUE(HasErrorCode(session->CommitAndWait({}), ErrorCode::kUnavailable));
 }
 
 TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {

@@ -23,8 +23,8 @@ class CorruptionTest : public MetadataFixture {
   // Stores the record as an etcd key of its own, in the database of every member.
   CorruptionTest() {
     CampaignConfig config = MakeConfig(kWriter);
-    config.log_retention = {};
-    EXPECT_EQ(CommitAndWait(*Campaign(config, {}, {}).value(), {Mutation::Put(kKey, kValue)}),
+    config.session.log_retention = {};
+    EXPECT_EQ(RunCampaign(config).value()->CommitAndWait({Mutation::Put(kKey, kValue)}),
               absl::OkStatus());
     for (const std::string& name : members_) {
       EXPECT_TRUE(test::WaitUntil(
@@ -106,7 +106,7 @@ TEST_F(CorruptionTest, TwoMembersWithEqualDamageDoNotOutvoteTheIntactOne) {
 
 TEST_F(CorruptionTest, DamageOnEveryMemberIsReported) {
   for (const std::string& name : members_) DamageRunningMember(name, kValue);
-  EXPECT_THAT(Campaign(MakeConfig("coordinator-0"), {}, {}).status().ToString(),
+  EXPECT_THAT(RunCampaign(MakeConfig("coordinator-0")).status().ToString(),
               HasSubstr("damaged on every metadata node"));
 }
 

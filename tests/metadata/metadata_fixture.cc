@@ -1,45 +1,93 @@
 #include "tests/metadata/metadata_fixture.h"
 
-#include <future>
-
 #include "net/node.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::metadata {
+namespace {
 
-TlsContext MetadataFixture::IssueContext(Role role) const {
+Task<absl::Status> WaitForCommit(CellSession& session) {
+  co_await session.WaitUntilDurable();
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+BlockingSession::BlockingSession(Runtime& runtime, std::unique_ptr<CellSession> session)
+    : runtime_(runtime),
+      session_(std::move(session)),
+      epoch_(CallOnLoop(runtime, [this] { return session_->GetEpoch(); })) {}
+
+BlockingSession::~BlockingSession() {
+  CallOnLoop(runtime_, [this] { session_->Close(absl::CancelledError("the test is done")); });
+  RunOnLoop(runtime_, session_->WaitUntilEnded()).IgnoreError();
+  CallOnLoop(runtime_, [this] { session_ = nullptr; });
+}
+
+Snapshot BlockingSession::TakeSnapshot() {
+  return CallOnLoop(runtime_, [this] { return session_->TakeSnapshot(); });
+}
+
+void BlockingSession::Commit(std::vector<Mutation> mutations) {
+  CallOnLoop(runtime_, [&] { session_->Commit(std::move(mutations)); });
+}
+
+absl::Status BlockingSession::CommitAndWait(std::vector<Mutation> mutations) {
+  Commit(std::move(mutations));
+  return RunOnLoop(runtime_,
+                   WhenAny(runtime_, WaitForCommit(*session_), session_->WaitUntilEnded()));
+}
+
+v1::TlsFiles MetadataFixture::IssueFiles(Role role) const {
   const std::string stem = EncodeHex(GenerateRandomBytes(8));
   v1::TlsFiles files;
   files.set_authority_certificate(cluster_.GetScratchDirectory() / (stem + "-authority.pem"));
   files.set_identity(cluster_.GetScratchDirectory() / (stem + "-identity.pem"));
   EXPECT_TRUE(cluster_.GetDirectory().IssueIdentity({role, "test"}, files).ok());
-  return TlsContext::Load(files).value();
+  return files;
 }
 
 EtcdClient MetadataFixture::ConnectToMember(const std::string& name, Role role) const {
-  return EtcdClient(IssueContext(role).CreateChannel(
-      cluster_.GetDirectory().FindNode(name).value().etcd_client_address(), Role::kMetadata));
+  return EtcdClient(
+      TlsContext::Load(IssueFiles(role))
+          .value()
+          .CreateChannel(GetEtcdEndpoint(cluster_.GetDirectory().FindNode(name).value())));
 }
 
 CampaignConfig MetadataFixture::MakeConfig(const std::string& node_name) const {
-  CampaignConfig config{.cell_name = "main", .node_name = node_name};
-  config.commit_timeout = std::chrono::seconds(90);
-  const TlsContext tls = IssueContext(Role::kCoordinator);
+  v1::NodeConfig node;
+  *node.mutable_tls() = IssueFiles(Role::kCoordinator);
   for (const v1::NodeDescription& member : cluster_.GetDirectory().GetNodes(Role::kMetadata)) {
-    config.member_channels.push_back(
-        tls.CreateChannel(member.etcd_client_address(), Role::kMetadata));
+    *node.add_peers() = member;
   }
-  return config;
+  return {.members = ConnectToEtcd(*runtime_, node).value(),
+          .cell_name = "main",
+          .node_name = node_name,
+          .session = {.commit_timeout = std::chrono::seconds(90)}};
 }
 
-std::unique_ptr<CellSession> MetadataFixture::BecomeLeader(const std::string& node_name,
-                                                           const StatusCallback& on_lost) const {
-  return Campaign(MakeConfig(node_name), on_lost, {}).value();
+absl::StatusOr<std::unique_ptr<BlockingSession>> MetadataFixture::RunCampaign(
+    CampaignConfig config) const {
+  KL_ASSIGN_OR_RETURN(auto session, RunOnLoop(*runtime_, Campaign(*runtime_, std::move(config))));
+  return std::make_unique<BlockingSession>(*runtime_, std::move(session));
 }
 
 void MetadataFixture::WriteRecord(const std::string& key) const {
-  EXPECT_EQ(CommitAndWait(*BecomeLeader("coordinator-0"), {Mutation::Put(key, "value")}),
+  EXPECT_EQ(BecomeLeader("coordinator-0")->CommitAndWait({Mutation::Put(key, "value")}),
             absl::OkStatus());
+}
+
+absl::Status MetadataFixture::CompareAndSwap(const std::string& expected, const std::string& next,
+                                             WriteSet writes, Duration timeout) const {
+  CellStorage storage(*runtime_, MakeConfig("writer").members, "main");
+  return RunOnLoop(*runtime_, storage.CompareAndSwap(expected, next, std::move(writes), timeout))
+      .status();
+}
+
+std::string MetadataFixture::ReadLeaderRecord() const {
+  return ConnectToMember("metadata-0")
+      .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30))
+      .value();
 }
 
 void MetadataFixture::KillMembers(const std::vector<std::string>& names) const {
@@ -81,13 +129,6 @@ void MetadataFixture::RestoreDisk(const std::string& name) const {
   EraseDisk(name);
   std::filesystem::rename(cluster_.GetScratchDirectory() / name,
                           cluster_.GetDirectory().GetDataDirectory(name));
-}
-
-absl::Status CommitAndWait(CellSession& session, std::vector<Mutation> mutations) {
-  const auto result = std::make_shared<std::promise<absl::Status>>();
-  session.Commit(std::move(mutations),
-                 [result](const absl::Status& status) { result->set_value(status); });
-  return result->get_future().get();
 }
 
 }  // namespace keylease::metadata

@@ -7,23 +7,50 @@
 #include <string>
 #include <vector>
 
-#include "metadata/cell_session.h"
+#include "metadata/campaign.h"
 #include "metadata/etcd_client.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 #include "tests/support/test_cluster.h"
 
 namespace keylease::metadata {
 
+// Lets a test's thread use a session. The destructor resigns.
+class BlockingSession {
+ public:
+  BlockingSession(Runtime& runtime, std::unique_ptr<CellSession> session);
+  ~BlockingSession();
+
+  uint64_t GetEpoch() const { return epoch_; }
+  Snapshot TakeSnapshot();
+  // Does not wait for etcd.
+  void Commit(std::vector<Mutation> mutations);
+  // Returns the reason if the session ends first.
+  absl::Status CommitAndWait(std::vector<Mutation> mutations);
+
+ private:
+  Runtime& runtime_;
+  std::unique_ptr<CellSession> session_;
+  const uint64_t epoch_;
+};
+
 class MetadataFixture : public testing::Test {
  protected:
-  TlsContext IssueContext(Role role) const;
+  v1::TlsFiles IssueFiles(Role role) const;
   EtcdClient ConnectToMember(const std::string& name, Role role = Role::kCoordinator) const;
   CampaignConfig MakeConfig(const std::string& node_name) const;
-  std::unique_ptr<CellSession> BecomeLeader(const std::string& node_name,
-                                            const StatusCallback& on_lost = {}) const;
+  absl::StatusOr<std::unique_ptr<BlockingSession>> RunCampaign(CampaignConfig config) const;
+  std::unique_ptr<BlockingSession> BecomeLeader(const std::string& node_name) const {
+    return RunCampaign(MakeConfig(node_name)).value();
+  }
   // Takes over the cell and returns its records.
   Snapshot ReadCell() const { return BecomeLeader("coordinator-0")->TakeSnapshot(); }
   // Commits one record in a session of its own.
   void WriteRecord(const std::string& key) const;
+  // Runs one transaction outside any session.
+  absl::Status CompareAndSwap(const std::string& expected, const std::string& next, WriteSet writes,
+                              Duration timeout = std::chrono::seconds(90)) const;
+  std::string ReadLeaderRecord() const;
 
   void KillMembers(const std::vector<std::string>& names) const;
   void StartMembers(const std::vector<std::string>& names) const;
@@ -36,10 +63,9 @@ class MetadataFixture : public testing::Test {
   void SaveDisk(const std::string& name) const;
   void RestoreDisk(const std::string& name) const;
 
+  const std::unique_ptr<AsioRuntime> runtime_ = AsioRuntime::Create({});
   const test::TestCluster cluster_{{}, test::StartedRoles::kMetadataOnly};
   const std::vector<std::string> members_ = {"metadata-0", "metadata-1", "metadata-2"};
 };
-
-absl::Status CommitAndWait(CellSession& session, std::vector<Mutation> mutations);
 
 }  // namespace keylease::metadata

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "base/status.h"
-#include "metadata/cell_storage.h"
 #include "metadata/commit_log.h"
 #include "tests/metadata/metadata_fixture.h"
 #include "tests/support/wait_until.h"
@@ -34,9 +33,9 @@ class SupervisorTest : public MetadataFixture {
     ASSERT_TRUE(cluster_.GetProcesses().SignalNode("metadata-1", SIGCONT).ok());
     CampaignConfig config = MakeConfig("coordinator-0");
     // With no later write, the log does not yet record this one as committed.
-    config.heartbeat_interval = std::chrono::hours(1);
-    const auto session = Campaign(config, {}, {}).value();
-    ASSERT_EQ(CommitAndWait(*session, {Mutation::Put("confirmed", "value")}), absl::OkStatus());
+    config.session.heartbeat_interval = std::chrono::hours(1);
+    const auto session = RunCampaign(config).value();
+    ASSERT_EQ(session->CommitAndWait({Mutation::Put("confirmed", "value")}), absl::OkStatus());
     KillMembers(members_);
   }
 
@@ -50,9 +49,8 @@ class SupervisorTest : public MetadataFixture {
   }
 
   void ExpectRecordsOnEveryMember() const {
-    const CampaignConfig config = MakeConfig("reader");
-    for (const auto& channel : config.member_channels) {
-      const StoredCell cell = EtcdClient(channel).ReadCell(config.cell_name).value();
+    for (const std::string& name : members_) {
+      const StoredCell cell = ConnectToMember(name).ReadCell("main").value();
       EXPECT_EQ(VerifyCell(cell).status(), absl::OkStatus());
       EXPECT_THAT(CommitLog(0, {}).Recover(cell, {}).value(),
                   ElementsAre(Key("base"), Key("confirmed")));
@@ -73,7 +71,7 @@ TEST_F(SupervisorTest, EachMemberRejoinsWithAnEmptyDisk) {
 
 TEST_F(SupervisorTest, KillingTheSupervisorKillsEtcd) {
   const v1::NodeDescription node = cluster_.GetDirectory().FindNode("metadata-0").value();
-  const EtcdClient client(MakeConfig("reader").member_channels[0]);
+  const EtcdClient client = ConnectToMember("metadata-0");
   ASSERT_TRUE(client.GetStatus().ok());
   ASSERT_EQ(kill(cluster_.GetClient().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
   EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(client.GetStatus().status()); }));
@@ -162,8 +160,7 @@ TEST_F(SupervisorTest, SoleVoterRefusesWritesUntilASecondMemberJoins) {
   StartMembers({"metadata-0"});
   ASSERT_TRUE(cluster_.GetClient().ForceMetadataRecovery().ok());
   WaitForDetail("metadata-0", "second metadata node");
-  CellStorage storage(MakeConfig("writer"));
-  EXPECT_THAT(storage.Advance(storage.ReadLeaderRecord().value(), "next", {}, {}).ToString(),
+  EXPECT_THAT(CompareAndSwap(ReadLeaderRecord(), "next", {}, {}).ToString(),
               testing::HasSubstr("too many operations"));
   StartMembers({"metadata-2"});
   WriteRecord("confirmed");
@@ -176,10 +173,10 @@ TEST_F(SupervisorTest, RandomCrashesUnderLoadLoseNoConfirmedWrite) {
   std::atomic<size_t> confirmed_count = 0;
   std::jthread writer([&](const std::stop_token& stop) {
     const CampaignConfig config = MakeConfig("coordinator-0");
-    const auto session = Campaign(config, {}, stop).value();
+    const auto session = RunCampaign(config).value();
     // A lost write would also revert the leader record and so end the session.
     while (!stop.stop_requested()) {
-      ASSERT_EQ(CommitAndWait(*session, {Mutation::Put(std::to_string(confirmed_count), "value")}),
+      ASSERT_EQ(session->CommitAndWait({Mutation::Put(std::to_string(confirmed_count), "value")}),
                 absl::OkStatus());
       ++confirmed_count;
     }

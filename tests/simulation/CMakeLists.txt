@@ -1,2 +1,3 @@
 add_subdirectory(simulator)
+add_subdirectory(etcd_model)
 keylease_add_test(simulation keylease_simulator)

@@ -90,7 +90,7 @@ class FaultHistory {
   }
 
   Task<void> PutNewObject(ObjectStore& client) {
-    const std::array prefixes = {GetInputPrefix("cell", "1", "tenant", "job"),
+    const std::array prefixes = {GetInputPrefix("tenant", "1", "job"),
                                  GetResultPrefix("tenant", "job"), GetJobRecordPrefix("tenant")};
     const std::string name = prefixes[simulator_.DrawInteger(3)] + std::to_string(name_count_++);
     std::string content = name;

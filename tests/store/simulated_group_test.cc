@@ -62,7 +62,7 @@ class SimulatedGroupTest : public testing::Test {
 TEST_F(SimulatedGroupTest, AddingAGroupCuresAFullOne) {
   SetFreeBytes(kFullDiskFreeBytes);
   for (const std::string& name :
-       {GetInputPrefix("cell", "1", "tenant", "job"), GetKeyName("tenant", "secret", "key"),
+       {GetInputPrefix("tenant", "1", "job"), GetKeyName("tenant", "secret", "key"),
         GetResultPrefix("tenant", "job")}) {
     EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->PutInAnyGroup(name, content_))), "DISK_FULL");
   }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <semaphore>
 #include <thread>
 
 #include "metadata/etcd_client.h"
@@ -27,28 +26,24 @@ double MeasureSeconds(Action action) {
 
 class SessionBenchmark : public MetadataFixture {
  protected:
-  // Each commit puts a new record and deletes an old one, as the coordinator does for jobs.
-  void RunLoad(CellSession& session, int window, double max_rate, double duration_s) {
-    std::counting_semaphore<> permits(window);
+  // Each commit puts a new record and deletes an old one, as the coordinator does for jobs. A batch
+  // of `window` commits waits for etcd once.
+  void RunLoad(BlockingSession& session, int window, double max_rate, double duration_s) {
     std::vector<double> latencies_ms;
     const Clock::time_point start_time = Clock::now();
-    for (size_t count = 0; Clock::now() - start_time < std::chrono::duration<double>(duration_s);
-         ++count) {
-      std::this_thread::sleep_until(start_time + std::chrono::duration<double>(count / max_rate));
-      permits.acquire();
-      ++sequence_;
-      session.Commit(
-          {Mutation::Put(fmt::format("job/{:012}", sequence_ + kLiveRecordCount),
-                         std::string(kValueBytes, 'x')),
-           Mutation::Delete(fmt::format("job/{:012}", sequence_))},
-          [&, commit_time = Clock::now()](const absl::Status& status) {
-            EXPECT_EQ(status, absl::OkStatus());
-            latencies_ms.push_back(
-                std::chrono::duration<double, std::milli>(Clock::now() - commit_time).count());
-            permits.release();
-          });
+    while (Clock::now() - start_time < std::chrono::duration<double>(duration_s)) {
+      std::this_thread::sleep_until(start_time +
+                                    std::chrono::duration<double>(latencies_ms.size() / max_rate));
+      std::vector<Mutation> mutations;
+      for (int count = 0; count < window; ++count, ++sequence_) {
+        mutations.push_back(Mutation::Put(fmt::format("job/{:012}", sequence_ + kLiveRecordCount),
+                                          std::string(kValueBytes, 'x')));
+        mutations.push_back(Mutation::Delete(fmt::format("job/{:012}", sequence_)));
+      }
+      const double seconds =
+          MeasureSeconds([&] { test::ThrowIfError(session.CommitAndWait(std::move(mutations))); });
+      latencies_ms.insert(latencies_ms.end(), window, 1000 * seconds);
     }
-    ASSERT_EQ(CommitAndWait(session, {}), absl::OkStatus());
     std::sort(latencies_ms.begin(), latencies_ms.end());
     fmt::print("window {}: {:.0f} mutations/s, p50 {:.1f} ms, p99 {:.1f} ms, database {} MB\n",
                window, 2 * latencies_ms.size() / duration_s, latencies_ms[latencies_ms.size() / 2],
@@ -56,7 +51,7 @@ class SessionBenchmark : public MetadataFixture {
                first_member_.GetStatus().value().database_size() / 1'000'000);
   }
 
-  const EtcdClient first_member_{MakeConfig("reader").member_channels[0]};
+  const EtcdClient first_member_ = ConnectToMember("metadata-0");
   size_t sequence_ = 0;
 };
 
@@ -85,18 +80,18 @@ TEST_F(SessionBenchmark, SustainedLoadAndRestarts) {
 }
 
 TEST_F(SessionBenchmark, Failover) {
-  CampaignConfig silent_config = MakeConfig("coordinator-1");
-  silent_config.heartbeat_interval = std::chrono::hours(1);
+  CampaignConfig stalled_config = MakeConfig("coordinator-1");
+  stalled_config.session.heartbeat_interval = std::chrono::hours(1);
   for (int repetition = 0; repetition < 5; ++repetition) {
-    const auto silent_leader = Campaign(silent_config, {}, {}).value();
-    std::unique_ptr<CellSession> session;
-    fmt::print("takeover from a silent leader: {:.2f} s\n",
+    const auto stalled_leader = RunCampaign(stalled_config).value();
+    std::unique_ptr<BlockingSession> session;
+    fmt::print("takeover from a stalled leader: {:.2f} s\n",
                MeasureSeconds([&] { session = BecomeLeader("coordinator-0"); }));
     for (const int signal_number : {SIGSTOP, SIGKILL}) {
       const std::string leader = cluster_.WaitForLeader(Role::kMetadata);
       test::ThrowIfError(cluster_.GetProcesses().SignalNode(leader, signal_number));
       fmt::print("commit after signal {} to the etcd leader: {:.2f} s\n", signal_number,
-                 MeasureSeconds([&] { test::ThrowIfError(CommitAndWait(*session, {})); }));
+                 MeasureSeconds([&] { test::ThrowIfError(session->CommitAndWait({})); }));
       KillMembers({leader});
       StartMembers({leader});
       WaitUntilServing(members_);

@@ -1,0 +1,168 @@
+#include "coordinator/coordinator.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "coordinator/operator_service.h"
+#include "coordinator/shard/takeover.h"
+#include "net/node.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Long enough for a standby to take over from a coordinator that has given way or cannot lead.
+constexpr Duration kRetryDelay = milliseconds(500);
+constexpr Duration kPermanentFailureDelay = milliseconds(5000);
+// Gateways and workers find a new leader within this time.
+constexpr Duration kAttachPeriod = milliseconds(2500);
+constexpr Duration kReachabilityInterval = milliseconds(200);
+// A standby has then tried every etcd member twice.
+constexpr int kMaxFailedPollCount = 6;
+
+Task<absl::Status> WaitForEnd(metadata::CellSession& session) {
+  co_await IgnoreResult(session.WaitUntilEnded());
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Coordinator>> Coordinator::Create(
+    Runtime& runtime, v1::NodeConfig config, CoordinatorEnvironment environment) {
+  // Refuses a misspelled policy now instead of at the election.
+  KL_RETURN_IF_ERROR(CreateScheduler(config.settings(), 1).status());
+  KL_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
+                      runtime.Listen(GetBindAddress(config, config.node().address())));
+  return std::unique_ptr<Coordinator>(
+      new Coordinator(runtime, std::move(config), std::move(environment), std::move(listener)));
+}
+
+Coordinator::Coordinator(Runtime& runtime, v1::NodeConfig config,
+                         CoordinatorEnvironment environment, std::unique_ptr<Listener> listener)
+    : HostedNode(config.node()),
+      runtime_(runtime),
+      config_(std::move(config)),
+      environment_(std::move(environment)),
+      store_probe_(runtime, environment_.create_store_client(/*is_background=*/false)),
+      server_(runtime, std::move(listener),
+              {.allowed_roles = {Role::kGateway, Role::kWorker},
+               .handle_stream = std::bind_front(&Coordinator::AcceptLink, this),
+               .get_status = [this] { return GetStatus(); }}) {
+  store_probe_.AddGroups(GetStoreGroups(config_));
+  tasks_.Spawn(RunElections());
+}
+
+std::vector<grpc::Service*> Coordinator::GetGrpcServices() {
+  if (!operator_service_) operator_service_ = CreateOperatorService(runtime_, *this);
+  return {operator_service_.get()};
+}
+
+void Coordinator::FillStatus(v1::NodeStatus& status) const {
+  status.set_leader(term_ != nullptr);
+  for (const absl::Status& failure : {term_failure_, etcd_failure_}) {
+    if (!failure.ok()) ReportProblem(status, std::string(failure.message()));
+  }
+  if (!reachability_) return;
+  if (term_->CountResponsiveGateways() == 0) ReportProblem(status, "no gateway is attached");
+  if (term_->CountResponsiveWorkers() == 0) ReportProblem(status, "no worker is attached");
+  for (const uint32_t group : reachability_->unreachable_store_groups()) {
+    ReportProblem(status, fmt::format("store group {} has no reachable quorum", group));
+  }
+}
+
+Task<void> Coordinator::PrepareToStop() {
+  is_stopping_ = true;
+  if (!session_) co_return;
+  session_->Close(MakeError(ErrorCode::kUnavailable, "the node is stopping"));
+  while (session_) co_await runtime_.Sleep(milliseconds(1));
+}
+
+Task<void> Coordinator::AcceptLink(net::Connection connection) {
+  if (term_ != nullptr) {
+    term_->Attach(std::move(connection));
+  } else {
+    handover_policy_.RecordConnection(connection.peer, runtime_.GetTime());
+  }
+  co_return;
+}
+
+Task<void> Coordinator::RunElections() {
+  while (!is_stopping_) {
+    auto session = co_await metadata::Campaign(
+        runtime_, {.members = environment_.etcd_members,
+                   .cell_name = config_.node().cell(),
+                   .node_name = config_.node().name(),
+                   .min_epoch = min_epoch_,
+                   .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
+    absl::Status failure = session.status();
+    if (session.ok()) {
+      session_ = *std::move(session);
+      failure = co_await WhenAny(runtime_, RunTerm(), WaitForEnd(*session_));
+      if (!failure.ok()) session_->Close(failure);
+      const absl::Status reason = co_await session_->WaitUntilEnded();
+      session_ = nullptr;
+      LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
+      if (HasErrorCode(reason, ErrorCode::kCancelled)) {
+        handover_policy_.RecordGivingWay(runtime_.GetTime());
+      }
+    }
+    if (!failure.ok()) LogEvent(LogLevel::kError, "term_failed", {{"error", failure}});
+    term_failure_ = failure;
+    co_await runtime_.Sleep(failure.ok() || IsRetryable(failure) ? kRetryDelay
+                                                                 : kPermanentFailureDelay);
+  }
+}
+
+bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) {
+  failed_poll_count_ = leader.ok() ? 0 : failed_poll_count_ + 1;
+  etcd_failure_ = failed_poll_count_ < kMaxFailedPollCount
+                      ? absl::OkStatus()
+                      : AddContext(leader.status(), "cannot read the leader record in etcd");
+  if (!leader.ok()) return false;
+  if (leader->has_reachability() && leader->node_name() != config_.node().name()) {
+    term_failure_ = absl::OkStatus();
+  }
+  return handover_policy_.ShouldRequestHandover(*leader, store_probe_, runtime_.GetTime());
+}
+
+Task<absl::Status> Coordinator::RunTerm() {
+  static auto& leader_gauge = GetGauge("coordinator_leader", "1 while this coordinator is active");
+  // A restore can remove a store group, so no client outlives its term.
+  const auto stores = environment_.create_store_client(/*is_background=*/true);
+  KL_CO_ASSIGN_OR_RETURN(CellRecords records,
+                         co_await TakeOverCell(runtime_, config_, *session_, *stores, min_epoch_));
+  KL_CO_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config_.settings(), session_->GetEpoch()));
+  Term term({runtime_, config_, *session_, *stores}, std::move(scheduler), std::move(records));
+  term_ = &term;
+  term_failure_ = absl::OkStatus();
+  leader_gauge.Set(1);
+  const absl::Cleanup end_term = [this] {
+    term_ = nullptr;
+    reachability_.reset();
+    leader_gauge.Set(0);
+  };
+  LogEvent(LogLevel::kInfo, "term_started", {{"epoch", session_->GetEpoch()}});
+  co_return co_await PublishReachability();
+}
+
+Task<absl::Status> Coordinator::PublishReachability() {
+  co_await runtime_.Sleep(kAttachPeriod);
+  while (true) {
+    v1::Reachability& reachability = reachability_.emplace();
+    reachability.set_gateway_count(term_->CountResponsiveGateways());
+    reachability.set_worker_count(term_->CountResponsiveWorkers());
+    const std::vector<v1::StoreGroup> groups = term_->GetStoreGroups();
+    store_probe_.AddGroups(groups);
+    for (const v1::StoreGroup& group : groups) {
+      if (store_probe_.IsUnreachable(group.index())) {
+        reachability.add_unreachable_store_groups(group.index());
+      }
+    }
+    session_->SetReachability(reachability);
+    co_await runtime_.Sleep(kReachabilityInterval);
+  }
+}
+
+}  // namespace keylease::coordinator

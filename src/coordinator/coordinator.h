@@ -1,0 +1,87 @@
+// The coordinator role: a standby that leads the cell whenever it wins the election.
+#pragma once
+
+#include <grpcpp/impl/codegen/service_type.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "coordinator/reachability.h"
+#include "coordinator/term.h"
+#include "metadata/campaign.h"
+#include "net/frames/server.h"
+#include "net/hosted_node.h"
+
+namespace keylease::coordinator {
+
+// What a simulation replaces.
+struct CoordinatorEnvironment {
+  metadata::EtcdMembers etcd_members;
+  // Each call returns a new client, which knows no store group.
+  std::function<std::unique_ptr<store::ObjectStore>(bool is_background)> create_store_client;
+};
+
+class Coordinator final : public HostedNode {
+ public:
+  static absl::StatusOr<std::unique_ptr<Coordinator>> Create(Runtime& runtime,
+                                                             v1::NodeConfig config,
+                                                             CoordinatorEnvironment environment);
+
+  void FillStatus(v1::NodeStatus& status) const override;
+  // Resigns, so that a standby takes over at once.
+  Task<void> PrepareToStop() override;
+  std::vector<grpc::Service*> GetGrpcServices() override;
+
+  // Runs one of the operator's calls of Term. Fails with UNAVAILABLE on a standby, and if the term
+  // ends first. A cancellation does not stop the call.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallTerm(Task<absl::StatusOr<Response>> (Term::*method)(Request),
+                                          std::type_identity_t<Request> request) {
+    if (!term_) co_return MakeError(ErrorCode::kUnavailable, "this coordinator is a standby");
+    Future<absl::StatusOr<Response>> response(runtime_);
+    term_->Spawn(ForwardResponse(((*term_).*method)(std::move(request)), response.GetPromise()));
+    co_return co_await response;
+  }
+
+ private:
+  Coordinator(Runtime& runtime, v1::NodeConfig config, CoordinatorEnvironment environment,
+              std::unique_ptr<Listener> listener);
+
+  template <typename Response>
+  static Task<void> ForwardResponse(Task<Response> call, Promise<Response> promise) {
+    Response response = MakeError(ErrorCode::kUnavailable, "this coordinator has lost the lead");
+    const absl::Cleanup send = [&] { promise.SetValue(std::move(response)); };
+    response = co_await std::move(call);
+  }
+
+  Task<void> RunElections();
+  bool ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader);
+  // Finishes only if the term cannot start.
+  Task<absl::Status> RunTerm();
+  Task<absl::Status> PublishReachability();
+  Task<void> AcceptLink(net::Connection connection);
+
+  Runtime& runtime_;
+  const v1::NodeConfig config_;
+  const CoordinatorEnvironment environment_;
+  StoreProbe store_probe_;
+  HandoverPolicy handover_policy_;
+  uint64_t min_epoch_ = 1;
+  // Why the last term could not start, and why etcd is unavailable to a standby.
+  absl::Status term_failure_;
+  absl::Status etcd_failure_;
+  int failed_poll_count_ = 0;
+  bool is_stopping_ = false;
+
+  std::unique_ptr<metadata::CellSession> session_;
+  // RunTerm owns the term.
+  Term* term_ = nullptr;
+  std::optional<v1::Reachability> reachability_;
+
+  std::unique_ptr<grpc::Service> operator_service_;
+  TaskGroup tasks_;
+  net::Server server_;
+};
+
+}  // namespace keylease::coordinator

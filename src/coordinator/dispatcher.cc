@@ -1,0 +1,207 @@
+#include "coordinator/dispatcher.h"
+
+#include "absl/algorithm/container.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace keylease::coordinator {
+namespace {
+
+// Each Advance costs a pass of the policy and a write per worker, whatever its number of events. So
+// advances are spaced out, but only while events arrive faster than one job produces them.
+constexpr Duration kLoadedAdvanceInterval = std::chrono::milliseconds(1);
+constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
+constexpr size_t kMinLoadedEventCount = 20;
+
+void AddMinimumGeneration(const std::string& tenant, uint64_t generation,
+                          v1::CoordinatorToWorker& message) {
+  v1::MinimumGeneration& minimum_generation = *message.add_minimum_generations();
+  minimum_generation.set_tenant(tenant);
+  minimum_generation.set_generation(generation);
+}
+
+void ReportWorkerCount(size_t worker_count) {
+  static auto& gauge = GetGauge("attached_workers", "Workers attached to this coordinator");
+  gauge.Set(static_cast<double>(worker_count));
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
+    const v1::ClusterSettings& settings, uint64_t epoch) {
+  scheduler::SchedulerOptions options;
+  if (!settings.policy().empty()) options.policy = settings.policy();
+  options.epoch = epoch;
+  options.tuning.insert(settings.tuning().begin(), settings.tuning().end());
+  return scheduler::Scheduler::Create(options);
+}
+
+Dispatcher::Dispatcher(Runtime& runtime, uint64_t epoch,
+                       std::unique_ptr<scheduler::Scheduler> scheduler)
+    : runtime_(runtime),
+      epoch_(epoch),
+      scheduler_(std::move(scheduler)),
+      links_(runtime, {.on_attach = std::bind_front(&Dispatcher::SendInitialState, this),
+                       .on_message = std::bind_front(&Dispatcher::HandleMessage, this),
+                       .on_detach = std::bind_front(&Dispatcher::HandleDetach, this)}) {
+  ReportWorkerCount(0);
+  tasks_.Spawn(RunScheduler());
+}
+
+void Dispatcher::RequestAdvance() {
+  if (++event_count_ == 1) has_events_.NotifyAll();
+}
+
+Task<void> Dispatcher::RunScheduler() {
+  TimePoint window_start_time = runtime_.GetTime();
+  size_t window_event_count = 0;
+  while (true) {
+    const TimePoint now = runtime_.GetTime();
+    if (now - window_start_time > kLoadWindow) {
+      window_start_time = now;
+      window_event_count /= 2;
+    }
+    window_event_count += std::exchange(event_count_, 0);
+    scheduler::SchedulerOutput output = scheduler_->Advance(now);
+    for (scheduler::AddressedCommand& command : output.commands) {
+      const auto worker = workers_.find(command.worker);
+      if (worker == workers_.end()) continue;
+      v1::CoordinatorToWorker& outbox = worker->second.link->stream.GetOutbox();
+      if (outbox.has_command()) {
+        outbox.mutable_command()->MergeFrom(command.command);
+      } else {
+        *outbox.mutable_command() = std::move(command.command);
+      }
+    }
+    if (!output.completions.empty()) has_completions_.NotifyAll();
+    std::ranges::move(output.completions, std::back_inserter(completions_));
+    advanced_.NotifyAll();
+
+    if (window_event_count >= kMinLoadedEventCount) co_await runtime_.Sleep(kLoadedAdvanceInterval);
+    if (event_count_ > 0) continue;
+    if (output.wake_time == scheduler::TimePoint::max()) {
+      co_await has_events_.Wait();
+    } else {
+      co_await WhenAny(runtime_, has_events_.Wait(),
+                       runtime_.Sleep(output.wake_time - runtime_.GetTime()));
+    }
+  }
+}
+
+void Dispatcher::SendInitialState(Links::Peer& link) {
+  v1::CoordinatorToWorker& message = link.stream.GetOutbox();
+  message.set_epoch(epoch_);
+  *message.mutable_store_groups() = cell_.store_groups();
+  for (const auto& [tenant, generation] : minimum_generations_) {
+    AddMinimumGeneration(tenant, generation, message);
+  }
+}
+
+void Dispatcher::HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message) {
+  const std::string& name = link.GetName();
+  if (message.has_hello()) {
+    Worker& worker = workers_[name];
+    if (worker.link != nullptr && worker.link != &link) {
+      worker.link->stream.Close(MakeError(ErrorCode::kCancelled, "the worker has attached again"));
+    }
+    worker = {&link, {}};
+    // The certificate names the worker.
+    message.mutable_hello()->set_name(name);
+    scheduler_->AttachWorker(message.hello());
+    ApplyDraining(name);
+    ReportWorkerCount(workers_.size());
+    LogEvent(LogLevel::kInfo, "worker_attached", {{"worker", name}});
+  }
+  const auto worker = workers_.find(name);
+  if (worker == workers_.end() || worker->second.link != &link) return;
+  if (message.has_report()) scheduler_->HandleReport(name, message.report());
+  for (const v1::MinimumGeneration& applied : message.applied_minimum_generations()) {
+    const auto expected = minimum_generations_.find(applied.tenant());
+    if (expected != minimum_generations_.end() && expected->second <= applied.generation()) {
+      worker->second.unconfirmed_tenants.erase(applied.tenant());
+    }
+  }
+  RequestAdvance();
+}
+
+void Dispatcher::HandleDetach(Links::Peer& link) {
+  const auto worker = workers_.find(link.GetName());
+  if (worker == workers_.end() || worker->second.link != &link) return;
+  workers_.erase(worker);
+  scheduler_->DetachWorker(link.GetName());
+  RequestAdvance();
+  ReportWorkerCount(workers_.size());
+  LogEvent(LogLevel::kWarning, "worker_detached", {{"worker", link.GetName()}});
+}
+
+void Dispatcher::ApplyDraining(const std::string& worker_name) {
+  scheduler_->SetWorkerDraining(worker_name,
+                                absl::c_linear_search(cell_.draining_workers(), worker_name));
+}
+
+void Dispatcher::SetCell(const v1::CellRecord& cell) {
+  cell_ = cell;
+  for (Links::Peer& link : links_.GetPeers()) {
+    *link.stream.GetOutbox().mutable_store_groups() = cell_.store_groups();
+    ApplyDraining(link.GetName());
+  }
+  RequestAdvance();
+}
+
+void Dispatcher::SetTenantWeight(const std::string& tenant, double weight) {
+  scheduler_->SetTenant(tenant, {.weight = weight});
+  RequestAdvance();
+}
+
+Task<absl::Status> Dispatcher::CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
+                                              const v1::Manifest& manifest) {
+  co_return scheduler_->CheckAdmission(header, plan, manifest);
+}
+
+void Dispatcher::AddJob(scheduler::JobSubmission submission) {
+  scheduler_->AddJob(std::move(submission));
+  RequestAdvance();
+}
+
+Task<std::optional<scheduler::JobCompletion>> Dispatcher::RemoveJob(const v1::JobHeader& header) {
+  RequestAdvance();
+  co_return scheduler_->RemoveJob(header.identity().tenant(), header.job_id());
+}
+
+Task<JobProgress> Dispatcher::GetJobProgress(const v1::JobHeader& header) {
+  const std::string& tenant = header.identity().tenant();
+  if (!scheduler_->IsJobRunning(tenant, header.job_id())) co_return JobProgress();
+  co_return JobProgress{true, scheduler_->GetJobTraces(tenant, header.job_id())};
+}
+
+Task<std::vector<scheduler::JobCompletion>> Dispatcher::TakeCompletions() {
+  while (completions_.empty()) co_await has_completions_.Wait();
+  co_return std::exchange(completions_, {});
+}
+
+Task<void> Dispatcher::PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                                          v1::ObjectReference reference) {
+  scheduler_->PrefetchGeneration(manifest, reference);
+  RequestAdvance();
+  while (scheduler_->IsLoadingKeys(manifest->identity())) co_await advanced_.Wait();
+}
+
+void Dispatcher::SetMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  minimum_generations_[tenant] = generation;
+  scheduler_->DropGeneration(tenant, generation - 1);
+  RequestAdvance();
+  for (Links::Peer& link : links_.GetPeers()) {
+    AddMinimumGeneration(tenant, generation, link.stream.GetOutbox());
+  }
+  for (auto& [name, worker] : workers_) worker.unconfirmed_tenants.insert(tenant);
+}
+
+Task<void> Dispatcher::WaitForMinimumGeneration(std::string tenant) {
+  const auto is_unconfirmed = [&](const auto& entry) {
+    return entry.second.unconfirmed_tenants.contains(tenant);
+  };
+  // Each confirmation and each detachment is followed by an Advance.
+  while (absl::c_any_of(workers_, is_unconfirmed)) co_await advanced_.Wait();
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,75 @@
+// Runs the scheduler, and connects it to the workers and to a shard.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/peer_set.h"
+#include "coordinator/scheduler_link.h"
+#include "keylease/v1/coordinator.pb.h"
+#include "keylease/v1/node.pb.h"
+
+namespace keylease::coordinator {
+
+absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
+    const v1::ClusterSettings& settings, uint64_t epoch);
+
+// Not thread-safe.
+class Dispatcher final : public SchedulerLink {
+ public:
+  Dispatcher(Runtime& runtime, uint64_t epoch, std::unique_ptr<scheduler::Scheduler> scheduler);
+
+  void AttachWorker(net::Connection connection) { links_.Attach(std::move(connection)); }
+  size_t CountResponsiveWorkers() const { return links_.CountResponsivePeers(); }
+  v1::PoolSnapshot GetSnapshot() const { return scheduler_->GetSnapshot(); }
+  // Applies the store groups and the draining workers of `cell`, which must be durable.
+  void SetCell(const v1::CellRecord& cell);
+
+  void SetTenantWeight(const std::string& tenant, double weight) override;
+  Task<absl::Status> CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
+                                    const v1::Manifest& manifest) override;
+  void AddJob(scheduler::JobSubmission submission) override;
+  Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) override;
+  Task<JobProgress> GetJobProgress(const v1::JobHeader& header) override;
+  Task<std::vector<scheduler::JobCompletion>> TakeCompletions() override;
+  Task<void> PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                                v1::ObjectReference reference) override;
+  void SetMinimumGeneration(const std::string& tenant, uint64_t generation) override;
+  Task<void> WaitForMinimumGeneration(std::string tenant) override;
+
+ private:
+  using Links = PeerSet<v1::WorkerToCoordinator, v1::CoordinatorToWorker>;
+
+  struct Worker {
+    Links::Peer* link;
+    // Those whose minimum generation it has not confirmed.
+    std::set<std::string> unconfirmed_tenants;
+  };
+
+  void SendInitialState(Links::Peer& link);
+  void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
+  void HandleDetach(Links::Peer& link);
+  void ApplyDraining(const std::string& worker_name);
+  void RequestAdvance();
+  Task<void> RunScheduler();
+
+  Runtime& runtime_;
+  const uint64_t epoch_;
+  const std::unique_ptr<scheduler::Scheduler> scheduler_;
+  v1::CellRecord cell_;
+  // By tenant.
+  std::map<std::string, uint64_t> minimum_generations_;
+  // Those that have sent their hello, by name.
+  std::map<std::string, Worker> workers_;
+  std::vector<scheduler::JobCompletion> completions_;
+  // The calls that have changed the scheduler since its last Advance.
+  size_t event_count_ = 0;
+  Condition has_events_{runtime_};
+  Condition has_completions_{runtime_};
+  Condition advanced_{runtime_};
+  Links links_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

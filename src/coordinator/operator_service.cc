@@ -1,0 +1,80 @@
+#include "coordinator/operator_service.h"
+
+#include <ctime>
+
+#include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/grpc/adapters.h"
+
+namespace keylease::coordinator {
+namespace {
+
+double GetThreadCpuSeconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+class OperatorService final : public v1::Operator::CallbackService {
+ public:
+  using Context = grpc::CallbackServerContext;
+  using Reactor = grpc::ServerUnaryReactor;
+
+  OperatorService(Runtime& runtime, Coordinator& coordinator)
+      : runtime_(runtime), coordinator_(coordinator) {}
+
+  Reactor* CreateTenant(Context* call, const v1::CreateTenantRequest* request,
+                        v1::TenantRecord* response) override {
+    return Serve(*call, Forward(&Term::CreateTenant, *request, *response));
+  }
+
+  Reactor* UpdateTenant(Context* call, const v1::UpdateTenantRequest* request,
+                        v1::TenantRecord* response) override {
+    return Serve(*call, Forward(&Term::UpdateTenant, *request, *response));
+  }
+
+  Reactor* AddStoreGroup(Context* call, const v1::StoreGroup* request,
+                         v1::CellRecord* response) override {
+    return Serve(*call, Forward(&Term::AddStoreGroup, *request, *response));
+  }
+
+  Reactor* SetWorkerDraining(Context* call, const v1::SetWorkerDrainingRequest* request,
+                             v1::CellRecord* response) override {
+    return Serve(*call, Forward(&Term::SetWorkerDraining, *request, *response));
+  }
+
+  Reactor* GetCell(Context* call, const v1::GetCellRequest* request,
+                   v1::GetCellResponse* response) override {
+    return Serve(*call, DescribeCell(*request, *response));
+  }
+
+ private:
+  Reactor* Serve(Context& call, Task<absl::Status> handler) {
+    return net::ServeUnaryCall(call, {Role::kOperator}, runtime_, calls_, std::move(handler));
+  }
+
+  template <typename Request, typename Response>
+  Task<absl::Status> Forward(Task<absl::StatusOr<Response>> (Term::*method)(Request),
+                             const Request& request, Response& response) {
+    KL_CO_ASSIGN_OR_RETURN(response, co_await coordinator_.CallTerm(method, request));
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> DescribeCell(const v1::GetCellRequest& request,
+                                  v1::GetCellResponse& response) {
+    KL_CO_RETURN_IF_ERROR(co_await Forward(&Term::GetCell, request, response));
+    response.set_busy_seconds(GetThreadCpuSeconds());
+    co_return absl::OkStatus();
+  }
+
+  Runtime& runtime_;
+  Coordinator& coordinator_;
+  TaskGroup calls_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateOperatorService(Runtime& runtime, Coordinator& coordinator) {
+  return std::make_unique<OperatorService>(runtime, coordinator);
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,85 @@
+// The links of the gateways, or of the workers, that are attached to the leader.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <list>
+
+#include "base/logging.h"
+#include "net/frames/message_stream.h"
+
+namespace keylease::coordinator {
+
+// Closes the links that miss heartbeats. Declare it after what its handlers use: the destructor
+// closes every link, and calls no handler. Not thread-safe.
+template <typename Incoming, typename Outgoing>
+class PeerSet {
+ public:
+  struct Peer {
+    Peer(Runtime& runtime, net::Connection connection) : stream(runtime, std::move(connection)) {}
+    // From the peer's certificate.
+    const std::string& GetName() const { return stream.GetPeer().name; }
+
+    net::MessageStream<Incoming, Outgoing> stream;
+    // Cancelled when the link ends.
+    TaskGroup tasks;
+  };
+
+  struct Handlers {
+    // Must send the first message, which tells the peer that this coordinator leads.
+    std::function<void(Peer&)> on_attach;
+    std::function<void(Peer&, Incoming&)> on_message;
+    std::function<void(Peer&)> on_detach;
+  };
+
+  PeerSet(Runtime& runtime, Handlers handlers) : runtime_(runtime), handlers_(std::move(handlers)) {
+    tasks_.Spawn(RunPeriodically(runtime, net::kHeartbeatInterval, [this] { CloseFailedLinks(); }));
+  }
+
+  void Attach(net::Connection connection) { tasks_.Spawn(ServePeer(std::move(connection))); }
+
+  std::list<Peer>& GetPeers() { return peers_; }
+  // Excludes the peers that have begun to look for another leader.
+  size_t CountResponsivePeers() const { return peers_.size() - CountLatePeers(kSuspectCount); }
+
+ private:
+  // In missed heartbeats. A late peer is taken to have failed, unless many are late at once. Then
+  // the cause is more likely this node or its network, and detaching them would add to the load.
+  static constexpr int kSuspectCount = 3;
+  static constexpr int kFailureCount = 5;
+  static constexpr size_t kMaxIndependentFailureCount = 4;
+
+  Task<void> ServePeer(net::Connection connection) {
+    const auto peer = peers_.emplace(peers_.end(), runtime_, std::move(connection));
+    const absl::Cleanup erase_peer = [&] { peers_.erase(peer); };
+    handlers_.on_attach(*peer);
+    const absl::Status reason =
+        co_await peer->stream.Run([&](Incoming& message) { handlers_.on_message(*peer, message); });
+    LogEvent(LogLevel::kDebug, "peer_link_closed", {{"peer", peer->GetName()}, {"error", reason}});
+    handlers_.on_detach(*peer);
+  }
+
+  size_t CountLatePeers(int missed_count) const {
+    return std::ranges::count_if(peers_, [&](const Peer& peer) {
+      return peer.stream.GetMissedHeartbeatCount() >= missed_count;
+    });
+  }
+
+  void CloseFailedLinks() {
+    // The peers' intervals are not aligned, so those of one failure differ by one.
+    const size_t late_count = CountLatePeers(kFailureCount - 1);
+    if (late_count == 0 || late_count > kMaxIndependentFailureCount) return;
+    for (Peer& peer : peers_) {
+      if (peer.stream.GetMissedHeartbeatCount() < kFailureCount) continue;
+      LogEvent(LogLevel::kWarning, "peer_unresponsive", {{"peer", peer.GetName()}});
+      peer.stream.Close(MakeError(ErrorCode::kUnavailable, "the peer has missed its heartbeats"));
+    }
+  }
+
+  Runtime& runtime_;
+  const Handlers handlers_;
+  std::list<Peer> peers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

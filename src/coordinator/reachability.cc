@@ -1,0 +1,96 @@
+#include "coordinator/reachability.h"
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kProbeInterval = milliseconds(500);
+constexpr Duration kProbeTimeout = milliseconds(2500);
+// No object has this name.
+constexpr char kProbeName[] = "records/probe";
+// Exceeds the interval at which a detached peer tries each coordinator.
+constexpr Duration kConnectionLifetime = milliseconds(2500);
+// Exceeds the time in which a peer that has just started finds the leader, and in which the leader
+// notices that a store group has recovered.
+constexpr Duration kMinAdvantageDuration = milliseconds(1200);
+constexpr Duration kInitialHoldDown = seconds(4);
+constexpr Duration kMaxHoldDown = seconds(60);
+
+}  // namespace
+
+StoreProbe::StoreProbe(Runtime& runtime, std::unique_ptr<store::ObjectStore> stores)
+    : runtime_(runtime), stores_(std::move(stores)) {
+  // Probes overlap, so that one that hangs does not hide a recovery.
+  tasks_.Spawn(RunPeriodically(runtime, kProbeInterval, [this] {
+    for (const auto& [index, group] : groups_) tasks_.Spawn(ProbeGroup(index));
+  }));
+}
+
+void StoreProbe::AddGroups(const std::vector<v1::StoreGroup>& groups) {
+  stores_->SetGroups(groups);
+  for (const v1::StoreGroup& group : groups) groups_.try_emplace(group.index(), runtime_.GetTime());
+}
+
+bool StoreProbe::IsReachable(uint32_t group) const {
+  return groups_.contains(group) && groups_.at(group).has_responded &&
+         runtime_.GetTime() - groups_.at(group).response_time < 2 * kProbeInterval;
+}
+
+bool StoreProbe::IsUnreachable(uint32_t group) const {
+  return groups_.contains(group) &&
+         runtime_.GetTime() - groups_.at(group).response_time > kProbeTimeout;
+}
+
+Task<void> StoreProbe::ProbeGroup(uint32_t index) {
+  const auto response =
+      co_await WithTimeout(runtime_, kProbeTimeout, stores_->Stat(index, kProbeName));
+  if (!IsRetryable(response.status())) groups_.at(index) = {runtime_.GetTime(), true};
+}
+
+void HandoverPolicy::RecordConnection(const Identity& peer, TimePoint now) {
+  connection_times_[{peer.role, peer.name}] = now;
+}
+
+void HandoverPolicy::RecordGivingWay(TimePoint now) {
+  const bool is_repeated = last_giving_way_time_ && now - *last_giving_way_time_ < 3 * kMaxHoldDown;
+  hold_down_ =
+      is_repeated ? std::clamp(2 * hold_down_, kInitialHoldDown, kMaxHoldDown) : Duration();
+  last_giving_way_time_ = now;
+}
+
+bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const StoreProbe& stores,
+                                  TimePoint start_time) const {
+  const auto count_peers = [&](Role role) -> size_t {
+    return std::ranges::count_if(connection_times_, [&](const auto& entry) {
+      return entry.first.first == role && entry.second >= start_time;
+    });
+  };
+  // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
+  return (leader.gateway_count() == 0 && count_peers(Role::kGateway) > 0) ||
+         count_peers(Role::kWorker) > leader.worker_count() ||
+         std::ranges::any_of(leader.unreachable_store_groups(),
+                             [&](uint32_t group) { return stores.IsReachable(group); });
+}
+
+bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const StoreProbe& stores,
+                                           TimePoint now) {
+  if (std::exchange(observed_epoch_, leader.epoch()) != leader.epoch() ||
+      !leader.has_reachability() ||
+      !HasAdvantage(leader.reachability(), stores, now - kConnectionLifetime)) {
+    advantage_start_time_.reset();
+    return false;
+  }
+  if (!advantage_start_time_) advantage_start_time_ = now;
+  // The peers that connected earlier may have stopped, which would also explain the leader's count.
+  return now - *advantage_start_time_ >= kMinAdvantageDuration &&
+         HasAdvantage(leader.reachability(), stores, *advantage_start_time_) &&
+         (!last_giving_way_time_ || now - *last_giving_way_time_ >= hold_down_);
+}
+
+}  // namespace keylease::coordinator

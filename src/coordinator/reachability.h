@@ -1,0 +1,69 @@
+// Finds a leader that has etcd but cannot reach the nodes that it needs.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "keylease/v1/metadata.pb.h"
+#include "net/identity.h"
+#include "runtime/runtime.h"
+#include "store/client/object_store.h"
+
+namespace keylease::coordinator {
+
+// Reads a quorum of every store group twice a second. Not thread-safe.
+class StoreProbe {
+ public:
+  // `stores` serves nothing else, so that the load of this node does not delay a probe.
+  StoreProbe(Runtime& runtime, std::unique_ptr<store::ObjectStore> stores);
+
+  void AddGroups(const std::vector<v1::StoreGroup>& groups);
+  // Neither holds for an unknown group, or for a few seconds after a group's last response.
+  bool IsReachable(uint32_t group) const;
+  bool IsUnreachable(uint32_t group) const;
+
+ private:
+  struct Group {
+    TimePoint response_time;
+    bool has_responded = false;
+  };
+
+  Task<void> ProbeGroup(uint32_t index);
+
+  Runtime& runtime_;
+  const std::unique_ptr<store::ObjectStore> stores_;
+  std::map<uint32_t, Group> groups_;
+  TaskGroup tasks_;
+};
+
+// A standby's decision to request the lead. A leader that lacks workers is not at fault if they are
+// stopped, and a takeover would only interrupt it. So the standby needs evidence that it would do
+// better: gateways and workers connect to it only while they cannot reach the leader. Reads no
+// clock.
+class HandoverPolicy {
+ public:
+  void RecordConnection(const Identity& peer, TimePoint now);
+  // If each coordinator lacks other nodes, the lead alternates, at growing intervals.
+  void RecordGivingWay(TimePoint now);
+
+  // Call it with each poll of the leader record.
+  bool ShouldRequestHandover(const v1::LeaderRecord& leader, const StoreProbe& stores,
+                             TimePoint now);
+
+ private:
+  // Counts only the connections since `start_time`.
+  bool HasAdvantage(const v1::Reachability& leader, const StoreProbe& stores,
+                    TimePoint start_time) const;
+
+  // The time of each peer's last connection.
+  std::map<std::pair<Role, std::string>, TimePoint> connection_times_;
+  // Since when this node has reached more than the leader of `observed_epoch_`.
+  std::optional<TimePoint> advantage_start_time_;
+  uint64_t observed_epoch_ = 0;
+  std::optional<TimePoint> last_giving_way_time_;
+  Duration hold_down_{};
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,66 @@
+// Decides which jobs may store their inputs, and accepts them afterwards.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordinator/shard/job_manager.h"
+
+namespace keylease::coordinator {
+
+class AdmissionControl {
+ public:
+  AdmissionControl(const ShardParts& parts, JobManager& jobs);
+
+  // Returns an admission, or the job if its identifier is known. An admission charges the request's
+  // `payload_bytes` to the tenant's input quota.
+  Task<absl::StatusOr<v1::TenantResponse>> AdmitJob(const v1::TenantRecord& tenant,
+                                                    const v1::TenantRequest& request);
+
+  // Starts the job. Moves the inputs out of `request`.
+  absl::StatusOr<JobPointer> AcceptJob(const v1::TenantRecord& tenant,
+                                       v1::TenantRequest::AcceptJob& request);
+
+ private:
+  // Exists only for an identifier that no job has. It holds no plan, since it costs a tenant
+  // nothing.
+  struct Admission {
+    // Lacks the inputs and the times.
+    JobPointer job;
+    NoiseCharges noise_charges;
+    // A job of several parts reserves their size, so that concurrent ones cannot each store a share
+    // and then wait for the others.
+    uint64_t job_bytes = 0;
+    // `job_bytes` plus what was uploaded before the client last started again.
+    uint64_t reserved_bytes = 0;
+    uint64_t uploaded_bytes = 0;
+    TimePoint expiry;
+    // No renewal moves `expiry` beyond this.
+    TimePoint last_expiry;
+  };
+  // By job identifier.
+  using Admissions = std::map<std::string, Admission>;
+
+  absl::StatusOr<v1::TenantResponse> GrantAdmission(const v1::TenantRecord& tenant,
+                                                    const v1::TenantRequest& request,
+                                                    const JobDefinition& definition,
+                                                    const absl::Status& pool_capacity);
+  absl::StatusOr<v1::TenantResponse> RenewAdmission(const v1::TenantRecord& tenant,
+                                                    const v1::TenantRequest& request,
+                                                    Admissions::iterator entry);
+  absl::Status CheckCapacity(const v1::TenantRecord& tenant, const v1::JobHeader& header);
+  // Whether the tenant may be charged `added_bytes` more.
+  absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes);
+  // Returns the next entry.
+  Admissions::iterator EndAdmission(const std::string& tenant, Admissions::iterator entry);
+  void ExpireAdmissions();
+
+  const ShardParts parts_;
+  const ShardContext& context_;
+  JobManager& jobs_;
+  // By tenant.
+  std::map<std::string, Admissions> admissions_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,150 @@
+#include "coordinator/shard/archiver.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/object_names.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+// The jobs of one batch share their calls to the stores.
+constexpr std::chrono::milliseconds kBatchInterval{50};
+// Also exceeds the interval of InputTracker, whose one range deletion covers many jobs' inputs.
+constexpr std::chrono::seconds kArchivalDelay{4};
+constexpr size_t kMaxBatchJobCount = 1024;
+constexpr size_t kMaxConcurrentBatchCount = 4;
+
+Task<absl::Status> PutRecord(store::ObjectStore& stores, uint32_t group, std::string name,
+                             Buffer content) {
+  absl::Status status = (co_await stores.Put(group, std::move(name), std::move(content))).status();
+  // Another release may have serialized the same record differently, and a term whose metadata was
+  // lost may have deleted the job.
+  const bool is_final =
+      HasErrorCode(status, ErrorCode::kAlreadyExists) || HasErrorCode(status, ErrorCode::kDeleted);
+  co_return is_final ? absl::OkStatus() : status;
+}
+
+}  // namespace
+
+Archiver::Archiver(const ShardContext& context, const Registry& registry, RecordBackup& backup,
+                   JobTable& table, InputTracker& inputs)
+    : context_(context),
+      registry_(registry),
+      backup_(backup),
+      table_(table),
+      inputs_(inputs),
+      progressed_(context.runtime) {}
+
+Archiver::Queue& Archiver::GetQueue(const v1::JobRecord& job) {
+  const uint32_t home_group = registry_.GetTenants().at(GetTenantName(job)).home_group();
+  const auto [queue, is_new] = queues_.try_emplace(home_group, context_.runtime);
+  if (is_new) tasks_.Spawn(RunQueue(home_group, queue->second));
+  queue->second.pushed.NotifyAll();
+  return queue->second;
+}
+
+void Archiver::ArchiveAfterDelay(JobPointer job) {
+  Queue& queue = GetQueue(*job);
+  queue.delayed_jobs.push_back({context_.runtime.GetTime() + kArchivalDelay, std::move(job)});
+}
+
+void Archiver::ArchiveSoon(JobPointer job) {
+  Queue& queue = GetQueue(*job);
+  queue.due_jobs.push_back(std::move(job));
+}
+
+Task<void> Archiver::RunQueue(uint32_t home_group, Queue& queue) {
+  Semaphore batch_permits(context_.runtime, kMaxConcurrentBatchCount);
+  co_await backup_.WaitUntilCompared();
+  while (true) {
+    while (queue.delayed_jobs.empty() && queue.due_jobs.empty()) co_await queue.pushed.Wait();
+    if (queue.due_jobs.size() < kMaxBatchJobCount) co_await context_.runtime.Sleep(kBatchInterval);
+    Semaphore::Permit permit = co_await batch_permits.Acquire();
+    const TimePoint now = context_.runtime.GetTime();
+    for (auto& jobs = queue.delayed_jobs; !jobs.empty() && jobs.front().due_time <= now;
+         jobs.pop_front()) {
+      queue.due_jobs.push_back(std::move(jobs.front().job));
+    }
+    std::vector<JobPointer> batch;
+    for (; !queue.due_jobs.empty() && batch.size() < kMaxBatchJobCount;
+         queue.due_jobs.pop_front()) {
+      batch.push_back(std::move(queue.due_jobs.front()));
+    }
+    if (!batch.empty()) tasks_.Spawn(ArchiveBatch(home_group, std::move(batch), std::move(permit)));
+  }
+}
+
+Task<void> Archiver::ArchiveBatch(uint32_t home_group, std::vector<JobPointer> jobs,
+                                  Semaphore::Permit /*permit*/) {
+  std::vector<bool> were_deleted;
+  std::vector<Task<absl::Status>> writes;
+  for (const JobPointer& job : jobs) {
+    v1::JobRecord snapshot = *job;
+    if (inputs_.AreInputsDeleted(*job)) snapshot.clear_inputs();
+    if (job->deleted() &&
+        !table_.CheckWatermark(GetTenantName(*job), job->header().job_id()).ok()) {
+      // Deletes the job's whole result prefix in every group, which joins the adjacent tombstones.
+      snapshot.clear_results();
+      snapshot.set_has_losing_attempts(true);
+    }
+    were_deleted.push_back(job->deleted());
+    writes.push_back(WriteArchive(home_group, std::move(snapshot)));
+  }
+  co_await context_.session.WaitUntilDurable();
+  const std::vector<absl::Status> statuses = co_await WhenAll(context_.runtime, std::move(writes));
+  absl::Status first_error;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    first_error.Update(statuses[index]);
+    if (statuses[index].ok() && jobs[index]->deleted() == were_deleted[index]) {
+      table_.RemoveArchived(*jobs[index]);
+    } else {
+      ArchiveAfterDelay(jobs[index]);
+    }
+  }
+  if (!first_error.ok()) {
+    LogEvent(LogLevel::kWarning, "archival_postponed", {{"error", first_error}});
+  }
+  progressed_.NotifyAll();
+}
+
+// Deleting the ranges around the results also refuses the attempts that are still running.
+void Archiver::AddLosingAttemptDeletions(const v1::JobRecord& job,
+                                         std::vector<Task<absl::Status>>& tasks) {
+  std::vector<std::string> kept_names;
+  for (const v1::ObjectReference& result : job.results()) kept_names.push_back(result.name());
+  std::sort(kept_names.begin(), kept_names.end());
+  const std::string prefix = GetResultPrefix(GetTenantName(job), job.header().job_id());
+  std::string begin = prefix;
+  for (const std::string& name : kept_names) {
+    tasks.push_back(DeleteRangeInAllGroups(context_, begin, name));
+    begin = store::GetNameSuccessor(name);
+  }
+  tasks.push_back(DeleteRangeInAllGroups(context_, begin, GetPrefixEnd(prefix)));
+}
+
+Task<absl::Status> Archiver::WriteArchive(uint32_t home_group, v1::JobRecord job) {
+  std::vector<Task<absl::Status>> tasks;
+  const auto delete_objects = [&](const auto& references) {
+    for (const v1::ObjectReference& reference : references) {
+      tasks.push_back(context_.stores.Delete(reference.group(), reference.name()));
+    }
+  };
+  delete_objects(job.inputs());
+  if (job.has_losing_attempts()) AddLosingAttemptDeletions(job, tasks);
+  std::string name = GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id();
+  if (job.deleted()) {
+    delete_objects(job.results());
+    // The tombstone keeps the identifier in use.
+    tasks.push_back(context_.stores.Delete(home_group, std::move(name)));
+  } else {
+    job.clear_inputs();
+    job.clear_has_losing_attempts();
+    tasks.push_back(
+        PutRecord(context_.stores, home_group, std::move(name), Buffer(job.SerializeAsString())));
+  }
+  co_return co_await WhenAllSucceed(context_.runtime, std::move(tasks));
+}
+
+}  // namespace keylease::coordinator

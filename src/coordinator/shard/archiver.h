@@ -1,0 +1,61 @@
+// Moves finished jobs from etcd to the stores, and deletes their objects that nothing references.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "coordinator/shard/input_tracker.h"
+#include "coordinator/shard/job_table.h"
+#include "coordinator/shard/record_backup.h"
+#include "coordinator/shard/registry.h"
+#include "runtime/synchronization.h"
+
+namespace keylease::coordinator {
+
+// A job's record stays in etcd until all its garbage is gone, so the next term repeats any step
+// that was interrupted. Each step is idempotent.
+class Archiver {
+ public:
+  Archiver(const ShardContext& context, const Registry& registry, RecordBackup& backup,
+           JobTable& table, InputTracker& inputs);
+
+  // For a recent job that has an outcome. Call either once each time that a job becomes such a job.
+  // The delay lets most clients fetch and delete the result first, which saves writing the record.
+  void ArchiveAfterDelay(JobPointer job);
+  void ArchiveSoon(JobPointer job);
+
+  // Finishes after the next batch of archivals.
+  Task<void> WaitForProgress() { return progressed_.Wait(); }
+
+ private:
+  struct QueuedJob {
+    TimePoint due_time;
+    JobPointer job;
+  };
+  struct Queue {
+    explicit Queue(Executor& executor) : pushed(executor) {}
+    std::deque<QueuedJob> delayed_jobs;
+    std::deque<JobPointer> due_jobs;
+    Condition pushed;
+  };
+
+  // Each home group has a queue of its own, so that one without a quorum delays no other.
+  Queue& GetQueue(const v1::JobRecord& job);
+  Task<void> RunQueue(uint32_t home_group, Queue& queue);
+  Task<void> ArchiveBatch(uint32_t home_group, std::vector<JobPointer> jobs,
+                          Semaphore::Permit permit);
+  // `job` must be durable in etcd.
+  Task<absl::Status> WriteArchive(uint32_t home_group, v1::JobRecord job);
+  void AddLosingAttemptDeletions(const v1::JobRecord& job, std::vector<Task<absl::Status>>& tasks);
+
+  const ShardContext& context_;
+  const Registry& registry_;
+  RecordBackup& backup_;
+  JobTable& table_;
+  InputTracker& inputs_;
+  std::map<uint32_t, Queue> queues_;
+  Condition progressed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

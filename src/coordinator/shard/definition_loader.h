@@ -1,0 +1,64 @@
+// Reads the plans and manifests that jobs name.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "coordinator/shard/shard_context.h"
+#include "keylease/v1/keys.pb.h"
+#include "keylease/v1/plan.pb.h"
+#include "runtime/lru_cache.h"
+#include "runtime/synchronization.h"
+
+namespace keylease::coordinator {
+
+template <typename Message>
+struct StoredMessage {
+  v1::ObjectReference reference;
+  std::shared_ptr<const Message> message;
+};
+
+struct JobDefinition {
+  // Without the instructions and the values of constants, which only workers need.
+  StoredMessage<v1::Plan> plan;
+  StoredMessage<v1::Manifest> manifest;
+};
+using JobDefinitionPointer = std::shared_ptr<const JobDefinition>;
+
+// Its memory is bounded by its caches and by the number of objects that it parses at once. Of a
+// reference, only the group, name and digest are used.
+class DefinitionLoader {
+ public:
+  explicit DefinitionLoader(const ShardContext& context);
+
+  // Fails with PLAN_MISMATCH if there is no such plan, and if the manifest's keys do not cover it.
+  Task<absl::StatusOr<JobDefinitionPointer>> LoadDefinition(std::string tenant,
+                                                            v1::ObjectReference plan,
+                                                            v1::ObjectReference manifest);
+  Task<absl::StatusOr<StoredMessage<v1::Manifest>>> LoadManifest(std::string tenant,
+                                                                 v1::ObjectReference reference);
+
+ private:
+  // By object name, which contains the digest.
+  template <typename Message>
+  using Cache = LruCache<std::string, StoredMessage<Message>>;
+  using DefinitionCache = LruCache<std::string, JobDefinition>;
+
+  Task<absl::StatusOr<DefinitionCache::Entry>> ReadDefinition(std::string tenant,
+                                                              v1::ObjectReference plan,
+                                                              v1::ObjectReference manifest);
+  template <typename Message>
+  Task<absl::StatusOr<typename Cache<Message>::Entry>> ReadMessage(std::string tenant,
+                                                                   v1::ObjectReference reference);
+
+  const ShardContext& context_;
+  Semaphore read_permits_;
+  // By tenant. With one read each, a tenant's large plans delay no other tenant's.
+  std::map<std::string, Semaphore> tenant_read_permits_;
+  Cache<v1::Plan> plans_;
+  Cache<v1::Manifest> manifests_;
+  DefinitionCache definitions_;
+};
+
+}  // namespace keylease::coordinator

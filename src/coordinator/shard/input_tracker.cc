@@ -1,0 +1,119 @@
+#include "coordinator/shard/input_tracker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/object_names.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::seconds kDeletionInterval{2};
+
+uint64_t SumInputBytes(const v1::JobRecord& job) {
+  uint64_t byte_count = 0;
+  for (const v1::ObjectReference& input : job.inputs()) byte_count += input.size();
+  return byte_count;
+}
+
+}  // namespace
+
+InputTracker::InputTracker(const ShardContext& context, const Registry& registry)
+    : context_(context), registry_(registry) {
+  tasks_.Spawn(RunPeriodically(context.runtime, kDeletionInterval, [this] { StartDeletions(); }));
+  tasks_.Spawn(DeleteInputsPerCell());
+}
+
+std::string InputTracker::FormatAdmissionNumber(uint64_t number) const {
+  return fmt::format("{:08x}{:012x}", context_.session.GetEpoch(), number);
+}
+
+bool InputTracker::HasInputsPerCell(const v1::JobRecord& job) const {
+  return !job.inputs().empty() &&
+         job.inputs(0).name().starts_with(GetCellInputPrefix(context_.cell_name));
+}
+
+std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name) {
+  Tenant& tenant = tenants_[tenant_name];
+  return *tenant.held_numbers.insert(tenant.held_numbers.end(),
+                                     FormatAdmissionNumber(tenant.next_number++));
+}
+
+void InputTracker::HoldJob(const v1::JobRecord& job) {
+  if (HasInputsPerCell(job)) ++per_cell_job_count_;
+  tenants_[GetTenantName(job)].held_numbers.insert(job.admission_number());
+  SetCharge(GetTenantName(job), job.admission_number(), SumInputBytes(job));
+}
+
+void InputTracker::SetCharge(const std::string& tenant_name, const std::string& admission_number,
+                             uint64_t byte_count) {
+  Tenant& tenant = tenants_[tenant_name];
+  const auto charge = tenant.charges.try_emplace(admission_number).first;
+  tenant.byte_count += byte_count - std::exchange(charge->second, byte_count);
+  if (byte_count == 0) tenant.charges.erase(charge);
+}
+
+void InputTracker::ReleaseJob(const v1::JobRecord& job) {
+  if (HasInputsPerCell(job)) --per_cell_job_count_;
+  const uint64_t charged_bytes = tenants_[GetTenantName(job)].charges[job.admission_number()];
+  SetCharge(GetTenantName(job), job.admission_number(),
+            charged_bytes - std::min(charged_bytes, SumInputBytes(job)));
+  ReleaseAdmission(GetTenantName(job), job.admission_number());
+}
+
+void InputTracker::ReleaseAdmission(const std::string& tenant_name,
+                                    const std::string& admission_number) {
+  Tenant& tenant = tenants_[tenant_name];
+  tenant.held_numbers.erase(admission_number);
+  // The range deletion may have to wait for a long job with a lower number.
+  if (tenant.charges.contains(admission_number)) {
+    tasks_.Spawn(DeleteUploads(tenant_name, admission_number));
+  }
+}
+
+bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
+  return !HasInputsPerCell(job) &&
+         job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
+}
+
+void InputTracker::StartDeletions() {
+  for (const auto& [name, record] : registry_.GetTenants()) {
+    Tenant& tenant = tenants_[name];
+    std::string end = tenant.held_numbers.empty() ? FormatAdmissionNumber(tenant.next_number)
+                                                  : *tenant.held_numbers.begin();
+    if (end == tenant.deleted_end || std::exchange(tenant.is_deleting, true)) continue;
+    tasks_.Spawn(DeleteReleasedInputs(name, std::move(end)));
+  }
+}
+
+Task<void> InputTracker::DeleteReleasedInputs(std::string tenant_name, std::string end) {
+  co_await context_.session.WaitUntilDurable();
+  const std::string prefix = GetTenantInputPrefix(tenant_name);
+  const absl::Status status = co_await DeleteRangeInAllGroups(context_, prefix, prefix + end);
+  Tenant& tenant = tenants_[tenant_name];
+  tenant.is_deleting = false;
+  if (status.ok()) tenant.deleted_end = std::move(end);
+}
+
+Task<void> InputTracker::DeleteUploads(std::string tenant_name, std::string admission_number) {
+  co_await context_.session.WaitUntilDurable();
+  const std::string prefix = GetTenantInputPrefix(tenant_name) + admission_number;
+  while (!(co_await DeletePrefixInAllGroups(context_, prefix)).ok()) {
+    co_await context_.runtime.Sleep(kDeletionInterval);
+  }
+  SetCharge(tenant_name, admission_number, 0);
+}
+
+Task<void> InputTracker::DeleteInputsPerCell() {
+  while (true) {
+    co_await context_.runtime.Sleep(kDeletionInterval);
+    if (per_cell_job_count_ > 0) continue;
+    co_await context_.session.WaitUntilDurable();
+    const std::string prefix = GetCellInputPrefix(context_.cell_name);
+    if ((co_await DeletePrefixInAllGroups(context_, prefix)).ok()) co_return;
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,67 @@
+// Issues admission numbers, counts the input bytes under them, and deletes the inputs.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/shard/registry.h"
+#include "coordinator/shard/shard_context.h"
+
+namespace keylease::coordinator {
+
+// A job's inputs are stored under its tenant and its admission number. The number is held from the
+// admission until the outcome, or until the admission ends without a job. A job is accepted only
+// with a held number, and a tenant's numbers increase, also from one epoch to the next. So once the
+// present state is durable, no input below the tenant's lowest held number can be referenced again,
+// and one range deletion covers them all.
+class InputTracker {
+ public:
+  InputTracker(const ShardContext& context, const Registry& registry);
+
+  std::string IssueAdmissionNumber(const std::string& tenant);
+  // For an open job of an earlier epoch.
+  void HoldJob(const v1::JobRecord& job);
+
+  // Sets what a held number counts toward its tenant's input quota.
+  void SetCharge(const std::string& tenant, const std::string& admission_number,
+                 uint64_t byte_count);
+  uint64_t GetChargedBytes(const std::string& tenant) { return tenants_[tenant].byte_count; }
+
+  // At the job's outcome. Its own inputs stop counting at once, and repeated uploads once they have
+  // been deleted.
+  void ReleaseJob(const v1::JobRecord& job);
+  // For an admission that ends without a job. Its uploads count until they have been deleted.
+  void ReleaseAdmission(const std::string& tenant, const std::string& admission_number);
+
+  // Whether a range deletion has covered the inputs of a job that has an outcome.
+  bool AreInputsDeleted(const v1::JobRecord& job);
+
+ private:
+  struct Tenant {
+    uint64_t next_number = 0;
+    std::set<std::string> held_numbers;
+    // By admission number, and their sum.
+    std::map<std::string, uint64_t> charges;
+    uint64_t byte_count = 0;
+    // The inputs of all lower admission numbers have been deleted.
+    std::string deleted_end;
+    bool is_deleting = false;
+  };
+
+  std::string FormatAdmissionNumber(uint64_t number) const;
+  bool HasInputsPerCell(const v1::JobRecord& job) const;
+  void StartDeletions();
+  Task<void> DeleteReleasedInputs(std::string tenant_name, std::string end);
+  Task<void> DeleteUploads(std::string tenant_name, std::string admission_number);
+  Task<void> DeleteInputsPerCell();
+
+  const ShardContext& context_;
+  const Registry& registry_;
+  std::map<std::string, Tenant> tenants_;
+  // The open jobs whose inputs have the names of releases up to 0.3, under one prefix per cell.
+  size_t per_cell_job_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

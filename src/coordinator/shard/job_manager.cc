@@ -1,0 +1,317 @@
+#include "coordinator/shard/job_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/object_names.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kDeadlineCheckInterval{200};
+
+v1::JobState GetOutcomeState(const absl::Status& status) {
+  if (status.ok()) return v1::JOB_STATE_SUCCEEDED;
+  return HasErrorCode(status, ErrorCode::kCancelled) ? v1::JOB_STATE_CANCELLED
+                                                     : v1::JOB_STATE_FAILED;
+}
+
+absl::Status MakeRetiredError(uint64_t generation) {
+  return MakeError(ErrorCode::kStaleGeneration,
+                   fmt::format("generation {} was retired before the job finished; encrypt the "
+                               "batch again under the current generation",
+                               generation));
+}
+
+// A worker names its results, and the archival of a deleted job deletes those names.
+void RejectForeignResults(scheduler::JobCompletion& completion) {
+  const std::string prefix = GetResultPrefix(completion.tenant, completion.job_id);
+  for (const v1::ObjectReference& result : completion.results) {
+    if (result.name().starts_with(prefix)) continue;
+    completion.status = MakeError(
+        ErrorCode::kInternal, fmt::format("a worker reported the object {} as a result of job {}",
+                                          QuoteText(result.name()), completion.job_id));
+    completion.has_losing_attempts = true;
+    return completion.results.clear();
+  }
+}
+
+void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& references) {
+  for (v1::ObjectReference& reference : references) reference.clear_digest();
+}
+
+// What a finished job adds to its tenant's `result_bytes`. A record without a cell time was stored
+// before that count existed.
+uint64_t GetStoredBytes(const v1::JobRecord& job) {
+  constexpr uint64_t kRecordBytes = 1000;
+  if (job.deleted() || job.finished_cell_time_ms() == 0) return 0;
+  uint64_t byte_count = kRecordBytes;
+  for (const v1::ObjectReference& result : job.results()) byte_count += result.size();
+  return byte_count;
+}
+
+v1::TenantResponse DescribeJob(const v1::JobRecord& job) {
+  v1::TenantResponse response;
+  *response.mutable_job() = job;
+  response.mutable_job()->clear_inputs();
+  return response;
+}
+
+}  // namespace
+
+JobManager::JobManager(const ShardParts& parts)
+    : parts_(parts),
+      context_(parts.context),
+      reporter_(context_.runtime),
+      generation_drained_(context_.runtime) {
+  // Identifiers start with the creation time, so the oldest job resumes first.
+  std::multimap<std::string_view, JobPointer> jobs;
+  for (const auto& [name, tenant] : parts_.registry.GetTenants()) {
+    for (const auto& [job_id, job] : parts_.table.GetRecentJobs(name)) {
+      jobs.emplace(job->header().job_id(), job);
+    }
+  }
+  for (const auto& [job_id, job] : jobs) {
+    HasOutcome(*job) ? parts_.archiver.ArchiveAfterDelay(job) : ResumeJob(job);
+  }
+  tasks_.Spawn(ReceiveCompletions());
+  tasks_.Spawn(
+      RunPeriodically(context_.runtime, kDeadlineCheckInterval, [this] { ExpireDeadlines(); }));
+}
+
+JobManager::OpenJob& JobManager::AddOpenJob(const JobPointer& job) {
+  // The timeout bounds the remaining time even if this node's clock is behind.
+  const int64_t remaining_ms = std::min(
+      static_cast<int64_t>(job->deadline_unix_ms() - context_.runtime.GetUnixMilliseconds()),
+      static_cast<int64_t>(job->deadline_unix_ms() - job->accepted_unix_ms()));
+  Tenant& tenant = tenants_[GetTenantName(*job)];
+  ++tenant.open_job_counts[job->header().identity().generation()];
+  const TimePoint deadline = context_.runtime.GetTime() + milliseconds(remaining_ms);
+  return tenant.open_jobs[job->header().job_id()] = {
+             deadlines_.emplace_hint(deadlines_.end(), deadline, job)};
+}
+
+JobManager::OpenJob& JobManager::GetOpenJob(const v1::JobRecord& job) {
+  return tenants_.at(GetTenantName(job)).open_jobs.at(job.header().job_id());
+}
+
+void JobManager::ResumeJob(const JobPointer& job) {
+  job->set_has_losing_attempts(true);
+  parts_.inputs.HoldJob(*job);
+  AddOpenJob(job);
+  // The first two cases follow a loss of metadata. See takeover.h.
+  const v1::TenantRecord& tenant = parts_.registry.GetTenants().at(GetTenantName(*job));
+  const v1::GenerationIdentity& identity = job->header().identity();
+  if (!job->results().empty()) {
+    std::vector<v1::ObjectReference> results(job->results().begin(), job->results().end());
+    job->clear_results();
+    CompleteJob({tenant.name(), job->header().job_id(), absl::OkStatus(), std::move(results)});
+  } else if (!IsSameGeneration(identity, tenant.current().identity()) &&
+             !IsSameGeneration(identity, tenant.retiring().identity())) {
+    tasks_.Spawn(FailJob(job, MakeRetiredError(identity.generation())));
+  } else {
+    tasks_.Spawn(ScheduleJob(job, /*has_noise_charges=*/false));
+  }
+}
+
+void JobManager::StartJob(const JobPointer& job, NoiseCharges noise_charges) {
+  v1::TenantRecord* changed_tenant = nullptr;
+  if (HasPublishedOutputs(noise_charges)) {
+    changed_tenant = &parts_.registry.GetTenants().at(GetTenantName(*job));
+    ReservePublishedOutputs(noise_charges, *changed_tenant);
+  }
+  AddOpenJob(job).noise_charges = std::move(noise_charges);
+  parts_.table.Save(job, changed_tenant);
+  tasks_.Spawn(ScheduleAcceptedJob(job));
+}
+
+Task<void> JobManager::ScheduleAcceptedJob(JobPointer job) {
+  static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
+  co_await context_.session.WaitUntilDurable();
+  accepted_count.Increment();
+  LogEvent(LogLevel::kDebug, "job_accepted",
+           {{"tenant", GetTenantName(*job)}, {"job_id", job->header().job_id()}});
+  co_await ScheduleJob(std::move(job), /*has_noise_charges=*/true);
+}
+
+Task<void> JobManager::ScheduleJob(JobPointer job, bool has_noise_charges) {
+  absl::StatusOr<JobDefinitionPointer> loaded;
+  for (Backoff backoff(context_.runtime, {}); !HasOutcome(*job); co_await backoff.Wait()) {
+    loaded = co_await parts_.definitions.LoadDefinition(GetTenantName(*job), job->plan(),
+                                                        job->manifest());
+    if (!IsRetryable(loaded.status())) break;
+  }
+  if (HasOutcome(*job)) co_return;
+  if (!loaded.ok()) co_return co_await FailJob(job, loaded.status());
+  const JobDefinition& definition = **loaded;
+  NoiseCharges& charges = GetOpenJob(*job).noise_charges;
+  if (!has_noise_charges) {
+    charges = GetNoiseCharges(*definition.plan.message, *definition.manifest.message,
+                              job->header().record_count());
+  }
+  if (HasPublishedOutputs(charges)) {
+    // A restore of old metadata must not forget the reservation of an output that exists.
+    co_await parts_.backup.WaitUntilCopied(parts_.registry.GetTenants().at(GetTenantName(*job)));
+    if (HasOutcome(*job)) co_return;
+  }
+  context_.scheduler.AddJob({job, definition.plan.message, definition.manifest.message});
+}
+
+Task<void> JobManager::ReceiveCompletions() {
+  while (true) {
+    for (scheduler::JobCompletion& completion : co_await context_.scheduler.TakeCompletions()) {
+      CompleteJob(std::move(completion));
+    }
+  }
+}
+
+void JobManager::CompleteJob(scheduler::JobCompletion completion) {
+  Tenant& open = tenants_[completion.tenant];
+  auto entry = open.open_jobs.extract(completion.job_id);
+  if (entry.empty()) return;
+  const JobPointer job = std::move(deadlines_.extract(entry.mapped().deadline).mapped());
+  const auto count = open.open_job_counts.find(job->header().identity().generation());
+  if (--count->second == 0) {
+    open.open_job_counts.erase(count);
+    generation_drained_.NotifyAll();
+  }
+  RejectForeignResults(completion);
+
+  // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
+  job->clear_plan();
+  job->clear_manifest();
+  ClearDigests(*job->mutable_inputs());
+  job->set_state(GetOutcomeState(completion.status));
+  job->set_finished_unix_ms(context_.runtime.GetUnixMilliseconds());
+  job->set_finished_cell_time_ms(parts_.registry.GetCellTimeMs());
+  if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
+  if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
+  for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
+  for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
+  v1::TenantRecord& tenant = parts_.registry.GetTenants().at(completion.tenant);
+  tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
+  if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
+  parts_.table.Save(job, &tenant);
+  parts_.inputs.ReleaseJob(*job);
+  parts_.archiver.ArchiveAfterDelay(job);
+  tasks_.Spawn(AnnounceOutcome(job, std::move(entry.mapped().waiters)));
+}
+
+Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Promise<>> waiters) {
+  co_await context_.session.WaitUntilDurable();
+  for (const Promise<>& waiter : waiters) waiter.SetValue();
+  reporter_.AddOutcome(*job);
+}
+
+Task<void> JobManager::FailJob(JobPointer job, absl::Status error) {
+  // The scheduler also lacks a job whose completion is on its way, and whose results are stored.
+  scheduler::JobCompletion completion =
+      (co_await context_.scheduler.RemoveJob(job->header()))
+          .value_or(scheduler::JobCompletion{.tenant = GetTenantName(*job),
+                                             .job_id = job->header().job_id(),
+                                             .has_losing_attempts = true});
+  completion.status = std::move(error);
+  CompleteJob(std::move(completion));
+}
+
+Task<void> JobManager::CancelJob(JobPointer job) {
+  if (HasOutcome(*job)) co_return;
+  Future<> finished(context_.runtime);
+  // Once the scheduler has removed the job, the outcome must follow even if the caller is
+  // cancelled.
+  tasks_.Spawn(ForwardResult(
+      FailJob(job, MakeError(ErrorCode::kCancelled,
+                             fmt::format("job {} was cancelled", job->header().job_id()))),
+      [promise = finished.GetPromise()](std::monostate) { promise.SetValue(); }));
+  if (!HasOutcome(*job)) co_await finished;
+}
+
+Task<void> JobManager::DeleteJob(JobPointer job) {
+  co_await CancelJob(job);
+  if (job->deleted()) co_return;
+  const bool was_archived = !parts_.table.IsRecent(*job);
+  v1::TenantRecord& tenant = parts_.registry.GetTenants().at(GetTenantName(*job));
+  tenant.set_result_bytes(tenant.result_bytes() -
+                          std::min(tenant.result_bytes(), GetStoredBytes(*job)));
+  job->set_deleted(true);
+  job->clear_tasks();
+  ClearDigests(*job->mutable_results());
+  job->mutable_header()->clear_plan_digest();
+  job->mutable_header()->mutable_identity()->clear_parameters_digest();
+  parts_.table.Save(job, &tenant);
+  if (was_archived) parts_.archiver.ArchiveSoon(job);
+}
+
+void JobManager::FailGeneration(const std::string& tenant, uint64_t generation) {
+  std::vector<JobPointer> jobs;
+  for (const auto& [job_id, open_job] : tenants_[tenant].open_jobs) {
+    const JobPointer& job = open_job.deadline->second;
+    if (job->header().identity().generation() == generation) jobs.push_back(job);
+  }
+  for (const JobPointer& job : jobs) tasks_.Spawn(FailJob(job, MakeRetiredError(generation)));
+}
+
+Task<void> JobManager::WaitUntilDrained(std::string tenant, uint64_t generation) {
+  while (CountOpenJobs(tenant, generation) > 0) co_await generation_drained_.Wait();
+}
+
+size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation) {
+  const std::map<uint64_t, size_t>& counts = tenants_[tenant].open_job_counts;
+  const auto count = counts.find(generation);
+  return count == counts.end() ? 0 : count->second;
+}
+
+Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(JobPointer job, Duration timeout) {
+  if (!HasOutcome(*job) && timeout > Duration::zero()) {
+    Future<> announced(context_.runtime);
+    const Promise<> promise = announced.GetPromise();
+    std::vector<Promise<>>& waiters = GetOpenJob(*job).waiters;
+    std::erase_if(waiters, [](const Promise<>& waiter) { return !waiter.IsOpen(); });
+    waiters.push_back(promise);
+    bool is_announced = false;
+    co_await WhenAny(context_.runtime,
+                     ForwardResult(AwaitFuture(std::move(announced)),
+                                   [&](std::monostate) { is_announced = true; }),
+                     context_.runtime.Sleep(timeout));
+    // The outcome's commit followed this request, so it has also confirmed the leadership.
+    if (is_announced && !job->deleted()) co_return DescribeJob(*job);
+  }
+  JobProgress progress;
+  if (!HasOutcome(*job)) progress = co_await context_.scheduler.GetJobProgress(job->header());
+  if (job->deleted()) co_return MakeDeletedError(job->header().job_id());
+  v1::TenantResponse response = DescribeJob(*job);
+  if (!HasOutcome(*job) && progress.is_running) {
+    response.mutable_job()->set_state(v1::JOB_STATE_RUNNING);
+    for (v1::TaskTrace& trace : progress.traces)
+      *response.mutable_job()->add_tasks() = std::move(trace);
+  }
+  co_await context_.session.WaitUntilDurable();
+  co_return response;
+}
+
+void JobManager::ExpireDeadlines() {
+  static auto& open_job_count = GetGauge("open_jobs", "Accepted jobs without an outcome");
+  open_job_count.Set(static_cast<double>(CountOpenJobs()));
+  std::vector<JobPointer> expired_jobs;
+  const auto end = deadlines_.upper_bound(context_.runtime.GetTime());
+  for (auto entry = deadlines_.begin(); entry != end; ++entry)
+    expired_jobs.push_back(entry->second);
+  for (const JobPointer& job : expired_jobs) {
+    tasks_.Spawn(FailJob(
+        job, MakeError(ErrorCode::kDeadlineExceeded,
+                       fmt::format("job {} did not finish within its timeout of {} s",
+                                   job->header().job_id(),
+                                   (job->deadline_unix_ms() - job->accepted_unix_ms()) / 1000))));
+  }
+}
+
+}  // namespace keylease::coordinator

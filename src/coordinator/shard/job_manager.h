@@ -1,0 +1,89 @@
+// Takes each accepted job to exactly one outcome.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordinator/shard/archiver.h"
+#include "coordinator/shard/definition_loader.h"
+#include "coordinator/shard/input_tracker.h"
+#include "coordinator/shard/job_table.h"
+#include "coordinator/shard/noise_usage.h"
+#include "coordinator/shard/outcome_reporter.h"
+#include "coordinator/shard/record_backup.h"
+#include "coordinator/shard/registry.h"
+
+namespace keylease::coordinator {
+
+// The parts of a shard that its managers of jobs, admissions and generations build on.
+struct ShardParts {
+  const ShardContext& context;
+  Registry& registry;
+  RecordBackup& backup;
+  DefinitionLoader& definitions;
+  JobTable& table;
+  InputTracker& inputs;
+  Archiver& archiver;
+};
+
+class JobManager {
+ public:
+  // Resumes the table's recent jobs.
+  explicit JobManager(const ShardParts& parts);
+
+  // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
+  void StartJob(const JobPointer& job, NoiseCharges noise_charges);
+
+  // Returns the job once it has a durable outcome, or as it is after `timeout`.
+  Task<absl::StatusOr<v1::TenantResponse>> WaitForJob(JobPointer job, Duration timeout);
+
+  // Finishes once the job has an outcome, which is the earlier one if it had any.
+  Task<void> CancelJob(JobPointer job);
+  // `job` is what JobTable::Find has just returned. It finishes before the deletion is durable.
+  Task<void> DeleteJob(JobPointer job);
+
+  void FailGeneration(const std::string& tenant, uint64_t generation);
+  Task<void> WaitUntilDrained(std::string tenant, uint64_t generation);
+
+  size_t CountOpenJobs() const { return deadlines_.size(); }
+  size_t CountOpenJobs(const std::string& tenant, uint64_t generation);
+
+ private:
+  using Deadlines = std::multimap<TimePoint, JobPointer>;
+
+  struct OpenJob {
+    Deadlines::iterator deadline;
+    NoiseCharges noise_charges;
+    // Each is resumed once the outcome is durable.
+    std::vector<Promise<>> waiters;
+  };
+  struct Tenant {
+    // By job identifier.
+    std::map<std::string, OpenJob> open_jobs;
+    // By generation.
+    std::map<uint64_t, size_t> open_job_counts;
+  };
+
+  OpenJob& AddOpenJob(const JobPointer& job);
+  // Requires that the job has no outcome.
+  OpenJob& GetOpenJob(const v1::JobRecord& job);
+  void ResumeJob(const JobPointer& job);
+  Task<void> ScheduleAcceptedJob(JobPointer job);
+  Task<void> ScheduleJob(JobPointer job, bool has_noise_charges);
+  Task<void> FailJob(JobPointer job, absl::Status error);
+  // Commits the outcome, unless the job already has one.
+  void CompleteJob(scheduler::JobCompletion completion);
+  Task<void> AnnounceOutcome(JobPointer job, std::vector<Promise<>> waiters);
+  Task<void> ReceiveCompletions();
+  void ExpireDeadlines();
+
+  const ShardParts parts_;
+  const ShardContext& context_;
+  OutcomeReporter reporter_;
+  std::map<std::string, Tenant> tenants_;
+  Deadlines deadlines_;
+  Condition generation_drained_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

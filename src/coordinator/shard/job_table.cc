@@ -1,0 +1,203 @@
+#include "coordinator/shard/job_table.h"
+
+#include <fmt/format.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr size_t kListPageSize = 500;
+constexpr size_t kMaxRecentJobCount = 250'000;
+
+// By job identifier.
+using JobPage = std::map<std::string, v1::JobRecord>;
+
+absl::StatusOr<v1::JobRecord> ParseJobRecord(std::string_view bytes) {
+  return ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", bytes);
+}
+
+v1::JobRecord SummarizeJob(v1::JobRecord job) {
+  job.clear_plan();
+  job.clear_manifest();
+  job.clear_inputs();
+  job.clear_results();
+  job.clear_tasks();
+  return job;
+}
+
+// A recent record takes precedence over an archived one, which it may have marked as deleted.
+v1::TenantResponse MergePages(JobPage page, std::vector<v1::JobRecord> archived_jobs) {
+  for (v1::JobRecord& job : archived_jobs) {
+    const std::string job_id = job.header().job_id();
+    page.try_emplace(job_id, SummarizeJob(std::move(job)));
+  }
+  v1::TenantResponse response;
+  size_t visited_count = 0;
+  for (auto& [job_id, job] : page) {
+    if (!job.deleted()) *response.add_jobs() = std::move(job);
+    if (++visited_count == kListPageSize) {
+      response.set_next_start_after_job_id(job_id);
+      break;
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+absl::Status MakeDeletedError(const std::string& job_id) {
+  return MakeError(
+      ErrorCode::kDeleted,
+      fmt::format("job {} was deleted; to run its batch again, encrypt it again", job_id));
+}
+
+JobTable::JobTable(const ShardContext& context, CellRecords& records) : context_(context) {
+  for (auto& [name, job_id] : records.greatest_archived_ids) {
+    tenants_[name].greatest_archived_id = std::move(job_id);
+  }
+  for (auto& [name, record] : records.watermarks) tenants_[name].watermark = std::move(record);
+  for (v1::JobRecord& job : records.jobs) {
+    AddRecentJob(std::make_shared<v1::JobRecord>(std::move(job)));
+  }
+}
+
+void JobTable::AddRecentJob(JobPointer job) {
+  JobPointer& entry = tenants_[GetTenantName(*job)].recent_jobs[job->header().job_id()];
+  if (entry == nullptr) ++recent_job_count_;
+  entry = std::move(job);
+}
+
+bool JobTable::IsRecent(const v1::JobRecord& job) {
+  return GetRecentJobs(GetTenantName(job)).contains(job.header().job_id());
+}
+
+absl::Status JobTable::CheckRecentJobLimit(const std::string& tenant) {
+  if (recent_job_count_ < kMaxRecentJobCount ||
+      GetRecentJobs(tenant).size() < kMaxRecentJobCount / tenants_.size()) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kOverloaded,
+      fmt::format("the cell has reached its limit of {} unarchived jobs", kMaxRecentJobCount),
+      std::chrono::seconds(1));
+}
+
+bool JobTable::MayBeArchived(const Tenant& tenant, const std::string& job_id) const {
+  return job_id <= tenant.greatest_archived_id || (tenant.watermark.least_future_id() <= job_id &&
+                                                   job_id <= tenant.watermark.greatest_future_id());
+}
+
+Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
+                                                const std::string& job_id) {
+  Tenant& entry = tenants_[tenant.name()];
+  while (true) {
+    if (const auto recent = entry.recent_jobs.find(job_id); recent != entry.recent_jobs.end()) {
+      if (recent->second->deleted()) co_return MakeDeletedError(job_id);
+      co_return recent->second;
+    }
+    if (!MayBeArchived(entry, job_id)) break;
+    const auto lookup = entry.lookups.emplace(job_id, Lookup());
+    const absl::Cleanup end_lookup = [&] { entry.lookups.erase(lookup); };
+    const absl::StatusOr<store::Object> object = co_await context_.stores.GetByName(
+        tenant.home_group(), GetJobRecordPrefix(tenant.name()) + job_id);
+    if (lookup->second.is_stale || entry.recent_jobs.contains(job_id)) continue;
+    const bool is_deleted = HasErrorCode(object.status(), ErrorCode::kDeleted);
+    if (is_deleted || HasErrorCode(object.status(), ErrorCode::kNotFound)) {
+      KL_CO_RETURN_IF_ERROR(CheckWatermark(tenant.name(), job_id));
+      if (is_deleted) co_return MakeDeletedError(job_id);
+      break;
+    }
+    KL_CO_RETURN_IF_ERROR(object.status());
+    KL_CO_ASSIGN_OR_RETURN(v1::JobRecord job, ParseJobRecord(object->content));
+    co_return std::make_shared<v1::JobRecord>(std::move(job));
+  }
+  co_return MakeError(ErrorCode::kNotFound,
+                      fmt::format("tenant {} has no job {}", tenant.name(), job_id));
+}
+
+void JobTable::Save(const JobPointer& job, v1::TenantRecord* tenant) {
+  std::vector<metadata::Mutation> mutations;
+  mutations.push_back(PutJob(*job));
+  if (tenant != nullptr) {
+    tenant->set_revision(tenant->revision() + 1);
+    mutations.push_back(PutTenantUsage(*tenant));
+  }
+  AddRecentJob(job);
+  context_.session.Commit(std::move(mutations));
+}
+
+void JobTable::RecordArchivedId(const std::string& tenant_name, const std::string& job_id) {
+  Tenant& tenant = tenants_[tenant_name];
+  if (MayBeArchived(tenant, job_id)) return;
+  if (GetJobCreationTime(job_id) <= context_.runtime.GetUnixMilliseconds()) {
+    tenant.greatest_archived_id = job_id;
+    return context_.session.Commit({PutGreatestArchivedId(tenant_name, job_id)});
+  }
+  // As the greatest, this identifier would send every admission to the stores until its time.
+  v1::WatermarkRecord& record = tenant.watermark;
+  const bool has_range = record.greatest_future_id() > tenant.greatest_archived_id;
+  if (!has_range || job_id < record.least_future_id()) record.set_least_future_id(job_id);
+  if (job_id > record.greatest_future_id()) record.set_greatest_future_id(job_id);
+  SaveWatermark(tenant_name);
+}
+
+void JobTable::RemoveArchived(const v1::JobRecord& job) {
+  const std::string& job_id = job.header().job_id();
+  RecordArchivedId(GetTenantName(job), job_id);
+  context_.session.Commit({DeleteJobRecord(job)});
+  Tenant& tenant = tenants_[GetTenantName(job)];
+  for (auto [lookup, end] = tenant.lookups.equal_range(job_id); lookup != end; ++lookup) {
+    lookup->second.is_stale = true;
+  }
+  if (job.deleted() && job_id > tenant.watermark.greatest_deleted_id()) {
+    tenant.watermark.set_greatest_deleted_id(job_id);
+  }
+  recent_job_count_ -= tenant.recent_jobs.erase(job_id);
+}
+
+void JobTable::SaveWatermark(const std::string& tenant) {
+  v1::WatermarkRecord& record = GetWatermark(tenant);
+  record.set_format_version(kWatermarkRecordVersion);
+  context_.session.Commit({PutWatermark(tenant, record)});
+}
+
+absl::Status JobTable::CheckWatermark(const std::string& tenant, const std::string& job_id) {
+  if (job_id >= GetWatermark(tenant).watermark()) return absl::OkStatus();
+  return MakeError(ErrorCode::kDeleted,
+                   fmt::format("job {} was deleted, or its batch was not submitted within the "
+                               "submission window of tenant {}; to run the batch, encrypt it again",
+                               job_id, tenant));
+}
+
+Task<absl::StatusOr<v1::TenantResponse>> JobTable::List(const v1::TenantRecord& tenant,
+                                                        std::string start_after_job_id) {
+  // Memory is read first: a job that leaves it afterwards is already in the archive.
+  const RecentJobs& jobs = GetRecentJobs(tenant.name());
+  JobPage page;
+  for (auto job = jobs.upper_bound(start_after_job_id);
+       job != jobs.end() && page.size() < kListPageSize; ++job) {
+    page.emplace(job->first, SummarizeJob(*job->second));
+  }
+  KL_CO_ASSIGN_OR_RETURN(auto archived_jobs, co_await ListArchived(tenant, start_after_job_id));
+  co_return MergePages(std::move(page), std::move(archived_jobs));
+}
+
+Task<absl::StatusOr<std::vector<v1::JobRecord>>> JobTable::ListArchived(
+    const v1::TenantRecord& tenant, std::string start_after_job_id) {
+  const std::string prefix = GetJobRecordPrefix(tenant.name());
+  KL_CO_ASSIGN_OR_RETURN(
+      const std::vector<store::Object> objects,
+      co_await ListWithContent(context_.stores, tenant.home_group(),
+                               {prefix, prefix + start_after_job_id, kListPageSize}));
+  std::vector<v1::JobRecord> jobs;
+  for (const store::Object& object : objects) {
+    KL_CO_ASSIGN_OR_RETURN(jobs.emplace_back(), ParseJobRecord(object.content));
+  }
+  co_return jobs;
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,53 @@
+#include "coordinator/shard/outcome_reporter.h"
+
+#include <map>
+#include <utility>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::milliseconds kFlushDelay{200};
+
+prometheus::Counter* GetStateCounter(const char* state) {
+  return &GetCounter("jobs_finished_total", "Jobs with an outcome", {{"state", state}});
+}
+
+}  // namespace
+
+void OutcomeReporter::AddOutcome(const v1::JobRecord& job) {
+  const auto duration_ms = static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms());
+  outcomes_.push_back({job.header().identity().tenant(), job.header().job_id(), job.state(),
+                       static_cast<double>(duration_ms) / 1000, job.error()});
+  if (outcomes_.size() == 1) tasks_.Spawn(FlushAfterDelay());
+}
+
+Task<void> OutcomeReporter::FlushAfterDelay() {
+  co_await runtime_.Sleep(kFlushDelay);
+  runtime_.SubmitWork(Pool::kDisk,
+                      [outcomes = std::exchange(outcomes_, {})] { ReportOutcomes(outcomes); });
+}
+
+void OutcomeReporter::ReportOutcomes(const std::vector<Outcome>& outcomes) {
+  static const std::map<v1::JobState, prometheus::Counter*> kCounters = {
+      {v1::JOB_STATE_SUCCEEDED, GetStateCounter("succeeded")},
+      {v1::JOB_STATE_FAILED, GetStateCounter("failed")},
+      {v1::JOB_STATE_CANCELLED, GetStateCounter("cancelled")}};
+  static auto& durations =
+      GetDurationHistogram("job_duration_seconds", "Time from acceptance to outcome");
+  for (const Outcome& outcome : outcomes) {
+    kCounters.at(outcome.state)->Increment();
+    durations.Observe(outcome.duration_s);
+    LogEvent(outcome.state == v1::JOB_STATE_FAILED ? LogLevel::kWarning : LogLevel::kInfo,
+             "job_finished",
+             {{"tenant", outcome.tenant},
+              {"job_id", outcome.job_id},
+              {"duration_s", outcome.duration_s},
+              {"code", outcome.error.code()},
+              {"error", outcome.error.message()}});
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,124 @@
+#include "coordinator/shard/record_backup.h"
+
+#include <fmt/format.h>
+
+#include "base/format_version.h"
+#include "base/logging.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::seconds kFullRoundInterval{10};
+constexpr size_t kMaxConcurrentCopyCount = 64;
+
+}  // namespace
+
+std::string GetCellBackupPrefix(std::string_view cell_name) {
+  return fmt::format("records/{}/cell/", cell_name);
+}
+
+std::string GetTenantBackupPrefix(std::string_view cell_name, std::string_view tenant) {
+  return fmt::format("records/{}/tenants/{}{}", cell_name, tenant, tenant.empty() ? "" : "/");
+}
+
+Task<absl::StatusOr<v1::CellRecord>> ReadCellBackup(store::ObjectStore& stores,
+                                                    std::string cell_name) {
+  KL_CO_ASSIGN_OR_RETURN(
+      const std::vector<store::Object> copies,
+      co_await ListWithContent(stores, kBackupGroup, {.prefix = GetCellBackupPrefix(cell_name)}));
+  if (copies.empty()) co_return v1::CellRecord();
+  co_return ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record",
+                                                               copies.back().content);
+}
+
+RecordBackup::RecordBackup(const ShardContext& context, Registry& registry)
+    : context_(context), registry_(registry), copied_(context.runtime) {
+  tasks_.Spawn(RunRounds());
+}
+
+bool RecordBackup::IsCopied(const std::string& tenant, uint64_t revision) const {
+  const auto copied = copied_revisions_.find(tenant);
+  return copied != copied_revisions_.end() && copied->second >= revision;
+}
+
+Task<void> RecordBackup::WaitUntilCopied(const v1::TenantRecord& tenant) {
+  const uint64_t revision = tenant.revision();
+  if (!IsCopied(tenant.name(), revision)) registry_.MarkChanged(tenant.name());
+  while (!IsCopied(tenant.name(), revision)) co_await copied_.Wait();
+}
+
+Task<void> RecordBackup::WaitUntilCompared() {
+  while (registry_.GetCell().epoch() != context_.session.GetEpoch()) co_await copied_.Wait();
+}
+
+Task<void> RecordBackup::CompareWithStores() {
+  for (Backoff backoff(context_.runtime, {});; co_await backoff.Wait()) {
+    const auto backup = co_await ReadCellBackup(context_.stores, context_.cell_name);
+    if (!backup.ok()) continue;
+    if (backup->epoch() <= registry_.GetCell().epoch()) break;
+    // The next takeover reconciles the records.
+    context_.session.Close(MakeError(ErrorCode::kUnavailable, "etcd is older than the stores"));
+    co_await WaitUntilCancelled();
+  }
+  registry_.RecordComparison();
+  copied_.NotifyAll();
+}
+
+Task<void> RecordBackup::RunRounds() {
+  if (registry_.GetCell().epoch() != context_.session.GetEpoch()) co_await CompareWithStores();
+  Runtime& runtime = context_.runtime;
+  Backoff backoff(runtime, {});
+  for (TimePoint full_round_time = runtime.GetTime();;) {
+    co_await WhenAny(runtime, registry_.WaitForChanges(),
+                     runtime.Sleep(std::max(full_round_time - runtime.GetTime(), Duration())));
+    if (runtime.GetTime() >= full_round_time) {
+      full_round_time = runtime.GetTime() + kFullRoundInterval;
+      // Also makes the cell time durable, which retention and tombstone merging continue from.
+      registry_.CommitCell();
+      for (const auto& [name, tenant] : registry_.GetTenants()) registry_.MarkChanged(name);
+    }
+    const absl::Status status = co_await CopyRecords(registry_.TakeChanges());
+    if (status.ok()) {
+      backoff.Reset();
+    } else {
+      LogEvent(LogLevel::kWarning, "record_backup_postponed", {{"error", status}});
+      full_round_time = runtime.GetTime();
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Task<absl::Status> RecordBackup::CopyRecords(Registry::Changes changes) {
+  std::vector<Task<absl::Status>> copies;
+  for (const std::string& name : changes.tenants) {
+    const v1::TenantRecord& tenant = registry_.GetTenants().at(name);
+    if (!IsCopied(name, tenant.revision())) copies.push_back(CopyTenant(tenant));
+  }
+  std::string cell = registry_.GetCell().SerializeAsString();
+  co_await context_.session.WaitUntilDurable();
+  if (changes.has_cell) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await WriteCopy(GetCellBackupPrefix(context_.cell_name), std::move(cell)));
+  }
+  co_return co_await WhenAllSucceed(context_.runtime, std::move(copies), kMaxConcurrentCopyCount);
+}
+
+Task<absl::Status> RecordBackup::CopyTenant(v1::TenantRecord tenant) {
+  KL_CO_RETURN_IF_ERROR(co_await WriteCopy(GetTenantBackupPrefix(context_.cell_name, tenant.name()),
+                                           tenant.SerializeAsString()));
+  copied_revisions_[tenant.name()] = tenant.revision();
+  copied_.NotifyAll();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RecordBackup::WriteCopy(std::string prefix, std::string content) {
+  const std::string name =
+      fmt::format("{}{:016x}-{:016x}", prefix, context_.session.GetEpoch(), ++copy_count_);
+  KL_CO_RETURN_IF_ERROR(
+      (co_await context_.stores.Put(kBackupGroup, name, Buffer(std::move(content)))).status());
+  co_return co_await context_.stores.DeleteRange(kBackupGroup, prefix, name);
+}
+
+}  // namespace keylease::coordinator

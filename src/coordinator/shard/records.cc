@@ -1,0 +1,92 @@
+#include "coordinator/shard/records.h"
+
+#include "absl/strings/str_cat.h"
+#include "base/format_version.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using metadata::Mutation;
+
+constexpr char kCellKey[] = "cell";
+constexpr char kTenantPrefix[] = "tenants/";
+// Sorts after kTenantPrefix, so that the tenant is parsed first.
+constexpr char kUsagePrefix[] = "usage/";
+constexpr char kWatermarkPrefix[] = "horizons/";
+constexpr char kArchivedPrefix[] = "archived/";
+constexpr char kJobPrefix[] = "jobs/";
+
+std::string FormatJobKey(const v1::JobRecord& job) {
+  return absl::StrCat(kJobPrefix, GetTenantName(job), "/", job.header().job_id());
+}
+
+void CopyUsage(const v1::TenantRecord& source, v1::TenantRecord& target) {
+  target.set_revision(source.revision());
+  target.set_result_bytes(source.result_bytes());
+  *target.mutable_secret_usage() = source.secret_usage();
+}
+
+absl::Status AddRecord(const std::string& key, const std::string& value, CellRecords& records) {
+  const std::string name = key.substr(key.find('/') + 1);
+  if (key == kCellKey) {
+    KL_ASSIGN_OR_RETURN(records.cell,
+                        ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", value));
+  } else if (key.starts_with(kTenantPrefix) || key.starts_with(kUsagePrefix)) {
+    KL_ASSIGN_OR_RETURN(const auto record, ParseVersioned<v1::TenantRecord, kTenantRecordVersion>(
+                                               "tenant record", value));
+    const auto [tenant, is_new] = records.tenants.try_emplace(name, record);
+    if (!is_new && record.revision() > tenant->second.revision()) CopyUsage(record, tenant->second);
+  } else if (key.starts_with(kWatermarkPrefix)) {
+    KL_ASSIGN_OR_RETURN(
+        records.watermarks[name],
+        ParseVersioned<v1::WatermarkRecord, kWatermarkRecordVersion>("watermark record", value));
+  } else if (key.starts_with(kArchivedPrefix)) {
+    records.greatest_archived_ids[name] = value;
+  } else if (key.starts_with(kJobPrefix)) {
+    KL_ASSIGN_OR_RETURN(records.jobs.emplace_back(),
+                        ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", value));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot) {
+  CellRecords records;
+  records.cell.set_format_version(kCellRecordVersion);
+  for (const auto& [key, value] : snapshot) {
+    KL_RETURN_IF_ERROR(AddContext(AddRecord(key, value, records), key));
+  }
+  return records;
+}
+
+Mutation PutCell(const v1::CellRecord& cell) {
+  return Mutation::Put(kCellKey, cell.SerializeAsString());
+}
+
+Mutation PutTenant(const v1::TenantRecord& tenant) {
+  return Mutation::Put(kTenantPrefix + tenant.name(), tenant.SerializeAsString());
+}
+
+Mutation PutTenantUsage(const v1::TenantRecord& tenant) {
+  v1::TenantRecord usage;
+  usage.set_format_version(kTenantRecordVersion);
+  CopyUsage(tenant, usage);
+  return Mutation::Put(kUsagePrefix + tenant.name(), usage.SerializeAsString());
+}
+
+Mutation PutWatermark(const std::string& tenant, const v1::WatermarkRecord& record) {
+  return Mutation::Put(kWatermarkPrefix + tenant, record.SerializeAsString());
+}
+
+Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id) {
+  return Mutation::Put(kArchivedPrefix + tenant, job_id);
+}
+
+Mutation PutJob(const v1::JobRecord& job) {
+  return Mutation::Put(FormatJobKey(job), job.SerializeAsString());
+}
+
+Mutation DeleteJobRecord(const v1::JobRecord& job) { return Mutation::Delete(FormatJobKey(job)); }
+
+}  // namespace keylease::coordinator

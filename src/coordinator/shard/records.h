@@ -1,0 +1,43 @@
+// The keys of a cell's records in etcd, and their parsing.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/job.pb.h"
+#include "keylease/v1/tenant.pb.h"
+#include "metadata/mutation.h"
+
+namespace keylease::coordinator {
+
+// Everything that a term recovers.
+struct CellRecords {
+  v1::CellRecord cell;
+  // These three are by tenant.
+  std::map<std::string, v1::TenantRecord> tenants;
+  std::map<std::string, v1::WatermarkRecord> watermarks;
+  // No archived job has a greater identifier, apart from those with a time in the future.
+  std::map<std::string, std::string> greatest_archived_ids;
+  std::vector<v1::JobRecord> jobs;
+};
+
+absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot);
+
+// Each returns the mutation that stores its argument.
+metadata::Mutation PutCell(const v1::CellRecord& cell);
+metadata::Mutation PutTenant(const v1::TenantRecord& tenant);
+// Stores only the fields that jobs change. They override those of the last PutTenant.
+metadata::Mutation PutTenantUsage(const v1::TenantRecord& tenant);
+metadata::Mutation PutWatermark(const std::string& tenant, const v1::WatermarkRecord& record);
+metadata::Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id);
+metadata::Mutation PutJob(const v1::JobRecord& job);
+metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);
+
+inline const std::string& GetTenantName(const v1::JobRecord& job) {
+  return job.header().identity().tenant();
+}
+inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB_STATE_QUEUED; }
+
+}  // namespace keylease::coordinator

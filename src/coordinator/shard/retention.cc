@@ -1,0 +1,64 @@
+#include "coordinator/shard/retention.h"
+
+#include "base/identifiers.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::seconds kSweepInterval{10};
+
+}  // namespace
+
+RetentionSweeper::RetentionSweeper(const ShardParts& parts, JobManager& jobs)
+    : parts_(parts), jobs_(jobs) {
+  tasks_.Spawn(RunPeriodically(parts.context.runtime, kSweepInterval, [this] { StartSweeps(); }));
+}
+
+void RetentionSweeper::StartSweeps() {
+  for (const auto& [name, tenant] : parts_.registry.GetTenants()) {
+    if (tenant.settings().retention_s() != 0 && sweeping_tenants_.insert(name).second) {
+      tasks_.Spawn(SweepTenant(tenant));
+    }
+  }
+}
+
+Task<void> RetentionSweeper::SweepTenant(const v1::TenantRecord& tenant) {
+  co_await parts_.backup.WaitUntilCompared();
+  for (std::string start_after_job_id; tenant.settings().retention_s() != 0;) {
+    const auto page = co_await parts_.table.ListArchived(tenant, start_after_job_id);
+    if (!page.ok() || page->empty()) break;
+    co_await DeleteExpiredJobs(tenant, *page);
+    // A job finishes after the time in its identifier, unless its client's clock was ahead. So the
+    // sweep skips the identifiers of the retention period, and continues with those of the future.
+    start_after_job_id = page->back().header().job_id();
+    const uint64_t now_ms = parts_.context.runtime.GetUnixMilliseconds();
+    if (GetJobCreationTime(start_after_job_id) + tenant.settings().retention_s() * 1000 > now_ms) {
+      start_after_job_id = std::max(start_after_job_id, FormatJobIdPrefix(now_ms));
+    }
+  }
+  sweeping_tenants_.erase(tenant.name());
+}
+
+bool RetentionSweeper::HasExpired(const v1::TenantRecord& tenant, const v1::JobRecord& job) const {
+  const uint64_t retention_ms = tenant.settings().retention_s() * 1000;
+  // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
+  // protects a record that has no cell time.
+  return retention_ms != 0 &&
+         job.finished_cell_time_ms() + retention_ms <= parts_.registry.GetCellTimeMs() &&
+         job.finished_unix_ms() + retention_ms <= parts_.context.runtime.GetUnixMilliseconds();
+}
+
+Task<void> RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
+                                               const std::vector<v1::JobRecord>& page) {
+  std::vector<JobPointer> deleted_jobs;
+  for (const v1::JobRecord& job : page) {
+    if (!HasExpired(tenant, job) || parts_.table.IsRecent(job)) continue;
+    co_await jobs_.DeleteJob(deleted_jobs.emplace_back(std::make_shared<v1::JobRecord>(job)));
+  }
+  for (const JobPointer& job : deleted_jobs) {
+    while (parts_.table.IsRecent(*job)) co_await parts_.archiver.WaitForProgress();
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,124 @@
+#include "coordinator/shard/shard.h"
+
+#include <optional>
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+// With `circuit_name`, the response has no other circuit. A tenant may have 1,024, whose copy would
+// dominate the cost of a request for one.
+v1::TenantResponse DescribeTenant(v1::TenantRecord& tenant,
+                                  const std::optional<std::string>& circuit_name) {
+  v1::TenantRecord omitted;
+  const auto swap_circuits = [&] {
+    if (!circuit_name) return;
+    tenant.mutable_circuits()->swap(*omitted.mutable_circuits());
+    tenant.mutable_pending_circuits()->swap(*omitted.mutable_pending_circuits());
+  };
+  v1::TenantResponse response;
+  swap_circuits();
+  *response.mutable_tenant() = tenant;
+  swap_circuits();
+  if (circuit_name && tenant.circuits().contains(*circuit_name)) {
+    response.mutable_tenant()->mutable_circuits()->insert(*tenant.circuits().find(*circuit_name));
+  }
+  return response;
+}
+
+}  // namespace
+
+Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, CellRecords records)
+    : context_(std::move(context)),
+      registry_(context_, records),
+      table_(context_, records),
+      generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    context_.scheduler.SetTenantWeight(name, tenant.settings().weight());
+  }
+}
+
+v1::GetCellResponse Shard::DescribeCell() const {
+  v1::GetCellResponse response;
+  *response.mutable_cell() = registry_.GetCell();
+  for (const auto& [name, tenant] : registry_.GetTenants()) *response.add_tenants() = tenant;
+  response.set_open_job_count(jobs_.CountOpenJobs());
+  response.set_recent_job_count(table_.CountRecentJobs());
+  return response;
+}
+
+Task<v1::TenantResponse> Shard::HandleRequest(v1::TenantRequest& request) {
+  Result result = co_await RunOperation(request);
+  if (result.ok()) co_return *std::move(result);
+  if (!IsRetryable(result.status())) co_await context_.session.WaitUntilDurable();
+  v1::TenantResponse response;
+  *response.mutable_error() = ToErrorProto(result.status());
+  co_return response;
+}
+
+Task<Shard::Result> Shard::ReturnWhenDurable(Result result) {
+  if (result.ok()) co_await context_.session.WaitUntilDurable();
+  co_return result;
+}
+
+// A successful response is durable when this returns it.
+Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
+  KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord* const authorized, registry_.AuthorizeTenant(request));
+  v1::TenantRecord& tenant = *authorized;
+  switch (request.operation_case()) {
+    case v1::TenantRequest::kReadTenant: {
+      std::optional<std::string> circuit_name;
+      if (request.read_tenant().has_circuit_name())
+        circuit_name = request.read_tenant().circuit_name();
+      co_return co_await ReturnWhenDurable(DescribeTenant(tenant, circuit_name));
+    }
+    case v1::TenantRequest::kPutCircuit:
+      KL_CO_RETURN_IF_ERROR(registry_.PutCircuit(tenant, request.put_circuit()));
+      co_return co_await ReturnWhenDurable(v1::TenantResponse());
+    case v1::TenantRequest::kBeginKeyUpload:
+      KL_CO_RETURN_IF_ERROR(
+          co_await generations_.BeginKeyUpload(tenant, request.begin_key_upload()));
+      co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
+    case v1::TenantRequest::kCommitManifest:
+      KL_CO_RETURN_IF_ERROR(
+          co_await generations_.CommitManifest(tenant, request.commit_manifest()));
+      co_return co_await ReturnWhenDurable(v1::TenantResponse());
+    case v1::TenantRequest::kAdmitJob:
+      co_return co_await admissions_.AdmitJob(tenant, request);
+    case v1::TenantRequest::kAcceptJob: {
+      KL_CO_ASSIGN_OR_RETURN(JobPointer job,
+                             admissions_.AcceptJob(tenant, *request.mutable_accept_job()));
+      co_return co_await jobs_.WaitForJob(std::move(job),
+                                          milliseconds(request.accept_job().wait_ms()));
+    }
+    case v1::TenantRequest::kReadJob: {
+      KL_CO_ASSIGN_OR_RETURN(JobPointer job,
+                             co_await table_.Find(tenant, request.read_job().job_id()));
+      co_return co_await jobs_.WaitForJob(std::move(job),
+                                          milliseconds(request.read_job().wait_ms()));
+    }
+    case v1::TenantRequest::kCancelJob: {
+      KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, request.cancel_job()));
+      co_await jobs_.CancelJob(job);
+      co_return co_await jobs_.WaitForJob(std::move(job), {});
+    }
+    case v1::TenantRequest::kDeleteJob:
+      co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request.delete_job()));
+    case v1::TenantRequest::kListJobs:
+      co_return co_await ReturnWhenDurable(co_await table_.List(tenant, request.list_jobs()));
+    default:
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "this coordinator does not know the operation");
+  }
+}
+
+Task<Shard::Result> Shard::DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id) {
+  KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, job_id));
+  // The deletion of an archived job makes it recent again.
+  if (!table_.IsRecent(*job)) KL_CO_RETURN_IF_ERROR(table_.CheckRecentJobLimit(tenant.name()));
+  co_await jobs_.DeleteJob(std::move(job));
+  co_return v1::TenantResponse();
+}
+
+}  // namespace keylease::coordinator

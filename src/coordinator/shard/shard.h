@@ -1,0 +1,50 @@
+// Owns the durable records of a set of tenants during one term, and serves their requests.
+#pragma once
+
+#include "coordinator/shard/admission_control.h"
+#include "coordinator/shard/generation_manager.h"
+#include "coordinator/shard/job_manager.h"
+#include "coordinator/shard/key_collector.h"
+#include "coordinator/shard/retention.h"
+#include "coordinator/shard/tombstone_merger.h"
+#include "keylease/v1/node.pb.h"
+
+namespace keylease::coordinator {
+
+// It knows neither workers nor gateways. Destroy it when its session ends. Not thread-safe.
+class Shard {
+ public:
+  // `records` must be durable.
+  Shard(ShardContext context, const v1::ClusterSettings& settings, CellRecords records);
+
+  // May move from `request`. A cancellation leaves the request applied either wholly or not at all.
+  Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
+
+  Registry& GetRegistry() { return registry_; }
+  // Returns the records and the counts of jobs, which may not be durable yet.
+  v1::GetCellResponse DescribeCell() const;
+
+ private:
+  using Result = absl::StatusOr<v1::TenantResponse>;
+
+  Task<Result> RunOperation(v1::TenantRequest& request);
+  Task<Result> DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id);
+  Task<Result> ReturnWhenDurable(Result result);
+
+  const ShardContext context_;
+  Registry registry_;
+  RecordBackup backup_{context_, registry_};
+  DefinitionLoader definitions_{context_};
+  JobTable table_;
+  InputTracker inputs_{context_, registry_};
+  Archiver archiver_{context_, registry_, backup_, table_, inputs_};
+  const ShardParts parts_{context_, registry_, backup_, definitions_, table_, inputs_, archiver_};
+  JobManager jobs_{parts_};
+  AdmissionControl admissions_{parts_, jobs_};
+  GenerationManager generations_;
+  RetentionSweeper retention_{parts_, jobs_};
+  TombstoneMerger tombstone_merger_{context_, registry_, table_};
+  KeyCollector key_collector_{context_, registry_, backup_};
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,41 @@
+#include "coordinator/shard/shard_context.h"
+
+#include "base/object_names.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+
+Task<absl::Status> DeleteRangeInAllGroups(const ShardContext& context, std::string begin,
+                                          std::string end) {
+  std::vector<Task<absl::Status>> deletions;
+  for (const uint32_t group : context.stores.GetGroupIndexes()) {
+    deletions.push_back(context.stores.DeleteRange(group, begin, end));
+  }
+  // A group that fails does not cancel the others, whose space may be needed.
+  absl::Status first_error;
+  for (const absl::Status& status : co_await WhenAll(context.runtime, std::move(deletions))) {
+    first_error.Update(status);
+  }
+  co_return first_error;
+}
+
+Task<absl::Status> DeletePrefixInAllGroups(const ShardContext& context, const std::string& prefix) {
+  return DeleteRangeInAllGroups(context, prefix, GetPrefixEnd(prefix));
+}
+
+Task<absl::StatusOr<std::vector<store::Object>>> ListWithContent(store::ObjectStore& stores,
+                                                                 uint32_t group,
+                                                                 store::ListRequest request) {
+  request.include_content = true;
+  KL_CO_ASSIGN_OR_RETURN(auto objects, co_await stores.List(group, std::move(request)));
+  for (store::Object& object : objects) {
+    if (object.reference.size() <= store::kMaxListedContentSize) continue;
+    const absl::StatusOr<Buffer> content = co_await stores.Get(object.reference);
+    // An object that was deleted between the two reads only needs another listing.
+    if (!content.ok()) co_return MakeError(ErrorCode::kUnavailable, content.status().ToString());
+    object.content = content->GetView();
+  }
+  co_return objects;
+}
+
+}  // namespace keylease::coordinator

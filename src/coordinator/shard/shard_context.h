@@ -1,0 +1,36 @@
+// What all parts of a shard share.
+#pragma once
+
+#include <string>
+
+#include "coordinator/scheduler_link.h"
+#include "metadata/cell_session.h"
+#include "runtime/runtime.h"
+#include "store/client/object_store.h"
+
+namespace keylease::coordinator {
+
+// State in memory changes when its commit is queued, so it may be ahead of etcd. Commits apply in
+// order, and the first failure ends the term, which cancels every task of the shard. Hence one rule
+// keeps every response linearizable and every deletion safe: nothing that depends on the state
+// leaves the shard before a later `session.WaitUntilDurable()` has finished. Only admissions and
+// requests to retry are exempt, because they promise nothing.
+struct ShardContext {
+  Runtime& runtime;
+  metadata::CellSession& session;
+  store::ObjectStore& stores;
+  SchedulerLink& scheduler;
+  std::string cell_name;
+};
+
+// Deletes the names in [begin, end), for objects whose store group is not recorded.
+Task<absl::Status> DeleteRangeInAllGroups(const ShardContext& context, std::string begin,
+                                          std::string end);
+Task<absl::Status> DeletePrefixInAllGroups(const ShardContext& context, const std::string& prefix);
+
+// Returns one page of objects with their content, whatever its size.
+Task<absl::StatusOr<std::vector<store::Object>>> ListWithContent(store::ObjectStore& stores,
+                                                                 uint32_t group,
+                                                                 store::ListRequest request);
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,192 @@
+#include "coordinator/shard/takeover.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "base/object_names.h"
+#include "coordinator/shard/record_backup.h"
+#include "net/node.h"
+#include "plan/plan.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+// Unless the metadata nodes report a recovery, the term starts without the stores after this time.
+constexpr std::chrono::seconds kBackupReadTimeout{2};
+constexpr std::chrono::seconds kRequiredBackupReadTimeout{10};
+// Covers the identifiers that clients with a fast clock created before the loss.
+constexpr std::chrono::milliseconds kClockAllowance = std::chrono::hours(1);
+// Exceeds the number of epochs that can have passed without a copy in the stores.
+constexpr uint64_t kEpochAllowance = 1000;
+
+constexpr size_t kMaxConcurrentJobCount = 64;
+
+// Returns the objects under `prefix` in name order, with their content if `include_content` is set.
+Task<absl::StatusOr<std::vector<store::Object>>> ListAll(store::ObjectStore& stores, uint32_t group,
+                                                         std::string prefix, bool include_content) {
+  store::ListRequest request{.prefix = std::move(prefix)};
+  std::vector<store::Object> objects;
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(std::vector<store::Object> page,
+                           co_await (include_content ? ListWithContent(stores, group, request)
+                                                     : stores.List(group, request)));
+    std::ranges::move(page, std::back_inserter(objects));
+    if (page.size() < request.limit) co_return objects;
+    request.start_after = objects.back().reference.name();
+  }
+}
+
+// A configured group joins an existing cell only through AddStoreGroup, once it serves.
+void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
+  const bool is_new_cell = cell.store_groups().empty();
+  for (const v1::StoreGroup& configured : GetStoreGroups(config)) {
+    if (is_new_cell) *cell.add_store_groups() = configured;
+    for (v1::StoreGroup& group : *cell.mutable_store_groups()) {
+      // Older records have no node names.
+      if (std::ranges::equal(group.addresses(), configured.addresses()) &&
+          group.index() == configured.index()) {
+        group = configured;
+      }
+    }
+  }
+}
+
+class Reconciliation {
+ public:
+  Reconciliation(Runtime& runtime, metadata::CellSession& session, store::ObjectStore& stores,
+                 CellRecords& records)
+      : runtime_(runtime), session_(session), stores_(stores), records_(records) {}
+
+  Task<absl::Status> Run(std::string cell_name) {
+    KL_CO_RETURN_IF_ERROR(co_await AdoptTenants(cell_name));
+    std::vector<Task<absl::Status>> jobs;
+    for (v1::JobRecord& job : std::exchange(records_.jobs, {})) {
+      jobs.push_back(ReconcileJob(std::move(job)));
+    }
+    co_return co_await WhenAllSucceed(runtime_, std::move(jobs), kMaxConcurrentJobCount);
+  }
+
+ private:
+  Task<absl::Status> AdoptTenants(const std::string& cell_name) {
+    KL_CO_ASSIGN_OR_RETURN(
+        const auto copies,
+        co_await ListAll(stores_, kBackupGroup, GetTenantBackupPrefix(cell_name, ""), true));
+    for (const store::Object& object : copies) {
+      KL_CO_ASSIGN_OR_RETURN(
+          const auto copy,
+          ParseVersioned<v1::TenantRecord, kTenantRecordVersion>("tenant record", object.content));
+      v1::TenantRecord& tenant = records_.tenants.try_emplace(copy.name(), copy).first->second;
+      if (copy.revision() > tenant.revision()) tenant = copy;
+    }
+    const std::string id_bound =
+        FormatJobIdPrefix(runtime_.GetUnixMilliseconds() + kClockAllowance.count());
+    for (const auto& [name, tenant] : records_.tenants) {
+      std::string& greatest_id = records_.greatest_archived_ids[name];
+      greatest_id = std::max(greatest_id, id_bound);
+      session_.Commit({PutTenant(tenant)});
+      session_.Commit({PutGreatestArchivedId(name, greatest_id)});
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> ReconcileJob(v1::JobRecord job) {
+    const absl::StatusOr<v1::ObjectReference> archived =
+        co_await stores_.Stat(records_.tenants.at(GetTenantName(job)).home_group(),
+                              GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id());
+    const bool is_archived = archived.ok() || HasErrorCode(archived.status(), ErrorCode::kDeleted);
+    if (!is_archived && !HasErrorCode(archived.status(), ErrorCode::kNotFound)) {
+      co_return archived.status();
+    }
+    // The archival of a deleted job is idempotent, and may be incomplete.
+    if (is_archived && !job.deleted()) {
+      session_.Commit({DeleteJobRecord(job)});
+      co_return absl::OkStatus();
+    }
+    if (!HasOutcome(job) && job.results().empty())
+      KL_CO_RETURN_IF_ERROR(co_await AdoptResults(job));
+    records_.jobs.push_back(std::move(job));
+    co_return absl::OkStatus();
+  }
+
+  // The job may have succeeded just before the loss, after which its inputs were deleted. An
+  // open job that has results succeeds when the term starts.
+  Task<absl::Status> AdoptResults(v1::JobRecord& job) {
+    const std::string prefix = GetResultPrefix(GetTenantName(job), job.header().job_id());
+    std::map<uint64_t, v1::ObjectReference> results_by_part;
+    for (const uint32_t group : stores_.GetGroupIndexes()) {
+      KL_CO_ASSIGN_OR_RETURN(const auto objects, co_await ListAll(stores_, group, prefix, false));
+      for (const store::Object& object : objects) {
+        const uint64_t part_index = std::strtoull(&object.reference.name()[prefix.size()], {}, 10);
+        results_by_part[part_index] = object.reference;
+      }
+    }
+    if (results_by_part.empty()) co_return absl::OkStatus();
+    KL_CO_ASSIGN_OR_RETURN(const Buffer plan_bytes, co_await stores_.Get(job.plan()));
+    KL_CO_ASSIGN_OR_RETURN(const v1::Plan plan, plan::ParsePlan(plan_bytes.GetView()));
+    if (results_by_part.size() != plan::GetResultPartCount(plan, job.header().record_count())) {
+      co_return absl::OkStatus();
+    }
+    for (const auto& [part_index, result] : results_by_part) *job.add_results() = result;
+    session_.Commit({PutJob(job)});
+    co_return absl::OkStatus();
+  }
+
+  Runtime& runtime_;
+  metadata::CellSession& session_;
+  store::ObjectStore& stores_;
+  CellRecords& records_;
+};
+
+}  // namespace
+
+Task<absl::StatusOr<CellRecords>> TakeOverCell(Runtime& runtime, const v1::NodeConfig& config,
+                                               metadata::CellSession& session,
+                                               store::ObjectStore& stores, uint64_t& min_epoch) {
+  KL_CO_ASSIGN_OR_RETURN(
+      CellRecords records,
+      co_await RunOnPool(runtime, Pool::kHashing, [snapshot = session.TakeSnapshot()] {
+        return ParseCellRecords(snapshot);
+      }));
+  v1::CellRecord& cell = records.cell;
+  const bool is_recovered = cell.recovery_marker() != session.GetRecoveryMarker();
+  // An empty etcd may be a replacement for a lost one.
+  const bool needs_backup = is_recovered || cell.store_groups().empty();
+  CompleteStoreGroups(config, cell);
+  stores.SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+
+  const absl::StatusOr<v1::CellRecord> read =
+      co_await WithTimeout(runtime, needs_backup ? kRequiredBackupReadTimeout : kBackupReadTimeout,
+                           ReadCellBackup(stores, config.node().cell()));
+  if (needs_backup)
+    KL_CO_RETURN_IF_ERROR(AddContext(read.status(), "cannot read the record backup"));
+  const v1::CellRecord backup = read.value_or(v1::CellRecord());
+  if (backup.epoch() >= session.GetEpoch()) {
+    min_epoch = backup.epoch() + kEpochAllowance;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        fmt::format("the stores have records of epoch {}, so epoch {} cannot lead",
+                                    backup.epoch(), session.GetEpoch()));
+  }
+  const bool is_backup_newer = std::pair(backup.epoch(), backup.cell_time_ms()) >
+                               std::pair(cell.epoch(), cell.cell_time_ms());
+  if (is_backup_newer) cell = backup;
+  if (is_backup_newer || is_recovered) {
+    stores.SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+    KL_CO_RETURN_IF_ERROR(
+        co_await Reconciliation(runtime, session, stores, records).Run(config.node().cell()));
+    LogEvent(LogLevel::kWarning, "metadata_reconciled", {{"epoch", session.GetEpoch()}});
+  }
+  // The cell record comes last, so that the next term repeats an interrupted reconciliation.
+  // Otherwise RecordBackup repeats the comparison once the stores respond.
+  if (read.ok()) cell.set_epoch(session.GetEpoch());
+  cell.set_recovery_marker(session.GetRecoveryMarker());
+  session.Commit({PutCell(cell)});
+  co_await session.WaitUntilDurable();
+  co_return records;
+}
+
+}  // namespace keylease::coordinator

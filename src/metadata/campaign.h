@@ -1,0 +1,34 @@
+// The election of a cell's leader. It uses neither etcd leases nor watches, and timing affects
+// only who leads: the compare-and-swap of the leader record fences every earlier session.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "metadata/cell_session.h"
+
+namespace keylease::metadata {
+
+struct CampaignConfig {
+  EtcdMembers members;
+  std::string cell_name;
+  // Unique among the cell's coordinators, and the same after a restart.
+  std::string node_name;
+  // The session's epoch is at least this.
+  uint64_t min_epoch = 1;
+  // A standby takes over when successful reads show no progress for this long.
+  Duration takeover_timeout = std::chrono::milliseconds(1500);
+  SessionOptions session;
+  // Gets the result of each poll of the leader record, several times a second. Returns whether to
+  // request that this leader resign. May be null.
+  std::function<bool(const absl::StatusOr<v1::LeaderRecord>&)> observe_leader;
+};
+
+// Finishes once this node is the leader of the cell, and retries while etcd is unavailable. Returns
+// FAILED_PRECONDITION for an unknown stored format, and DATA_LOSS if no member has an intact copy
+// of the cell.
+Task<absl::StatusOr<std::unique_ptr<CellSession>>> Campaign(Runtime& runtime,
+                                                            CampaignConfig config);
+
+}  // namespace keylease::metadata

@@ -1,0 +1,34 @@
+// The records of a cell, and changes to them.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+namespace keylease::metadata {
+
+// Limits of one commit. A larger commit is a programming error and ends the session.
+inline constexpr size_t kMaxCommitMutationCount = 8192;
+inline constexpr size_t kMaxCommitBytes = size_t{8} << 20;
+
+// A put or a delete of one record. `key` is relative to the cell's prefix.
+struct Mutation {
+  static Mutation Put(std::string key, std::string value) {
+    return {std::move(key), std::move(value)};
+  }
+  static Mutation Delete(std::string key) { return {std::move(key), std::nullopt}; }
+
+  std::string key;
+  std::optional<std::string> value;  // Empty for a delete.
+};
+
+// Every record of a cell, by key relative to the cell's prefix.
+using Snapshot = std::map<std::string, std::string>;
+
+// The final value of each etcd key that one transaction writes, relative to the cell's prefix. No
+// value means a delete.
+using WriteSet = std::map<std::string, std::optional<std::string>>;
+
+}  // namespace keylease::metadata

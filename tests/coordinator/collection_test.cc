@@ -1,0 +1,169 @@
+// Archival, retention and tombstone merging, also under wrong clocks.
+#include "base/format_version.h"
+#include "base/object_names.h"
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::days;
+using std::chrono::seconds;
+
+class CollectionTest : public testing::Test {
+ protected:
+  static constexpr seconds kWindow{60};
+
+  CollectionTest() {
+    cell_.store_state->groups[1];
+    settings_.set_submission_window_s(kWindow.count());
+    cell_.UpdateSettings(settings_);
+  }
+
+  v1::JobHeader RunJob(Duration clock_offset = {}) {
+    v1::JobHeader header = cell_.MakeHeader(kTenant, clock_offset);
+    EXPECT_EQ(cell_.RunJob(header), absl::OkStatus());
+    return header;
+  }
+
+  void Delete(const v1::JobHeader& header) {
+    EXPECT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(header)), absl::OkStatus());
+  }
+
+  // Counts as a store does, which joins the ranges that overlap or adjoin.
+  size_t CountJobTombstones() const {
+    size_t tombstone_count = 0;
+    for (const auto& [index, group] : cell_.store_state->groups) {
+      std::string covered_end;
+      for (const auto& [begin, end] :
+           std::set(group.deleted_ranges.begin(), group.deleted_ranges.end())) {
+        if (!begin.starts_with("tenants/")) continue;
+        if (begin > covered_end) ++tombstone_count;
+        covered_end = std::max(covered_end, end);
+      }
+    }
+    return tombstone_count;
+  }
+
+  // Writes finished jobs of long ago to the archive.
+  void FillArchive(size_t job_count, Duration clock_offset) {
+    store::InMemoryObjectStore stores(cell_.simulator.AddNode("filler", Role::kGateway),
+                                      cell_.store_state);
+    for (size_t index = 0; index < job_count; ++index) {
+      v1::JobRecord job;
+      job.set_format_version(kJobRecordVersion);
+      *job.mutable_header() = cell_.MakeHeader(kTenant, clock_offset);
+      job.set_state(v1::JOB_STATE_FAILED);
+      if (clock_offset == Duration::zero()) job.set_finished_unix_ms(UINT64_MAX / 2);
+      const std::string name = GetJobRecordPrefix(kTenant) + job.header().job_id();
+      ASSERT_TRUE(
+          cell_.simulator.RunTask(stores.Put(0, name, Buffer(job.SerializeAsString()))).ok());
+    }
+  }
+
+  SimulatedCell cell_;
+  v1::TenantSettings settings_;
+};
+
+TEST_F(CollectionTest, TombstonesFollowTheKeptJobsAndNotTheDeletedOnes) {
+  // More kept jobs than one page of the merger holds.
+  std::vector<v1::JobHeader> kept_jobs;
+  std::vector<v1::JobHeader> deleted_jobs;
+  const v1::JobHeader unsubmitted = cell_.MakeHeader();
+  for (int index = 0; index < 900; ++index) {
+    (index % 3 == 0 ? kept_jobs : deleted_jobs).push_back(RunJob());
+    if (index % 3 != 0) Delete(deleted_jobs.back());
+  }
+  cell_.simulator.RunFor(kWindow);
+  cell_.RestartCoordinators();
+  cell_.simulator.RunFor(2 * kWindow);
+  for (const auto& header : kept_jobs) ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  for (const auto& header : deleted_jobs)
+    ASSERT_THAT(cell_.Submit(header), HasCode(ErrorCode::kDeleted));
+  EXPECT_THAT(cell_.Submit(unsubmitted), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(cell_.CountObjects(GetTenantResultPrefix(kTenant)), kept_jobs.size());
+
+  // What remains is a barrier and one range per prefix and group, and the last job's result.
+  for (const v1::JobHeader& header : kept_jobs) Delete(header);
+  cell_.WaitUntilArchived();
+  EXPECT_EQ(CountJobTombstones(), 2 * (1 + cell_.store_state->groups.size()) + 1);
+}
+
+TEST_F(CollectionTest, MergingWaitsForAJobThatIsNotArchived) {
+  cell_.StopWorkers();
+  const v1::JobHeader slow_job = cell_.MakeHeader();
+  ASSERT_EQ(cell_.Submit(slow_job), absl::OkStatus());
+  const v1::JobHeader later_job = cell_.MakeHeader(kTenant, seconds(1));
+  ASSERT_EQ(cell_.Submit(later_job), absl::OkStatus());
+  Delete(later_job);
+  cell_.simulator.RunFor(3 * kWindow);
+  cell_.StartWorkers();
+  ASSERT_EQ(cell_.CheckOutcome(slow_job), absl::OkStatus());
+  cell_.simulator.RunFor(kWindow);
+  EXPECT_EQ(cell_.CheckOutcome(slow_job), absl::OkStatus());
+}
+
+TEST_F(CollectionTest, ALeaderThatCannotCommitDeletesNothing) {
+  Delete(RunJob());
+  cell_.etcd.SetQuorum(false);
+  const auto deleted_ranges = cell_.store_state->groups[0].deleted_ranges;
+  cell_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(cell_.store_state->groups[0].deleted_ranges, deleted_ranges);
+}
+
+TEST_F(CollectionTest, AWindowOfZeroRefusesNoIdentifier) {
+  settings_.set_submission_window_s(0);
+  cell_.UpdateSettings(settings_);
+  const v1::JobHeader old_header = cell_.MakeHeader(kTenant, -days(100));
+  Delete(RunJob());
+  cell_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(cell_.RunJob(old_header), absl::OkStatus());
+}
+
+TEST_F(CollectionTest, ClocksThatAreBrieflyAheadRefuseNoLaterBatch) {
+  Delete(RunJob(days(30)));
+  cell_.simulator.RunFor(3 * kWindow);
+  for (const std::string& name : kCoordinators) cell_.simulator.SetClockOffset(name, days(30));
+  cell_.RestartCoordinators();
+  cell_.simulator.RunFor(kWindow - seconds(5));
+  for (const std::string& name : kCoordinators) cell_.simulator.SetClockOffset(name, {});
+  cell_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(CollectionTest, AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead) {
+  const v1::JobHeader future_job = RunJob(days(30));
+  cell_.WaitUntilArchived();
+  cell_.RestartCoordinators();
+  cell_.archive_read_count = 0;
+  RunJob();
+  EXPECT_EQ(cell_.archive_read_count, 0);
+  EXPECT_EQ(cell_.CheckOutcome(future_job), absl::OkStatus());
+}
+
+TEST_F(CollectionTest, RetentionReachesAnIdentifierFromTheFuture) {
+  FillArchive(600, {});
+  FillArchive(1, days(30));
+  settings_.set_retention_s(100);
+  cell_.UpdateSettings(settings_);
+  // The archive always has more than a page of jobs within the retention period.
+  for (int count = 0; count < 3; ++count) {
+    FillArchive(600, {});
+    cell_.simulator.RunFor(seconds(50));
+  }
+  EXPECT_EQ(cell_.CountObjects(GetJobRecordPrefix(kTenant)), 4 * 600);
+}
+
+TEST_F(CollectionTest, RetentionDeletesABacklogOnePageAtATime) {
+  FillArchive(3000, -days(1));
+  settings_.set_retention_s(1);
+  cell_.UpdateSettings(settings_);
+  uint64_t max_recent_job_count = 0;
+  while (cell_.CountObjects(GetJobRecordPrefix(kTenant)) > 0) {
+    ASSERT_LT(cell_.simulator.GetElapsedTime(), seconds(60));
+    max_recent_job_count = std::max(max_recent_job_count, cell_.GetCell().recent_job_count());
+  }
+  EXPECT_EQ(max_recent_job_count, 500);
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

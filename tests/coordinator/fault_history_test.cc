@@ -1,0 +1,153 @@
+// Random faults under load. KEYLEASE_HISTORY_COUNT sets the number of seeds.
+#include <cstdlib>
+
+#include "base/object_names.h"
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using simulation::Simulator;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr int kClientCount = 4;
+constexpr int kFaultCount = 15;
+
+class FaultHistory {
+ public:
+  explicit FaultHistory(uint64_t seed) : cell_(seed) {}
+
+  // Returns the digest of the simulator's trace.
+  uint64_t Run() {
+    v1::TenantSettings settings;
+    settings.set_submission_window_s(20);
+    cell_.UpdateSettings(settings);
+    for (int index = 0; index < kClientCount; ++index) clients_.Spawn(RunClient());
+    clients_.Spawn(ReplaceGenerations());
+    for (int index = 0; index < kFaultCount; ++index) InjectFault();
+    is_stopping_ = true;
+    EXPECT_TRUE(cell_.simulator.RunUntil([this] { return clients_.GetTaskCount() == 0; }));
+    CheckFinalState();
+    return cell_.simulator.GetTraceDigest();
+  }
+
+ private:
+  uint64_t Draw(uint64_t limit) { return cell_.simulator.DrawInteger(limit); }
+
+  void InjectFault() {
+    Simulator& simulator = cell_.simulator;
+    const std::string& coordinator = kCoordinators[Draw(kCoordinators.size())];
+    const std::string& worker = kWorkers[Draw(kWorkers.size())];
+    const std::string& node = Draw(3) == 0 ? worker : coordinator;
+    const auto wait = [&] { simulator.RunFor(milliseconds(Draw(5000))); };
+    switch (Draw(8)) {
+      case 0:
+      case 1:
+        simulator.CrashNode(
+            node, Draw(2) == 0 ? Simulator::Crash::kProcess : Simulator::Crash::kPowerLoss);
+        wait();
+        return cell_.StartNode(node);
+      case 2:
+        simulator.PauseNode(node);
+        wait();
+        return simulator.ResumeNode(node);
+      case 3:
+        cell_.CutLink(coordinator, Draw(2) == 0 ? worker : kGateway);
+        wait();
+        return simulator.RepairNetwork();
+      case 4:
+        cell_.etcd.SetReachable(coordinator, false);
+        wait();
+        return cell_.etcd.SetReachable(coordinator, true);
+      case 5:
+        cell_.etcd.SetFaultPercent(20);
+        wait();
+        return cell_.etcd.SetFaultPercent(0);
+      case 6:
+        cell_.cut_from_stores.insert(coordinator);
+        wait();
+        return cell_.cut_from_stores.clear();
+      default:
+        simulator.SetClockOffset(coordinator, seconds(static_cast<int64_t>(Draw(20)) - 10));
+        return wait();
+    }
+  }
+
+  Task<void> RunClient() {
+    while (!is_stopping_) {
+      co_await runtime_.Sleep(milliseconds(Draw(300)));
+      const v1::JobHeader header = cell_.MakeHeader();
+      const absl::Status submission = (co_await cell_.SubmitJob(header)).status();
+      if (!submission.ok()) {
+        // The generation was replaced, or the submission window ended, during a fault.
+        EXPECT_THAT(submission,
+                    testing::AnyOf(HasCode(ErrorCode::kStaleGeneration),
+                                   HasCode(ErrorCode::kDeleted), HasCode(ErrorCode::kOverloaded)));
+        continue;
+      }
+      if (Draw(4) != 0) {
+        const absl::StatusOr<v1::JobRecord> outcome = co_await cell_.WaitForOutcome(header);
+        EXPECT_EQ(outcome.status(), absl::OkStatus());
+        outcomes_[header.job_id()] = outcome.value_or(v1::JobRecord());
+      }
+      if (outcomes_.contains(header.job_id()) && Draw(2) == 0) continue;
+      outcomes_.erase(header.job_id());
+      EXPECT_EQ(co_await cell_.DeleteJob(header), absl::OkStatus());
+      deleted_jobs_.push_back(header);
+    }
+  }
+
+  Task<void> ReplaceGenerations() {
+    while (!is_stopping_) {
+      co_await runtime_.Sleep(milliseconds(Draw(10'000)));
+      const v1::JobHeader old_header = cell_.MakeHeader();
+      EXPECT_EQ(co_await cell_.CommitGeneration(cell_.MakeNextIdentity()), absl::OkStatus());
+      EXPECT_FALSE((co_await cell_.SubmitJob(old_header)).ok());
+    }
+  }
+
+  void CheckFinalState() {
+    cell_.simulator.RunFor(seconds(60));
+    uint64_t result_bytes = 0;
+    for (const auto& [job_id, outcome] : outcomes_) {
+      ASSERT_EQ(cell_.CheckOutcome(outcome.header()), absl::OkStatus()) << job_id;
+      const v1::JobRecord job = cell_.simulator.RunTask(cell_.SubmitJob(outcome.header())).value();
+      ASSERT_EQ(job.results(0).name(), outcome.results(0).name());
+      result_bytes += 1000 + job.results(0).size();
+    }
+    for (const v1::JobHeader& header : deleted_jobs_) {
+      ASSERT_THAT(cell_.Submit(header), HasCode(ErrorCode::kDeleted)) << header.job_id();
+    }
+    EXPECT_FALSE(outcomes_.empty());
+    EXPECT_EQ(cell_.GetCell().recent_job_count(), 0);
+    EXPECT_EQ(cell_.ReadTenant().result_bytes(), result_bytes);
+    EXPECT_EQ(cell_.CountObjects(GetTenantResultPrefix(kTenant)), outcomes_.size());
+    EXPECT_EQ(cell_.CountObjects(GetTenantInputPrefix(kTenant)), 0);
+    EXPECT_EQ(cell_.CountObjects("tenants/north/generations/"), 1);
+  }
+
+  SimulatedCell cell_;
+  Runtime& runtime_ = cell_.simulator.AddNode("client", Role::kTenant);
+  // By job identifier, of the jobs that were not deleted.
+  std::map<std::string, v1::JobRecord> outcomes_;
+  std::vector<v1::JobHeader> deleted_jobs_;
+  bool is_stopping_ = false;
+  TaskGroup clients_;
+};
+
+TEST(FaultHistoryTest, EveryAcceptedJobKeepsItsOutcomeAndNoGarbageRemains) {
+  const char* const count_text = std::getenv("KEYLEASE_HISTORY_COUNT");
+  const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 30;
+  for (uint64_t seed = 1; seed <= history_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    FaultHistory(seed).Run();
+  }
+}
+
+TEST(FaultHistoryTest, ASeedReplaysItsHistory) {
+  EXPECT_EQ(FaultHistory(7).Run(), FaultHistory(7).Run());
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

@@ -1,0 +1,87 @@
+// A leader that cannot do its job gives way, and only such a leader does.
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+class LeadershipTest : public testing::Test {
+ protected:
+  LeadershipTest() { cell_.simulator.RunFor(seconds(5)); }
+
+  void ExpectHandoverWithin(Duration limit) {
+    const std::string standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
+    EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby).leader(); }, limit));
+    EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+    // The former leader does not take the lead back while the fault lasts.
+    const uint64_t epoch = cell_.GetCell().epoch();
+    cell_.simulator.RunFor(seconds(120));
+    EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  }
+
+  SimulatedCell cell_;
+  const std::string leader_ = cell_.WaitForLeader();
+};
+
+TEST_F(LeadershipTest, ALeaderWithoutGatewaysGivesWay) {
+  cell_.CutLink(leader_, kGateway);
+  ExpectHandoverWithin(seconds(4));
+}
+
+TEST_F(LeadershipTest, ALeaderWithoutWorkersGivesWay) {
+  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  ExpectHandoverWithin(seconds(4));
+}
+
+TEST_F(LeadershipTest, ALeaderWithAMinorityOfTheWorkersGivesWay) {
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.CutLink(leader_, kWorkers[1]);
+  ExpectHandoverWithin(seconds(4));
+}
+
+TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {
+  cell_.cut_from_stores.insert(leader_);
+  ExpectHandoverWithin(seconds(5));
+}
+
+TEST_F(LeadershipTest, ALeaderWithoutEtcdIsReplacedAndReportsIt) {
+  cell_.etcd.SetReachable(leader_, false);
+  const std::string standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
+  cell_.simulator.RunFor(seconds(20));
+  EXPECT_EQ(cell_.WaitForLeader(), standby);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(cell_.GetStatus(leader_).detail(), HasSubstr("etcd"));
+}
+
+TEST_F(LeadershipTest, FaultsOfOtherNodesAreReportedAndKeepTheLeader) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.simulator.RunFor(seconds(60));
+  EXPECT_TRUE(cell_.GetStatus(leader_).serving());
+
+  cell_.StopWorkers();
+  cell_.cut_from_stores = {kCoordinators.begin(), kCoordinators.end()};
+  cell_.simulator.RunFor(seconds(60));
+  EXPECT_THAT(cell_.GetStatus(leader_).detail(),
+              testing::AllOf(HasSubstr("no worker"), HasSubstr("store group 0")));
+
+  cell_.simulator.RepairNetwork();
+  cell_.cut_from_stores.clear();
+  cell_.StartWorkers();
+  cell_.simulator.RunFor(seconds(60));
+  EXPECT_TRUE(cell_.GetStatus(leader_).serving());
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+}
+
+TEST_F(LeadershipTest, TwoImpairedCoordinatorsAlternateSlowly) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(kCoordinators[0], kGateway);
+  for (const std::string& worker : kWorkers) cell_.CutLink(kCoordinators[1], worker);
+  cell_.simulator.RunFor(seconds(600));
+  EXPECT_LT(cell_.GetCell().epoch(), epoch + 35);
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

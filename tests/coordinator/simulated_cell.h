@@ -1,0 +1,127 @@
+// Two real coordinators on the simulator, with a model of etcd, stores in memory, and a gateway and
+// workers that speak only the coordinator's protocol.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/coordinator.h"
+#include "net/frames/coordinator_link.h"
+#include "tests/simulation/etcd_model/etcd_model.h"
+#include "tests/store_fakes/in_memory_object_store.h"
+
+namespace keylease::coordinator {
+
+MATCHER_P(HasCode, code, std::string(GetErrorCodeName(code))) { return HasErrorCode(arg, code); }
+
+inline constexpr char kTenant[] = "north";
+inline constexpr char kGateway[] = "gateway-0";
+inline const std::vector<std::string> kCoordinators = {"coordinator-0", "coordinator-1"};
+inline const std::vector<std::string> kWorkers = {"worker-0", "worker-1", "worker-2"};
+
+// Failures of the methods that return no status throw.
+class SimulatedCell {
+ public:
+  using Response = absl::StatusOr<v1::TenantResponse>;
+
+  // Starts every node, and adds kTenant.
+  explicit SimulatedCell(uint64_t seed = 1);
+  ~SimulatedCell();
+
+  // For a coordinator or a worker that is not running.
+  void StartNode(const std::string& name);
+  void StopWorkers();
+  void StartWorkers();
+  void RestartCoordinators();
+  std::string WaitForLeader();
+  v1::NodeStatus GetStatus(const std::string& name) { return coordinators_.at(name)->GetStatus(); }
+  // Blocks the traffic in both directions.
+  void CutLink(const std::string& first, const std::string& second);
+
+  // Repeats an operator's call until a leader responds.
+  template <typename Request, typename Result>
+  absl::StatusOr<Result> CallOperator(Task<absl::StatusOr<Result>> (Term::*method)(Request),
+                                      const std::type_identity_t<Request>& request) {
+    while (true) {
+      auto result = simulator.RunTask(coordinators_.at(WaitForLeader())->CallTerm(method, request));
+      if (!IsRetryable(result.status())) return result;
+    }
+  }
+  v1::GetCellResponse GetCell() { return CallOperator(&Term::GetCell, {}).value(); }
+  void UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant = kTenant);
+  // Creates the tenant, with a first generation and a plan that needs no key.
+  void AddTenant(const std::string& name);
+  // Makes it the plan of the tenant's later headers.
+  void StorePlan(const std::string& tenant, const v1::Plan& plan);
+  static v1::Plan CompilePlan();
+
+  // Sends a request once, through the gateway.
+  Task<Response> Send(std::string tenant, v1::TenantRequest request);
+  // Repeats it while the error is UNAVAILABLE.
+  Task<Response> SendUntilAvailable(std::string tenant, v1::TenantRequest request);
+  Response Call(const std::string& tenant, const v1::TenantRequest& request) {
+    return simulator.RunTask(SendUntilAvailable(tenant, request), std::chrono::hours(2));
+  }
+  v1::TenantRecord ReadTenant(const std::string& tenant = kTenant);
+
+  v1::GenerationIdentity MakeNextIdentity(const std::string& tenant = kTenant);
+  Task<absl::Status> CommitGeneration(v1::GenerationIdentity identity, bool is_immediate = false);
+  void RegenerateKeys() {
+    ASSERT_EQ(simulator.RunTask(CommitGeneration(MakeNextIdentity())), absl::OkStatus());
+  }
+
+  // For the last committed generation. `clock_offset` is that of the client.
+  v1::JobHeader MakeHeader(const std::string& tenant = kTenant, Duration clock_offset = {});
+  static v1::TenantRequest MakeAdmission(const v1::JobHeader& header, uint64_t payload_bytes);
+  // Submits a job of one part, and returns it as accepted. Repeats after UNAVAILABLE.
+  Task<absl::StatusOr<v1::JobRecord>> SubmitJob(v1::JobHeader header);
+  Task<absl::StatusOr<v1::JobRecord>> WaitForOutcome(v1::JobHeader header);
+  Task<absl::Status> DeleteJob(v1::JobHeader header);
+  absl::Status Submit(const v1::JobHeader& header) {
+    return simulator.RunTask(SubmitJob(header)).status();
+  }
+  // Returns the job's error, or DATA_LOSS if it has succeeded and a result is not in the stores.
+  absl::Status CheckOutcome(const v1::JobHeader& header);
+  absl::Status RunJob(const v1::JobHeader& header);
+  void WaitUntilArchived();
+
+  size_t CountObjects(const std::string& prefix) const;
+
+  simulation::Simulator simulator;
+  simulation::EtcdModel etcd{simulator};
+  const std::shared_ptr<store::InMemoryObjectStore::State> store_state =
+      std::make_shared<store::InMemoryObjectStore::State>();
+  // Coordinators that start later get these peers.
+  v1::NodeConfig config;
+  // The coordinators whose store calls time out.
+  std::set<std::string> cut_from_stores;
+  // The coordinators' quorum reads of archived jobs.
+  size_t archive_read_count = 0;
+  // If set, workers report this name instead of their result's.
+  std::string reported_result_name;
+  std::vector<v1::StoreGroup> gateway_store_groups;
+
+ private:
+  class StoreClient;
+  class Worker;
+
+  Task<void> RunCoordinator(std::string name, Runtime& runtime);
+  Task<void> RunWorker(Runtime& runtime);
+  void HandleGatewayMessage(v1::CoordinatorToGateway& message);
+
+  std::map<std::string, Coordinator*> coordinators_;
+  // By tenant.
+  std::map<std::string, v1::GenerationIdentity> identities_;
+  std::map<std::string, uint32_t> home_groups_;
+  std::map<std::string, std::string> plan_digests_;
+  Runtime& runtime_ = simulator.AddNode(kGateway, Role::kGateway);
+  store::InMemoryObjectStore stores_{runtime_, store_state};
+  uint64_t next_request_id_ = 0;
+  std::map<uint64_t, Promise<Response>> calls_;
+  std::optional<net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator>> link_;
+};
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,1 @@
+keylease_add_library(etcd_model keylease_simulator keylease_metadata)

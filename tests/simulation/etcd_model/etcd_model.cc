@@ -1,0 +1,115 @@
+#include "tests/simulation/etcd_model/etcd_model.h"
+
+#include "metadata/stored_cell.h"
+
+namespace keylease::simulation {
+namespace {
+
+namespace etcd = metadata::etcd;
+
+constexpr size_t kMemberCount = 3;
+constexpr std::chrono::milliseconds kTypicalDelay{1};
+constexpr uint64_t kMaxFaultDelayMs = 5000;
+
+}  // namespace
+
+class EtcdModel::Member final : public metadata::EtcdMember {
+ public:
+  Member(EtcdModel& model, Runtime& runtime, std::string client_name)
+      : model_(model), runtime_(runtime), client_name_(std::move(client_name)) {}
+
+  Task<absl::StatusOr<etcd::RangeResponse>> ReadRange(etcd::RangeRequest request,
+                                                      Duration timeout) override {
+    return Call<etcd::RangeResponse>(std::move(request), timeout);
+  }
+
+  Task<absl::StatusOr<etcd::TxnResponse>> RunTransaction(etcd::TxnRequest request,
+                                                         Duration timeout) override {
+    return Call<etcd::TxnResponse>(std::move(request), timeout);
+  }
+
+ private:
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Call(Request request, Duration timeout) {
+    Future<absl::StatusOr<Response>> response(runtime_);
+    model_.requests_.Spawn(
+        model_.ServeRequest<Response>(client_name_, std::move(request), response.GetPromise()));
+    co_return co_await WithTimeout(runtime_, timeout, AwaitFuture(std::move(response)));
+  }
+
+  EtcdModel& model_;
+  Runtime& runtime_;
+  const std::string client_name_;
+};
+
+EtcdModel::EtcdModel(Simulator& simulator)
+    : simulator_(simulator), runtime_(simulator.AddNode("etcd", Role::kMetadata)) {}
+
+metadata::EtcdMembers EtcdModel::Connect(Runtime& runtime, const std::string& client_name) {
+  return metadata::EtcdMembers(kMemberCount, std::make_shared<Member>(*this, runtime, client_name));
+}
+
+void EtcdModel::SetReachable(const std::string& client_name, bool is_reachable) {
+  if (is_reachable) {
+    unreachable_clients_.erase(client_name);
+  } else {
+    unreachable_clients_.insert(client_name);
+  }
+}
+
+void EtcdModel::ReplaceRecoveryMarker() {
+  keys_[metadata::kRecoveryMarkerKey] = runtime_.GenerateRandomBytes(16);
+}
+
+template <typename Response, typename Request>
+Task<void> EtcdModel::ServeRequest(std::string client_name, Request request,
+                                   Promise<absl::StatusOr<Response>> promise) {
+  const auto is_faulty = [this] { return simulator_.DrawInteger(100) < fault_percent_; };
+  if (unreachable_clients_.contains(client_name)) co_return;
+  co_await runtime_.Sleep(is_faulty()
+                              ? std::chrono::milliseconds(simulator_.DrawInteger(kMaxFaultDelayMs))
+                              : simulator_.DrawDelay(kTypicalDelay));
+  if (!has_quorum_) co_return;
+  Response response = Apply(request);
+  co_await runtime_.Sleep(simulator_.DrawDelay(kTypicalDelay));
+  if (!is_faulty() && !unreachable_clients_.contains(client_name)) {
+    promise.SetValue(std::move(response));
+  }
+}
+
+// The model has no old revisions, so it returns a range in one page.
+etcd::RangeResponse EtcdModel::Apply(const etcd::RangeRequest& request) const {
+  const std::string end = request.range_end().empty() ? request.key() + '\0' : request.range_end();
+  etcd::RangeResponse response;
+  for (auto entry = keys_.lower_bound(request.key()); entry != keys_.end() && entry->first < end;
+       ++entry) {
+    etcd::KeyValue& key_value = *response.add_kvs();
+    key_value.set_key(entry->first);
+    key_value.set_value(entry->second);
+  }
+  return response;
+}
+
+etcd::TxnResponse EtcdModel::Apply(const etcd::TxnRequest& request) {
+  ++transaction_count_;
+  etcd::TxnResponse response;
+  response.set_succeeded(std::ranges::all_of(request.compare(), [&](const etcd::Compare& compare) {
+    const auto entry = keys_.find(compare.key());
+    if (compare.target() == etcd::Compare::VERSION) return entry == keys_.end();
+    return entry != keys_.end() && entry->second == compare.value();
+  }));
+  for (const etcd::RequestOp& operation :
+       response.succeeded() ? request.success() : request.failure()) {
+    etcd::ResponseOp& result = *response.add_responses();
+    if (operation.has_request_range()) {
+      *result.mutable_response_range() = Apply(operation.request_range());
+    } else if (operation.has_request_put()) {
+      keys_[operation.request_put().key()] = operation.request_put().value();
+    } else {
+      keys_.erase(operation.request_delete_range().key());
+    }
+  }
+  return response;
+}
+
+}  // namespace keylease::simulation

@@ -30,7 +30,9 @@ absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> pla
                                              ckks::KeyStorage storage) {
   KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, storage));
   KL_ASSIGN_OR_RETURN(StageKeys stage_keys, FindPlanKeys(*plan, keyset));
-  return SimulatedProgram{std::move(plan), std::move(stage_keys), keyset.ListKeys()};
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan->parameters()));
+  return SimulatedProgram{std::move(plan), std::move(stage_keys),
+                          keyset.ListKeys(parameters.GetDigest())};
 }
 
 class Simulation {
@@ -331,7 +333,12 @@ v1::Manifest MakeSimulatedManifest(const SimulatedTenant& tenant, uint64_t gener
   v1::Manifest manifest;
   manifest.mutable_identity()->set_tenant(tenant.name);
   manifest.mutable_identity()->set_generation(generation);
-  if (!tenant.plans.empty()) *manifest.mutable_parameters() = tenant.plans.front()->parameters();
+  if (!tenant.plans.empty()) {
+    const v1::ParameterSet& first = tenant.plans.front()->parameters();
+    const auto ring = ckks::Parameters::FromProto(first);
+    *manifest.mutable_parameters() =
+        ring.ok() && ring->IsCatalogPool() ? ckks::ParameterChoice().ToProto() : first;
+  }
   for (const v1::KeySlice& slice : tenant.keys) {
     v1::ManifestEntry& entry = *manifest.add_keys();
     *entry.mutable_slice() = slice;

@@ -13,16 +13,21 @@ KeyDescriptor DescribeKey(const ckks::Parameters& parameters,
                           const v1::GenerationIdentity& identity, const v1::ManifestEntry& entry,
                           ckks::KeyStorage storage) {
   const ckks::KeyEncoding encoding = ckks::GetKeyEncoding(parameters, entry);
-  KeyDescriptor key{identity, entry, ckks::GetEffectiveKeyStorage(storage, encoding)};
-  key.piece_offsets = {0, entry.header_size()};
-  for (size_t limb_count = 1; limb_count <= entry.slice().limb_count(); ++limb_count) {
-    key.prefix_bytes.push_back(
-        ckks::GetResidentKeyBytes(parameters, limb_count, storage, encoding));
+  KeyDescriptor key{.identity = identity,
+                    .entry = entry,
+                    .parameters_digest = parameters.GetDigest(),
+                    .ring_degree = static_cast<uint32_t>(parameters.GetRingDegree()),
+                    .storage = ckks::GetEffectiveKeyStorage(storage, encoding),
+                    .piece_offsets = {0, entry.header_size()}};
+  v1::KeySlice prefix = entry.slice();
+  for (uint32_t limb_count = 1; limb_count <= entry.slice().limb_count(); ++limb_count) {
+    prefix.set_limb_count(limb_count);
+    key.prefix_bytes.push_back(ckks::GetResidentKeyBytes(parameters, prefix, storage, encoding));
     key.piece_offsets.push_back(entry.header_size() +
-                                ckks::GetWireKeyBytes(parameters, limb_count, encoding));
+                                ckks::GetWireKeyBytes(parameters, prefix, encoding));
   }
-  key.top_level_bytes =
-      ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount(), storage, encoding);
+  if (!prefix.has_shape()) prefix.set_limb_count(parameters.GetMaxLimbCount());
+  key.top_level_bytes = ckks::GetResidentKeyBytes(parameters, prefix, storage, encoding);
   return key;
 }
 
@@ -60,15 +65,14 @@ ckks::KeyStorage GetDefaultKeyStorage(std::string_view policy) {
 }
 
 absl::StatusOr<Keyset> Keyset::Create(const v1::Manifest& manifest, ckks::KeyStorage storage) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
   Keyset keyset;
   keyset.identity_ = manifest.identity();
-  keyset.parameters_name_ = parameters.GetName();
-  keyset.parameters_digest_ = parameters.GetDigest();
+  KL_ASSIGN_OR_RETURN(keyset.parameters_, ckks::ParameterChoice::FromProto(manifest.parameters()));
   for (const v1::ManifestEntry& entry : manifest.keys()) {
     const v1::KeySlice& slice = entry.slice();
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters parameters, keyset.parameters_.GetKeyRing(slice));
     KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(parameters, slice));
-    KeyRequirement& deepest = keyset.keys_[{slice.role(), slice.galois_element(), slice.target()}];
+    KeyRequirement& deepest = keyset.keys_[ckks::GetKeyId(slice)];
     if (slice.limb_count() <= deepest.limb_count) continue;
     deepest.limb_count = slice.limb_count();
     deepest.key = std::make_shared<const KeyDescriptor>(
@@ -78,14 +82,14 @@ absl::StatusOr<Keyset> Keyset::Create(const v1::Manifest& manifest, ckks::KeySto
 }
 
 absl::Status Keyset::CheckParameters(const ckks::Parameters& parameters) const {
-  if (parameters.GetDigest() == parameters_digest_) return absl::OkStatus();
+  if (parameters_.FindRing(parameters.GetDigest()).ok()) return absl::OkStatus();
   return MakeError(ErrorCode::kPlanMismatch,
                    fmt::format("the plan is for parameters '{}', but the keys are for '{}'",
-                               parameters.GetName(), parameters_name_));
+                               parameters.GetName(), parameters_.GetName()));
 }
 
 absl::StatusOr<KeyRequirement> Keyset::FindKey(const v1::KeySlice& slice) const {
-  const auto found = keys_.find({slice.role(), slice.galois_element(), slice.target()});
+  const auto found = keys_.find(ckks::GetKeyId(slice));
   if (found == keys_.end() || slice.limb_count() == 0 ||
       slice.limb_count() > found->second.limb_count) {
     return MakeError(ErrorCode::kMissingKey,
@@ -104,10 +108,11 @@ absl::StatusOr<std::vector<KeyRequirement>> Keyset::FindStageKeys(const v1::Stag
   return keys;
 }
 
-std::vector<KeyRequirement> Keyset::ListKeys() const {
+std::vector<KeyRequirement> Keyset::ListKeys(std::string_view parameters_digest) const {
   std::vector<KeyRequirement> keys;
-  keys.reserve(keys_.size());
-  for (const auto& [name, key] : keys_) keys.push_back(key);
+  for (const auto& [id, key] : keys_) {
+    if (key.key->parameters_digest == parameters_digest) keys.push_back(key);
+  }
   return keys;
 }
 

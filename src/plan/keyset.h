@@ -4,31 +4,34 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "ckks/keys/resident_key.h"
+#include "ckks/ring/parameter_choice.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::plan {
 
 // All that is needed to charge, fetch and verify one key. A key is a sequence of segments, of which
-// a lease takes a prefix; KeySlice.limb_count is the length of that prefix. Immutable.
+// a lease takes a prefix; KeySlice.limb_count is the length of that prefix. A hybrid key has
+// one segment. Immutable.
 struct KeyDescriptor {
   uint64_t GetResidentBytes(uint32_t limb_count) const {
     return limb_count == 0 ? 0 : prefix_bytes[limb_count - 1];
   }
 
-  // The identity that the key's header must have.
   v1::GenerationIdentity identity;
   v1::ManifestEntry entry;
+  // Of its ring.
+  std::string parameters_digest;
+  uint32_t ring_degree = 0;
   ckks::KeyStorage storage = ckks::kDefaultKeyStorage;
   // Element i is the resident size of i + 1 segments.
   std::vector<uint64_t> prefix_bytes;
   // Piece 0 is the header and piece k is segment k. Piece i is the range
   // [piece_offsets[i], piece_offsets[i + 1]) of the object.
   std::vector<uint64_t> piece_offsets;
-  // The resident size of a conventional key, which has every limb of the parameter set.
+  // The resident size of a chain key with every limb of the parameter set, or of the hybrid key.
   uint64_t top_level_bytes = 0;
 };
 
@@ -66,17 +69,14 @@ class Keyset {
   absl::StatusOr<KeyRequirement> FindKey(const v1::KeySlice& slice) const;
   // The slices that `stage` reads, in order of first use.
   absl::StatusOr<std::vector<KeyRequirement>> FindStageKeys(const v1::Stage& stage) const;
-  // Every key, to its depth in the manifest.
-  std::vector<KeyRequirement> ListKeys() const;
+  // Every key of one ring, to its depth in the manifest.
+  std::vector<KeyRequirement> ListKeys(std::string_view parameters_digest) const;
 
  private:
-  using KeyName = std::tuple<v1::KeyRole, uint32_t, std::string>;
-
   v1::GenerationIdentity identity_;
-  std::string parameters_name_;
-  std::string parameters_digest_;
-  // The deepest entry of each role, Galois element and target.
-  std::map<KeyName, KeyRequirement> keys_;
+  ckks::ParameterChoice parameters_;
+  // The deepest entry of each key.
+  std::map<ckks::KeyId, KeyRequirement> keys_;
 };
 
 }  // namespace keylease::plan

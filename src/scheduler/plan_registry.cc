@@ -20,8 +20,9 @@ bool HaveSameCuts(const std::vector<StageGroup>& left, const std::vector<StageGr
 }
 
 std::vector<plan::KeyRequirement> ListLeasedKeys(const StageGroup& group,
-                                                 const plan::Keyset& keyset, v1::LeaseMode mode) {
-  if (mode == v1::LEASE_MODE_WHOLE_KEYSET) return keyset.ListKeys();
+                                                 const std::vector<plan::KeyRequirement>& ring_keys,
+                                                 v1::LeaseMode mode) {
+  if (mode == v1::LEASE_MODE_WHOLE_KEYSET) return ring_keys;
   std::vector<plan::KeyRequirement> keys = group.keys;
   if (mode == v1::LEASE_MODE_WHOLE_KEYS) {
     for (plan::KeyRequirement& key : keys) key = key.GetWholeKey();
@@ -77,6 +78,8 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
   KL_ASSIGN_OR_RETURN(const auto keyset,
                       plan::Keyset::Create(binding.manifest, tuning_.key_storage));
   KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(source, keyset));
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(source.parameters()));
+  const std::vector<plan::KeyRequirement> ring_keys = keyset.ListKeys(parameters.GetDigest());
   const WorkerBudgets budgets = pool_.ChooseBudgets(
       {GetLargestStageKeyBytes(keys), GetUncutWorkspaceBytes(source, chunk_count)});
   std::vector<StageGroup> groups = GroupStages(source, keys, chunk_count, budgets, tuning_);
@@ -93,7 +96,7 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
                                         .chunk_count = chunk_count,
                                         .key_budget_bytes = budgets.key_bytes,
                                         .groups = std::move(groups)});
-  while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, keyset, keys);
+  while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, ring_keys, keys);
   return &plan;
 }
 
@@ -130,7 +133,8 @@ void PlanRegistry::RemovePlansUnusedSince(TimePoint time) {
   RemovePlansIf([&](const BoundPlan& plan) { return plan.last_use_time < time; });
 }
 
-void PlanRegistry::AddWorkingSet(BoundPlan& plan, const plan::Keyset& keyset,
+void PlanRegistry::AddWorkingSet(BoundPlan& plan,
+                                 const std::vector<plan::KeyRequirement>& ring_keys,
                                  const StageKeys& stage_keys) {
   const uint32_t group_index = plan.working_sets.size();
   const StageGroup& group = plan.groups[group_index];
@@ -142,7 +146,7 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan, const plan::Keyset& keyset,
   std::vector<plan::KeyRequirement> keys;
   for (const v1::LeaseMode mode : {lease_mode_, v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED}) {
     working_set.lease_mode = mode;
-    keys = ListLeasedKeys(group, keyset, mode);
+    keys = ListLeasedKeys(group, ring_keys, mode);
     working_set.key_bytes = plan::SumResidentBytes(keys);
     if (working_set.key_bytes <= plan.key_budget_bytes) break;
   }

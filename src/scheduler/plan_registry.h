@@ -58,7 +58,8 @@ class PlanRegistry {
 
   absl::StatusOr<BoundPlan*> CutPlan(const PlanBinding& binding, uint32_t chunk_count,
                                      PlanCuts& cuts);
-  void AddWorkingSet(BoundPlan& plan, const plan::Keyset& keyset, const StageKeys& stage_keys);
+  void AddWorkingSet(BoundPlan& plan, const std::vector<plan::KeyRequirement>& ring_keys,
+                     const StageKeys& stage_keys);
   template <typename Predicate>
   void RemovePlansIf(Predicate predicate);
 

@@ -7,6 +7,19 @@
 #include "plan/plan.h"
 
 namespace keylease::worker {
+namespace {
+
+// Returns an empty slice if the plan has no key for `target`.
+v1::KeySlice FindSwitchSlice(const v1::Plan& plan, const std::string& target) {
+  for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::KeySlice& slice : stage.keys()) {
+      if (slice.role() == v1::KEY_ROLE_SWITCH && slice.target() == target) return slice;
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
                              const TaskSchedule& schedule, const std::atomic<bool>& is_cancelled,
@@ -64,11 +77,8 @@ absl::Status TaskExecution::CreateOutputs() {
     InitializeValue(value);
     exports_.emplace(output.value_index(), &value);
     if (output.switch_target().empty()) continue;
-    v1::KeySlice slice;
-    slice.set_role(v1::KEY_ROLE_SWITCH);
-    slice.set_target(output.switch_target());
-    slice.set_limb_count(1);
-    KL_ASSIGN_OR_RETURN(const KeyRequirement key, program_.keyset->FindKey(slice));
+    KL_ASSIGN_OR_RETURN(const KeyRequirement key,
+                        program_.keyset->FindKey(FindSwitchSlice(plan_, output.switch_target())));
     value.set_target_secret_key_id(key.key->entry.target_secret_key_id());
   }
   return absl::OkStatus();

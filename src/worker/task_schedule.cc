@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/byte_size.h"
-#include "ckks/evaluator/evaluator.h"
+#include "ckks/evaluator/operation_figures.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
 
@@ -133,7 +133,8 @@ class ScheduleBuilder {
     if (task_.lease_mode() != v1::LEASE_MODE_STREAMED) {
       KL_RETURN_IF_ERROR(FindStageKeys(/*takes_whole_keys=*/!has_slices));
       if (task_.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
-        for (const KeyRequirement& key : program_.keyset->ListKeys()) {
+        for (const KeyRequirement& key :
+             program_.keyset->ListKeys(program_.plan->GetContext()->GetParameters().GetDigest())) {
           MergeRequirement(key, schedule_.keys);
         }
       }
@@ -199,11 +200,19 @@ class ScheduleBuilder {
   // The scratch space of the threads besides the one that Stage.workspace_bytes includes.
   uint64_t CountHelperBytes(const Step& step) const {
     const ckks::Parameters& parameters = program_.plan->GetContext()->GetParameters();
-    uint32_t limb_count = 0;
-    for (const KeyRequirement& key : step.keys) limb_count = std::max(limb_count, key.limb_count);
-    return ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size(),
-                                   schedule_.thread_count) -
-           ckks::GetWorkspaceBytes(parameters, limb_count, step.keys.size());
+    if (schedule_.thread_count == 1) return 0;
+    const auto count_bytes = [&](const auto& shape) -> uint64_t {
+      return ckks::GetWorkspaceBytes(parameters, shape, step.keys.size(), schedule_.thread_count) -
+             ckks::GetWorkspaceBytes(parameters, shape, step.keys.size());
+    };
+    uint64_t byte_count = count_bytes(size_t{0});
+    for (const KeyRequirement& key : step.keys) {
+      const v1::KeySlice& slice = key.key->entry.slice();
+      byte_count =
+          std::max(byte_count, slice.has_shape() ? count_bytes(ckks::GetKeyShape(parameters, slice))
+                                                 : count_bytes(size_t{key.limb_count}));
+    }
+    return byte_count;
   }
 
   void GroupStages(Strategy strategy) {

@@ -15,17 +15,19 @@ namespace {
 struct CircuitOptions : SessionOptions {
   std::string path;
   std::string parameters;
+  uint64_t record_count = 0;
   std::string format = "text";
   bool conventional = false;
 };
 
 CommandResult RunCompile(const CircuitOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
+  KL_ASSIGN_OR_RETURN(const auto choice, ckks::ParameterChoice::FromName(options.parameters));
   KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(options.path, compiler::kMaxCircuitBytes));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
-  compiler::CompileOptions compile_options;
+  compiler::CompileOptions compile_options{.record_count = options.record_count};
   if (options.conventional) compile_options.objective = compiler::Objective::kConventional;
-  KL_ASSIGN_OR_RETURN(const v1::Plan plan, compiler::Compile(circuit, parameters, compile_options));
+  KL_ASSIGN_OR_RETURN(const v1::Plan plan, compiler::Compile(circuit, choice, compile_options));
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan.parameters()));
   CommandOutput output{.json = compiler::FormatPlanJson(parameters, plan)};
   if (options.format == "text") output.text = compiler::FormatPlanText(parameters, plan);
   if (options.format == "json") output.text = output.json.dump(2) + "\n";
@@ -73,6 +75,9 @@ void RegisterCircuitCommands(CommandRegistry& registry) {
         "circuit", "compile", "Show a circuit's stages, keys and error bound, offline", RunCompile);
     app.add_option("FILE", options.path, "The circuit's JSON file")->required();
     AddParametersOption(app, options.parameters)->required();
+    app.add_option("--records", options.record_count, "Show the plan for a batch of this size")
+        ->type_name("N")
+        ->check(CLI::PositiveNumber);
     app.add_option("--format", options.format, "Default text; dot is a Graphviz graph")
         ->check(CLI::IsMember({"text", "json", "dot"}));
     app.add_flag("--conventional", options.conventional,

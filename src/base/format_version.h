@@ -15,7 +15,7 @@ namespace keylease {
 // Objects in the stores. Keys and ciphertexts have their versions in src/ckks.
 inline constexpr uint32_t kManifestVersion = 1;
 
-inline constexpr uint32_t kPlanVersion = 1;
+inline constexpr uint32_t kPlanVersion = 2;
 
 inline constexpr uint32_t kJobPartVersion = 1;
 

@@ -7,6 +7,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "client/fork_guard.h"
+#include "plan/noise_budget.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -55,6 +56,22 @@ absl::Status CheckCircuitDigest(const Request& request, const std::string& actua
                    fmt::format("the service returned another version of circuit {} than the "
                                "requested one; upgrade the cluster, or register this version",
                                QuoteText(request.circuit_name())));
+}
+
+// A stored plan that does not state `max_error` takes it from its circuit, if the service still has
+// that version.
+absl::Status FitNoiseToCircuit(Client& client, BoundPlan& bound) {
+  const absl::StatusOr<std::string> json = client.GetCircuit(*bound.plan);
+  if (HasErrorCode(json.status(), ErrorCode::kNotFound) ||
+      HasErrorCode(json.status(), ErrorCode::kPlanMismatch)) {
+    return absl::OkStatus();
+  }
+  KL_RETURN_IF_ERROR(json.status());
+  KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(*json));
+  auto plan = std::make_shared<v1::Plan>(*bound.plan);
+  KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, *plan));
+  bound.plan = std::move(plan);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -236,6 +253,7 @@ absl::StatusOr<BoundPlan> Client::FetchPlan(const v1::GetPlanRequest& request,
   if (plan.digest != (request.has_plan_digest() ? request.plan_digest() : response.plan_digest())) {
     return MakeError(ErrorCode::kDataLoss, "the plan from the service does not match its digest");
   }
+  if (plan.plan->max_error() == 0) KL_RETURN_IF_ERROR(FitNoiseToCircuit(*this, plan));
   const std::lock_guard lock(mutex_);
   InsertBounded(plans_by_digest_, plan.digest, plan, kMaxCachedPlanCount);
   return plan;

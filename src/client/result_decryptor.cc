@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/format_version.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "ckks/evaluator/evaluator.h"
+#include "client/output_noise.h"
 #include "client/parallel.h"
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"
@@ -20,8 +22,11 @@ namespace {
 // One ciphertext, and where its records go.
 struct ChunkTask {
   const v1::PlanOutput* output;
+  uint32_t output_index;
   const SlotCipher* cipher;
   std::string_view ciphertext;
+  // Counted from the start of the job.
+  uint64_t chunk_index;
   size_t record_count;
   size_t first_value_index;
 };
@@ -110,31 +115,39 @@ absl::Status CheckRecord(const v1::PlanOutput& output, const Slots& elements,
   return absl::OkStatus();
 }
 
-absl::Status CheckKnownAnswer(const v1::PlanOutput& output, std::span<const double> columns) {
-  for (int index = 0; index < output.known_answer_size(); ++index) {
-    if (std::abs(columns[index] - output.known_answer(index)) > output.unrounded_error_bound()) {
-      return MakeOutputError(output, "is wrong for the known-answer record");
+absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> columns) {
+  const std::span<const double> expected = plan::GetKnownAnswer(*task.output, task.chunk_index);
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (std::abs(columns[index] - expected[index]) > task.output->unrounded_error_bound()) {
+      return MakeOutputError(*task.output, "is wrong for the known-answer record");
     }
   }
   return absl::OkStatus();
 }
 
-absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultRows& rows) {
+absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, uint64_t job_chunk_count,
+                          ResultRows& rows) {
   const v1::Plan& plan = *bound.plan;
   const v1::PlanOutput& output = *task.output;
   KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(*bound.context, task));
   std::vector<double> columns(output.minimum_size());
-  const size_t checked_count = plan.is_per_batch() ? 1 : plan.records_per_chunk();
+  const ckks::SecretArray<double> noise = SampleOutputNoise(
+      *task.cipher, {bound.digest, task.ciphertext, task.output_index, output.added_noise_stddev()},
+      task.record_count * columns.size());
+  const size_t checked_count = plan.is_per_batch() ? 1 : plan::GetRecordCapacity(plan);
   for (size_t record_index = 0; record_index < checked_count; ++record_index) {
-    KL_RETURN_IF_ERROR(
-        CheckRecord(output, compiler::UnpackOutput(plan, output, slots, record_index), columns));
+    Slots elements = compiler::UnpackOutput(plan, output, slots, record_index);
+    if (plan.is_per_batch()) compiler::SubtractKnownAnswers(output, job_chunk_count, elements);
+    KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
     if (record_index >= task.record_count) {
-      KL_RETURN_IF_ERROR(CheckKnownAnswer(output, columns));
+      KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
       continue;
     }
-    std::transform(columns.begin(), columns.end(),
+    std::transform(columns.begin(), columns.end(), noise.begin() + record_index * columns.size(),
                    rows.values.begin() + task.first_value_index + record_index * rows.column_count,
-                   [&output](double value) { return compiler::RoundOutput(output, value); });
+                   [&output](double value, double addend) {
+                     return compiler::RoundOutput(output, value + addend);
+                   });
   }
   return absl::OkStatus();
 }
@@ -180,12 +193,14 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
 
   std::vector<ChunkTask> tasks;
   size_t first_column_index = 0;
-  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+  for (uint32_t index = 0; std::cmp_less(index, plan.plan->outputs_size()); ++index) {
+    const v1::PlanOutput& output = plan.plan->outputs(index);
     KL_ASSIGN_OR_RETURN(const auto* value, FindValue(part, output, header, chunk_count));
     KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
     for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
       const size_t row_index = chunk_index * rows_per_chunk;
-      tasks.push_back({&output, cipher, value->ciphertexts(chunk_index),
+      tasks.push_back({&output, index, cipher, value->ciphertexts(chunk_index),
+                       (rows.first_row_index + row_index) / rows_per_chunk,
                        std::min(rows_per_chunk, rows.row_count - row_index),
                        row_index * rows.column_count + first_column_index});
     }
@@ -193,7 +208,8 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   }
   rows.values.resize(rows.row_count * rows.column_count);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
-    return DecryptChunk(plan, tasks[index], rows);
+    return DecryptChunk(plan, tasks[index], plan::GetChunkCount(*plan.plan, header.record_count()),
+                        rows);
   }));
   return rows;
 }

@@ -23,12 +23,14 @@ struct ResultKeys {
 // The numbers in one row of a result: those of all outputs.
 size_t GetResultColumnCount(const v1::Plan& plan);
 
-// Decrypts one serialized result part of the job `header`, and rounds to each output's grid.
+// Decrypts one serialized result part of the job `header`, adds each output's noise and rounds to
+// its grid. The same part always gives the same rows.
 // `thread_count` is zero for one thread per available CPU.
 //
 // Returns VERIFICATION_FAILED, and no value, unless the part names this job, part index, plan and
 // generation; each ciphertext has the planned shape; each value lies in its output's interval; the
-// imaginary parts of real outputs vanish; and each unused record holds the known answer.
+// imaginary parts of real outputs vanish; and each chunk has its own known answer where it has
+// room.
 absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
                                              const v1::JobHeader& header, uint32_t part_index,
                                              std::string_view payload, size_t thread_count = 0);

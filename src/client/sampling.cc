@@ -1,17 +1,13 @@
 #include "client/sampling.h"
 
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
-#include <array>
-#include <memory>
 #include <stdexcept>
 #include <string>
 
-#include "absl/cleanup/cleanup.h"
+#include "client/pseudorandom_stream.h"
 
 namespace keylease::client {
 namespace {
@@ -49,22 +45,10 @@ SecretCoefficients SampleErrors(size_t coefficient_count) {
 
 SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,
                                        size_t coefficient_count) {
-  const std::string label = std::string(kSecretLabel).append(parameters_digest);
-  std::array<unsigned char, 32> key{};
-  const absl::Cleanup cleanser = [&key] { OPENSSL_cleanse(key.data(), key.size()); };
-  const std::array<unsigned char, 16> counter{};
-  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
-                                                                          &EVP_CIPHER_CTX_free);
   const ckks::SecretArray<uint64_t> words(coefficient_count);
-  int byte_count = coefficient_count * sizeof(uint64_t);
-  if (!HMAC(EVP_sha256(), seed.bytes.data(), seed.bytes.size(),
-            reinterpret_cast<const unsigned char*>(label.data()), label.size(), key.data(),
-            nullptr) ||
-      !cipher ||
-      !EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ctr(), nullptr, key.data(), counter.data()) ||
-      !EVP_EncryptUpdate(cipher.get(), GetBytes(words), &byte_count, GetBytes(words), byte_count)) {
-    throw std::runtime_error("OpenSSL cannot derive a key stream with HMAC and AES-256-CTR");
-  }
+  PseudorandomStream(std::as_bytes(std::span(seed.bytes)),
+                     std::string(kSecretLabel).append(parameters_digest))
+      .FillWords({words.begin(), words.end()});
   // floor(3 * word / 2^64) is uniform to within 2^-64 and needs no rejection.
   SecretCoefficients secret(coefficient_count);
   std::transform(words.begin(), words.end(), secret.begin(),

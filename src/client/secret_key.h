@@ -36,6 +36,9 @@ class SecretKey final : public SlotCipher {
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
   absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const override;
+  std::span<const std::byte> GetNoiseKey() const override {
+    return std::as_bytes(std::span(coefficients_.begin(), coefficients_.end()));
+  }
 
  private:
   // `encode` takes ckks::EncodingOptions and returns the plaintext.

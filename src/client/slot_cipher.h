@@ -38,11 +38,14 @@ class SlotCipher {
   }
 
   // Returns all slots of a ciphertext over Q, with their noise. Raw slots together with their
-  // ciphertext can reveal the secret: give users the rounded values of ResultDecryptor.
+  // ciphertext can reveal the secret: give users the values of DecryptResultPart.
   virtual absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const = 0;
   // The same for all N coefficients.
   virtual absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const = 0;
+
+  // The secret bytes that key the noise of SampleOutputNoise.
+  virtual std::span<const std::byte> GetNoiseKey() const = 0;
 };
 
 }  // namespace keylease::client

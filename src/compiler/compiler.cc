@@ -2,10 +2,11 @@
 
 #include <bit>
 
-#include "base/format_version.h"
 #include "base/identifiers.h"
 #include "ckks/keys/key_format.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/passes/acceptance.h"
+#include "compiler/passes/known_answers.h"
 #include "compiler/passes/lowering.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/passes/staging.h"
@@ -14,8 +15,11 @@
 namespace keylease::compiler {
 namespace {
 
-// How often the error analysis reads each node.
-constexpr uint64_t kAnalysisPassCount = 2;
+// How often the emitter reads or copies each node.
+constexpr uint64_t kEmissionPassCount = 3;
+
+// With fewer record indices per ciphertext, one for a known answer would cost too much.
+constexpr size_t kMinReservingCapacity = 8;
 
 // A way to meet `max_error`.
 struct Precision {
@@ -26,7 +30,8 @@ struct Precision {
 
 struct Candidate {
   Schedule schedule;
-  ErrorAnalysis analysis;
+  Program program;
+  Verification verification;
 };
 
 // What does not depend on the parameters.
@@ -50,13 +55,13 @@ class Compilation {
 
   // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
   absl::StatusOr<v1::Plan> Run() {
-    KL_ASSIGN_OR_RETURN(size_t records_per_chunk, GetMaxRecordsPerChunk());
-    absl::StatusOr<v1::Plan> plan = CompileLayout(records_per_chunk);
-    while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && records_per_chunk > 1 &&
+    KL_ASSIGN_OR_RETURN(size_t record_capacity, GetMaxRecordCapacity());
+    absl::StatusOr<v1::Plan> plan = CompileLayout(record_capacity);
+    while (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && record_capacity > 1 &&
            !budget_.IsExhausted()) {
-      records_per_chunk /= 2;
+      record_capacity /= 2;
       is_smaller_layout_ = true;
-      if (auto smaller = CompileLayout(records_per_chunk); smaller.ok()) plan = std::move(smaller);
+      if (auto smaller = CompileLayout(record_capacity); smaller.ok()) plan = std::move(smaller);
     }
     if (plan.ok()) KL_RETURN_IF_ERROR(CheckKeysAvailable(*plan));
     return plan;
@@ -70,7 +75,7 @@ class Compilation {
     return QuoteText(circuit_.nodes[graph.nodes[id].source].name);
   }
 
-  absl::StatusOr<size_t> GetMaxRecordsPerChunk() {
+  absl::StatusOr<size_t> GetMaxRecordCapacity() {
     size_t count = parameters_.GetSlotCount();
     for (size_t index = 0; index < circuit_.nodes.size(); ++index) {
       const CircuitNode& node = folded_.circuit.nodes[index];
@@ -83,14 +88,24 @@ class Compilation {
                               parameters_.GetSlotCount());
     }
     // Each doubling costs a sum over the batch one more rotation.
-    return circuit_.IsPerBatch() ? std::min<size_t>(count, std::bit_ceil(circuit_.max_records))
-                                 : count;
+    return circuit_.IsPerBatch()
+               ? std::min<size_t>(count,
+                                  std::bit_ceil(circuit_.max_records + (options_.record_count > 0)))
+               : count;
+  }
+
+  // A known answer tells a chunk from the others, so a batch of one chunk needs none.
+  bool ReservesKnownAnswer(size_t record_capacity) const {
+    if (record_capacity < kMinReservingCapacity) return false;
+    if (!circuit_.IsPerBatch()) return plan::GetBatchClass(options_.record_count) > record_capacity;
+    return options_.record_count > 0 && CanSumKnownAnswers(circuit_);
   }
 
   // A pass that the budget interrupts fails for a reason that is not the circuit's own.
-  absl::StatusOr<v1::Plan> CompileLayout(size_t records_per_chunk) {
+  absl::StatusOr<v1::Plan> CompileLayout(size_t record_capacity) {
     failure_ = absl::OkStatus();
-    absl::StatusOr<v1::Plan> plan = SearchPrecisions(records_per_chunk);
+    absl::StatusOr<v1::Plan> plan =
+        SearchPrecisions({record_capacity, ReservesKnownAnswer(record_capacity)});
     if (plan.ok() || !budget_.IsExhausted()) return plan;
     return MakeCircuitError("{}; split the circuit{}", std::string(budget_.Check().message()),
                             failure_.ok() ? ""
@@ -99,24 +114,25 @@ class Compilation {
   }
 
   // The first precision suits nearly all circuits, and has the least depth.
-  absl::StatusOr<v1::Plan> SearchPrecisions(size_t records_per_chunk) {
+  absl::StatusOr<v1::Plan> SearchPrecisions(const Layout& layout) {
     for (const Precision& precision :
          {Precision{0.9, {0, 3}},
-          Precision{0.4, {0, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 30, 35, 41, 48}}}) {
-      const absl::StatusOr<Graph> graph = LowerCircuit(
-          folded_, records_per_chunk, precision.approximation_share * circuit_.max_error,
-          approximations_, budget_);
+          Precision{0.3, {0, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 26, 30, 35, 41, 48}}}) {
+      const absl::StatusOr<Graph> graph =
+          LowerCircuit(folded_, layout,
+                       precision.approximation_share * (circuit_.max_error - circuit_.source_error),
+                       approximations_, budget_);
       if (!graph.ok()) return failure_.ok() ? graph.status() : failure_;
       depends_on_parameters_ = true;
       for (const std::vector<NodeScale>& scales : ListScales(*graph, precision)) {
         KL_RETURN_IF_ERROR(budget_.Check());
-        if (const absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
+        if (absl::Status depth = CheckDepth(*graph, scales); !depth.ok()) {
           if (failure_.ok()) return depth;
           break;
         }
-        KL_ASSIGN_OR_RETURN(const std::optional<Candidate> best, SelectSchedule(*graph, scales));
+        KL_ASSIGN_OR_RETURN(std::optional<Candidate> best, SelectSchedule(*graph, scales));
         KL_RETURN_IF_ERROR(budget_.Check());
-        if (best) return BuildPlan(*graph, WidenDigits(*graph, *best));
+        if (best) return BuildPlan(*graph, WidenDigits(*graph, *std::move(best)));
       }
     }
     return failure_;
@@ -141,19 +157,31 @@ class Compilation {
   absl::StatusOr<std::optional<Candidate>> TrySchedule(const Graph& graph,
                                                        const std::vector<NodeScale>& scales,
                                                        const CompileOptions& options) {
-    Candidate candidate{{scales}};
-    KL_ASSIGN_OR_RETURN(candidate.schedule.rotations,
+    Schedule schedule{scales};
+    KL_ASSIGN_OR_RETURN(schedule.rotations,
                         ScheduleRotations(circuit_, graph, scales, parameters_, options, budget_));
-    for (const GraphNode& node : graph.nodes)
-      budget_.Charge(kAnalysisPassCount * node.EstimatePassWork());
-    candidate.analysis = AnalyzeErrors(graph, candidate.schedule, parameters_);
-    const absl::Status status = CheckErrors(graph, candidate.analysis);
-    if (status.ok()) return std::optional(std::move(candidate));
-    if (failure_.ok() || candidate.analysis.GetLargestError() < failure_error_) {
-      failure_ = status;
-      failure_error_ = candidate.analysis.GetLargestError();
+    KL_ASSIGN_OR_RETURN(Candidate candidate, EmitAndVerify(graph, std::move(schedule)));
+    const std::optional<Rejection> rejection =
+        FindRejection(circuit_, graph, candidate.verification, parameters_);
+    if (!rejection) return std::optional(std::move(candidate));
+    if (failure_.ok() || rejection->needed_max_error < failure_error_) {
+      failure_ = rejection->status;
+      failure_error_ = rejection->needed_max_error;
     }
     return std::nullopt;
+  }
+
+  absl::StatusOr<Candidate> EmitAndVerify(const Graph& graph, Schedule schedule) const {
+    for (const GraphNode& node : graph.nodes) {
+      budget_.Charge(kEmissionPassCount * node.EstimatePassWork());
+    }
+    Program program = EmitProgram(graph, schedule, parameters_);
+    KL_ASSIGN_OR_RETURN(Verification verification,
+                        VerifyProgram(graph, program, parameters_, budget_));
+    for (OutputError& output : verification.outputs) {
+      output.error.parts[kSourceModel] = circuit_.source_error;
+    }
+    return Candidate{std::move(schedule), std::move(program), std::move(verification)};
   }
 
   // The free choice competes with the search over the available keys, because that search is greedy
@@ -180,12 +208,15 @@ class Compilation {
   }
 
   // Returns `candidate` with digits of two primes, unless it would then miss `max_error`.
-  Candidate WidenDigits(const Graph& graph, const Candidate& candidate) const {
-    Candidate widened{candidate.schedule};
-    widened.schedule.two_prime_nodes =
-        ListTwoPrimeNodes(graph, candidate.schedule.scales, parameters_);
-    widened.analysis = AnalyzeErrors(graph, widened.schedule, parameters_);
-    return CheckErrors(graph, widened.analysis).ok() ? widened : candidate;
+  Candidate WidenDigits(const Graph& graph, Candidate candidate) const {
+    Schedule schedule = candidate.schedule;
+    schedule.two_prime_nodes = ListTwoPrimeNodes(graph, schedule.scales, parameters_);
+    if (schedule.two_prime_nodes.empty()) return candidate;
+    absl::StatusOr<Candidate> widened = EmitAndVerify(graph, std::move(schedule));
+    if (!widened.ok() || FindRejection(circuit_, graph, widened->verification, parameters_)) {
+      return candidate;
+    }
+    return *std::move(widened);
   }
 
   absl::Status CheckDepth(const Graph& graph, const std::vector<NodeScale>& scales) const {
@@ -206,38 +237,17 @@ class Compilation {
         parameters_.GetMaxLimbCount());
   }
 
-  absl::Status CheckErrors(const Graph& graph, const ErrorAnalysis& analysis) const {
-    if (analysis.unbounded_node) {
-      return MakeCircuitError(
-          "node {} cannot meet max_error {}: with the {} limbs of parameter set {}, its noise may "
-          "overflow the modulus or leave the polynomial's domain",
-          GetNodeName(graph, *analysis.unbounded_node), circuit_.max_error,
-          parameters_.GetMaxLimbCount(), parameters_.GetName());
-    }
-    for (size_t index = 0; index < graph.outputs.size(); ++index) {
-      const ErrorBound& error = analysis.output_errors[index];
-      if (SelectRoundingGrid(error, circuit_.max_error)) continue;
-      const auto* largest = std::max_element(error.parts.begin(), error.parts.end());
-      return MakeCircuitError(
-          "node {} cannot meet max_error {}: with the {} limbs of parameter set {}, its error is "
-          "up to {:.3g} before rounding, mostly from {}",
-          QuoteText(circuit_.nodes[circuit_.outputs[index]].name), circuit_.max_error,
-          parameters_.GetMaxLimbCount(), parameters_.GetName(), error.GetTotal(),
-          kErrorSourceNames[largest - error.parts.begin()]);
-    }
-    return absl::OkStatus();
-  }
-
-  absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, const Candidate& candidate) const {
+  absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, Candidate candidate) const {
     v1::Plan plan;
-    plan.set_format_version(kPlanVersion);
     plan.set_circuit_name(circuit_.name);
     plan.set_circuit_digest(circuit_.digest);
     *plan.mutable_parameters() = parameters_.ToProto();
-    Program program = EmitProgram(graph, candidate.schedule, parameters_, plan);
+    const std::vector<uint32_t> outputs =
+        CutStages(circuit_, graph, std::move(candidate.program), parameters_, plan);
     KL_RETURN_IF_ERROR(
-        DescribeInterface(circuit_, folded_, graph, candidate.analysis, program, plan));
-    CutStages(circuit_, std::move(program), parameters_, plan);
+        DescribeInterface(circuit_, folded_, graph, candidate.verification, outputs, plan));
+    plan.set_depends_on_batch_class(true);
+    plan.set_format_version(plan::GetOldestFormatVersion(plan));
     return plan;
   }
 
@@ -283,8 +293,10 @@ std::string SuggestParameters(PreparedCircuit& prepared, const ckks::Parameters&
 
 }  // namespace
 
-absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
+absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
                                  const CompileOptions& options) {
+  if (!choice.GetFixed()) return MakeCircuitError("the compiler needs a fixed parameter set");
+  const ckks::Parameters& parameters = *choice.GetFixed();
   // With available keys, SelectSchedule searches twice.
   const WorkBudget budget(options.max_work_units * (options.available_keys ? 2 : 1));
   PreparedCircuit prepared{circuit, FoldCircuit(circuit), budget};

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "ckks/ring/parameters.h"
+#include "ckks/ring/parameter_choice.h"
 #include "compiler/frontend/circuit.h"
 #include "keylease/v1/plan.pb.h"
 
@@ -41,6 +41,9 @@ struct CompileOptions {
   // Slices that the tenant's other circuits read. The objective does not charge for them again.
   std::vector<v1::KeySlice> shared_keys;
   Objective objective = Objective::kKeyAware;
+  // The batch size for which to plan, or zero if it is unknown. Only its plan::GetBatchClass
+  // matters, and every plan accepts any batch.
+  uint64_t record_count = 0;
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
@@ -51,14 +54,14 @@ struct CompileOptions {
 // Returns INVALID_CIRCUIT if the circuit is too long, too deep or cannot meet `max_error`, with the
 // node and a parameter set that would do, or if it takes more than `max_work_units`. Returns
 // MISSING_KEY if `available_keys` do not suffice.
-absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::Parameters& parameters,
+absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
                                  const CompileOptions& options = {});
 
 // Returns the slices to generate in addition to `existing_keys`, so that every circuit compiles
 // against the union. The circuits share keys where that pays. A returned slice may be a deeper
 // version of an existing key. The result is empty if the existing keys serve all circuits well.
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
-    std::span<const Circuit> circuits, const ckks::Parameters& parameters,
+    std::span<const Circuit> circuits, const ckks::ParameterChoice& choice,
     std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware);
 
 }  // namespace keylease::compiler

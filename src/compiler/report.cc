@@ -5,6 +5,7 @@
 #include "base/byte_size.h"
 #include "base/identifiers.h"
 #include "ckks/keys/resident_key.h"
+#include "plan/noise_budget.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -122,6 +123,8 @@ std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& p
       "Circuit {} at {}: error bound {:.3g}, {} records per ciphertext, at most {} per job\n",
       plan.circuit_name(), parameters.GetName(), plan.error_bound(), plan.records_per_chunk(),
       plan.max_records());
+  text += fmt::format("Ring degree {}; safe output count {:.3g}\n", parameters.GetRingDegree(),
+                      plan::GetSafeOutputCount(plan));
   for (const v1::PlanInput& input : plan.inputs()) text += FormatPortText("Input", plan, input);
   for (const v1::PlanOutput& output : plan.outputs()) {
     text += FormatPortText("Output", plan, output);
@@ -137,17 +140,24 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
   Json report = {{"circuit", plan.circuit_name()},
                  {"parameters", parameters.GetName()},
                  {"error_bound", plan.error_bound()},
+                 {"ring_degree", parameters.GetRingDegree()},
+                 {"safe_output_count", static_cast<uint64_t>(plan::GetSafeOutputCount(plan))},
                  {"records_per_chunk", plan.records_per_chunk()},
                  {"max_records", plan.max_records()},
                  {"key_bytes", plan::GetKeyBytes(parameters, keys)},
                  {"whole_key_bytes", GetWholeKeyBytes(parameters, keys.size())},
                  {"keys", FormatKeysJson(parameters, keys)}};
+  if (plan.max_published_outputs() > 0) {
+    report["max_published_outputs"] = plan.max_published_outputs();
+  }
   for (const v1::PlanInput& input : plan.inputs()) {
     report["inputs"].push_back(FormatPortJson(plan, input));
   }
   for (const v1::PlanOutput& output : plan.outputs()) {
     Json entry = FormatPortJson(plan, output);
     entry["error_bound"] = output.error_bound();
+    entry["added_noise_stddev"] = output.added_noise_stddev();
+    entry["decryption_noise_stddev"] = output.decryption_noise_stddev();
     entry["rounding_grid"] = output.rounding_grid();
     for (const v1::ErrorContribution& part : output.error_contributions()) {
       entry["error_sources"][part.source()] = part.bound();

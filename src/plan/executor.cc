@@ -260,13 +260,21 @@ class Execution {
     }
   }
 
+  absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask,
+                                       size_t limb_count) const {
+    const ckks::Context& context = evaluator_.GetContext();
+    const size_t capacity = GetRecordCapacity(plan_);
+    std::vector<std::complex<double>> slots(context.GetParameters().GetSlotCount());
+    for (size_t first = 0; first < slots.size(); first += capacity) {
+      std::fill_n(slots.begin() + first, record_count_, 1.0);
+      if (mask.keeps_known_answer()) slots[first + record_count_] = {0, 1};
+    }
+    return ckks::Encode(context, slots, {mask.scale(), {ckks::PrimeSet::MakePrefix(limb_count)}});
+  }
+
   absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, size_t limb_count) const {
-    std::vector<double> mask(plan_.records_per_chunk());
-    std::fill_n(mask.begin(), record_count_, 1.0);
     KL_ASSIGN_OR_RETURN(const Plaintext plaintext,
-                        ckks::EncodePeriodic(evaluator_.GetContext(), mask,
-                                             {instruction.mask_records().scale(),
-                                              {ckks::PrimeSet::MakePrefix(limb_count)}}));
+                        EncodeMask(instruction.mask_records(), limb_count));
     Ciphertext storage;
     return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), limb_count, storage),
                                         plaintext);

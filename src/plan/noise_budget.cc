@@ -15,7 +15,7 @@ namespace {
 constexpr double kMaxGridShareOfMaxError = 0.01;
 // Leaves most of a small remainder to the noise.
 constexpr double kMaxGridShareOfRemainder = 0.125;
-// Covers the floating-point error of adding the noise and of rounding, relative to `max_error`.
+// Covers the floating-point error of the noise and of the grid.
 constexpr double kRelativeMargin = 0x1p-20;
 constexpr double kMaxSafeOutputCount = 0x1p62;
 constexpr double kStatisticalSecurityBits = 30;
@@ -59,7 +59,7 @@ void AddSpending(const v1::Plan& plan, const v1::PlanOutput& output, uint64_t ro
 }  // namespace
 
 AddedNoise SelectAddedNoise(double max_error, double unrounded_error_bound) {
-  const double remainder = max_error * (1 - kRelativeMargin) - unrounded_error_bound;
+  const double remainder = (max_error - unrounded_error_bound) * (1 - kRelativeMargin);
   if (!(remainder > 0 && std::isfinite(remainder))) return {};
   const double max_grid =
       std::min(kMaxGridShareOfMaxError * max_error, kMaxGridShareOfRemainder * remainder);
@@ -95,7 +95,6 @@ double GetFloodingFactor(uint64_t max_published_outputs) {
 }
 
 absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
-  plan.set_max_error(max_error);
   for (v1::PlanOutput& output : *plan.mutable_outputs()) {
     const AddedNoise noise = SelectAddedNoise(max_error, output.unrounded_error_bound());
     if (noise.rounding_grid == 0) {
@@ -110,8 +109,9 @@ absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
     output.set_added_noise_stddev(noise.stddev);
     output.set_rounding_grid(noise.rounding_grid);
     output.set_error_bound(max_error);
-    SetContribution(kRoundingSource, noise.rounding_grid / 2 + kRelativeMargin * max_error, output);
-    SetContribution(kAddedNoiseSource, kMaxAddedNoiseStddevs * noise.stddev, output);
+    SetContribution(kRoundingSource, noise.rounding_grid / 2, output);
+    SetContribution(kAddedNoiseSource,
+                    max_error - output.unrounded_error_bound() - noise.rounding_grid / 2, output);
   }
   plan.set_error_bound(max_error);
   return absl::OkStatus();

@@ -39,7 +39,7 @@ double GetSafeOutputCount(const v1::Plan& plan);
 // security over `max_published_outputs` outputs.
 double GetFloodingFactor(uint64_t max_published_outputs);
 
-// Sets `plan.max_error` and derives each output's added noise, grid and error bound from it.
+// Derives each output's added noise, grid and error bound from `max_error`.
 // Returns INVALID_ARGUMENT if an output's decryption error leaves no room below `max_error`.
 absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan);
 

@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"
+#include "plan/noise_budget.h"
 
 namespace keylease::plan {
 namespace {
@@ -22,21 +23,24 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 // Whether packing and unpacking stay within the slots and the plan's arrays.
 bool HasValidLayout(const v1::Plan& plan) {
   const uint64_t slot_count = plan.parameters().ring_degree() / 2;
-  if (!std::has_single_bit(plan.records_per_chunk()) || plan.chunks_per_part() == 0) return false;
+  if (!std::has_single_bit(GetRecordCapacity(plan)) || plan.records_per_chunk() == 0 ||
+      plan.chunks_per_part() == 0) {
+    return false;
+  }
   const auto fits = [&](const auto& port, uint64_t period) {
     const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
     return port.length() > 0 && port.length() <= period &&
-           period * plan.records_per_chunk() <= slot_count && port.minimum_size() == column_count &&
-           port.maximum_size() == column_count &&
+           period * GetRecordCapacity(plan) <= slot_count && port.minimum_size() == column_count &&
+           port.maximum_size() == column_count && port.known_answer_size() % column_count == 0 &&
            port.value_index() < static_cast<uint32_t>(plan.values_size());
   };
   const auto is_valid_input = [&](const v1::PlanInput& input) {
-    return fits(input, input.period()) && input.known_answer_size() == input.minimum_size() &&
+    return fits(input, input.period()) && !input.known_answer().empty() &&
            static_cast<uint32_t>(input.packing_factors_size()) == input.length();
   };
   const auto is_valid_output = [&](const v1::PlanOutput& output) {
-    return fits(output, output.length()) && output.rounding_grid() > 0 &&
-           output.known_answer_size() == (plan.is_per_batch() ? 0 : output.minimum_size());
+    return fits(output, output.length()) &&
+           output.known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
   };
   return !plan.stages().empty() && !plan.inputs().empty() && !plan.outputs().empty() &&
          std::all_of(plan.inputs().begin(), plan.inputs().end(), is_valid_input) &&
@@ -87,10 +91,23 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
 
 absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(v1::Plan plan, ParseVersioned<v1::Plan, kPlanVersion>("plan", bytes));
-  if (HasValidLayout(plan)) return plan;
-  return MakeError(ErrorCode::kInvalidArgument,
-                   fmt::format("the plan of circuit {} has an inconsistent slot layout",
-                               QuoteText(plan.circuit_name())));
+  if (!HasValidLayout(plan)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("the plan of circuit {} has an inconsistent slot layout",
+                                 QuoteText(plan.circuit_name())));
+  }
+  const double max_error = plan.max_error() > 0 ? plan.max_error() : plan.error_bound();
+  KL_RETURN_IF_ERROR(DeriveAddedNoise(max_error, plan));
+  return plan;
+}
+
+uint64_t GetBatchClass(uint64_t record_count) {
+  if (record_count > kLargestBatchClass) return kUnboundedBatchClass;
+  return record_count == 0 ? 0 : std::max(kSmallestBatchClass, std::bit_ceil(record_count));
+}
+
+uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
+  return plan.max_published_outputs() > 0 || plan.reserves_known_answer() ? kPlanVersion : 1;
 }
 
 double GetCostMicroseconds(const v1::Plan& plan) {
@@ -139,24 +156,22 @@ bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice) 
                      [&](const v1::KeySlice& key) { return ckks::Covers(key, slice); });
 }
 
-uint64_t GetKeyBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> keys) {
+uint64_t GetKeyBytes(const ckks::ParameterChoice& choice, std::span<const v1::KeySlice> keys) {
   uint64_t byte_count = 0;
   for (const v1::KeySlice& key : keys) {
-    byte_count += ckks::GetResidentKeyBytes(parameters, key);
+    const absl::StatusOr<ckks::Parameters> ring = choice.GetKeyRing(key);
+    if (ring.ok()) byte_count += ckks::GetResidentKeyBytes(*ring, key);
   }
   return byte_count;
 }
 
 absl::Status CheckKeysCoverPlan(const v1::Plan& plan, const v1::Manifest& manifest) {
-  const v1::ParameterSet& expected = plan.parameters();
-  const v1::ParameterSet& actual = manifest.parameters();
-  if (expected.ring_degree() != actual.ring_degree() ||
-      expected.special_prime() != actual.special_prime() ||
-      !std::equal(expected.data_primes().begin(), expected.data_primes().end(),
-                  actual.data_primes().begin(), actual.data_primes().end())) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto choice, ckks::ParameterChoice::FromProto(manifest.parameters()));
+  if (!choice.FindRing(parameters.GetDigest()).ok()) {
     return MakeError(ErrorCode::kPlanMismatch,
                      fmt::format("the plan has parameters {}, but the keys have parameters {}",
-                                 QuoteText(expected.name()), QuoteText(actual.name())));
+                                 QuoteText(parameters.GetName()), QuoteText(choice.GetName())));
   }
   for (const v1::KeySlice& slice : GetRequiredKeys(plan)) {
     KL_RETURN_IF_ERROR(ckks::FindKey(manifest, slice).status());

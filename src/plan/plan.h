@@ -7,16 +7,42 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "ckks/ring/parameters.h"
+#include "ckks/ring/parameter_choice.h"
 #include "keylease/v1/job.pb.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::plan {
 
 inline constexpr size_t kMaxPartCount = 2048;
+inline constexpr uint64_t kSmallestBatchClass = 16;
+// All larger batches have the class kUnboundedBatchClass.
+inline constexpr uint64_t kLargestBatchClass = 8192;
+inline constexpr uint64_t kUnboundedBatchClass = uint64_t{1} << 20;
 
-// Parses a stored plan and checks its format version and layout.
+// The record count for which a batch's plan is compiled: a power of two, or zero for zero.
+uint64_t GetBatchClass(uint64_t record_count);
+
+// Parses a stored plan, checks its format version and layout, and derives its added noise. For a
+// plan that does not state `max_error`, the noise fits within the error bound that it states.
 absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes);
+
+// The oldest format version whose readers interpret `plan` correctly.
+uint32_t GetOldestFormatVersion(const v1::Plan& plan);
+
+// The record indices of one ciphertext.
+inline uint32_t GetRecordCapacity(const v1::Plan& plan) {
+  return plan.records_per_chunk() + plan.reserves_known_answer();
+}
+
+// The columns of the known answer of one chunk, for a PlanInput or PlanOutput. Empty if it has
+// none.
+template <typename Port>
+std::span<const double> GetKnownAnswer(const Port& port, uint64_t chunk_index) {
+  const size_t column_count = port.minimum_size();
+  const size_t count = port.known_answer_size() / column_count;
+  if (count == 0) return {};
+  return {port.known_answer().data() + chunk_index % count * column_count, column_count};
+}
 
 // The estimated time of all stages on one chunk and one core.
 double GetCostMicroseconds(const v1::Plan& plan);
@@ -32,8 +58,8 @@ void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys);
 void MergeKeys(std::span<const v1::KeySlice> slices, std::vector<v1::KeySlice>& keys);
 // Whether `keys` has the key of `slice` on at least its limbs.
 bool ContainsKey(std::span<const v1::KeySlice> keys, const v1::KeySlice& slice);
-// The resident size of `keys`, in the default key storage.
-uint64_t GetKeyBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> keys);
+// The resident size of those `keys` whose rings are in `choice`, in the default key storage.
+uint64_t GetKeyBytes(const ckks::ParameterChoice& choice, std::span<const v1::KeySlice> keys);
 
 // Returns PLAN_MISMATCH for other parameters, or MISSING_KEY with the first absent slice.
 absl::Status CheckKeysCoverPlan(const v1::Plan& plan, const v1::Manifest& manifest);

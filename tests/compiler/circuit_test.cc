@@ -1,6 +1,8 @@
 // The parser and the cleartext reference.
 #include <fmt/format.h>
 
+#include <clocale>
+#include <filesystem>
 #include <fstream>
 #include <set>
 
@@ -16,11 +18,29 @@ void ExpectInvalid(const std::string& json, const std::string& fragment) {
 
 TEST(ParseCircuit, RefusesMalformedText) {
   ExpectInvalid("", "not valid JSON");
-  ExpectInvalid("{\"name\": \xff}", "error at byte 10");
+  ExpectInvalid("{\n\n\"name\": \xff}", "error in line 3, column 9");
   ExpectInvalid("[]", "expected an object");
   ExpectInvalid(std::string(100000, '['), "nested more than");
   ExpectInvalid(R"({"name": "a", "name": "b"})", "\"name\" appears twice");
   ExpectInvalid(R"({"name": "a", "max_error": 1e999})", "not valid JSON");
+}
+
+// The decimal separator of this locale has two bytes.
+TEST(ParseCircuit, DoesNotDependOnTheLocale) {
+  std::string directory = testing::TempDir() + "locale-XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  const std::string json = MakeChainJson(1, 0, 2.75, {});
+  const std::string command =
+      fmt::format("localedef -i ps_AF -f UTF-8 '{}/ps_AF.UTF-8'", directory);
+  ASSERT_EQ(std::system(command.c_str()), 0) << "this test needs the package locales";
+  setenv("LOCPATH", directory.c_str(), 1);
+  ASSERT_NE(std::setlocale(LC_NUMERIC, "ps_AF.UTF-8"), nullptr);
+  const absl::StatusOr<Circuit> circuit = ParseCircuit(json);
+  std::setlocale(LC_NUMERIC, "C");
+  unsetenv("LOCPATH");
+  std::filesystem::remove_all(directory);
+  ASSERT_TRUE(circuit.ok()) << circuit.status();
+  EXPECT_EQ(circuit->nodes[0].maximum[0], 2.75);
 }
 
 TEST(ParseCircuit, NamesTheInvalidSetting) {
@@ -107,6 +127,22 @@ TEST(EvaluateCircuit, FollowsTheDefinitionOfEachOperation) {
     EXPECT_NEAR(EvaluateCircuit(MakeChain(1, 0, 5, {MakeNode(name)}), {{1}}).value()[0][0],
                 expected, 1e-9);
   }
+}
+
+TEST(EvaluateCircuit, SumsWindowsOfEverySize) {
+  const Records powers = {1, 2, 4, 8, 16, 32, 64};
+  for (size_t window = 1; window <= powers.size(); ++window) {
+    Records expected(powers.begin(), powers.end() - (window - 1));
+    for (double& sum : expected) sum *= (1 << window) - 1;
+    const Circuit circuit = MakeChain(7, 0, 64, {{{"op", "rolling_sum"}, {"window", window}}});
+    EXPECT_EQ(EvaluateCircuit(circuit, {powers}).value()[0], expected) << window;
+  }
+}
+
+TEST(EvaluateCircuit, SkipsUnusedNodes) {
+  const std::vector<Json> nodes(250, {{"op", "rolling_sum"}, {"window", 8192}, {"inputs", {"x"}}});
+  EXPECT_EQ(EstimateEvaluationWork(MakeChain(16383, 0, 1, nodes, {{"outputs", {"x"}}})),
+            EstimateEvaluationWork(MakeChain(16383, 0, 1, {})));
 }
 
 TEST(EvaluateCircuit, SumsComplexRecords) {

@@ -22,7 +22,7 @@ TEST(Scheduling, BenchmarkCircuitsTakeTheFewestLimbs) {
     EXPECT_EQ(result.GetInputLimbCount(), expected[index]);
     EXPECT_EQ(full.inputs(0).limb_count(), expected[index]);
     EXPECT_EQ(full.outputs(0).limb_count(), 1);
-    EXPECT_LE(result.plan.error_bound(), 100 * result.report.error);
+    EXPECT_LE(result.plan.outputs(0).unrounded_error_bound(), 300 * result.report.unrounded_error);
   }
 }
 

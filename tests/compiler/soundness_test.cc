@@ -22,6 +22,24 @@ TEST(Soundness, LargeValuesGetMoreLimbsInsteadOfOverflowing) {
   VerifyCircuit(MakeChain(3, 0, 1e-9, {MakeConstantNode("multiply", 1e12), MakeNode("sum")}));
 }
 
+// Folding these constants underflows, or absorbs the small ones.
+TEST(Soundness, FloatingPointErrorOfFoldingIsCharged) {
+  std::vector<Json> absorbing(1000, MakeConstantNode("add", 7e-6));
+  absorbing.insert(absorbing.begin(), MakeConstantNode("add", 1e11));
+  absorbing.push_back(MakeConstantNode("subtract", 1e11));
+  std::vector<std::vector<Json>> cases = {absorbing};
+  for (const auto& [small, large] : {std::pair<Json, Json>(1e-30, 1e30),
+                                     {Json::array({1e-30, 2e-30}), Json::array({1e30, 5e29})}}) {
+    cases.emplace_back(11, MakeConstantNode("multiply", small));
+    cases.back().insert(cases.back().end(), 11, MakeConstantNode("multiply", large));
+  }
+  for (const std::vector<Json>& nodes : cases) {
+    ExpectError(Compile(MakeChain(2, 0, 1, nodes), GetParameters()).status(),
+                ErrorCode::kInvalidCircuit);
+  }
+  VerifyCircuit(MakeChain(2, 0, 1, absorbing, {{"max_error", 0.1}}));
+}
+
 // The incomplete windows reach 1e6, while the only complete one stays small.
 TEST(Soundness, PaddingLargerThanTheResultDoesNotOverflow) {
   const Json overrides = Json::parse(

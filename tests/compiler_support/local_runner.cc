@@ -92,7 +92,7 @@ absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Recor
     const size_t column_count = input.minimum_size();
     const auto records =
         std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
-    KL_ASSIGN_OR_RETURN(const auto slots, PackInput(*plan_, input, records));
+    KL_ASSIGN_OR_RETURN(const auto slots, PackInput(*plan_, input, records, first_record));
     KL_ASSIGN_OR_RETURN(const std::string bytes,
                         GetSecret("").Encrypt(slots, input.limb_count(), input.scale()));
     KL_ASSIGN_OR_RETURN(values[input.value_index()], ckks::ParseCiphertext(*context_, bytes));
@@ -136,10 +136,8 @@ absl::Status LocalRunner::RunStages(bool is_per_batch, std::vector<Chunk>& chunk
 }
 
 void LocalRunner::CompareRecord(const v1::PlanOutput& output,
-                                std::span<const std::complex<double>> slots, size_t record_index,
+                                std::span<const std::complex<double>> elements, size_t record_index,
                                 const double* expected) {
-  const std::vector<std::complex<double>> elements =
-      UnpackOutput(*plan_, output, slots, record_index);
   for (int column = 0; column < output.minimum_size(); ++column) {
     const std::complex<double> element = elements[output.is_complex() ? column / 2 : column];
     const double value = output.is_complex() && column % 2 == 1 ? element.imag() : element.real();
@@ -147,6 +145,7 @@ void LocalRunner::CompareRecord(const v1::PlanOutput& output,
     const double error = std::abs(RoundOutput(output, value) - expected[column]);
     const bool is_in_interval =
         expected[column] >= output.minimum(column) && expected[column] <= output.maximum(column);
+    if (&output == &plan_->outputs(0)) report_.signed_errors.push_back(value - expected[column]);
     RaiseMaximum(error, report_.error);
     RaiseMaximum(unrounded_error, report_.unrounded_error);
     for (const double fraction :
@@ -169,12 +168,16 @@ absl::Status LocalRunner::CompareChunk(const Chunk& chunk, const std::vector<Rec
       return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
     }
     KL_ASSIGN_OR_RETURN(const auto slots, GetSecret(output.switch_target()).Decrypt(result));
-    for (size_t record = 0; record < (plan_->is_per_batch() ? 1 : plan_->records_per_chunk());
-         ++record) {
-      CompareRecord(output, slots, record,
-                    record < chunk.record_count
-                        ? &expected[index][(chunk.first_record + record) * output.minimum_size()]
-                        : output.known_answer().data());
+    const size_t checked_count = plan_->is_per_batch() ? 1 : plan::GetRecordCapacity(*plan_);
+    for (size_t record = 0; record < checked_count; ++record) {
+      std::vector<std::complex<double>> elements = UnpackOutput(*plan_, output, slots, record);
+      if (plan_->is_per_batch()) SubtractKnownAnswers(output, chunk_count_, elements);
+      CompareRecord(
+          output, elements, record,
+          record < chunk.record_count
+              ? &expected[index][(chunk.first_record + record) * output.minimum_size()]
+              : plan::GetKnownAnswer(output, chunk.first_record / plan_->records_per_chunk())
+                    .data());
     }
   }
   return absl::OkStatus();
@@ -185,12 +188,13 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
                                            const RunOptions& options) {
   plan_ = &plan;
   options_ = options;
-  report_ = {.rms_errors = std::vector<double>(plan.records_per_chunk())};
-  sample_counts_.assign(plan.records_per_chunk(), 0);
+  report_ = {.rms_errors = std::vector<double>(plan::GetRecordCapacity(plan))};
+  sample_counts_.assign(plan::GetRecordCapacity(plan), 0);
   KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, total_count));
-  std::vector<Chunk> chunks(plan::GetChunkCount(plan, total_count));
+  chunk_count_ = plan::GetChunkCount(plan, total_count);
+  std::vector<Chunk> chunks(chunk_count_);
   for (size_t index = 0; index < chunks.size(); ++index) {
     Chunk& chunk = chunks[index];
     chunk.first_record = index * plan.records_per_chunk();

@@ -29,6 +29,8 @@ struct RunReport {
   double bound_fraction = 0;
   // The root mean square of the unrounded error, per record index of a chunk.
   std::vector<double> rms_errors;
+  // The decrypted minus the exact value of the first output, by record and column.
+  std::vector<double> signed_errors;
   // Processor time, without key generation, encoding of constants, encryption and decryption.
   double execution_s = 0;
 };
@@ -60,7 +62,7 @@ class LocalRunner : private plan::ExecutionResources {
   absl::Status RunGroup(std::vector<Chunk>& chunks);
   absl::Status RunStages(bool is_per_batch, std::vector<Chunk>& chunks);
   absl::Status CompareChunk(const Chunk& chunk, const std::vector<Records>& expected);
-  void CompareRecord(const v1::PlanOutput& output, std::span<const std::complex<double>> slots,
+  void CompareRecord(const v1::PlanOutput& output, std::span<const std::complex<double>> elements,
                      size_t record_index, const double* expected);
 
   const std::shared_ptr<const ckks::Context> context_;
@@ -75,6 +77,7 @@ class LocalRunner : private plan::ExecutionResources {
   const v1::Plan* plan_ = nullptr;
   RunOptions options_;
   std::vector<uint32_t> group_;
+  uint64_t chunk_count_ = 0;
   std::vector<size_t> sample_counts_;
   RunReport report_;
 };

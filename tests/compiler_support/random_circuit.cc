@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "compiler/compiler.h"
+#include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 
@@ -250,7 +251,7 @@ std::vector<v1::KeySlice> DrawKeys(const ckks::Parameters& parameters, const v1:
     add_rotation(steps, max_limb_count);
   }
   for (size_t count = random() % 16; count > 0; --count) {
-    const size_t unit = random() % 4 == 0 ? 1 : plan.records_per_chunk();
+    const size_t unit = random() % 4 == 0 ? 1 : plan::GetRecordCapacity(plan);
     const size_t steps = random() % parameters.GetSlotCount() * unit;
     add_rotation(steps, random() % 3 == 0 ? 1 + random() % max_limb_count : max_limb_count);
   }
@@ -301,6 +302,9 @@ absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameter
                                      report.error, plan.error_bound(), circuit.max_error,
                                      report.bound_fraction));
   }
+  if (plan::GetSafeOutputCount(plan) < plan::kMinSafeOutputCount) {
+    return MakeViolation(fmt::format("safe output count {}", plan::GetSafeOutputCount(plan)));
+  }
   outcome.has_two_prime_digits = HasTwoPrimeDigits(plan);
   outcome.removed_slice_count = plan::GetRequiredKeys(plan).size();
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
@@ -323,6 +327,7 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
   if (random() % 4 == 0) options.variant = static_cast<TransformVariant>(random() % 6);
+  if (random() % 2 == 0) options.record_count = uint64_t{1} << random() % 12;
   absl::StatusOr<v1::Plan> plan = Compile(circuit, parameters, options);
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
     return RandomCircuitOutcome{std::string(plan.status().message())};

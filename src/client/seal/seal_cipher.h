@@ -10,6 +10,7 @@
 
 #include "ckks/keys/key_format.h"
 #include "client/seal/seal_reader.h"
+#include "client/secret_seed.h"
 #include "client/slot_cipher.h"
 
 namespace keylease::client {
@@ -26,8 +27,10 @@ struct SealCallbacks {
 
 class SealCipher final : public SlotCipher {
  public:
-  SealCipher(std::shared_ptr<const ckks::Context> context, SealCallbacks callbacks)
-      : context_(std::move(context)), callbacks_(std::move(callbacks)) {}
+  // Repeated decryptions of a result agree only under one `noise_seed`.
+  SealCipher(std::shared_ptr<const ckks::Context> context, SealCallbacks callbacks,
+             const SecretSeed& noise_seed = SecretSeed::Generate())
+      : context_(std::move(context)), callbacks_(std::move(callbacks)), noise_seed_(noise_seed) {}
 
   // SEAL encrypts on data primes of the chain only, and decrypts only on a prefix of them.
   absl::StatusOr<std::string> EncryptSlots(std::span<const std::complex<double>> slots,
@@ -37,6 +40,9 @@ class SealCipher final : public SlotCipher {
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
   absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const override;
+  std::span<const std::byte> GetNoiseKey() const override {
+    return std::as_bytes(std::span(noise_seed_.bytes));
+  }
 
   // Returns a serialized ciphertext of public values, by which this secret can be recognized.
   absl::StatusOr<std::string> CreateFingerprint() const;
@@ -56,6 +62,7 @@ class SealCipher final : public SlotCipher {
 
   const std::shared_ptr<const ckks::Context> context_;
   const SealCallbacks callbacks_;
+  const SecretSeed noise_seed_;
   mutable std::mutex callback_mutex_;
   // That of the encryptor's last ciphertext, so that the same SEAL loads what is exported.
   mutable std::atomic<uint8_t> minor_version_ = kDefaultSealMinorVersion;

@@ -8,6 +8,7 @@
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/keys/key_summation.h"
+#include "client/home_seed.h"
 #include "client/seal/seal_format.h"
 #include "plan/plan.h"
 
@@ -159,7 +160,9 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
 absl::StatusOr<std::shared_ptr<const SealCipher>> OpenSealCipher(
     const Client& client, std::shared_ptr<const ckks::Context> context,
     const v1::GenerationIdentity& identity, SealCallbacks callbacks) {
-  auto cipher = std::make_shared<const SealCipher>(std::move(context), std::move(callbacks));
+  KL_ASSIGN_OR_RETURN(const SecretSeed noise_seed, LoadHomeSeed(client.GetHomeDirectory()));
+  auto cipher =
+      std::make_shared<const SealCipher>(std::move(context), std::move(callbacks), noise_seed);
   KL_RETURN_IF_ERROR(CheckGenerationSecret(client, identity, *cipher));
   return cipher;
 }

@@ -1,5 +1,6 @@
 #include "compiler/analysis/chebyshev.h"
 
+#include <functional>
 #include <numbers>
 
 namespace keylease::compiler {
@@ -20,6 +21,10 @@ double GetMaxMagnitude(std::span<const double> values) {
   double maximum = 0;
   for (const double value : values) maximum = std::max(maximum, std::abs(value));
   return maximum;
+}
+
+bool IsUniform(std::span<const double> values) {
+  return std::adjacent_find(values.begin(), values.end(), std::not_equal_to()) == values.end();
 }
 
 // Clenshaw's recurrence.

@@ -13,6 +13,7 @@ using ChebyshevSeries = std::vector<double>;
 
 double SumMagnitudes(std::span<const double> values);
 double GetMaxMagnitude(std::span<const double> values);
+bool IsUniform(std::span<const double> values);
 
 double EvaluateSeries(const ChebyshevSeries& series, double argument);
 ChebyshevSeries DifferentiateSeries(const ChebyshevSeries& series);

@@ -223,13 +223,29 @@ class CircuitParser {
       KL_ASSIGN_OR_RETURN(circuit_.max_records,
                           fields.GetCount("max_records", 1, kMaxBatchRecords));
     }
-    circuit_.max_error = kDefaultMaxError;
-    if (fields.HasField("max_error")) {
-      KL_ASSIGN_OR_RETURN(circuit_.max_error,
-                          ReadNumber(**fields.GetField("max_error"), "\"max_error\""));
+    KL_RETURN_IF_ERROR(ParsePublication(fields));
+    KL_ASSIGN_OR_RETURN(circuit_.max_error, fields.GetNumber("max_error", kDefaultMaxError));
+    if (circuit_.max_error <= 0) {
+      return MakeCircuitError("\"max_error\" is {}, but must be positive", circuit_.max_error);
     }
-    if (circuit_.max_error > 0) return absl::OkStatus();
-    return MakeCircuitError("\"max_error\" is {}, but must be positive", circuit_.max_error);
+    KL_ASSIGN_OR_RETURN(circuit_.source_error, fields.GetNumber("source_error", 0));
+    if (circuit_.source_error >= 0 && circuit_.source_error < circuit_.max_error) {
+      return absl::OkStatus();
+    }
+    return MakeCircuitError("\"source_error\" is {}, but must be at least 0 and below max_error {}",
+                            circuit_.source_error, circuit_.max_error);
+  }
+
+  absl::Status ParsePublication(FieldReader& fields) {
+    KL_ASSIGN_OR_RETURN(const bool is_published, fields.GetBoolean("publish", false));
+    if (is_published != fields.HasField("max_published_outputs")) {
+      return MakeCircuitError(
+          "\"publish\": true and \"max_published_outputs\" must be given together");
+    }
+    if (!is_published) return absl::OkStatus();
+    KL_ASSIGN_OR_RETURN(circuit_.max_published_outputs,
+                        fields.GetCount("max_published_outputs", 1, kMaxPublishedOutputs));
+    return absl::OkStatus();
   }
 
   absl::Status AddNodes(const Json& objects, std::string_view kind) {

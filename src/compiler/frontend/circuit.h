@@ -19,6 +19,7 @@ inline constexpr size_t kMaxPolynomialDegree = 511;
 // The weights of all affine and convolve nodes together.
 inline constexpr size_t kMaxWeightCount = size_t{1} << 22;
 inline constexpr uint64_t kMaxBatchRecords = 1'000'000'000;
+inline constexpr uint64_t kMaxPublishedOutputs = 1'000'000'000'000;
 // The largest absolute value of any number in a circuit.
 inline constexpr double kMaxNumber = 1e30;
 
@@ -83,6 +84,10 @@ struct Circuit {
   // SHA-256 of the JSON text.
   std::string digest;
   double max_error = 0;
+  // Bounds the distance between the outputs and the model from which the circuit was converted.
+  double source_error = 0;
+  // Positive if the circuit has `publish`.
+  uint64_t max_published_outputs = 0;
   // Zero if the circuit sets no limit.
   uint64_t max_records = 0;
   // In topological order. The first `input_count` are the inputs.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
+#include "absl/strings/charconv.h"
 #include "base/identifiers.h"
 #include "compiler/frontend/circuit.h"
 
@@ -14,33 +16,63 @@ constexpr size_t kMaxNestingDepth = 5;
 constexpr size_t kMaxValueCount = 2 * kMaxWeightCount;
 constexpr size_t kMaxTextBytes = 256;
 
-class LimitChecker final : public nlohmann::json_sax<Json> {
- public:
-  const absl::Status& GetStatus() const { return status_; }
-
-  bool null() override { return CountValue(); }
-  bool boolean(bool /*value*/) override { return CountValue(); }
-  bool number_integer(number_integer_t /*value*/) override { return CountValue(); }
-  bool number_unsigned(number_unsigned_t /*value*/) override { return CountValue(); }
-  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override {
-    return CountValue();
+// The library converts a number with the locale's strtod, and hands over its text with the first
+// byte of the locale's decimal separator.
+std::optional<double> ParseDecimal(std::string text) {
+  constexpr std::string_view kOtherCharacters = "0123456789+-eE";
+  if (const size_t index = text.find_first_not_of(kOtherCharacters); index != std::string::npos) {
+    text[index] = '.';
   }
-  bool string(string_t& /*value*/) override { return CountValue(); }
-  bool binary(binary_t& /*value*/) override { return CountValue(); }
-  bool start_object(size_t /*size*/) override { return OpenContainer(); }
-  bool start_array(size_t /*size*/) override { return OpenContainer(); }
+  double number = 0;
+  const std::errc error = absl::from_chars(text.data(), text.data() + text.size(), number).ec;
+  if (error == std::errc() || std::abs(number) < 1) return number;
+  return std::nullopt;
+}
+
+// Builds the document while it checks the limits.
+class DocumentBuilder final : public nlohmann::json_sax<Json> {
+ public:
+  explicit DocumentBuilder(std::string_view text) : text_(text) {}
+
+  absl::StatusOr<Json> Build() && {
+    if (Json::sax_parse(text_, this)) return std::move(document_);
+    return status_;
+  }
+
+  bool null() override { return AddValue(nullptr); }
+  bool boolean(bool value) override { return AddValue(value); }
+  bool number_integer(number_integer_t value) override { return AddValue(value); }
+  bool number_unsigned(number_unsigned_t value) override { return AddValue(value); }
+  bool number_float(number_float_t /*value*/, const string_t& text) override {
+    const std::optional<double> number = ParseDecimal(text);
+    return number ? AddValue(*number)
+                  : Fail(MakeCircuitError("the number {} is too large", QuoteText(text)));
+  }
+  bool string(string_t& value) override { return AddValue(std::move(value)); }
+  bool binary(binary_t& /*value*/) override { return AddValue(nullptr); }
+  bool start_object(size_t /*size*/) override { return OpenContainer(Json::object()); }
+  bool start_array(size_t /*size*/) override { return OpenContainer(Json::array()); }
   bool end_object() override { return CloseContainer(); }
   bool end_array() override { return CloseContainer(); }
 
   bool key(string_t& name) override {
-    if (open_keys_.back().insert(name).second) return true;
-    return Fail(MakeCircuitError("field {} appears twice in one object", QuoteText(name)));
+    Json& object = *open_containers_.back();
+    if (object.contains(name)) {
+      return Fail(MakeCircuitError("field {} appears twice in one object", QuoteText(name)));
+    }
+    last_value_ = &object[name];
+    return true;
   }
 
   bool parse_error(size_t position, const std::string& token,
                    const Json::exception& /*error*/) override {
-    return Fail(MakeCircuitError("the circuit is not valid JSON: error at byte {}, near {}",
-                                 position, QuoteText(token)));
+    // `position` counts the offending byte.
+    const std::string_view before = text_.substr(0, std::max<size_t>(position, 1) - 1);
+    const size_t line_start = before.rfind('\n') + 1;
+    return Fail(
+        MakeCircuitError("the circuit is not valid JSON: error in line {}, column {}, near {}",
+                         std::count(before.begin(), before.end(), '\n') + 1,
+                         before.size() - line_start + 1, QuoteText(token)));
   }
 
  private:
@@ -49,25 +81,39 @@ class LimitChecker final : public nlohmann::json_sax<Json> {
     return false;
   }
 
-  bool CountValue() {
-    return ++value_count_ <= kMaxValueCount ||
-           Fail(MakeCircuitError("the circuit has more than {} JSON values", kMaxValueCount));
-  }
-
-  bool OpenContainer() {
-    open_keys_.emplace_back();
-    if (open_keys_.size() <= kMaxNestingDepth) return CountValue();
-    return Fail(MakeCircuitError("the JSON is nested more than {} levels deep", kMaxNestingDepth));
-  }
-
-  bool CloseContainer() {
-    open_keys_.pop_back();
+  bool AddValue(Json value) {
+    if (++value_count_ > kMaxValueCount) {
+      return Fail(MakeCircuitError("the circuit has more than {} JSON values", kMaxValueCount));
+    }
+    if (!open_containers_.empty() && open_containers_.back()->is_array()) {
+      last_value_ = &open_containers_.back()->emplace_back();
+    }
+    *last_value_ = std::move(value);
     return true;
   }
 
-  absl::Status status_;
+  bool OpenContainer(Json container) {
+    if (open_containers_.size() == kMaxNestingDepth) {
+      return Fail(
+          MakeCircuitError("the JSON is nested more than {} levels deep", kMaxNestingDepth));
+    }
+    if (!AddValue(std::move(container))) return false;
+    open_containers_.push_back(last_value_);
+    return true;
+  }
+
+  bool CloseContainer() {
+    open_containers_.pop_back();
+    return true;
+  }
+
+  const std::string_view text_;
+  Json document_;
+  // The value that was last added, or that the last key names.
+  Json* last_value_ = &document_;
+  std::vector<Json*> open_containers_;
   size_t value_count_ = 0;
-  std::vector<std::set<std::string>> open_keys_;
+  absl::Status status_;
 };
 
 absl::Status CheckArray(const Json& value, std::string_view label, size_t min_count,
@@ -96,11 +142,7 @@ absl::StatusOr<std::string> ReadText(const Json& value, std::string_view label) 
 
 }  // namespace
 
-absl::StatusOr<Json> ParseJson(std::string_view text) {
-  LimitChecker checker;
-  if (!Json::sax_parse(text, &checker)) return checker.GetStatus();
-  return Json::parse(text);
-}
+absl::StatusOr<Json> ParseJson(std::string_view text) { return DocumentBuilder(text).Build(); }
 
 absl::StatusOr<double> ReadNumber(const Json& value, std::string_view label) {
   if (!value.is_number()) {
@@ -181,6 +223,19 @@ absl::StatusOr<std::vector<double>> FieldReader::GetNumbers(const std::string& f
                                                             size_t max_count) {
   KL_ASSIGN_OR_RETURN(const Json* value, GetField(field));
   return ReadNumbers(*value, QuoteText(field), max_count);
+}
+
+absl::StatusOr<double> FieldReader::GetNumber(const std::string& field, double default_value) {
+  if (!HasField(field)) return default_value;
+  return ReadNumber(object_->at(field), QuoteText(field));
+}
+
+absl::StatusOr<bool> FieldReader::GetBoolean(const std::string& field, bool default_value) {
+  if (!HasField(field)) return default_value;
+  const Json& value = object_->at(field);
+  if (value.is_boolean()) return value.get<bool>();
+  return MakeCircuitError("\"{}\" must be true or false, but has type {}", field,
+                          value.type_name());
 }
 
 absl::StatusOr<std::vector<double>> FieldReader::GetElementNumbers(const std::string& field,

@@ -21,7 +21,7 @@ absl::Status MakeCircuitError(fmt::format_string<Arguments...> format, Arguments
                    fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-// Refuses deep nesting, too many values and repeated keys before it builds the document.
+// Refuses deep nesting, too many values and repeated keys. Does not depend on the locale.
 absl::StatusOr<Json> ParseJson(std::string_view text);
 
 // In these functions, `label` names the value in messages.
@@ -31,8 +31,8 @@ absl::StatusOr<uint64_t> ReadCount(const Json& value, std::string_view label, ui
 absl::StatusOr<std::vector<double>> ReadNumbers(const Json& value, std::string_view label,
                                                 size_t max_count);
 
-// Reads one object and records which fields were requested. Each Get method fails if its field is
-// absent.
+// Reads one object and records which fields were requested. A Get method without a default
+// value fails if its field is absent.
 class FieldReader {
  public:
   static absl::StatusOr<FieldReader> Create(const Json& object);
@@ -45,6 +45,8 @@ class FieldReader {
   absl::StatusOr<std::vector<std::string>> GetTexts(const std::string& field, size_t max_count);
   absl::StatusOr<uint64_t> GetCount(const std::string& field, uint64_t minimum, uint64_t maximum);
   absl::StatusOr<std::vector<double>> GetNumbers(const std::string& field, size_t max_count);
+  absl::StatusOr<double> GetNumber(const std::string& field, double default_value);
+  absl::StatusOr<bool> GetBoolean(const std::string& field, bool default_value);
   // Accepts one number, or one per element. Returns `length` numbers.
   absl::StatusOr<std::vector<double>> GetElementNumbers(const std::string& field, size_t length);
 

@@ -14,6 +14,10 @@ namespace {
 using Number = std::complex<long double>;
 using Vector = std::vector<Number>;
 
+// A step is one product and sum in extended precision.
+constexpr uint64_t kWorkPerStep = 8;
+constexpr uint64_t kStepsPerElement = 6;
+
 // `left` and `right` are the first and the last operand.
 Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector& right,
                        size_t index) {
@@ -34,8 +38,6 @@ Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector
       return node.constants[index];
     case Operation::kSum:
       return std::accumulate(left.begin(), left.end(), sum);
-    case Operation::kRollingSum:
-      return std::accumulate(left.begin() + index, left.begin() + index + node.window, sum);
     case Operation::kConvolve:
       for (size_t tap = 0; tap < node.coefficients.size(); ++tap) {
         sum += left[index + tap * node.dilation] * static_cast<long double>(node.coefficients[tap]);
@@ -60,8 +62,26 @@ Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector
   }
 }
 
+// In linear time and without a subtraction: each window is the end of one block of `window`
+// elements and the start of the next.
+Vector SumWindows(const Vector& elements, size_t window) {
+  Vector sums(elements.size());
+  for (size_t index = elements.size(); index-- > 0;) {
+    const bool ends_block = (index + 1) % window == 0 || index + 1 == elements.size();
+    sums[index] = ends_block ? elements[index] : elements[index] + sums[index + 1];
+  }
+  sums.resize(elements.size() - window + 1);
+  Number block_start = 0;
+  for (size_t index = 0; index < sums.size(); ++index) {
+    block_start = index % window == 0 ? 0 : block_start + elements[index + window - 1];
+    sums[index] += block_start;
+  }
+  return sums;
+}
+
 Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) {
   const Vector& left = values[node.operands.front()];
+  if (node.operation == Operation::kRollingSum) return SumWindows(left, node.window);
   Vector result(node.length);
   for (size_t index = 0; index < node.length; ++index) {
     result[index] = EvaluateElement(node, left, values[node.operands.back()], index);
@@ -116,16 +136,40 @@ bool IsBatchSum(const Circuit& circuit, const CircuitNode& node) {
   return node.is_per_batch && !circuit.nodes[node.operands.front()].is_per_batch;
 }
 
+// Per node, whether an output depends on it.
+std::vector<bool> ListUsedNodes(const Circuit& circuit) {
+  std::vector<bool> is_used(circuit.nodes.size());
+  for (const size_t output : circuit.outputs) is_used[output] = true;
+  for (size_t index = is_used.size(); index-- > 0;) {
+    if (!is_used[index]) continue;
+    for (const size_t operand : circuit.nodes[index].operands) is_used[operand] = true;
+  }
+  return is_used;
+}
+
 }  // namespace
+
+uint64_t EstimateEvaluationWork(const Circuit& circuit) {
+  const std::vector<bool> is_used = ListUsedNodes(circuit);
+  uint64_t step_count = 0;
+  for (size_t index = 0; index < is_used.size(); ++index) {
+    const CircuitNode& node = circuit.nodes[index];
+    if (!is_used[index]) continue;
+    step_count += node.entries.size() + node.length * (kStepsPerElement + node.coefficients.size());
+  }
+  return kWorkPerStep * step_count;
+}
 
 absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
                                                      const std::vector<Records>& inputs) {
   KL_ASSIGN_OR_RETURN(const size_t record_count, CountRecords(circuit, inputs));
   std::vector<Records> outputs(circuit.outputs.size());
   std::vector<Vector> values(circuit.nodes.size());
+  const std::vector<bool> is_used = ListUsedNodes(circuit);
   for (size_t record_index = 0; record_index < record_count; ++record_index) {
     for (size_t index = 0; index < values.size(); ++index) {
       const CircuitNode& node = circuit.nodes[index];
+      if (!is_used[index]) continue;
       if (index < circuit.input_count) {
         values[index] = ReadRecord(node, inputs[index], record_index);
       } else if (IsBatchSum(circuit, node)) {

@@ -17,4 +17,7 @@ using Records = std::vector<double>;
 absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
                                                      const std::vector<Records>& inputs);
 
+// The work units that EvaluateCircuit takes per record.
+uint64_t EstimateEvaluationWork(const Circuit& circuit);
+
 }  // namespace keylease::compiler

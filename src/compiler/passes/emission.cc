@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "base/digest.h"
 #include "ckks/evaluator/evaluator.h"
+#include "compiler/analysis/chebyshev.h"
 #include "compiler/analysis/cost_model.h"
-#include "compiler/passes/linear_map.h"
+#include "compiler/analysis/noise_model.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -15,6 +15,9 @@ namespace {
 using ckks::Basis;
 using ckks::CiphertextShape;
 using ckks::DigitWidth;
+
+// The most noise of a key switch with digits of two primes, over that of the following rescale.
+constexpr double kMaxTwoPrimeNoiseRatio = 8;
 
 struct PendingTerm {
   // Zero for no rotation.
@@ -30,12 +33,10 @@ struct GiantSums {
 
 class Emitter {
  public:
-  Emitter(const Graph& graph, const Schedule& schedule, const ckks::Parameters& parameters,
-          v1::Plan& plan)
+  Emitter(const Graph& graph, const Schedule& schedule, const ckks::Parameters& parameters)
       : graph_(graph),
         schedule_(schedule),
         parameters_(parameters),
-        plan_(plan),
         node_values_(graph.nodes.size()) {}
 
   Program Run() && {
@@ -43,15 +44,18 @@ class Emitter {
     for (const bool is_per_batch : {false, true}) {
       is_per_batch_ = is_per_batch;
       for (id_ = 0; id_ < graph_.nodes.size(); ++id_) {
-        if (IsPerBatch() == is_per_batch) node_values_[id_] = EmitRescales(EmitNode());
+        if (IsPerBatch() == is_per_batch) CompleteNode(EmitRescales(EmitNode()));
       }
     }
-    is_per_batch_ = graph_.nodes[graph_.outputs.front()].is_per_batch;
-    program_.first_output_instruction = program_.instructions.size();
-    for (const NodeId output : graph_.outputs) {
-      id_ = output;
-      const uint32_t result = EmitModDown(node_values_[output]);
-      program_.outputs.push_back(EmitSum({result}, GetScale().limb_count, GetScale().scale));
+    is_per_batch_ = graph_.IsPerBatch();
+    for (const GraphOutput& output : graph_.outputs) {
+      id_ = output.node;
+      program_.outputs.push_back(EmitModDown(node_values_[id_]));
+    }
+    for (size_t index = 0; index < graph_.outputs.size(); ++index) {
+      id_ = graph_.outputs[index].node;
+      uint32_t& result = program_.outputs[index];
+      result = EmitSum({result}, GetScale().limb_count, GetScale().scale);
     }
     return std::move(program_);
   }
@@ -62,6 +66,18 @@ class Emitter {
   size_t GetLimbCount() const { return GetScale().GetWorkingLimbCount(); }
   Basis GetBasis(bool has_special_prime) const {
     return parameters_.GetChainBasis(GetLimbCount(), has_special_prime);
+  }
+
+  DigitWidth GetDigitWidth() const {
+    return schedule_.two_prime_nodes.contains(id_) ? DigitWidth::kTwoPrimes : DigitWidth::kOnePrime;
+  }
+
+  // The last instruction yields `value`, unless the node is an input.
+  void CompleteNode(uint32_t value) {
+    node_values_[id_] = value;
+    if (GetNode().kind == NodeKind::kInput) return;
+    if (GetNode().starts_region) node_values_[id_] = EmitModDown(value);
+    program_.instructions.back().completes_node = true;
   }
 
   // The instruction of kSumChunks prepares one chunk's addend.
@@ -84,35 +100,32 @@ class Emitter {
   }
 
   uint32_t AddValue(const CiphertextShape& shape, double scale) {
-    v1::PlanValue& value = *plan_.add_values();
+    v1::PlanValue& value = program_.values.emplace_back();
     value.set_limb_count(shape.basis.data.GetCount());
     value.set_polynomial_count(shape.polynomial_count);
     value.set_has_special_prime(!shape.basis.special.IsEmpty());
     value.set_scale(scale);
     value.set_memory_bytes(ckks::GetCiphertextBytes(parameters_, shape));
     value.set_wire_bytes(ckks::GetSerializedCiphertextBytes(parameters_, shape));
-    return plan_.values_size() - 1;
+    return program_.values.size() - 1;
   }
 
   uint32_t AddConstant(const std::vector<double>& values, double scale, Basis basis) {
-    v1::PlanConstant constant;
+    v1::PlanConstant& constant = program_.constants.emplace_back();
     constant.mutable_values()->Add(values.begin(), values.end());
-    constant.set_repeat_count(graph_.records_per_chunk);
+    constant.set_repeat_count(graph_.record_capacity);
     constant.set_scale(scale);
     constant.set_limb_count(GetLimbCount());
     constant.set_has_special_prime(!basis.special.IsEmpty());
     constant.set_memory_bytes(
-        ckks::GetPlaintextBytes(parameters_, values.size() * graph_.records_per_chunk, basis));
-    constant.set_digest(ComputeDigest(parameters_.GetDigest() + constant.SerializeAsString()));
-    const auto [entry, is_new] = constants_.try_emplace(constant.digest(), plan_.constants_size());
-    if (is_new) *plan_.add_constants() = std::move(constant);
-    return entry->second;
+        ckks::GetPlaintextBytes(parameters_, values.size() * graph_.record_capacity, basis));
+    return program_.constants.size() - 1;
   }
 
-  EmittedInstruction& AddInstruction(const std::vector<uint32_t>& operands, double cost) {
-    EmittedInstruction& emitted = program_.instructions.emplace_back();
+  ProgramInstruction& AddInstruction(const std::vector<uint32_t>& operands, double cost) {
+    ProgramInstruction& emitted = program_.instructions.emplace_back();
     emitted.instruction.mutable_operands()->Add(operands.begin(), operands.end());
-    emitted.source = GetNode().source;
+    emitted.node = id_;
     emitted.is_per_batch = is_per_batch_;
     emitted.cost = cost;
     // Besides the evaluator's own memory: a tensor product, and a copy with fewer limbs.
@@ -122,7 +135,7 @@ class Emitter {
     return emitted;
   }
 
-  uint32_t AddResult(EmittedInstruction& emitted, const CiphertextShape& shape, double scale) {
+  uint32_t AddResult(ProgramInstruction& emitted, const CiphertextShape& shape, double scale) {
     const uint32_t result = AddValue(shape, scale);
     emitted.instruction.add_results(result);
     return result;
@@ -131,13 +144,13 @@ class Emitter {
   uint32_t EmitKeySwitch(uint32_t operand, const v1::KeySlice& key,
                          DigitWidth digit_width = DigitWidth::kOnePrime) {
     const bool has_two_primes = digit_width == DigitWidth::kTwoPrimes;
-    EmittedInstruction& emitted =
+    ProgramInstruction& emitted =
         AddInstruction({operand}, GetKeySwitchCost(GetLimbCount()) -
                                       (has_two_primes ? GetTwoPrimeSaving(GetLimbCount()) : 0));
     emitted.instruction.set_allows_two_prime_digits(has_two_primes);
     *emitted.instruction.mutable_key_switch() = key;
     emitted.keys = {key};
-    return AddResult(emitted, {GetBasis(true), 2}, plan_.values(operand).scale());
+    return AddResult(emitted, {GetBasis(true)}, program_.values[operand].scale());
   }
 
   uint32_t EmitRotation(uint32_t operand, uint32_t galois_element,
@@ -148,11 +161,11 @@ class Emitter {
   }
 
   uint32_t EmitModDown(uint32_t operand) {
-    const v1::PlanValue value = plan_.values(operand);
+    const v1::PlanValue value = program_.values[operand];
     if (!value.has_special_prime()) return operand;
     const auto [entry, is_new] = divided_values_.try_emplace(operand);
     if (is_new) {
-      EmittedInstruction& emitted = AddInstruction({operand}, GetDivisionCost(value.limb_count()));
+      ProgramInstruction& emitted = AddInstruction({operand}, GetDivisionCost(value.limb_count()));
       emitted.instruction.mutable_mod_down();
       entry->second =
           AddResult(emitted, {parameters_.GetChainBasis(value.limb_count())}, value.scale());
@@ -163,7 +176,7 @@ class Emitter {
   uint32_t EmitRescales(uint32_t value) {
     double scale = GetScale().unrescaled_scale;
     for (size_t limb_count = GetLimbCount(); limb_count > GetScale().limb_count; --limb_count) {
-      EmittedInstruction& emitted = AddInstruction({value}, GetDivisionCost(limb_count));
+      ProgramInstruction& emitted = AddInstruction({value}, GetDivisionCost(limb_count));
       emitted.instruction.mutable_rescale();
       scale /= static_cast<double>(parameters_.GetDataPrimes()[limb_count - 1]);
       value = AddResult(emitted, {parameters_.GetChainBasis(limb_count - 1)}, scale);
@@ -173,18 +186,19 @@ class Emitter {
 
   Basis GetSumBasis(size_t limb_count, const std::vector<uint32_t>& operands) const {
     const bool has_special_prime = std::any_of(operands.begin(), operands.end(), [&](uint32_t id) {
-      return plan_.values(id).has_special_prime();
+      return program_.values[id].has_special_prime();
     });
     return parameters_.GetChainBasis(limb_count, has_special_prime);
   }
 
   uint32_t EmitSum(const std::vector<uint32_t>& operands, size_t limb_count, double scale) {
-    EmittedInstruction& emitted =
+    ProgramInstruction& emitted =
         AddInstruction(operands, (operands.size() - 1) * GetElementwiseCost(limb_count));
     for (uint32_t index = 0; index < operands.size(); ++index) {
       auto& term = *emitted.instruction.mutable_combine()->add_terms();
       term.set_left(index);
       term.set_multiplier(1);
+      emitted.coefficients.push_back(1);
     }
     return AddResult(emitted, {GetSumBasis(limb_count, operands)}, scale);
   }
@@ -224,7 +238,7 @@ class Emitter {
   // The sum over the chunks happens between stages, on a copy that nothing else reads.
   uint32_t EmitBatchSum(uint32_t operand) {
     const uint32_t copy = EmitSum({operand}, GetLimbCount(), GetScale().scale);
-    plan_.mutable_values(copy)->set_is_summed_over_batch(true);
+    program_.values[copy].set_is_summed_over_batch(true);
     return copy;
   }
 
@@ -233,8 +247,10 @@ class Emitter {
   }
 
   uint32_t EmitMask(uint32_t operand) {
-    EmittedInstruction& emitted = AddInstruction({operand}, GetDivisionCost(GetLimbCount()));
+    ProgramInstruction& emitted = AddInstruction({operand}, GetDivisionCost(GetLimbCount()));
     emitted.instruction.mutable_mask_records()->set_scale(GetPlaintextScale());
+    emitted.instruction.mutable_mask_records()->set_keeps_known_answer(
+        graph_.reserves_known_answer && !is_per_batch_);
     return AddResult(emitted, {GetBasis(false)}, GetScale().unrescaled_scale);
   }
 
@@ -242,16 +258,14 @@ class Emitter {
     const GraphNode& node = GetNode();
     const bool has_constant = !IsUniform(node.constants);
     const double scalar = has_constant || node.constants.empty() ? 0 : node.constants[0];
-    if (node.terms.size() == 1 && !node.HasProduct() && GetScale().multipliers[0] == 1 &&
-        !has_constant && scalar == 0) {
-      // Only the meaning of the scale changes.
-      return node_values_[node.GetOperand()];
-    }
     std::vector<uint32_t> operands;
     v1::Instruction::Combine combine = MakeTerms(operands);
     combine.set_scalar(scalar);
-    EmittedInstruction& emitted = AddInstruction(
+    ProgramInstruction& emitted = AddInstruction(
         operands, (operands.size() + node.HasProduct()) * GetElementwiseCost(GetLimbCount()));
+    for (const Term& term : node.terms) emitted.coefficients.push_back(term.coefficient);
+    emitted.is_alias =
+        operands.size() == 1 && GetScale().multipliers[0] == 1 && !has_constant && scalar == 0;
     if (has_constant) {
       combine.set_constant(
           AddConstant(node.constants, GetScale().unrescaled_scale, GetBasis(false)));
@@ -263,7 +277,7 @@ class Emitter {
                   GetScale().unrescaled_scale);
     if (!node.HasProduct()) return sum;
     return EmitKeySwitch(sum, plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetLimbCount()),
-                         schedule_.GetDigitWidth(id_));
+                         GetDigitWidth());
   }
 
   // Appends one operand per use.
@@ -283,7 +297,7 @@ class Emitter {
       // The executor copies the left factor if it has too many limbs.
       uint32_t& left = operands[term.left()];
       uint32_t& right = operands[term.right()];
-      if (plan_.values(left).limb_count() > plan_.values(right).limb_count()) {
+      if (program_.values[left].limb_count() > program_.values[right].limb_count()) {
         std::swap(left, right);
       }
     }
@@ -328,7 +342,7 @@ class Emitter {
     for (size_t next = 0; next < terms.size();) {
       std::vector<uint32_t> operands = {input};
       operands.insert(operands.end(), sums.values.begin(), sums.values.end());
-      EmittedInstruction& emitted = AddInstruction(
+      ProgramInstruction& emitted = AddInstruction(
           operands, next == 0 ? sums.values.size() * GetAccumulationCost(GetLimbCount()) : 0);
       while (next < terms.size() && emitted.constants.size() < kMaxStageConstantCount &&
              TryAddKey(terms[next].galois_element, max_key_count, emitted)) {
@@ -348,7 +362,7 @@ class Emitter {
     }
   }
 
-  bool TryAddKey(uint32_t galois_element, size_t max_key_count, EmittedInstruction& emitted) const {
+  bool TryAddKey(uint32_t galois_element, size_t max_key_count, ProgramInstruction& emitted) const {
     const v1::KeySlice key =
         plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, galois_element, GetLimbCount());
     if (galois_element == 0 || plan::ContainsKey(emitted.keys, key)) return true;
@@ -357,7 +371,7 @@ class Emitter {
     return true;
   }
 
-  void AddHoistedTerm(const PendingTerm& pending, GiantSums& sums, EmittedInstruction& emitted) {
+  void AddHoistedTerm(const PendingTerm& pending, GiantSums& sums, ProgramInstruction& emitted) {
     const size_t giant_step = schedule_.rotations.nodes[id_].giant_steps[pending.diagonal_index];
     // The giant step will rotate the weights back.
     std::vector<double> weights = GetNode().diagonals[pending.diagonal_index].weights;
@@ -375,8 +389,8 @@ class Emitter {
     for (const auto& [step, index] : sums.indices) values[step] = sums.values[index];
     const std::vector<ScheduledRotation>& giants = schedule_.rotations.nodes[id_].giants;
     for (auto giant = giants.rbegin(); giant != giants.rend(); ++giant) {
-      const uint32_t rotated = EmitRotation(values.at(giant->offset), giant->galois_element,
-                                            schedule_.GetDigitWidth(id_));
+      const uint32_t rotated =
+          EmitRotation(values.at(giant->offset), giant->galois_element, GetDigitWidth());
       const auto [parent, is_new] = values.try_emplace(giant->parent, rotated);
       if (is_new) continue;
       parent->second =
@@ -388,7 +402,6 @@ class Emitter {
   const Graph& graph_;
   const Schedule& schedule_;
   const ckks::Parameters& parameters_;
-  v1::Plan& plan_;
   Program program_;
   // The node and the kind of stage for which instructions are being added.
   NodeId id_ = 0;
@@ -396,15 +409,33 @@ class Emitter {
   std::vector<uint32_t> node_values_;
   // From a value over QP to the same over Q.
   std::map<uint32_t, uint32_t> divided_values_;
-  // By digest.
-  std::map<std::string, uint32_t> constants_;
 };
 
 }  // namespace
 
+std::set<NodeId> ListTwoPrimeNodes(const Graph& graph, std::span<const NodeScale> scales,
+                                   const ckks::Parameters& parameters) {
+  const NoiseModel model(parameters);
+  std::set<NodeId> nodes;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    const NodeScale& entry = scales[id];
+    const GraphNode& node = graph.nodes[id];
+    if (entry.rescale_count == 0 || (node.kind != NodeKind::kTransform && !node.HasProduct())) {
+      continue;
+    }
+    const double noise =
+        model.GetKeyNoise(entry.GetWorkingLimbCount(), DigitWidth::kTwoPrimes).bound /
+        entry.unrescaled_scale;
+    if (noise <= kMaxTwoPrimeNoiseRatio * model.GetRoundingNoise().bound / entry.scale) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
 Program EmitProgram(const Graph& graph, const Schedule& schedule,
-                    const ckks::Parameters& parameters, v1::Plan& plan) {
-  return Emitter(graph, schedule, parameters, plan).Run();
+                    const ckks::Parameters& parameters) {
+  return Emitter(graph, schedule, parameters).Run();
 }
 
 }  // namespace keylease::compiler

@@ -1,7 +1,5 @@
 #include "compiler/passes/graph.h"
 
-#include <numeric>
-
 #include "compiler/analysis/chebyshev.h"
 
 namespace keylease::compiler {
@@ -25,15 +23,18 @@ Range GetTermRange(const Graph& graph, const Term& term, size_t position) {
   return (term.left == term.right ? left.Square() : left * right) * term.coefficient;
 }
 
-}  // namespace
-
-double ErrorBound::GetTotal() const { return std::accumulate(parts.begin(), parts.end(), 0.0); }
-
-void ErrorBound::AddScaled(const ErrorBound& other, double gain) {
-  for (size_t source = 0; source < parts.size(); ++source) {
-    if (gain != 0 && other.parts[source] != 0) parts[source] += gain * other.parts[source];
+// The largest factor by which a transform multiplies its operand's error.
+double GetTransformGain(const GraphNode& node) {
+  std::vector<double> sums(node.period);
+  for (const Diagonal& diagonal : node.diagonals) {
+    for (size_t position = 0; position < sums.size(); ++position) {
+      sums[position] += std::abs(diagonal.weights[position]);
+    }
   }
+  return GetMaxMagnitude(sums);
 }
+
+}  // namespace
 
 bool GraphNode::HasProduct() const {
   return std::any_of(terms.begin(), terms.end(), [](const Term& term) { return term.right; });
@@ -91,50 +92,55 @@ NodeId Graph::AddNode(GraphNode node, size_t source) {
     node.is_per_batch |= nodes[operand].is_per_batch;
     node.depth = std::max(node.depth, nodes[operand].depth + node.GetMinRescaleCount());
   }
+  ideal_errors.push_back(DeriveIdealError(node));
   if (node.ranges.empty()) node.ranges = DeriveRanges(node);
   for (const Range& range : node.ranges) {
     const double magnitude = range.GetMagnitude();
     node.magnitude = std::isnan(magnitude) ? INFINITY : std::max(node.magnitude, magnitude);
   }
   nodes.push_back(std::move(node));
-  const NodeId id = nodes.size() - 1;
-  ErrorBound error = PropagateErrors(id, ideal_errors);
-  error.AddScaled(nodes[id].added_error, 1);
-  ideal_errors.push_back(error);
-  return id;
+  return nodes.size() - 1;
 }
 
-ErrorBound Graph::PropagateErrors(NodeId id, std::span<const ErrorBound> errors) const {
-  const GraphNode& node = nodes[id];
+size_t Graph::GetMaxPeriod() const {
+  size_t period = 1;
+  for (const GraphNode& node : nodes) period = std::max(period, node.period);
+  return period;
+}
+
+double Graph::GetAddendCount(NodeId id) const {
+  if (nodes[id].is_per_batch) return nodes[id].addend_count;
+  return IsPerBatch() ? max_chunk_count * record_capacity : 1;
+}
+
+ErrorBound Graph::DeriveIdealError(const GraphNode& node) const {
   const auto get_error = [&](NodeId operand) {
-    return nodes[operand].starts_region ? ErrorBound() : errors[operand];
+    return nodes[operand].starts_region ? ErrorBound() : ideal_errors[operand];
   };
   double gain = node.kind == NodeKind::kSumChunks ? max_chunk_count : 1;
   if (node.kind == NodeKind::kTransform) gain = GetTransformGain(node);
-  ErrorBound result;
+  ErrorBound result = node.added_error;
+  double magnitude_sum = GetMaxMagnitude(node.constants);
   for (const Term& term : node.terms) {
-    const double factor = gain * std::abs(term.coefficient);
-    if (!term.right) {
+    const double factor = gain * (std::abs(term.coefficient) + term.coefficient_error);
+    double magnitude = nodes[term.left].magnitude;
+    if (term.right) {
+      const ErrorBound right_error = get_error(*term.right);
+      result.AddScaled(get_error(term.left),
+                       factor * (nodes[*term.right].magnitude + right_error.GetTotal()));
+      result.AddScaled(right_error, factor * magnitude);
+      magnitude *= nodes[*term.right].magnitude;
+    } else {
       result.AddScaled(get_error(term.left), factor);
-      continue;
     }
-    const ErrorBound right_error = get_error(*term.right);
-    result.AddScaled(get_error(term.left),
-                     factor * (nodes[*term.right].magnitude + right_error.GetTotal()));
-    result.AddScaled(right_error, factor * nodes[term.left].magnitude);
+    result.parts[kFloatingPoint] += term.coefficient_error * magnitude;
+    magnitude_sum += factor * magnitude;
   }
-  if (node.region) result.AddScaled(errors[node.region->start], node.region->gain);
+  // DeriveRanges rounds to nearest, and the users of its ranges widen them by this error.
+  const size_t rounding_count = node.ranges.empty() ? node.terms.size() + node.diagonals.size() : 0;
+  result.parts[kFloatingPoint] += kUnitRoundoff * rounding_count * magnitude_sum + kUnderflowError;
+  if (node.region) result.AddScaled(ideal_errors[node.region->start], node.region->gain);
   return result;
-}
-
-double Graph::GetTransformGain(const GraphNode& node) {
-  std::vector<double> sums(node.period);
-  for (const Diagonal& diagonal : node.diagonals) {
-    for (size_t position = 0; position < sums.size(); ++position) {
-      sums[position] += std::abs(diagonal.weights[position]);
-    }
-  }
-  return GetMaxMagnitude(sums);
 }
 
 }  // namespace keylease::compiler

@@ -5,40 +5,17 @@
 // every slot. They describe the ideal values: the graph's polynomials in exact arithmetic.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
+#include "compiler/analysis/error_bound.h"
 #include "compiler/analysis/interval.h"
 
 namespace keylease::compiler {
 
 using NodeId = size_t;
-
-enum ErrorSource {
-  kApproximation,
-  kFloatingPoint,
-  kEncryption,
-  kConstantEncoding,
-  kKeySwitching,
-  kRescaling,
-  kErrorSourceCount,
-};
-inline constexpr std::array<std::string_view, kErrorSourceCount> kErrorSourceNames = {
-    "approximation",     "floating point", "encryption",
-    "constant encoding", "key switching",  "rescaling"};
-
-// A bound on the error in any slot, by source.
-struct ErrorBound {
-  std::array<double, kErrorSourceCount> parts{};
-
-  double GetTotal() const;
-  void AddScaled(const ErrorBound& other, double gain);
-};
 
 enum class NodeKind {
   kInput,
@@ -60,6 +37,8 @@ struct Term {
   double coefficient = 1;
   NodeId left = 0;
   std::optional<NodeId> right;
+  // Bounds the floating-point error of `coefficient`.
+  double coefficient_error = 0;
 };
 
 struct Diagonal {
@@ -90,6 +69,8 @@ struct GraphNode {
   int64_t steps = 0;
   bool crosses_records = false;
   std::string target;
+  // In a sum over a chunk's records: how many of its slots each slot of the result adds up.
+  size_t addend_count = 1;
   bool starts_region = false;
   std::optional<Region> region;
   // What the ideal value adds to its distance from the circuit's exact function.
@@ -116,23 +97,43 @@ struct GraphNode {
   std::vector<NodeId> GetOperands() const;
 };
 
-struct Graph {
-  size_t records_per_chunk = 1;
+struct GraphOutput {
+  NodeId node = 0;
+  size_t length = 0;
+};
+
+// How records lie in the slots.
+struct Layout {
+  // The record indices of one ciphertext.
+  size_t record_capacity = 1;
+  // Whether one of them is kept for a known answer.
+  bool reserves_known_answer = false;
+
+  size_t GetRecordsPerChunk() const { return record_capacity - reserves_known_answer; }
+};
+
+struct Graph : Layout {
   // The most chunks that kSumChunks adds.
   uint64_t max_chunk_count = 1;
   // In topological order. The first nodes are the circuit's inputs.
   std::vector<GraphNode> nodes;
-  std::vector<NodeId> outputs;
+  size_t input_count = 0;
+  std::vector<GraphOutput> outputs;
   // Per node, the distance between the ideal value and the exact function.
   std::vector<ErrorBound> ideal_errors;
 
   NodeId AddNode(GraphNode node, size_t source);
   // The ranges that AddNode would derive.
   std::vector<Range> DeriveRanges(const GraphNode& node) const;
-  // The error that a node inherits from its operands, given the `errors` of all earlier nodes.
-  ErrorBound PropagateErrors(NodeId id, std::span<const ErrorBound> errors) const;
-  // The largest factor by which a transform multiplies its operand's error.
-  static double GetTransformGain(const GraphNode& node);
+  size_t GetMaxPeriod() const;
+  bool IsPerBatch() const { return nodes[outputs.front().node].is_per_batch; }
+  // How many of the node's slots, over all chunks and record indices, one output slot adds up.
+  // Their noise is uncorrelated, so its variance grows with this count and not with its square.
+  double GetAddendCount(NodeId id) const;
+
+ private:
+  // The distance from the exact function that a new node inherits from its operands and adds.
+  ErrorBound DeriveIdealError(const GraphNode& node) const;
 };
 
 }  // namespace keylease::compiler

@@ -22,39 +22,38 @@ double GetCostPerRecord(const v1::Plan& plan) {
   return plan::GetCostMicroseconds(plan) / plan.records_per_chunk();
 }
 
-bool IsServedWell(const StandalonePlan& standalone, const ckks::Parameters& parameters,
+bool IsServedWell(const StandalonePlan& standalone, const ckks::ParameterChoice& choice,
                   const std::vector<v1::KeySlice>& keys, Objective objective) {
   const auto plan =
-      Compile(*standalone.circuit, parameters, {.available_keys = keys, .objective = objective});
+      Compile(*standalone.circuit, choice, {.available_keys = keys, .objective = objective});
   return plan.ok() && GetCostPerRecord(*plan) <= kAcceptableSlowdown * standalone.cost_per_record;
 }
 
 }  // namespace
 
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> circuits,
-                                                     const ckks::Parameters& parameters,
+                                                     const ckks::ParameterChoice& choice,
                                                      std::span<const v1::KeySlice> existing_keys,
                                                      Objective objective) {
   std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
   std::vector<StandalonePlan> unserved;
   for (const Circuit& circuit : circuits) {
-    KL_ASSIGN_OR_RETURN(const v1::Plan plan,
-                        Compile(circuit, parameters, {.objective = objective}));
+    KL_ASSIGN_OR_RETURN(const v1::Plan plan, Compile(circuit, choice, {.objective = objective}));
     StandalonePlan standalone{&circuit, plan::GetRequiredKeys(plan), GetCostPerRecord(plan)};
-    if (keys.empty() || !IsServedWell(standalone, parameters, keys, objective)) {
+    if (keys.empty() || !IsServedWell(standalone, choice, keys, objective)) {
       unserved.push_back(std::move(standalone));
     }
   }
   // The circuit with the most key bytes chooses first, and the others adapt to its steps.
   std::stable_sort(unserved.begin(), unserved.end(), [&](const auto& left, const auto& right) {
-    return plan::GetKeyBytes(parameters, left.keys) > plan::GetKeyBytes(parameters, right.keys);
+    return plan::GetKeyBytes(choice, left.keys) > plan::GetKeyBytes(choice, right.keys);
   });
   for (const StandalonePlan& standalone : unserved) {
     std::vector<v1::KeySlice> extended = keys;
     const auto plan =
-        Compile(*standalone.circuit, parameters, {.shared_keys = keys, .objective = objective});
+        Compile(*standalone.circuit, choice, {.shared_keys = keys, .objective = objective});
     if (plan.ok()) plan::MergeKeys(plan::GetRequiredKeys(*plan), extended);
-    if (keys.empty() || IsServedWell(standalone, parameters, extended, objective)) {
+    if (keys.empty() || IsServedWell(standalone, choice, extended, objective)) {
       keys = std::move(extended);
     } else {
       plan::MergeKeys(standalone.keys, keys);

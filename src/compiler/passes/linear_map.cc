@@ -7,13 +7,13 @@
 #include <span>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/analysis/error_bound.h"
 
 namespace keylease::compiler {
 namespace {
 
 constexpr size_t kMaxRollingSumEntries = size_t{1} << 18;
 constexpr size_t kMaxCompositionProducts = size_t{1} << 23;
-constexpr double kUnitRoundoff = 0x1p-52;
 
 // Sums the entries of one row at a time.
 class RowAccumulator {
@@ -145,9 +145,9 @@ std::optional<LinearMap> ComposeMaps(const LinearMap& outer, const LinearMap& in
   const double roundoff = kUnitRoundoff * (max_term_count + 1);
   const double gain = GetNorm(outer) + outer.error.relative;
   const double added_gain = outer.error.relative + roundoff * gain;
-  map.error = {gain * inner.error.relative + added_gain * GetNorm(inner),
+  map.error = {gain * inner.error.relative + added_gain * GetNorm(inner) + kUnderflowError,
                gain * inner.error.absolute + added_gain * GetMaxMagnitude(inner.bias) +
-                   outer.error.absolute + roundoff * GetMaxMagnitude(outer.bias)};
+                   outer.error.absolute + roundoff * GetMaxMagnitude(outer.bias) + kUnderflowError};
   return map;
 }
 
@@ -174,10 +174,6 @@ DiagonalLayout SelectDiagonalLayout(const LinearMap& map, size_t operand_period)
   if (row_period >= operand_period) return plain;
   const DiagonalLayout extended = MakeLayout(map, row_period, operand_period);
   return extended.estimated_cost <= plain.estimated_cost ? extended : plain;
-}
-
-bool IsUniform(const std::vector<double>& values) {
-  return std::adjacent_find(values.begin(), values.end(), std::not_equal_to()) == values.end();
 }
 
 }  // namespace keylease::compiler

@@ -46,6 +46,4 @@ struct DiagonalLayout {
 
 DiagonalLayout SelectDiagonalLayout(const LinearMap& map, size_t operand_period);
 
-bool IsUniform(const std::vector<double>& values);
-
 }  // namespace keylease::compiler

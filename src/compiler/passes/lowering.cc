@@ -42,14 +42,24 @@ void AddConstants(const std::vector<double>& addends, double factor, std::vector
   sums = std::move(result);
 }
 
+// Multiplies the coefficient of `term` by a factor that has an error of its own.
+void MultiplyCoefficient(double factor, double factor_error, Term& term) {
+  const double product = term.coefficient * factor;
+  const bool is_exact = std::abs(factor) == 1 || std::abs(term.coefficient) == 1;
+  term.coefficient_error = term.coefficient_error * (std::abs(factor) + factor_error) +
+                           factor_error * std::abs(term.coefficient) +
+                           (is_exact ? 0 : kUnitRoundoff * std::abs(product) + kUnderflowError);
+  term.coefficient = product;
+}
+
 void AddExpression(const Expression& addend, double factor, Expression& sum) {
-  for (Term term : addend.terms) {
-    term.coefficient *= factor;
-    sum.terms.push_back(term);
-  }
+  for (const Term& term : addend.terms)
+    MultiplyCoefficient(factor, 0, sum.terms.emplace_back(term));
+  if (addend.constants.empty() && addend.folding_error == 0) return;
   AddConstants(addend.constants, factor, sum.constants);
-  sum.folding_error +=
-      std::abs(factor) * (addend.folding_error + 0x1p-51 * GetMaxMagnitude(addend.constants));
+  sum.folding_error += std::abs(factor) * (addend.folding_error +
+                                           kUnitRoundoff * GetMaxMagnitude(addend.constants)) +
+                       kUnitRoundoff * GetMaxMagnitude(sum.constants) + kUnderflowError;
 }
 
 // `values` in the first positions of their period, and zero in the padding.
@@ -61,15 +71,17 @@ std::vector<double> PadConstants(std::vector<double> values) {
 
 class Lowering {
  public:
-  Lowering(const FoldedCircuit& folded, size_t records_per_chunk, double tolerance,
+  Lowering(const FoldedCircuit& folded, const Layout& layout, double tolerance,
            ApproximationCache& approximations, WorkBudget& budget)
       : folded_(folded),
         circuit_(folded.circuit),
         tolerance_(tolerance),
         approximations_(approximations),
         budget_(budget) {
-    graph_.records_per_chunk = records_per_chunk;
-    graph_.max_chunk_count = (circuit_.max_records + records_per_chunk - 1) / records_per_chunk;
+    static_cast<Layout&>(graph_) = layout;
+    graph_.input_count = circuit_.input_count;
+    graph_.max_chunk_count =
+        (circuit_.max_records + layout.GetRecordsPerChunk() - 1) / layout.GetRecordsPerChunk();
   }
 
   absl::StatusOr<Graph> Run() && {
@@ -80,7 +92,9 @@ class Lowering {
       const absl::Status status = LowerAndCheck(node);
       if (!status.ok()) return AddContext(status, "node " + QuoteText(node.name));
     }
-    for (const size_t output : circuit_.outputs) graph_.outputs.push_back(GetNode(output));
+    for (const size_t output : circuit_.outputs) {
+      graph_.outputs.push_back({GetNode(output), circuit_.nodes[output].length});
+    }
     return std::move(graph_);
   }
 
@@ -101,11 +115,12 @@ class Lowering {
       number_count_ += node.ranges.size();
       budget_.Charge(node.EstimatePassWork() + kWorkPerRange * node.ranges.size() *
                                                    (1 + node.terms.size() + node.diagonals.size()));
-      if (!(node.magnitude + graph_.ideal_errors[checked_node_count_].GetTotal() <= kMaxNumber)) {
+      const double magnitude = node.magnitude + graph_.ideal_errors[checked_node_count_].GetTotal();
+      if (!(magnitude <= kMaxNumber)) {
         return MakeCircuitError(
             "its values may reach {:.3g}, but the limit is {}; narrow the "
             "inputs' ranges",
-            node.magnitude, kMaxNumber);
+            magnitude, kMaxNumber);
       }
     }
     KL_RETURN_IF_ERROR(budget_.Check());
@@ -151,7 +166,8 @@ class Lowering {
   }
 
   NodeId AddSum(Expression expression, size_t source) {
-    if (expression.IsScaledNode() && expression.terms[0].coefficient == 1) {
+    if (expression.IsScaledNode() && expression.terms[0].coefficient == 1 &&
+        expression.terms[0].coefficient_error == 0) {
       return expression.terms[0].left;
     }
     SeparateShallowTerms(expression.terms, source);
@@ -267,9 +283,11 @@ class Lowering {
     for (const size_t operand : node.operands) {
       if (!expressions_[operand].IsScaledNode()) GetNode(operand);
     }
-    const Term& left = expressions_[node.operands[0]].terms[0];
+    Term product = expressions_[node.operands[0]].terms[0];
     const Term& right = expressions_[node.operands[1]].terms[0];
-    return Expression{{{left.coefficient * right.coefficient, left.left, right.left}}};
+    MultiplyCoefficient(right.coefficient, right.coefficient_error, product);
+    product.right = right.left;
+    return Expression{{product}};
   }
 
   absl::StatusOr<Expression> LowerMatrix(const CircuitNode& node) {
@@ -279,7 +297,9 @@ class Lowering {
     const FoldingError& error = folded_.errors[source_];
     Expression result{{{0, operand}},
                       PadConstants(map.bias),
-                      error.relative * graph_.nodes[operand].magnitude + error.absolute};
+                      error.relative * (graph_.nodes[operand].magnitude +
+                                        graph_.ideal_errors[operand].GetTotal()) +
+                          error.absolute};
     // The constants also give the result its period.
     if (map.entries.empty()) result.constants.resize(std::bit_ceil(node.length));
     if (map.entries.empty()) return Expression::FromNode(AddSum(std::move(result), source_));
@@ -360,9 +380,10 @@ class Lowering {
   // Record index 0 of the result holds the sum over all record indices. The others mix positions,
   // within the largest magnitude of `ranges`.
   NodeId AddRecordSum(NodeId sum, const std::vector<Range>& ranges) {
-    for (size_t steps = 1; steps < graph_.records_per_chunk; steps *= 2) {
+    for (size_t steps = 1; steps < graph_.record_capacity; steps *= 2) {
       const NodeId rotated = AddSlotRotation(sum, static_cast<int64_t>(steps), ranges);
       sum = AddNode({.terms = {{1, sum}, {1, rotated}}, .ranges = ranges});
+      graph_.nodes[rotated].addend_count = graph_.record_capacity / (2 * steps);
     }
     return sum;
   }
@@ -379,9 +400,11 @@ class Lowering {
     std::vector<Range> ranges = graph_.nodes[operand].ranges;
     for (Range& range : ranges) {
       const Range largest = range * static_cast<double>(circuit_.max_records);
+      const Interval known_answers = range.real * static_cast<double>(graph_.max_chunk_count);
       range = {range.real.Join(largest.real), range.imaginary.Join(largest.imaginary)};
+      if (graph_.reserves_known_answer) range.imaginary = range.imaginary.Join(known_answers);
     }
-    const auto capacity = static_cast<int64_t>(graph_.records_per_chunk);
+    const auto capacity = static_cast<int64_t>(graph_.record_capacity);
     if (capacity == 1) return AddUnaryNode(NodeKind::kSumChunks, operand, ranges);
     const NodeId masked = AddUnaryNode(NodeKind::kMaskRecords, operand);
     const NodeId sum = AddRecordSum(AddUnaryNode(NodeKind::kSumChunks, masked, ranges), ranges);
@@ -422,17 +445,17 @@ class Lowering {
 
 }  // namespace
 
-absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
+absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, const Layout& layout,
                                    double approximation_budget, ApproximationCache& approximations,
                                    WorkBudget& budget) {
   // A large tolerance would only widen the ranges of later nodes.
   double tolerance = std::min(approximation_budget, 0.05);
   for (int adjustment = 0;; ++adjustment) {
-    KL_ASSIGN_OR_RETURN(
-        Graph graph, Lowering(folded, records_per_chunk, tolerance, approximations, budget).Run());
+    KL_ASSIGN_OR_RETURN(Graph graph,
+                        Lowering(folded, layout, tolerance, approximations, budget).Run());
     double error = 0;
-    for (const NodeId output : graph.outputs) {
-      error = std::max(error, graph.ideal_errors[output].parts[kApproximation]);
+    for (const GraphOutput& output : graph.outputs) {
+      error = std::max(error, graph.ideal_errors[output.node].parts[kApproximation]);
     }
     if (error <= approximation_budget || adjustment == kMaxToleranceAdjustments) return graph;
     tolerance *= 0.75 * approximation_budget / error;

@@ -9,8 +9,8 @@
 namespace keylease::compiler {
 
 // Selects the approximations so that they add at most `approximation_budget` to any output, if it
-// can. `records_per_chunk` times any node's padded length must not exceed the slot count.
-absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, size_t records_per_chunk,
+// can. The record capacity times any node's padded length must not exceed the slot count.
+absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, const Layout& layout,
                                    double approximation_budget, ApproximationCache& approximations,
                                    WorkBudget& budget);
 

@@ -6,6 +6,7 @@
 
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -32,17 +33,21 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan
                                                             std::span<const double> records,
                                                             uint64_t first_record_index) {
   const size_t column_count = input.minimum_size();
-  const size_t capacity = plan.records_per_chunk();
+  const size_t capacity = plan::GetRecordCapacity(plan);
+  const std::span<const double> known_answer =
+      plan::GetKnownAnswer(input, first_record_index / plan.records_per_chunk());
   const size_t record_count = records.size() / column_count;
-  if (record_count == 0 || record_count > capacity || records.size() % column_count != 0) {
+  if (record_count == 0 || record_count > plan.records_per_chunk() ||
+      records.size() % column_count != 0) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("input {} has {} numbers, but a chunk takes 1 to {} records of {}",
-                                 QuoteText(input.name()), records.size(), capacity, column_count));
+                                 QuoteText(input.name()), records.size(), plan.records_per_chunk(),
+                                 column_count));
   }
   std::vector<std::complex<double>> slots(plan.parameters().ring_degree() / 2);
   for (size_t record_index = 0; record_index < capacity; ++record_index) {
-    const double* record = record_index < record_count ? &records[record_index * column_count]
-                                                       : input.known_answer().data();
+    const double* record =
+        record_index < record_count ? &records[record_index * column_count] : known_answer.data();
     KL_RETURN_IF_ERROR(CheckRecord(input, record, first_record_index + record_index));
     for (size_t index = 0; index < input.length(); ++index) {
       const std::complex<double> element =
@@ -63,9 +68,21 @@ std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::P
                                                size_t record_index) {
   std::vector<std::complex<double>> elements(output.length());
   for (size_t index = 0; index < elements.size(); ++index) {
-    elements[index] = slots[index * plan.records_per_chunk() + record_index];
+    elements[index] = slots[index * plan::GetRecordCapacity(plan) + record_index];
   }
   return elements;
+}
+
+void SubtractKnownAnswers(const v1::PlanOutput& output, uint64_t chunk_count,
+                          std::span<std::complex<double>> elements) {
+  const uint64_t answer_count = output.known_answer_size() / output.minimum_size();
+  for (uint64_t answer_index = 0; answer_index < answer_count; ++answer_index) {
+    const std::span<const double> answer = plan::GetKnownAnswer(output, answer_index);
+    const uint64_t use_count = (chunk_count + answer_count - 1 - answer_index) / answer_count;
+    for (size_t index = 0; index < answer.size(); ++index) {
+      elements[index] -= std::complex(0.0, use_count * answer[index]);
+    }
+  }
 }
 
 double RoundOutput(const v1::PlanOutput& output, double value) {

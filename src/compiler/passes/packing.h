@@ -12,8 +12,8 @@ namespace keylease::compiler {
 
 // Returns all slots of one chunk, to be encoded at `input.scale()`. `records` holds 1 to
 // `records_per_chunk` records, one after another; the known-answer record fills the rest.
-// Returns INPUT_OUT_OF_RANGE for a number that is outside its declared range or not finite. The
-// message counts records from `first_record_index` + 1.
+// Returns INPUT_OUT_OF_RANGE for a number that is outside its declared range or not finite.
+// `first_record_index` is that of the chunk's first record in the batch.
 absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
                                                             const v1::PlanInput& input,
                                                             std::span<const double> records,
@@ -21,10 +21,15 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan
 
 // Returns the `output.length()` elements of one record from all decoded slots of a chunk. The
 // row of a per-batch plan has `record_index` 0. In other plans, each index that the batch did not
-// use holds `output.known_answer()`.
+// use holds the known answer.
 std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::PlanOutput& output,
                                                std::span<const std::complex<double>> slots,
                                                size_t record_index);
+
+// Leaves only the error in the imaginary parts of a per-batch output, if it is the sum of all
+// `chunk_count` chunks.
+void SubtractKnownAnswers(const v1::PlanOutput& output, uint64_t chunk_count,
+                          std::span<std::complex<double>> elements);
 
 // Rounds to the nearest multiple of `output.rounding_grid()`. The result prints in few digits.
 double RoundOutput(const v1::PlanOutput& output, double value);

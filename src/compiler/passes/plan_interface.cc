@@ -1,10 +1,9 @@
 #include "compiler/passes/plan_interface.h"
 
-#include <numbers>
-
 #include "base/byte_size.h"
 #include "compiler/frontend/json_fields.h"
-#include "compiler/frontend/reference.h"
+#include "compiler/passes/known_answers.h"
+#include "plan/noise_budget.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -13,10 +12,6 @@ namespace {
 constexpr uint64_t kTargetPartBytes = 8'000'000;
 // A part must fit one message.
 constexpr uint64_t kMaxChunkBytes = 120'000'000;
-// Where `max_error` allows, the grid is at least this many times the bound on the noise.
-constexpr double kGridToNoiseRatio = 8;
-// Keeps the grid positive. No scale is large enough for less noise.
-constexpr double kMinNoise = 1e-100;
 
 template <typename Port>
 void DescribeValue(const CircuitNode& node, const v1::Plan& plan, uint32_t value_index,
@@ -29,18 +24,12 @@ void DescribeValue(const CircuitNode& node, const v1::Plan& plan, uint32_t value
   port.set_scale(plan.values(value_index).scale());
 }
 
-void DescribeInputColumns(const CircuitNode& node, size_t input_index, v1::PlanInput& input) {
+void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
   input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
   for (size_t column = 0; column < node.GetColumnCount(); ++column) {
     const size_t element = node.is_complex ? column / 2 : column;
-    const double minimum = node.minimum[element];
-    const double maximum = node.maximum[element];
-    input.add_minimum(minimum);
-    input.add_maximum(maximum);
-    // An irregular sequence, so that a wrong rotation or a swapped input changes the answer.
-    const double phase = (column + 1) * (column + 2.0) / 2 * std::numbers::phi;
-    const double fraction = std::fmod(phase + input_index * std::numbers::sqrt2, 1);
-    input.add_known_answer(std::clamp(std::lerp(minimum, maximum, fraction), minimum, maximum));
+    input.add_minimum(node.minimum[element]);
+    input.add_maximum(node.maximum[element]);
   }
 }
 
@@ -58,35 +47,15 @@ void DescribeOutputColumns(const GraphNode& node, double margin, v1::PlanOutput&
   }
 }
 
-void DescribeOutputError(const ErrorBound& error, double max_error, v1::PlanOutput& output) {
-  const double grid = *SelectRoundingGrid(error, max_error);
-  output.set_rounding_grid(grid);
-  output.set_unrounded_error_bound(error.GetTotal());
-  output.set_error_bound(error.GetTotal() + grid / 2);
-  const auto add_contribution = [&](std::string_view source, double bound) {
-    if (bound == 0) return;
-    v1::ErrorContribution& contribution = *output.add_error_contributions();
-    contribution.set_source(std::string(source));
-    contribution.set_bound(bound);
-  };
+void DescribeOutputError(const OutputError& error, v1::PlanOutput& output) {
+  output.set_unrounded_error_bound(error.error.GetTotal());
+  output.set_decryption_noise_stddev(error.noise_stddev);
   for (size_t source = 0; source < kErrorSourceCount; ++source) {
-    add_contribution(kErrorSourceNames[source], error.parts[source]);
+    if (error.error.parts[source] == 0) continue;
+    v1::ErrorContribution& contribution = *output.add_error_contributions();
+    contribution.set_source(std::string(kErrorSourceNames[source]));
+    contribution.set_bound(error.error.parts[source]);
   }
-  add_contribution("output rounding", grid / 2);
-}
-
-absl::Status AddKnownAnswers(const Circuit& circuit, v1::Plan& plan) {
-  if (plan.is_per_batch()) return absl::OkStatus();
-  std::vector<Records> inputs;
-  for (const v1::PlanInput& input : plan.inputs()) {
-    inputs.emplace_back(input.known_answer().begin(), input.known_answer().end());
-  }
-  KL_ASSIGN_OR_RETURN(const std::vector<Records> answers, EvaluateCircuit(circuit, inputs));
-  for (size_t index = 0; index < answers.size(); ++index) {
-    plan.mutable_outputs(index)->mutable_known_answer()->Add(answers[index].begin(),
-                                                             answers[index].end());
-  }
-  return absl::OkStatus();
 }
 
 absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
@@ -114,45 +83,34 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
 
 }  // namespace
 
-std::optional<double> SelectRoundingGrid(const ErrorBound& error, double max_error) {
-  const double total = error.GetTotal();
-  if (!(total < max_error)) return std::nullopt;
-  const double noise = std::max(total - error.parts[kApproximation], kMinNoise);
-  const double limit = 1.999 * (max_error - total);
-  const double power = std::pow(10.0, std::min(std::ceil(std::log10(kGridToNoiseRatio * noise)),
-                                               std::floor(std::log10(limit))));
-  for (const double grid : {power, 2 * power, 5 * power}) {
-    if (grid >= noise && grid <= limit) return grid;
-  }
-  return std::nullopt;
-}
-
 absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& folded,
-                               const Graph& graph, const ErrorAnalysis& analysis,
-                               const Program& program, v1::Plan& plan) {
-  plan.set_records_per_chunk(graph.records_per_chunk);
+                               const Graph& graph, const Verification& verification,
+                               std::span<const uint32_t> output_values, v1::Plan& plan) {
+  plan.set_max_error(circuit.max_error);
+  plan.set_max_published_outputs(circuit.max_published_outputs);
+  plan.set_records_per_chunk(graph.GetRecordsPerChunk());
+  plan.set_reserves_known_answer(graph.reserves_known_answer);
   plan.set_is_per_batch(circuit.IsPerBatch());
   for (size_t index = 0; index < circuit.input_count; ++index) {
     v1::PlanInput& input = *plan.add_inputs();
     DescribeValue(circuit.nodes[index], plan, index, input);
-    DescribeInputColumns(circuit.nodes[index], index, input);
+    DescribeInputColumns(circuit.nodes[index], input);
     input.set_period(graph.nodes[index].period);
     const std::vector<double>& factors = folded.packing_factors[index];
     input.mutable_packing_factors()->Add(factors.begin(), factors.end());
   }
   for (size_t index = 0; index < circuit.outputs.size(); ++index) {
     const CircuitNode& node = circuit.nodes[circuit.outputs[index]];
-    const ErrorBound& error = analysis.output_errors[index];
+    const NodeId id = graph.outputs[index].node;
     v1::PlanOutput& output = *plan.add_outputs();
-    DescribeValue(node, plan, program.outputs[index], output);
+    DescribeValue(node, plan, output_values[index], output);
     output.set_switch_target(node.target);
-    DescribeOutputColumns(graph.nodes[graph.outputs[index]],
-                          error.parts[kApproximation] + error.parts[kFloatingPoint], output);
-    DescribeOutputError(error, circuit.max_error, output);
-    plan.set_error_bound(std::max(plan.error_bound(), output.error_bound()));
+    DescribeOutputColumns(graph.nodes[id], graph.ideal_errors[id].GetTotal(), output);
+    DescribeOutputError(verification.outputs[index], output);
   }
-  KL_RETURN_IF_ERROR(AddKnownAnswers(circuit, plan));
-  return SetBatchLimits(circuit, plan);
+  KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, plan));
+  KL_RETURN_IF_ERROR(SetBatchLimits(circuit, plan));
+  return AddKnownAnswers(circuit, plan);
 }
 
 }  // namespace keylease::compiler

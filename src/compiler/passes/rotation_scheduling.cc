@@ -281,8 +281,8 @@ class Scheduler {
 
   absl::StatusOr<Candidate> ScheduleRotation(NodeId id) const {
     const GraphNode& node = graph_.nodes[id];
-    const size_t unit = node.crosses_records ? 1 : graph_.records_per_chunk;
-    const StepKeys keys = GetStepKeys(id, unit, node.period * graph_.records_per_chunk / unit);
+    const size_t unit = node.crosses_records ? 1 : graph_.record_capacity;
+    const StepKeys keys = GetStepKeys(id, unit, node.period * graph_.record_capacity / unit);
     const std::vector<size_t> targets = {node.steps & (keys.modulus - 1)};
     auto chain = SelectTree(targets, {StepSet::kOwnKeys, StepSet::kHeldKeys}, keys, false, budget_);
     if (!chain) return MakeMissingKeyError(id, targets, keys);
@@ -320,8 +320,8 @@ class Scheduler {
   absl::StatusOr<Candidate> ScheduleTransform(NodeId id) {
     const GraphNode& node = graph_.nodes[id];
     const size_t operand_period = graph_.nodes[node.GetOperand()].period;
-    const StepKeys baby_keys = GetStepKeys(id, graph_.records_per_chunk, operand_period);
-    const StepKeys giant_keys = GetStepKeys(id, graph_.records_per_chunk, node.period);
+    const StepKeys baby_keys = GetStepKeys(id, graph_.record_capacity, operand_period);
+    const StepKeys giant_keys = GetStepKeys(id, graph_.record_capacity, node.period);
     std::vector<size_t> offsets;
     offsets.reserve(node.diagonals.size());
     for (const Diagonal& diagonal : node.diagonals) offsets.push_back(diagonal.offset);
@@ -329,6 +329,7 @@ class Scheduler {
     std::optional<Candidate> best;
     for (std::vector<size_t>& giant_steps : ListSplits(offsets, baby_keys, giant_keys)) {
       std::vector<size_t> baby_steps;
+      baby_steps.reserve(offsets.size());
       for (size_t index = 0; index < offsets.size(); ++index) {
         baby_steps.push_back((offsets[index] - giant_steps[index]) & (operand_period - 1));
       }

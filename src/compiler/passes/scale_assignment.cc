@@ -61,9 +61,9 @@ class ScaleAssigner {
         is_shared_(nodes_.size()),
         is_flexible_(nodes_.size()) {
     std::vector<std::optional<size_t>> user_sources(nodes_.size());
-    for (const NodeId output : outputs_) {
-      is_output_[output] = true;
-      user_sources[output] = SIZE_MAX;
+    for (const GraphOutput& output : outputs_) {
+      is_output_[output.node] = true;
+      user_sources[output.node] = SIZE_MAX;
     }
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       scales_[id].rescale_count = nodes_[id].GetMinRescaleCount();
@@ -85,7 +85,7 @@ class ScaleAssigner {
     do {
       has_changed_ = false;
       for (NodeScale& entry : scales_) entry.scale = 0;
-      for (const NodeId output : outputs_) AssignScale(output);
+      for (const GraphOutput& output : outputs_) AssignScale(output.node);
       for (NodeId id = 0; id < nodes_.size(); ++id) AssignScale(id);
       AssignLimbCounts();
     } while (has_changed_ && !budget_.IsExhausted() &&
@@ -365,7 +365,7 @@ class ScaleAssigner {
   }
 
   const std::vector<GraphNode>& nodes_;
-  const std::vector<NodeId>& outputs_;
+  const std::vector<GraphOutput>& outputs_;
   const ckks::Parameters& parameters_;
   const int extra_bits_;
   WorkBudget& budget_;

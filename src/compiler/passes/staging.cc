@@ -1,7 +1,9 @@
 #include "compiler/passes/staging.h"
 
+#include <map>
 #include <set>
 
+#include "base/digest.h"
 #include "compiler/analysis/cost_model.h"
 #include "plan/plan.h"
 
@@ -9,6 +11,58 @@ namespace keylease::compiler {
 namespace {
 
 constexpr size_t kNone = SIZE_MAX;
+
+// Moves the constants to the plan, each once, and returns their new indices.
+std::vector<uint32_t> MoveConstants(const ckks::Parameters& parameters, Program& program,
+                                    v1::Plan& plan) {
+  std::map<std::string, uint32_t> indices_by_digest;
+  std::vector<uint32_t> indices;
+  for (v1::PlanConstant& constant : program.constants) {
+    constant.set_digest(ComputeDigest(parameters.GetDigest() + constant.SerializeAsString()));
+    const auto [entry, is_new] =
+        indices_by_digest.try_emplace(constant.digest(), plan.constants_size());
+    if (is_new) *plan.add_constants() = std::move(constant);
+    indices.push_back(entry->second);
+  }
+  return indices;
+}
+
+void RenumberConstants(const std::vector<uint32_t>& indices, ProgramInstruction& emitted) {
+  v1::Instruction& instruction = emitted.instruction;
+  for (uint32_t& constant : emitted.constants) constant = indices[constant];
+  if (instruction.combine().has_constant()) {
+    instruction.mutable_combine()->set_constant(indices[instruction.combine().constant()]);
+  }
+  if (!instruction.has_sum_rotations()) return;
+  for (auto& term : *instruction.mutable_sum_rotations()->mutable_terms()) {
+    term.set_constant(indices[term.constant()]);
+  }
+}
+
+// Moves the values and constants to the plan, and removes the instructions that only rename a
+// value.
+void MoveOperands(size_t input_count, const ckks::Parameters& parameters, Program& program,
+                  v1::Plan& plan) {
+  const std::vector<uint32_t> constant_indices = MoveConstants(parameters, program, plan);
+  std::vector<uint32_t> indices(program.values.size());
+  const auto move_value = [&](uint32_t value) {
+    *plan.add_values() = std::move(program.values[value]);
+    return indices[value] = plan.values_size() - 1;
+  };
+  for (uint32_t input = 0; input < input_count; ++input) move_value(input);
+  for (ProgramInstruction& emitted : program.instructions) {
+    v1::Instruction& instruction = emitted.instruction;
+    for (uint32_t& operand : *instruction.mutable_operands()) operand = indices[operand];
+    if (emitted.is_alias) {
+      indices[instruction.results(0)] = instruction.operands(0);
+      continue;
+    }
+    for (uint32_t& result : *instruction.mutable_results()) result = move_value(result);
+    RenumberConstants(constant_indices, emitted);
+  }
+  std::erase_if(program.instructions, std::mem_fn(&ProgramInstruction::is_alias));
+  for (uint32_t& output : program.outputs) output = indices[output];
+}
 
 // The instructions [begin, end) and what they read.
 struct StageDraft {
@@ -22,13 +76,13 @@ struct StageDraft {
 
 // Whether the next instruction belongs to other work than `draft`. An instruction without a key
 // that completes the draft's work stays, so that the values that leave a stage are small.
-bool StartsOtherWork(const Program& program, const StageDraft& draft) {
-  const EmittedInstruction& next = program.instructions[draft.end];
+bool StartsOtherWork(const Graph& graph, const Program& program, const StageDraft& draft) {
+  const ProgramInstruction& next = program.instructions[draft.end];
   if (next.is_per_batch != draft.is_per_batch) return true;
-  if (draft.end >= program.first_output_instruction) {
-    return draft.end == program.first_output_instruction && program.outputs.size() > 1;
+  if (draft.end >= program.GetFirstOutputInstruction()) {
+    return draft.end == program.GetFirstOutputInstruction() && program.outputs.size() > 1;
   }
-  if (draft.keys.empty() || next.source == draft.source) return false;
+  if (draft.keys.empty() || graph.nodes[next.node].source == draft.source) return false;
   // Values are numbered in the order of their instructions.
   const uint32_t first_result = program.instructions[draft.begin].instruction.results(0);
   const auto& operands = next.instruction.operands();
@@ -36,17 +90,18 @@ bool StartsOtherWork(const Program& program, const StageDraft& draft) {
 }
 
 // Appends the next instruction to `draft`, unless it must start a new stage.
-bool TryExtend(const Program& program, const ckks::Parameters& parameters, StageDraft& draft) {
-  const EmittedInstruction& next = program.instructions[draft.end];
+bool TryExtend(const Graph& graph, const Program& program, const ckks::Parameters& parameters,
+               StageDraft& draft) {
+  const ProgramInstruction& next = program.instructions[draft.end];
   std::vector<v1::KeySlice> keys = draft.keys;
   plan::MergeKeys(next.keys, keys);
   if (draft.end > draft.begin &&
-      (StartsOtherWork(program, draft) ||
+      (StartsOtherWork(graph, program, draft) ||
        plan::GetKeyBytes(parameters, keys) > program.max_key_bytes ||
        draft.constants.size() + next.constants.size() > kMaxStageConstantCount)) {
     return false;
   }
-  if (draft.keys.empty()) draft.source = next.source;
+  if (draft.keys.empty()) draft.source = graph.nodes[next.node].source;
   draft.is_per_batch = next.is_per_batch;
   draft.keys = std::move(keys);
   draft.constants.insert(next.constants.begin(), next.constants.end());
@@ -56,9 +111,10 @@ bool TryExtend(const Program& program, const ckks::Parameters& parameters, Stage
 
 class StageWriter {
  public:
-  StageWriter(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
-              v1::Plan& plan)
+  StageWriter(const Circuit& circuit, const Graph& graph, Program program,
+              const ckks::Parameters& parameters, v1::Plan& plan)
       : circuit_(circuit),
+        graph_(graph),
         program_(std::move(program)),
         parameters_(parameters),
         plan_(plan),
@@ -78,7 +134,8 @@ class StageWriter {
   void Run() {
     for (size_t begin = 0; begin < program_.instructions.size();) {
       StageDraft draft{begin, begin};
-      while (draft.end < program_.instructions.size() && TryExtend(program_, parameters_, draft)) {
+      while (draft.end < program_.instructions.size() &&
+             TryExtend(graph_, program_, parameters_, draft)) {
       }
       AddStage(draft);
       begin = draft.end;
@@ -130,7 +187,7 @@ class StageWriter {
 
   // Returns the peak memory during one instruction, and releases the operands that it ends.
   uint64_t TrackMemory(size_t index) {
-    const EmittedInstruction& emitted = program_.instructions[index];
+    const ProgramInstruction& emitted = program_.instructions[index];
     for (const uint32_t result : emitted.instruction.results()) {
       live_bytes_ += plan_.values(result).memory_bytes();
     }
@@ -143,6 +200,7 @@ class StageWriter {
   }
 
   const Circuit& circuit_;
+  const Graph& graph_;
   Program program_;
   const ckks::Parameters& parameters_;
   v1::Plan& plan_;
@@ -154,9 +212,12 @@ class StageWriter {
 
 }  // namespace
 
-void CutStages(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
-               v1::Plan& plan) {
-  StageWriter(circuit, std::move(program), parameters, plan).Run();
+std::vector<uint32_t> CutStages(const Circuit& circuit, const Graph& graph, Program program,
+                                const ckks::Parameters& parameters, v1::Plan& plan) {
+  MoveOperands(circuit.input_count, parameters, program, plan);
+  std::vector<uint32_t> outputs = program.outputs;
+  StageWriter(circuit, graph, std::move(program), parameters, plan).Run();
+  return outputs;
 }
 
 }  // namespace keylease::compiler

@@ -6,9 +6,10 @@
 
 namespace keylease::compiler {
 
-// Fills `plan.stages`. A stage ends before the key switches of another circuit node, and before its
-// keys exceed `program.max_key_bytes` or its constants kMaxStageConstantCount.
-void CutStages(const Circuit& circuit, Program program, const ckks::Parameters& parameters,
-               v1::Plan& plan);
+// Fills the plan's values, constants and stages, and returns the value of each output. A stage ends
+// before the key switches of another circuit node, and before its keys exceed
+// `program.max_key_bytes` or its constants kMaxStageConstantCount.
+std::vector<uint32_t> CutStages(const Circuit& circuit, const Graph& graph, Program program,
+                                const ckks::Parameters& parameters, v1::Plan& plan);
 
 }  // namespace keylease::compiler

@@ -1,0 +1,70 @@
+// What each operation adds to one complex slot, before the division by the scale. See
+// docs/compiler.md.
+#pragma once
+
+#include <cmath>
+
+#include "ckks/evaluator/evaluator.h"
+#include "ckks/ring/parameters.h"
+
+namespace keylease::compiler {
+
+struct Noise {
+  // Of the magnitude.
+  double bound = 0;
+  // Of the complex value. Each of its two parts has half of it.
+  double variance = 0;
+};
+
+class NoiseModel {
+ public:
+  explicit NoiseModel(const ckks::Parameters& parameters)
+      : parameters_(parameters), degree_(static_cast<double>(parameters.GetRingDegree())) {}
+
+  // The worst case, because the coefficients of a small or regular vector do not round at random.
+  double GetEncodingBound() const { return degree_ / 2; }
+
+  // Symmetric encryption, with the encoding of the input.
+  Noise GetEncryptionNoise() const {
+    const double variance = degree_ * kErrorStddev * kErrorStddev;
+    return {kGaussianTailFactor * std::sqrt(variance) + GetEncodingBound(),
+            variance + degree_ / 12};
+  }
+
+  // A division of a ciphertext, such as a rescale.
+  Noise GetRoundingNoise() const { return MakeProductNoise(degree_ * (1 + 2 * degree_ / 3) / 12); }
+
+  // The key's errors times the digits, without the later division by the special prime.
+  Noise GetKeyNoise(size_t limb_count, ckks::DigitWidth digit_width) const {
+    double variance = 0;
+    for (const ckks::DigitPrimes primes : ckks::ListDigits(limb_count, digit_width)) {
+      double digit_modulus = 1;
+      for (size_t index = primes.begin; index < primes.end; ++index) {
+        digit_modulus *= static_cast<double>(parameters_.GetDataPrimes()[index]);
+      }
+      const double ratio = digit_modulus / parameters_.GetSpecialPrime();
+      // The digit multiplies the key's error for each of its primes.
+      variance += (primes.end - primes.begin) * std::pow(degree_ * kErrorStddev * ratio, 2) / 12;
+    }
+    return MakeProductNoise(variance);
+  }
+
+ private:
+  // A product of two complex Gaussians exceeds t deviations with probability about
+  // sqrt(pi t) exp(-2 t), which is 2^-89 here: 2^-40 over 2^49 slots and sources.
+  static constexpr double kProductTailFactor = 32;
+  // One complex Gaussian has that probability at 7.9 deviations. The rest covers the 1.4 times
+  // larger noise that a SEAL encryptor may have.
+  static constexpr double kGaussianTailFactor = 11.1;
+  // At least the deviation of the error samplers of Keylease and of SEAL.
+  static constexpr double kErrorStddev = 3.3;
+
+  static Noise MakeProductNoise(double variance) {
+    return {kProductTailFactor * std::sqrt(variance), variance};
+  }
+
+  const ckks::Parameters& parameters_;
+  const double degree_;
+};
+
+}  // namespace keylease::compiler

@@ -1,0 +1,354 @@
+#include "compiler/analysis/verifier.h"
+
+#include <map>
+
+#include "ckks/evaluator/encoder.h"
+#include "compiler/analysis/chebyshev.h"
+#include "compiler/analysis/error_network.h"
+#include "compiler/analysis/noise_model.h"
+
+namespace keylease::compiler {
+namespace {
+
+// Covers the rounding of coefficients and scales to double precision.
+constexpr double kRelativeScaleError = 0x1p-49;
+// A larger difference between a stated and a recomputed scale is a defect of the compiler.
+constexpr double kMaxScaleMismatch = 0x1p-40;
+
+std::span<const double> GetValues(const v1::PlanConstant& constant) {
+  return {constant.values().data(), static_cast<size_t>(constant.values_size())};
+}
+
+// What is known of one value of the program.
+struct ValueState {
+  SiteId site = 0;
+  // The node whose ranges contain the ideal value, or null for a partial result.
+  const GraphNode* node = nullptr;
+  // Whether the ideal value is a rotation of that node's, so that only its magnitude applies.
+  bool is_rotated = false;
+};
+
+class Verifier {
+ public:
+  Verifier(const Graph& graph, const Program& program, const ckks::Parameters& parameters,
+           WorkBudget& budget)
+      : graph_(graph),
+        program_(program),
+        parameters_(parameters),
+        model_(parameters),
+        network_(graph.GetMaxPeriod(), budget),
+        values_(program.values.size()) {}
+
+  absl::StatusOr<Verification> Run() && {
+    for (node_id_ = 0; node_id_ < graph_.input_count; ++node_id_) AddInput();
+    for (const ProgramInstruction& instruction : program_.instructions) {
+      node_id_ = instruction.node;
+      AddInstruction(instruction);
+      if (instruction.completes_node) CompleteNode(instruction.instruction.results(0));
+    }
+    for (size_t index = 0; index < program_.outputs.size(); ++index) AddOutput(index);
+    if (status_.ok() || result_.unbounded_node) return std::move(result_);
+    return status_;
+  }
+
+ private:
+  const GraphNode& GetNode() const { return graph_.nodes[node_id_]; }
+  double GetScale(uint32_t value) const { return program_.values[value].scale(); }
+
+  void MarkUnbounded() {
+    if (!result_.unbounded_node) result_.unbounded_node = node_id_;
+  }
+
+  // The decoder and the encoder need each coefficient below half of the modulus.
+  void CheckFitsModulus(double scaled_magnitude, size_t limb_count) {
+    if (!(std::log2(2 * scaled_magnitude) < parameters_.GetModulusBits(limb_count))) {
+      MarkUnbounded();
+    }
+  }
+
+  // Returns the factor by which the message exceeds what the stated scale of `value` implies.
+  double CheckScale(uint32_t value, double actual_scale) {
+    const double mismatch = std::abs(actual_scale / GetScale(value) - 1);
+    if (!std::isnormal(GetScale(value))) MarkUnbounded();
+    if (!(mismatch <= kMaxScaleMismatch)) {
+      status_ = MakeError(ErrorCode::kInternal,
+                          fmt::format("value {} has the scale {}, but the program states {}", value,
+                                      actual_scale, GetScale(value)));
+    }
+    return mismatch + kRelativeScaleError;
+  }
+
+  void AddNoise(ErrorSource source, const Noise& noise, double scale, ErrorSite& site) const {
+    site.added_error.parts[source] += noise.bound / scale;
+    site.added_variance += noise.variance / scale / scale / graph_.GetAddendCount(node_id_);
+  }
+
+  double GetNoisyMagnitude(uint32_t value) const {
+    const ValueState& state = values_[value];
+    return state.node ? state.node->magnitude + network_.GetMaxError(state.site) : INFINITY;
+  }
+
+  // Per position, `factor` times the largest magnitude of the value with its error.
+  std::vector<double> ListNoisyMagnitudes(uint32_t value, double factor) const {
+    const ValueState& state = values_[value];
+    if (!state.node || state.is_rotated || state.node->starts_region) {
+      return {factor * GetNoisyMagnitude(value)};
+    }
+    const std::vector<double>& errors = network_.GetErrors(state.site);
+    std::vector<double> magnitudes(std::max(state.node->ranges.size(), errors.size()));
+    for (size_t position = 0; position < magnitudes.size(); ++position) {
+      magnitudes[position] = factor * (state.node->GetRange(position).GetMagnitude() +
+                                       errors[position % errors.size()]);
+    }
+    return magnitudes;
+  }
+
+  void AddInput() {
+    const GraphNode& node = GetNode();
+    ErrorSite site{.added_error = ErrorBound::FromSource(
+                       kFloatingPoint, ckks::kEncoderRelativeError * node.magnitude)};
+    AddNoise(kEncryption, model_.GetEncryptionNoise(), GetScale(node_id_), site);
+    values_[node_id_] = {network_.AddSite(std::move(site)), &node};
+    CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_),
+                     program_.values[node_id_].limb_count());
+  }
+
+  void AddInstruction(const ProgramInstruction& emitted) {
+    const v1::Instruction& instruction = emitted.instruction;
+    const uint32_t operand = instruction.operands(0);
+    const uint32_t result = instruction.results(0);
+    switch (instruction.operation_case()) {
+      case v1::Instruction::kCombine:
+        return AddCombination(emitted);
+      case v1::Instruction::kSumRotations:
+        return AddRotationSums(instruction);
+      case v1::Instruction::kKeySwitch:
+        CheckScale(result, GetScale(operand));
+        values_[result] = AddKeySwitch(operand, instruction.key_switch(), instruction);
+        return;
+      case v1::Instruction::kMaskRecords:
+        return AddMask(operand, result, instruction.mask_records().scale());
+      default:
+        return AddDivision(operand, result, instruction.has_rescale());
+    }
+  }
+
+  void AddCombination(const ProgramInstruction& emitted) {
+    const v1::Instruction& instruction = emitted.instruction;
+    const v1::Instruction::Combine& combine = instruction.combine();
+    const uint32_t result = instruction.results(0);
+    if (!std::isnormal(GetScale(result))) MarkUnbounded();
+    ErrorSite site;
+    for (int index = 0; index < combine.terms_size(); ++index) {
+      AddTerm(instruction, combine.terms(index), emitted.coefficients[index], site);
+    }
+    double constant_magnitude = std::abs(combine.scalar());
+    double encoding_bound = combine.scalar() == 0 ? 0 : 0.5;
+    if (combine.has_constant()) {
+      const v1::PlanConstant& constant = program_.constants[combine.constant()];
+      CheckScale(result, constant.scale());
+      constant_magnitude += GetMaxMagnitude(GetValues(constant));
+      encoding_bound += model_.GetEncodingBound();
+    }
+    CheckFitsModulus(GetScale(result) * constant_magnitude, program_.values[result].limb_count());
+    site.added_error.parts[kConstantEncoding] += encoding_bound / GetScale(result);
+    site.added_error.parts[kFloatingPoint] += 2 * ckks::kEncoderRelativeError * constant_magnitude;
+    if (program_.values[result].is_summed_over_batch()) {
+      site = {{{network_.AddSite(std::move(site)), {static_cast<double>(graph_.max_chunk_count)}}}};
+    }
+    values_[result] = {network_.AddSite(std::move(site))};
+  }
+
+  void AddTerm(const v1::Instruction& instruction, const v1::Instruction::Combine::Term& term,
+               double intended, ErrorSite& site) const {
+    const uint32_t left = instruction.operands(term.left());
+    const double result_scale = GetScale(instruction.results(0));
+    double coefficient = term.multiplier() * (GetScale(left) / result_scale);
+    double magnitude = GetNoisyMagnitude(left);
+    if (term.has_right()) {
+      const uint32_t right = instruction.operands(term.right());
+      coefficient *= GetScale(right);
+      magnitude *= GetNoisyMagnitude(right);
+      site.edges.push_back({values_[left].site, ListNoisyMagnitudes(right, std::abs(coefficient))});
+      site.edges.push_back({values_[right].site, ListNoisyMagnitudes(left, std::abs(coefficient))});
+    } else {
+      site.edges.push_back({values_[left].site, {std::abs(coefficient)}});
+      if (term.multiplier() == intended && GetScale(left) == result_scale) return;
+    }
+    site.added_error.parts[kConstantEncoding] += std::abs(coefficient - intended) * magnitude;
+    site.added_error.parts[kFloatingPoint] += kRelativeScaleError * std::abs(intended) * magnitude;
+  }
+
+  // The positions by which a Galois element moves a value. A rotation across records keeps the
+  // position of the only record index that is read afterwards.
+  size_t GetShift(uint32_t galois_element) {
+    if (galois_element == 0 || GetNode().crosses_records) return 0;
+    const auto [entry, is_new] = shifts_.try_emplace(galois_element);
+    if (is_new) {
+      entry->second =
+          parameters_.GetRotationSteps(galois_element).value_or(0) / graph_.record_capacity;
+    }
+    return entry->second;
+  }
+
+  ValueState AddKeySwitch(uint32_t operand, const v1::KeySlice& key,
+                          const v1::Instruction& instruction) {
+    const size_t shift = GetShift(key.galois_element());
+    ErrorSite site{{{values_[operand].site, {1}, shift}}};
+    const ckks::DigitWidth digit_width = instruction.allows_two_prime_digits()
+                                             ? ckks::DigitWidth::kTwoPrimes
+                                             : ckks::DigitWidth::kOnePrime;
+    AddNoise(kKeySwitching, model_.GetKeyNoise(key.limb_count(), digit_width), GetScale(operand),
+             site);
+    if (program_.values[operand].has_special_prime()) {
+      AddNoise(kKeySwitching, model_.GetRoundingNoise(), GetScale(operand), site);
+    }
+    return {network_.AddSite(std::move(site)), values_[operand].node,
+            values_[operand].is_rotated || key.role() == v1::KEY_ROLE_ROTATION};
+  }
+
+  // Adds the product of `operand` and a plaintext with these values to `site`.
+  void AddPlaintextProduct(const ValueState& operand, std::span<const double> weights,
+                           double weight_scale, double relative_scale_error, ErrorSite& site) {
+    const double largest = GetMaxMagnitude(weights);
+    const double magnitude =
+        operand.node ? operand.node->magnitude + network_.GetMaxError(operand.site) : INFINITY;
+    site.added_error.parts[kConstantEncoding] +=
+        magnitude * model_.GetEncodingBound() / weight_scale;
+    site.added_error.parts[kFloatingPoint] +=
+        magnitude * largest * (ckks::kEncoderRelativeError + relative_scale_error);
+    ErrorEdge& edge = site.edges.emplace_back(ErrorEdge{operand.site, {}});
+    edge.gains.reserve(weights.size());
+    for (const double weight : weights) edge.gains.push_back(std::abs(weight));
+  }
+
+  // Equal key switches of one value have equal noise, even in different instructions.
+  ValueState GetHoistedRotation(const v1::Instruction& instruction, uint32_t galois_element) {
+    const uint32_t operand = instruction.operands(0);
+    if (galois_element == 0) return values_[operand];
+    const auto [entry, is_new] = hoisted_rotations_.try_emplace({operand, galois_element});
+    if (is_new) {
+      v1::KeySlice key;
+      key.set_role(v1::KEY_ROLE_ROTATION);
+      key.set_galois_element(galois_element);
+      key.set_limb_count(program_.values[instruction.results(0)].limb_count());
+      entry->second = AddKeySwitch(operand, key, instruction);
+    }
+    return entry->second;
+  }
+
+  void AddRotationSums(const v1::Instruction& instruction) {
+    const double operand_scale = GetScale(instruction.operands(0));
+    std::vector<ErrorSite> sums(instruction.results_size());
+    for (const auto& term : instruction.sum_rotations().terms()) {
+      const v1::PlanConstant& constant = program_.constants[term.constant()];
+      CheckFitsModulus(constant.scale() * GetMaxMagnitude(GetValues(constant)),
+                       constant.limb_count());
+      AddPlaintextProduct(
+          GetHoistedRotation(instruction, term.galois_element()), GetValues(constant),
+          constant.scale(),
+          CheckScale(instruction.results(term.sum_index()), operand_scale * constant.scale()),
+          sums[term.sum_index()]);
+    }
+    for (int index = 0; index < instruction.results_size(); ++index) {
+      const uint32_t result = instruction.results(index);
+      if (index + 1 < instruction.operands_size()) {
+        const uint32_t addend = instruction.operands(index + 1);
+        CheckScale(result, GetScale(addend));
+        if (sums[index].edges.empty()) {
+          values_[result] = values_[addend];
+          continue;
+        }
+        sums[index].edges.push_back({values_[addend].site});
+      }
+      values_[result] = {network_.AddSite(std::move(sums[index]))};
+    }
+  }
+
+  void AddMask(uint32_t operand, uint32_t result, double mask_scale) {
+    constexpr std::array<double, 1> kLargestWeight = {1};
+    CheckFitsModulus(mask_scale, program_.values[result].limb_count());
+    ErrorSite site;
+    AddPlaintextProduct(values_[operand], kLargestWeight, mask_scale,
+                        CheckScale(result, GetScale(operand) * mask_scale), site);
+    values_[result] = {network_.AddSite(std::move(site))};
+  }
+
+  void AddDivision(uint32_t operand, uint32_t result, bool is_rescale) {
+    const double divisor =
+        is_rescale ? parameters_.GetDataPrimes()[program_.values[result].limb_count()] : 1;
+    CheckScale(result, GetScale(operand) / divisor);
+    ErrorSite site{{{values_[operand].site}}};
+    AddNoise(is_rescale ? kRescaling : kKeySwitching, model_.GetRoundingNoise(), GetScale(result),
+             site);
+    values_[result] = values_[operand];
+    values_[result].site = network_.AddSite(std::move(site));
+  }
+
+  void CompleteNode(uint32_t value) {
+    const GraphNode& node = GetNode();
+    SiteId site = values_[value].site;
+    if (node.GetMinRescaleCount() > 0) {
+      site = network_.AddSite(
+          {{{site}}, ErrorBound::FromSource(kFloatingPoint, kRelativeScaleError * node.magnitude)});
+    }
+    if (const std::optional<Region>& region = node.region) {
+      const SiteId start = region_starts_.at(region->start);
+      const double error = network_.GetMaxError(start);
+      if (!(error <= region->max_error)) MarkUnbounded();
+      site = network_.AddSite({{{site}, {start, {region->gain + region->curvature * error}}}});
+    }
+    if (node.starts_region) {
+      // Within the region, the noisy value counts as exact.
+      region_starts_[node_id_] = site;
+      site = network_.AddSite({});
+    }
+    values_[value] = {site, &node};
+  }
+
+  void AddOutput(size_t index) {
+    node_id_ = graph_.outputs[index].node;
+    const uint32_t value = program_.outputs[index];
+    const SiteId site = values_[value].site;
+    const double total = network_.GetMaxError(site);
+    const double magnitude = GetNode().magnitude + total;
+    CheckFitsModulus(GetScale(value) * magnitude, program_.values[value].limb_count());
+    const double decoding_error =
+        ckks::kEncoderRelativeError * std::max(magnitude, 1 / GetScale(value));
+    const ErrorBound& sources = network_.GetSourceBounds(site);
+    const double random_error =
+        sources.parts[kEncryption] + sources.parts[kKeySwitching] + sources.parts[kRescaling];
+    OutputError& output = result_.outputs.emplace_back(
+        OutputError{graph_.ideal_errors[node_id_], std::min(total, random_error) + decoding_error,
+                    std::sqrt(network_.ComputeVariance({site, graph_.outputs[index].length}) / 2)});
+    if (std::isfinite(sources.GetTotal())) {
+      output.error.AddScaled(sources, total == 0 ? 0 : total / sources.GetTotal());
+    } else {
+      output.error.parts[kRescaling] += total;
+    }
+    output.error.parts[kFloatingPoint] += 2 * decoding_error;
+  }
+
+  const Graph& graph_;
+  const Program& program_;
+  const ckks::Parameters& parameters_;
+  const NoiseModel model_;
+  ErrorNetwork network_;
+  std::vector<ValueState> values_;
+  // The node whose instructions are being verified.
+  NodeId node_id_ = 0;
+  std::map<NodeId, SiteId> region_starts_;
+  std::map<uint32_t, size_t> shifts_;
+  std::map<std::pair<uint32_t, uint32_t>, ValueState> hoisted_rotations_;
+  Verification result_;
+  absl::Status status_;
+};
+
+}  // namespace
+
+absl::StatusOr<Verification> VerifyProgram(const Graph& graph, const Program& program,
+                                           const ckks::Parameters& parameters, WorkBudget& budget) {
+  return Verifier(graph, program, parameters, budget).Run();
+}
+
+}  // namespace keylease::compiler

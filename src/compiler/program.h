@@ -1,0 +1,48 @@
+// A circuit as evaluator instructions in single assignment, before it is cut into stages.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "compiler/passes/graph.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::compiler {
+
+struct ProgramInstruction {
+  // Its indices refer to the program's values and constants.
+  v1::Instruction instruction;
+  // The graph node that it helps to compute.
+  NodeId node = 0;
+  // Whether its result is that node's value.
+  bool completes_node = false;
+  bool is_per_batch = false;
+  // Per term of a combination, the real coefficient that its multiplier stands for.
+  std::vector<double> coefficients;
+  // Whether it only gives its operand another scale, which takes no instruction in a plan.
+  bool is_alias = false;
+
+  std::vector<v1::KeySlice> keys;
+  std::vector<uint32_t> constants;
+  // In the units of cost_model.h. See Stage.split_cost_us.
+  double cost = 0;
+  double split_cost = 0;
+  uint64_t scratch_bytes = 0;
+};
+
+struct Program {
+  // The first are the circuit's inputs.
+  std::vector<v1::PlanValue> values;
+  // Without digests, and possibly repeated.
+  std::vector<v1::PlanConstant> constants;
+  // In topological order, with the per-chunk instructions first.
+  std::vector<ProgramInstruction> instructions;
+  // The last instructions yield these values, one each, and need no key.
+  std::vector<uint32_t> outputs;
+  // The size of the largest slice. No instruction reads more.
+  uint64_t max_key_bytes = 0;
+
+  size_t GetFirstOutputInstruction() const { return instructions.size() - outputs.size(); }
+};
+
+}  // namespace keylease::compiler

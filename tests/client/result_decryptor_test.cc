@@ -1,0 +1,198 @@
+// The added noise and the known answers, on results that the evaluator computed.
+#include "client/result_decryptor.h"
+
+#include <fmt/format.h>
+
+#include "base/format_version.h"
+#include "client/key_generator.h"
+#include "client/output_noise.h"
+#include "compiler/compiler.h"
+#include "compiler/passes/packing.h"
+#include "plan/executor.h"
+#include "plan/plan.h"
+#include "tests/client/test_support.h"
+
+namespace keylease::client {
+namespace {
+
+class ResultDecryptorTest : public testing::Test, private plan::ExecutionResources {
+ protected:
+  // The circuit applies `nodes` to the input x, and has the output y.
+  void CompilePlan(std::string_view input, std::string_view nodes, uint64_t record_count) {
+    const compiler::Circuit circuit =
+        compiler::ParseCircuit(fmt::format(R"({{"name": "c", "max_records": 1000, "outputs": ["y"],
+            "inputs": [{{"name": "x", {}}}], "nodes": [{}]}})",
+                                           input, nodes))
+            .value();
+    const v1::Plan plan =
+        compiler::Compile(circuit, context_->GetParameters(), {.record_count = record_count})
+            .value();
+    bound_ = BoundPlan::Parse(plan.SerializeAsString(), secret_->MakeIdentity("t", 1)).value();
+    *header_.mutable_identity() = bound_.identity;
+    header_.set_plan_digest(bound_.digest);
+    header_.set_record_count(record_count);
+  }
+
+  plan::ValueMap RunStages(bool is_per_batch, const plan::ValueMap& inputs, uint32_t record_count) {
+    std::vector<uint32_t> stages;
+    for (int index = 0; index < bound_.plan->stages_size(); ++index) {
+      if (bound_.plan->stages(index).is_per_batch() == is_per_batch) stages.push_back(index);
+    }
+    return plan::ExecuteStages(evaluator_, *bound_.plan, stages, inputs, record_count, *this)
+        .value();
+  }
+
+  // Every number of every record is `value`.
+  plan::ValueMap RunChunk(uint64_t chunk_index, double value) {
+    const v1::Plan& plan = *bound_.plan;
+    const v1::PlanInput& input = plan.inputs(0);
+    const uint32_t count = plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index);
+    const Slots slots =
+        compiler::PackInput(plan, input, std::vector(size_t{count} * input.length(), value),
+                            chunk_index * plan.records_per_chunk())
+            .value();
+    plan::ValueMap inputs;
+    inputs[0] = ckks::ParseCiphertext(
+                    *context_, secret_->Encrypt(slots, input.limb_count(), input.scale()).value())
+                    .value();
+    return RunStages(false, inputs, count);
+  }
+
+  std::string Serialize(const plan::ValueMap& values) const {
+    return ckks::SerializeCiphertext(*context_, values.at(bound_.plan->outputs(0).value_index()));
+  }
+
+  absl::StatusOr<ResultRows> Decrypt(const std::vector<std::string>& ciphertexts) const {
+    v1::JobPart part;
+    part.set_format_version(kJobPartVersion);
+    v1::EncryptedValue& value = *part.add_values();
+    value.set_name("y");
+    *value.mutable_identity() = bound_.identity;
+    value.set_plan_digest(bound_.digest);
+    for (const std::string& ciphertext : ciphertexts) value.add_ciphertexts(ciphertext);
+    return DecryptResultPart(bound_, {secret_}, header_, 0, part.SerializeAsString());
+  }
+
+  const std::shared_ptr<const ckks::Context> context_ =
+      ckks::Context::FromName("model-2048").value();
+  const ckks::Evaluator evaluator_{context_};
+  const std::shared_ptr<const SecretKey> secret_ = std::make_shared<SecretKey>(context_);
+  BoundPlan bound_;
+  v1::JobHeader header_;
+  // Is added to the first value of each constant.
+  double constant_change_ = 0;
+
+ private:
+  absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override {
+    KL_ASSIGN_OR_RETURN(const auto key, GenerateKey(*secret_, bound_.identity, slice));
+    KL_ASSIGN_OR_RETURN(const auto resident,
+                        ckks::ResidentKey::Load(context_, bound_.identity, key.entry, key.bytes));
+    return resident->Bind(bound_.identity, key.entry.key_digest(), slice);
+  }
+
+  absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> GetConstant(
+      const v1::PlanConstant& constant) override {
+    v1::PlanConstant changed = constant;
+    changed.set_values(0, constant.values(0) + constant_change_);
+    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, plan::EncodeConstant(*context_, changed));
+    return std::make_shared<const ckks::Plaintext>(std::move(plaintext));
+  }
+
+  absl::Status CheckCancellation() override { return absl::OkStatus(); }
+};
+
+constexpr std::string_view kUnitInput = R"("length": 16, "min": 0, "max": 1)";
+constexpr std::string_view kHalving =
+    R"({"name": "y", "op": "multiply", "inputs": ["x"], "constant": 0.5})";
+
+// The exact result is on a tie of every decimal grid that is finer than `max_error`.
+TEST_F(ResultDecryptorTest, RoundingDoesNotRevealTheSignOfTheDecryptionNoise) {
+  CompilePlan(kUnitInput, kHalving, 64);
+  const v1::PlanOutput& output = bound_.plan->outputs(0);
+  const double exact = 0.25 + output.rounding_grid() / 2;
+  const plan::ValueMap result = RunChunk(0, 2 * exact);
+  const Slots slots = secret_->Decrypt(result.at(output.value_index())).value();
+  const std::vector<double> values = Decrypt({Serialize(result)}).value().values;
+  EXPECT_EQ(Decrypt({Serialize(result)}).value().values, values);
+  double agreement_count = 0;
+  double square_sum = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    agreement_count +=
+        (values[index] > exact) == (slots[index % 16 * 64 + index / 16].real() > exact);
+    square_sum += std::pow(values[index] - exact, 2);
+    ASSERT_NEAR(values[index], exact, output.error_bound());
+  }
+  EXPECT_NEAR(agreement_count / values.size(), 0.5, 0.12);
+  EXPECT_NEAR(std::sqrt(square_sum / values.size()) / output.added_noise_stddev(), 1, 0.17);
+}
+
+TEST_F(ResultDecryptorTest, NoiseIsGaussianWithinFiveDeviations) {
+  SecretSeed seed;
+  const auto samples = SampleOutputNoise(SecretKey(context_, seed), {.stddev = 1}, 10'000'000);
+  std::array<double, 5> counts{};
+  for (const double sample : samples) {
+    ASSERT_LT(std::abs(sample), 5);
+    ++counts[static_cast<size_t>(std::abs(sample))];
+  }
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const double expected =
+        samples.size() * (std::erf((index + 1) / std::sqrt(2)) - std::erf(index / std::sqrt(2)));
+    EXPECT_NEAR(counts[index], expected, 4 * std::sqrt(expected)) << index;
+  }
+}
+
+TEST_F(ResultDecryptorTest, EveryPartOfTheLabelChangesTheDeviates) {
+  const auto get_deviate = [](const SlotCipher& cipher, const OutputNoiseLabel& label) {
+    return SampleOutputNoise(cipher, label, 1)[0] / label.stddev;
+  };
+  const double deviate = get_deviate(*secret_, {"plan", "ciphertext", 0, 1});
+  EXPECT_EQ(SampleOutputNoise(*secret_, {"plan", "ciphertext", 0, 1}, 5000)[0], deviate);
+  EXPECT_NE(get_deviate(SecretKey(context_), {"plan", "ciphertext", 0, 1}), deviate);
+  EXPECT_NE(get_deviate(*secret_, {"other", "ciphertext", 0, 1}), deviate);
+  EXPECT_NE(get_deviate(*secret_, {"plan", "other", 0, 1}), deviate);
+  EXPECT_NE(get_deviate(*secret_, {"plan", "ciphertext", 1, 1}), deviate);
+  EXPECT_NE(get_deviate(*secret_, {"plan", "ciphertext", 0, 2}), deviate);
+}
+
+// Nearly all of the input's range saturates the sigmoid.
+TEST_F(ResultDecryptorTest, KnownAnswerDetectsASlightlyWrongWeight) {
+  CompilePlan(R"("length": 2, "min": 0, "max": 1)",
+              R"({"name": "z", "op": "affine", "inputs": ["x"], "weights": [[30, 25]], "bias": -47},
+                 {"name": "y", "op": "sigmoid", "inputs": ["z"]})",
+              1);
+  EXPECT_THAT(Decrypt({Serialize(RunChunk(0, 0.5))}), IsOk());
+  constant_change_ = 0.1;
+  EXPECT_THAT(Decrypt({Serialize(RunChunk(0, 0.5))}),
+              FailsWith(ErrorCode::kVerificationFailed, "known-answer"));
+}
+
+TEST_F(ResultDecryptorTest, SwappedFullCiphertextsAreRejected) {
+  CompilePlan(kUnitInput, kHalving, 189);
+  std::vector<std::string> ciphertexts;
+  for (const uint64_t index : {0, 1, 2}) {
+    ciphertexts.push_back(Serialize(RunChunk(index, 0.25 * index)));
+  }
+  EXPECT_THAT(Decrypt(ciphertexts), IsOk());
+  std::swap(ciphertexts[0], ciphertexts[1]);
+  EXPECT_THAT(Decrypt(ciphertexts), FailsWith(ErrorCode::kVerificationFailed, "known-answer"));
+}
+
+TEST_F(ResultDecryptorTest, BatchSumWithAMissingOrRepeatedChunkIsRejected) {
+  CompilePlan(kUnitInput, R"({"name": "sum", "op": "sum_records", "inputs": ["x"]},
+                             {"name": "y", "op": "add", "inputs": ["sum"], "constant": 3})",
+              150);
+  const auto sum_chunks = [&](const std::vector<uint64_t>& indices) {
+    plan::ValueMap sums;
+    for (const uint64_t index : indices) {
+      plan::ValueMap values = RunChunk(index, 0.5);
+      EXPECT_THAT(plan::AccumulateBatchValues(evaluator_, *bound_.plan, values, sums), IsOk());
+    }
+    return Decrypt({Serialize(RunStages(true, sums, 1))});
+  };
+  EXPECT_NEAR(sum_chunks({0, 1, 2}).value().values[0], 78, 0.001);
+  EXPECT_THAT(sum_chunks({0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
+  EXPECT_THAT(sum_chunks({0, 0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
+}
+
+}  // namespace
+}  // namespace keylease::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <vector>
 
 namespace keylease {
@@ -9,7 +10,8 @@ namespace keylease {
 // The CPUs in the calling thread's affinity mask.
 std::vector<uint32_t> GetAllowedCpus();
 
-// The physical memory, or the control group's limit if that is lower.
-uint64_t GetMemoryLimitBytes();
+// The physical memory, or the least limit of the process's control group and its ancestors if that
+// is lower. A test passes its own `root_directory`, which contains proc and sys.
+uint64_t GetMemoryLimitBytes(const std::filesystem::path& root_directory = "/");
 
 }  // namespace keylease

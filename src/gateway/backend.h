@@ -1,22 +1,16 @@
 // What a gateway's handlers share.
 #pragma once
 
-#include <atomic>
 #include <memory>
-#include <vector>
 
 #include "ckks/ring/parameters.h"
-#include "gateway/cell_router.h"
-#include "gateway/concurrency_limiter.h"
-#include "gateway/memory_quota.h"
-#include "gateway/plan_index.h"
-#include "gateway/rate_limiter.h"
-#include "gateway/tenant_directory.h"
+#include "gateway/coordinator_client.h"
+#include "gateway/limits/tenant_limits.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/plan.pb.h"
-#include "runtime/event_loop.h"
-#include "store/client/message_cache.h"
+#include "runtime/lru_cache.h"
+#include "store/client/object_store.h"
 
 namespace keylease::gateway {
 
@@ -26,61 +20,68 @@ struct LoadedPlan {
   ckks::Parameters parameters;
 };
 
-// Thread-safe.
+// The stored plan or the refusal that a compilation gave, by a key that names all its inputs.
+using CompilationCache = LruCache<std::string, absl::StatusOr<v1::ObjectReference>>;
+
+// How much a gateway may add to a key upload before it counts the uploaded keys again.
+struct KeyAllowance {
+  uint64_t key_count = 0;
+  uint64_t byte_count = 0;
+  TimePoint expiry_time;
+};
+// By the prefix of the upload's records.
+using KeyAllowanceCache = LruCache<std::string, KeyAllowance>;
+
+// Not thread-safe.
 class Backend {
  public:
-  Backend(const v1::NodeConfig& config, const TlsContext& tls,
-          std::unique_ptr<store::StoreClient> stores);
+  Backend(Runtime& runtime, const v1::NodeConfig& config,
+          std::unique_ptr<store::ObjectStore> stores);
 
+  Runtime& GetRuntime() const { return runtime_; }
   const v1::ClusterSettings& GetSettings() const { return settings_; }
-  store::StoreClient& GetStores() { return *stores_; }
-  CellRouter& GetCells() { return cells_; }
-  MemoryQuota& GetQuota() { return quota_; }
-  RateLimiter& GetRateLimiter() { return rate_limiter_; }
-  TenantDirectory& GetTenants() { return tenants_; }
-  // For admitting and storing jobs' inputs, and for reading their results.
-  ConcurrencyLimiter& GetInputLimiter() { return input_limiter_; }
-  ConcurrencyLimiter& GetResultLimiter() { return result_limiter_; }
-  PlanIndex& GetPlanIndex() { return plan_index_; }
+  store::ObjectStore& GetStores() { return *stores_; }
+  CoordinatorClient& GetCoordinator() { return coordinator_; }
+  bool HasCoordinator() const { return coordinator_.IsAttached(); }
+  TenantLimits& GetLimits() { return limits_; }
+  CompilationCache& GetCompilations() { return compilations_; }
+  KeyAllowanceCache& GetKeyAllowances() { return key_allowances_; }
+  // That of the coordinator which attached last.
+  const std::string& GetUploadTokenKey() const { return upload_token_key_; }
 
-  void LoadPlan(const v1::ObjectReference& reference,
-                store::MessageCache<LoadedPlan>::Callback done) {
-    plans_.Get(*stores_, reference, std::move(done));
-  }
-  // Blocks. A manifest that a newer generation has just replaced gives UNAVAILABLE.
-  absl::StatusOr<std::shared_ptr<const v1::Manifest>> LoadManifest(
-      const v1::ObjectReference& reference);
+  // Fails with UNAVAILABLE while the gateway reaches no quorum of any store group.
+  absl::Status CheckStores() const { return store_failure_; }
 
-  // Returns a callback that runs `function` on a compute thread, so that validation, hashing and
-  // TLS do not delay the one thread that reads a coordinator's or a store's responses.
-  template <typename Function>
-  auto BindToPool(Function function) {
-    return [this, function = std::move(function)](auto result) {
-      PostToPool([function, result = std::move(result)]() mutable { function(std::move(result)); });
-    };
-  }
+  // `tenant` is charged for the memory of a load.
+  Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
+                                                                   v1::ObjectReference reference);
+  // A manifest that a newer generation has just replaced gives UNAVAILABLE.
+  Task<absl::StatusOr<std::shared_ptr<const v1::Manifest>>> LoadManifest(
+      v1::ObjectReference reference);
 
  private:
-  void PostToPool(EventLoop::Task task) {
-    loops_[next_loop_index_++ % loops_.size()].Post(std::move(task));
-  }
+  using PlanCache = LruCache<std::string, LoadedPlan>;
+  using ManifestCache = LruCache<std::string, v1::Manifest>;
 
+  void HandleUpdate(const v1::CoordinatorToGateway& message);
+  Task<absl::StatusOr<PlanCache::Entry>> ReadPlan(std::string tenant,
+                                                  v1::ObjectReference reference);
+  Task<absl::StatusOr<ManifestCache::Entry>> ReadManifest(v1::ObjectReference reference);
+  Task<void> MonitorStores();
+
+  Runtime& runtime_;
   const v1::ClusterSettings settings_;
-  MemoryQuota quota_;
-  RateLimiter rate_limiter_;
-  TenantDirectory tenants_{rate_limiter_};
-  ConcurrencyLimiter input_limiter_{std::bind_front(&Backend::PostToPool, this)};
-  ConcurrencyLimiter result_limiter_{std::bind_front(&Backend::PostToPool, this)};
-  PlanIndex plan_index_;
-  store::MessageCache<LoadedPlan> plans_;
-  store::MessageCache<v1::Manifest> manifests_;
-  std::vector<EventLoop> loops_;
-  std::atomic<size_t> next_loop_index_ = 0;
-  const std::unique_ptr<store::StoreClient> stores_;
-  CellRouter cells_;
+  const std::unique_ptr<store::ObjectStore> stores_;
+  TenantLimits limits_;
+  std::string upload_token_key_;
+  absl::Status store_failure_;
+  // These two are by object name, which contains the digest.
+  PlanCache plans_;
+  ManifestCache manifests_;
+  CompilationCache compilations_;
+  KeyAllowanceCache key_allowances_;
+  CoordinatorClient coordinator_;
+  TaskGroup tasks_;
 };
-
-// Checks the identity's form, and that it names the caller's tenant.
-absl::Status ValidateIdentity(const Identity& caller, const v1::GenerationIdentity& identity);
 
 }  // namespace keylease::gateway

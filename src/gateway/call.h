@@ -1,33 +1,53 @@
 // A tenant's call, as its handler sees it.
 #pragma once
 
-#include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
 
 #include "gateway/backend.h"
 
 namespace keylease::gateway {
 
-// For a handler that blocks and returns the call's status.
-struct CallContext {
+// A handler has the form `Task<absl::StatusOr<Response>> Name(Call&, Request)`, and is cancelled
+// with its call. The call lives until the response has been sent.
+class Call {
+ public:
+  // The content of a bytes field of the response, which is sent without a copy.
+  struct Attachment {
+    int field_number = 0;
+    Buffer content;
+  };
+
+  Call(Backend& call_backend, Identity call_caller)
+      : backend(call_backend), caller(std::move(call_caller)) {}
+
+  // Charges `byte_count` more to the tenant for the rest of the call, or fails with OVERLOADED.
+  absl::Status ChargeBytes(uint64_t byte_count);
+  // Pool work that holds the call's memory captures this, because a cancellation does not stop it.
+  std::shared_ptr<const void> GetCharges() const { return charges_; }
+
+  Task<absl::StatusOr<v1::TenantResponse>> CallCoordinator(v1::TenantRequest request);
+  Task<absl::StatusOr<v1::TenantRecord>> ReadTenant(v1::TenantRequest::ReadTenant read = {});
+
+  // Charges and reads `object`, and makes it the attachment.
+  Task<absl::Status> AttachObject(int field_number, v1::ObjectReference object);
+
+  // Checks the identity's form, and that it names the caller's tenant.
+  absl::Status ValidateIdentity(const v1::GenerationIdentity& identity) const;
+
   Backend& backend;
-  Identity caller;
-  // Charges more bytes to the tenant until the response has been sent. Not for concurrent use, nor
-  // for use after the call has finished.
-  std::function<absl::Status(uint64_t)> charge_bytes;
+  const Identity caller;
+  Attachment attachment;
+
+ private:
+  const std::shared_ptr<std::vector<MemoryQuota::Charge>> charges_ =
+      std::make_shared<std::vector<MemoryQuota::Charge>>();
 };
 
-// For a handler that does not block. The request and response stay valid until `finish` is called,
-// once.
-struct Call : CallContext {
-  std::function<void(const absl::Status&)> finish;
-};
-
-// Runs `operation` within the caller's weighted share of `limiter`.
-inline void RunLimited(const CallContext& call, ConcurrencyLimiter& limiter,
-                       ConcurrencyLimiter::Operation operation) {
-  const std::string& tenant = call.caller.name;
-  limiter.Run(tenant, call.backend.GetTenants().GetShare(tenant), std::move(operation));
-}
+// Returns the next message of a request stream, or nothing at its end.
+template <typename Request>
+using RequestReader = std::function<Task<absl::StatusOr<std::optional<Request>>>()>;
 
 }  // namespace keylease::gateway

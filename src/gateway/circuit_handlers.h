@@ -1,4 +1,4 @@
-// The gateway's calls for the tenant, its circuits and their plans. They block.
+// The gateway's calls for the tenant, its circuits and their plans.
 #pragma once
 
 #include "gateway/call.h"
@@ -8,16 +8,13 @@ namespace keylease::gateway {
 
 // Completes `commit` with the pending circuits that its manifest can run. Returns MISSING_KEY if a
 // circuit that runs now would stop.
-absl::Status CheckCircuits(const CallContext& call, const v1::TenantRecord& tenant,
-                           v1::TenantRequest::CommitManifest& commit);
+Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenant,
+                                 v1::TenantRequest::CommitManifest& commit);
 
-absl::Status GetTenant(const CallContext& call, const v1::GetTenantRequest& request,
-                       v1::GetTenantResponse& response);
-absl::Status RegisterCircuit(const CallContext& call, const v1::RegisterCircuitRequest& request,
-                             v1::RegisterCircuitResponse& response);
-absl::Status GetCircuit(const CallContext& call, const v1::GetCircuitRequest& request,
-                        v1::GetCircuitResponse& response);
-absl::Status GetPlan(const CallContext& call, const v1::GetPlanRequest& request,
-                     v1::GetPlanResponse& response);
+Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call, v1::GetTenantRequest request);
+Task<absl::StatusOr<v1::RegisterCircuitResponse>> RegisterCircuit(
+    Call& call, v1::RegisterCircuitRequest request);
+Task<absl::StatusOr<v1::GetCircuitResponse>> GetCircuit(Call& call, v1::GetCircuitRequest request);
+Task<absl::StatusOr<v1::GetPlanResponse>> GetPlan(Call& call, v1::GetPlanRequest request);
 
 }  // namespace keylease::gateway

@@ -1,9 +1,10 @@
 #include "gateway/gateway_node.h"
 
-#include "base/object_names.h"
-#include "gateway/backend.h"
-#include "gateway/gateway_service.h"
-#include "store/client/quorum_client.h"
+#include "base/machine.h"
+#include "gateway/grpc/gateway_service.h"
+#include "net/frames/server.h"
+#include "net/node_host.h"
+#include "store/client/quorum_store.h"
 
 namespace keylease::gateway {
 namespace {
@@ -12,44 +13,49 @@ namespace {
 constexpr size_t kMaxBufferedBytes = size_t{2} << 30;
 // A client opens more connections for a burst or a key upload, and never closes them itself.
 constexpr std::chrono::seconds kIdleConnectionTimeout{60};
+constexpr size_t kMaxHashingThreadCount = 8;
 
-class GatewayNode final : public Node {
+class GatewayNode final : public HostedNode {
  public:
-  GatewayNode(const v1::NodeConfig& config, const TlsContext& tls,
-              std::unique_ptr<store::StoreClient> stores)
-      : backend_(std::make_unique<Backend>(config, tls, std::move(stores))),
-        service_(CreateGatewayService(*backend_)) {}
-
-  // The server waits for its calls, and some of them for a coordinator.
-  ~GatewayNode() override { backend_->GetCells().Stop(); }
-
-  absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
-    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {service_.get()},
-                                                   {.max_buffered_bytes = kMaxBufferedBytes,
-                                                    .idle_timeout = kIdleConnectionTimeout,
-                                                    .keepalive_timeout = kTenantKeepaliveTimeout}));
-    return absl::OkStatus();
-  }
+  GatewayNode(Runtime& runtime, const v1::NodeConfig& config, std::unique_ptr<Listener> listener)
+      : HostedNode(config.node()),
+        backend_(runtime, config, store::CreateQuorumStore(runtime)),
+        service_(CreateGatewayService(backend_)),
+        server_(runtime, std::move(listener), {.get_status = [this] { return GetStatus(); }}) {}
 
   void FillStatus(v1::NodeStatus& status) const override {
-    status.set_serving(backend_->GetCells().IsAttached());
-    if (!status.serving()) status.set_detail("no active coordinator");
+    if (!backend_.HasCoordinator()) ReportProblem(status, "no active coordinator");
+    if (const absl::Status stores = backend_.CheckStores(); !stores.ok()) {
+      ReportProblem(status, std::string(stores.message()));
+    }
   }
 
+  std::vector<grpc::Service*> GetGrpcServices() override { return {service_.get()}; }
+
  private:
-  const std::unique_ptr<Backend> backend_;
+  Backend backend_;
   const std::unique_ptr<grpc::Service> service_;
-  std::unique_ptr<NodeServer> server_;
+  net::Server server_;
 };
+
+Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateGateway(v1::NodeConfig config,
+                                                                Runtime& runtime) {
+  KL_CO_ASSIGN_OR_RETURN(auto listener,
+                         runtime.Listen(GetBindAddress(config, config.node().address())));
+  co_return std::make_unique<GatewayNode>(runtime, config, std::move(listener));
+}
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Node>> StartGateway(const v1::NodeConfig& config) {
-  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  KL_ASSIGN_OR_RETURN(auto stores, store::CreateStoreClient(config.tls()));
-  auto node = std::make_unique<GatewayNode>(config, tls, std::move(stores));
-  KL_RETURN_IF_ERROR(node->Start(config, tls));
-  return node;
+  const NodeHostOptions options{
+      .runtime = {.compute_thread_count = kMaxCompilationCount,
+                  .hashing_thread_count =
+                      std::clamp<size_t>(GetAllowedCpus().size(), 2, kMaxHashingThreadCount)},
+      .grpc = {.max_buffered_bytes = kMaxBufferedBytes,
+               .idle_timeout = kIdleConnectionTimeout,
+               .keepalive_timeout = kTenantKeepaliveTimeout}};
+  return HostNode(config, options, std::bind_front(CreateGateway, config));
 }
 
 }  // namespace keylease::gateway

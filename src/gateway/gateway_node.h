@@ -1,4 +1,5 @@
-// The gateway role.
+// The gateway role: it authenticates tenants, enforces their limits, validates what they send and
+// moves it to and from the stores. It keeps no state that a restart would lose.
 #pragma once
 
 #include <memory>

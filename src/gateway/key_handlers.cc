@@ -19,6 +19,11 @@ namespace {
 constexpr size_t kMaxKeyCount = 4096;
 // Includes keys that no commit lists.
 constexpr size_t kMaxUploadedKeyCount = 2 * kMaxKeyCount;
+// After counting the keys of an upload, a gateway accepts this fraction of the remaining quota
+// without counting again. So the listings are few, and exact near the limit.
+constexpr uint64_t kAllowanceDivisor = 16;
+constexpr std::chrono::seconds kAllowanceDuration{10};
+constexpr size_t kAllowanceEntryBytes = 256;
 
 // By key digest.
 using Entries = std::map<std::string, v1::ManifestEntry>;
@@ -45,92 +50,93 @@ absl::Status ExplainDeletion(const absl::Status& status, const v1::GenerationIde
 }
 
 // Records the upload in etcd first, so that its objects are collected if it is abandoned.
-absl::StatusOr<Upload> OpenUpload(Backend& backend, const Identity& caller,
-                                  const v1::GenerationIdentity& identity,
-                                  const v1::ParameterSet& parameter_set) {
-  KL_RETURN_IF_ERROR(ValidateIdentity(caller, identity));
-  KL_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(parameter_set));
+Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity& identity,
+                                        const v1::ParameterSet& parameter_set) {
+  KL_CO_RETURN_IF_ERROR(call.ValidateIdentity(identity));
+  KL_CO_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(parameter_set));
   if (parameters.GetDigest() != identity.parameters_digest()) {
-    return MakeError(ErrorCode::kKeyMismatch,
-                     "the identity's parameters_digest is not the digest of the parameters");
+    co_return MakeError(ErrorCode::kKeyMismatch,
+                        "the identity's parameters_digest is not the digest of the parameters");
   }
-  if (!parameters.IsSecure() && !backend.GetSettings().allow_insecure_parameters()) {
-    return MakeError(ErrorCode::kInsecureParameters,
-                     fmt::format("parameter set {} is below 128-bit security; use small, medium or "
-                                 "full, or a test cluster with --allow-insecure-parameters",
-                                 parameters.GetName()));
+  if (!parameters.IsSecure() && !call.backend.GetSettings().allow_insecure_parameters()) {
+    co_return MakeError(
+        ErrorCode::kInsecureParameters,
+        fmt::format("parameter set {} is below 128-bit security; use small, medium or "
+                    "full, or a test cluster with --allow-insecure-parameters",
+                    parameters.GetName()));
   }
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
-  KL_ASSIGN_OR_RETURN(const auto response, backend.GetCells().Call(caller, std::move(request)));
-  return Upload{std::move(parameters), response.tenant()};
+  KL_CO_ASSIGN_OR_RETURN(const auto response, co_await call.CallCoordinator(std::move(request)));
+  co_return Upload{std::move(parameters), response.tenant()};
 }
 
-absl::StatusOr<Entries> ListUploadedKeys(Backend& backend, const v1::TenantRecord& tenant,
-                                         const v1::GenerationIdentity& identity) {
+Task<absl::StatusOr<Entries>> ListUploadedKeys(Backend& backend, const v1::TenantRecord& tenant,
+                                               const v1::GenerationIdentity& identity) {
   store::ListRequest request{
       .prefix = GetManifestEntryPrefix(tenant.name(), identity.secret_key_id()),
       .include_content = true};
   Entries entries;
   while (entries.size() <= kMaxUploadedKeyCount) {
-    KL_ASSIGN_OR_RETURN(const auto objects, backend.GetStores().List(tenant.home_group(), request));
+    KL_CO_ASSIGN_OR_RETURN(const auto objects,
+                           co_await backend.GetStores().List(tenant.home_group(), request));
     for (const store::Object& object : objects) {
-      KL_ASSIGN_OR_RETURN(const auto record, ParseVersioned<v1::Manifest, kManifestVersion>(
-                                                 "key record", object.content));
+      KL_CO_ASSIGN_OR_RETURN(const auto record, ParseVersioned<v1::Manifest, kManifestVersion>(
+                                                    "key record", object.content));
       for (const v1::ManifestEntry& entry : record.keys()) entries[entry.key_digest()] = entry;
       request.start_after = object.reference.name();
     }
-    if (objects.size() < request.limit) return entries;
+    if (objects.size() < request.limit) co_return entries;
   }
-  return MakeKeyCountError(entries.size());
+  co_return MakeKeyCountError(entries.size());
 }
 
-// Committed keys count too, because an extension adds to the objects of its generation.
-absl::Status CheckKeyQuota(Backend& backend, const v1::TenantRecord& tenant,
-                           const v1::GenerationIdentity& identity, const v1::ManifestEntry& key) {
-  KL_ASSIGN_OR_RETURN(const Entries entries, ListUploadedKeys(backend, tenant, identity));
-  if (entries.contains(key.key_digest())) return absl::OkStatus();
-  if (entries.size() >= kMaxUploadedKeyCount) return MakeKeyCountError(entries.size() + 1);
-  uint64_t byte_count = key.object().size();
-  for (const auto& entry : entries) byte_count += entry.second.object().size();
-  const v1::TenantSettings& settings = tenant.settings();
-  if (!settings.has_key_quota_bytes() || byte_count <= settings.key_quota_bytes()) {
+// A key that is arriving. Pool work shares it with the call.
+struct KeyReceiver {
+  absl::Status Append(std::string_view piece) {
+    KL_RETURN_IF_ERROR(validator.Update(piece));
+    // The validator has refused what exceeds the key's size.
+    received_size +=
+        piece.copy(bytes.GetMutableSpan().data() + received_size, bytes.GetSize() - received_size);
     return absl::OkStatus();
   }
-  return MakeError(ErrorCode::kLimitExceeded,
-                   fmt::format("the keys of {} would hold {}, above the tenant's key quota of {}; "
-                               "generate fewer keys, or ask an operator to raise the quota",
-                               DescribeGeneration(identity), FormatByteSize(byte_count),
-                               FormatByteSize(settings.key_quota_bytes())));
-}
 
-absl::StatusOr<std::string> ReceiveKey(const v1::UploadKeyRequest& request,
-                                       const MessageReader& read_next,
-                                       ckks::KeyValidator& validator) {
-  std::string bytes;
-  bytes.reserve(request.entry().object().size());
-  for (bool has_message = true; has_message;) {
-    KL_RETURN_IF_ERROR(validator.Update(request.data()));
-    bytes += request.data();
-    KL_ASSIGN_OR_RETURN(has_message, read_next());
+  ckks::KeyValidator validator;
+  Buffer bytes;
+  size_t received_size = 0;
+};
+
+Task<absl::StatusOr<Buffer>> ReceiveKey(Call& call, std::shared_ptr<KeyReceiver> receiver,
+                                        std::string piece,
+                                        const RequestReader<v1::UploadKeyRequest>& read_next) {
+  Runtime& runtime = call.backend.GetRuntime();
+  while (true) {
+    const size_t size = piece.size();
+    KL_CO_RETURN_IF_ERROR(co_await ProcessBytes(
+        runtime, size, [receiver, piece = std::exchange(piece, {}), charges = call.GetCharges()] {
+          return receiver->Append(piece);
+        }));
+    KL_CO_ASSIGN_OR_RETURN(std::optional<v1::UploadKeyRequest> next, co_await read_next());
+    if (!next) break;
+    piece = std::move(*next->mutable_data());
   }
-  KL_RETURN_IF_ERROR(validator.Finish());
-  return bytes;
+  KL_CO_RETURN_IF_ERROR(receiver->validator.Finish());
+  co_return receiver->bytes;
 }
 
 // Returns the current manifest of `identity`, or an empty one for a new generation.
-absl::StatusOr<v1::Manifest> LoadBaseManifest(Backend& backend, const Upload& upload,
-                                              const v1::GenerationIdentity& identity) {
+Task<absl::StatusOr<v1::Manifest>> LoadBaseManifest(Backend& backend, const Upload& upload,
+                                                    const v1::GenerationIdentity& identity) {
   if (IsSameGeneration(identity, upload.tenant.current().identity())) {
-    KL_ASSIGN_OR_RETURN(const auto current,
-                        backend.LoadManifest(upload.tenant.current().manifest()));
-    return *current;
+    KL_CO_ASSIGN_OR_RETURN(const auto current,
+                           co_await backend.LoadManifest(upload.tenant.current().manifest()));
+    co_return *current;
   }
   v1::Manifest manifest;
   manifest.set_format_version(kManifestVersion);
   *manifest.mutable_identity() = identity;
   *manifest.mutable_parameters() = upload.parameters.ToProto();
-  return manifest;
+  co_return manifest;
 }
 
 absl::Status AddKeys(const v1::CommitKeysRequest& request, const Entries& uploaded_keys,
@@ -153,41 +159,89 @@ absl::Status AddKeys(const v1::CommitKeysRequest& request, const Entries& upload
 
 }  // namespace
 
-absl::Status BeginKeyUpload(const CallContext& call, const v1::BeginKeyUploadRequest& request,
-                            v1::BeginKeyUploadResponse& response) {
-  KL_ASSIGN_OR_RETURN(const Upload upload, OpenUpload(call.backend, call.caller, request.identity(),
-                                                      request.parameters()));
-  KL_ASSIGN_OR_RETURN(const Entries entries,
-                      ListUploadedKeys(call.backend, upload.tenant, request.identity()));
-  for (const auto& entry : entries) *response.add_uploaded_keys() = entry.second;
-  return absl::OkStatus();
+// Committed keys count too, because an extension adds to the objects of its generation.
+Task<absl::Status> CheckKeyQuota(Backend& backend, const v1::TenantRecord& tenant,
+                                 const v1::GenerationIdentity& identity,
+                                 const v1::ManifestEntry& key) {
+  const std::string prefix = GetManifestEntryPrefix(tenant.name(), identity.secret_key_id());
+  const auto set_allowance = [&](const KeyAllowance& allowance) {
+    backend.GetKeyAllowances().Insert(
+        prefix, {std::make_shared<KeyAllowance>(allowance), kAllowanceEntryBytes});
+  };
+  const TimePoint now = backend.GetRuntime().GetTime();
+  const uint64_t size = key.object().size();
+  if (const auto left = backend.GetKeyAllowances().Find(prefix);
+      left && now < left->expiry_time && left->key_count > 0 && left->byte_count >= size) {
+    set_allowance({left->key_count - 1, left->byte_count - size, left->expiry_time});
+    co_return absl::OkStatus();
+  }
+  KL_CO_ASSIGN_OR_RETURN(const Entries entries,
+                         co_await ListUploadedKeys(backend, tenant, identity));
+  if (entries.contains(key.key_digest())) co_return absl::OkStatus();
+  if (entries.size() >= kMaxUploadedKeyCount) co_return MakeKeyCountError(entries.size() + 1);
+  uint64_t byte_count = size;
+  for (const auto& entry : entries) byte_count += entry.second.object().size();
+  const v1::TenantSettings& settings = tenant.settings();
+  const uint64_t quota_bytes =
+      settings.has_key_quota_bytes() ? settings.key_quota_bytes() : UINT64_MAX;
+  if (byte_count <= quota_bytes) {
+    set_allowance({(kMaxUploadedKeyCount - entries.size() - 1) / kAllowanceDivisor,
+                   (quota_bytes - byte_count) / kAllowanceDivisor, now + kAllowanceDuration});
+    co_return absl::OkStatus();
+  }
+  co_return MakeError(
+      ErrorCode::kLimitExceeded,
+      fmt::format("the keys of {} would hold {}, above the tenant's key quota of {}; "
+                  "generate fewer keys, or ask an operator to raise the quota",
+                  DescribeGeneration(identity), FormatByteSize(byte_count),
+                  FormatByteSize(settings.key_quota_bytes())));
 }
 
-absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& request,
-                       const MessageReader& read_next, v1::ManifestEntry& response) {
-  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `read_next` replaces `request`.
-  const v1::GenerationIdentity identity = request.identity();
-  response = request.entry();
+Task<absl::StatusOr<v1::BeginKeyUploadResponse>> BeginKeyUpload(Call& call,
+                                                                v1::BeginKeyUploadRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(const Upload upload,
+                         co_await OpenUpload(call, request.identity(), request.parameters()));
+  KL_CO_ASSIGN_OR_RETURN(
+      const Entries entries,
+      co_await ListUploadedKeys(call.backend, upload.tenant, request.identity()));
+  v1::BeginKeyUploadResponse response;
+  for (const auto& entry : entries) *response.add_uploaded_keys() = entry.second;
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyRequest request,
+                                                  RequestReader<v1::UploadKeyRequest> read_next) {
+  const v1::GenerationIdentity& identity = request.identity();
+  v1::ManifestEntry response = request.entry();
   const uint64_t size = response.object().size();
   if (size > store::kMaxObjectSize) {
-    return MakeError(ErrorCode::kLimitExceeded,
-                     fmt::format("a key of {} exceeds the limit of {}", FormatByteSize(size),
-                                 FormatByteSize(store::kMaxObjectSize)));
+    co_return MakeError(ErrorCode::kLimitExceeded,
+                        fmt::format("a key of {} exceeds the limit of {}", FormatByteSize(size),
+                                    FormatByteSize(store::kMaxObjectSize)));
   }
-  KL_RETURN_IF_ERROR(call.charge_bytes(size));
-  KL_ASSIGN_OR_RETURN(const Upload upload,
-                      OpenUpload(call.backend, call.caller, identity, request.parameters()));
-  KL_ASSIGN_OR_RETURN(
-      ckks::KeyValidator validator,
-      ckks::KeyValidator::Create(ckks::Context::Get(upload.parameters), identity, response));
-  KL_RETURN_IF_ERROR(CheckKeyQuota(call.backend, upload.tenant, identity, response));
-  KL_ASSIGN_OR_RETURN(std::string bytes, ReceiveKey(request, read_next, validator));
+  KL_CO_RETURN_IF_ERROR(call.ChargeBytes(size));
+  KL_CO_ASSIGN_OR_RETURN(const Upload upload,
+                         co_await OpenUpload(call, identity, request.parameters()));
+  KL_CO_RETURN_IF_ERROR(co_await CheckKeyQuota(call.backend, upload.tenant, identity, response));
+  // The first use of a parameter set computes its tables.
+  KL_CO_ASSIGN_OR_RETURN(ckks::KeyValidator validator,
+                         co_await RunOnPool(call.backend.GetRuntime(), Pool::kHashing,
+                                            [parameters = upload.parameters, identity, response] {
+                                              return ckks::KeyValidator::Create(
+                                                  ckks::Context::Get(parameters), identity,
+                                                  response);
+                                            }));
+  const auto receiver =
+      std::make_shared<KeyReceiver>(KeyReceiver{std::move(validator), Buffer::Allocate(size)});
+  KL_CO_ASSIGN_OR_RETURN(
+      Buffer bytes,
+      co_await ReceiveKey(call, receiver, std::move(*request.mutable_data()), read_next));
 
-  store::StoreClient& stores = call.backend.GetStores();
+  store::ObjectStore& stores = call.backend.GetStores();
   const std::string& digest = response.key_digest();
   const std::string name = GetKeyName(call.caller.name, identity.secret_key_id(), digest);
-  const auto object = stores.Put(stores.ChooseGroup(name), name, std::move(bytes));
-  KL_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
+  const auto object = co_await stores.PutInAnyGroup(name, std::move(bytes));
+  KL_CO_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
   response.DiscardUnknownFields();
   *response.mutable_object() = *object;
 
@@ -196,51 +250,51 @@ absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& requ
   record.set_format_version(kManifestVersion);
   *record.add_keys() = response;
   const absl::Status status =
-      stores
-          .Put(upload.tenant.home_group(),
-               GetManifestEntryPrefix(call.caller.name, identity.secret_key_id()) +
-                   EncodeHex(digest),
-               record.SerializeAsString())
+      (co_await stores.Put(
+           upload.tenant.home_group(),
+           GetManifestEntryPrefix(call.caller.name, identity.secret_key_id()) + EncodeHex(digest),
+           Buffer(record.SerializeAsString())))
           .status();
   // An earlier upload of this key may have gone to another group.
-  if (HasErrorCode(status, ErrorCode::kAlreadyExists)) return absl::OkStatus();
-  return ExplainDeletion(status, identity);
+  if (!HasErrorCode(status, ErrorCode::kAlreadyExists))
+    KL_CO_RETURN_IF_ERROR(ExplainDeletion(status, identity));
+  co_return response;
 }
 
-absl::Status CommitKeys(const CallContext& call, const v1::CommitKeysRequest& request,
-                        v1::CommitKeysResponse& response) {
+Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKeysRequest request) {
   const v1::GenerationIdentity& identity = request.identity();
-  KL_ASSIGN_OR_RETURN(const Upload upload,
-                      OpenUpload(call.backend, call.caller, identity, request.parameters()));
+  KL_CO_ASSIGN_OR_RETURN(const Upload upload,
+                         co_await OpenUpload(call, identity, request.parameters()));
+  v1::CommitKeysResponse response;
   v1::Manifest& manifest = *response.mutable_manifest();
-  KL_ASSIGN_OR_RETURN(manifest, LoadBaseManifest(call.backend, upload, identity));
-  KL_ASSIGN_OR_RETURN(const Entries entries,
-                      ListUploadedKeys(call.backend, upload.tenant, identity));
+  KL_CO_ASSIGN_OR_RETURN(manifest, co_await LoadBaseManifest(call.backend, upload, identity));
+  KL_CO_ASSIGN_OR_RETURN(const Entries entries,
+                         co_await ListUploadedKeys(call.backend, upload.tenant, identity));
   if (absl::Status status = AddKeys(request, entries, manifest); !status.ok()) {
     // Keys are also missing if another upload has won since OpenUpload and these were collected.
-    KL_RETURN_IF_ERROR(
-        OpenUpload(call.backend, call.caller, identity, request.parameters()).status());
-    return status;
+    KL_CO_RETURN_IF_ERROR((co_await OpenUpload(call, identity, request.parameters())).status());
+    co_return status;
   }
 
-  const std::string bytes = manifest.SerializeAsString();
-  const auto object = call.backend.GetStores().Put(
+  const Buffer bytes(manifest.SerializeAsString());
+  const auto object = co_await call.backend.GetStores().Put(
       upload.tenant.home_group(),
-      GetManifestName(call.caller.name, identity.secret_key_id(), ComputeDigest(bytes)), bytes);
-  KL_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
+      GetManifestName(call.caller.name, identity.secret_key_id(), ComputeDigest(bytes.GetView())),
+      bytes);
+  KL_CO_RETURN_IF_ERROR(ExplainDeletion(object.status(), identity));
 
   v1::TenantRequest commit_request;
   v1::TenantRequest::CommitManifest& commit = *commit_request.mutable_commit_manifest();
   *commit.mutable_generation()->mutable_identity() = identity;
   *commit.mutable_generation()->mutable_manifest() = *object;
   commit.set_immediate(request.immediate());
-  KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
-                      call.backend.GetCells().ReadTenant(call.caller));
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant());
   if (tenant.circuit_revision() != upload.tenant.circuit_revision()) {
-    return MakeError(ErrorCode::kUnavailable, "the circuits or keys changed during the commit");
+    co_return MakeError(ErrorCode::kUnavailable, "the circuits or keys changed during the commit");
   }
-  KL_RETURN_IF_ERROR(CheckCircuits(call, tenant, commit));
-  return call.backend.GetCells().Call(call.caller, std::move(commit_request)).status();
+  KL_CO_RETURN_IF_ERROR(co_await CheckCircuits(call.backend, tenant, commit));
+  KL_CO_RETURN_IF_ERROR((co_await call.CallCoordinator(std::move(commit_request))).status());
+  co_return response;
 }
 
 }  // namespace keylease::gateway

@@ -1,21 +1,22 @@
-// The gateway's calls for keys and generations. They block.
+// The gateway's calls that upload and commit evaluation keys.
 #pragma once
-
-#include <functional>
 
 #include "gateway/call.h"
 #include "keylease/v1/gateway.pb.h"
 
 namespace keylease::gateway {
 
-// Replaces the request with the next message of its stream. Returns false at the stream's end.
-using MessageReader = std::function<absl::StatusOr<bool>()>;
+// Fails with LIMIT_EXCEEDED if `key` is new and exceeds the tenant's key quota or the limit on
+// keys.
+Task<absl::Status> CheckKeyQuota(Backend& backend, const v1::TenantRecord& tenant,
+                                 const v1::GenerationIdentity& identity,
+                                 const v1::ManifestEntry& key);
 
-absl::Status BeginKeyUpload(const CallContext& call, const v1::BeginKeyUploadRequest& request,
-                            v1::BeginKeyUploadResponse& response);
-absl::Status UploadKey(const CallContext& call, const v1::UploadKeyRequest& request,
-                       const MessageReader& read_next, v1::ManifestEntry& response);
-absl::Status CommitKeys(const CallContext& call, const v1::CommitKeysRequest& request,
-                        v1::CommitKeysResponse& response);
+Task<absl::StatusOr<v1::BeginKeyUploadResponse>> BeginKeyUpload(Call& call,
+                                                                v1::BeginKeyUploadRequest request);
+// `request` is the first message of the stream.
+Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyRequest request,
+                                                  RequestReader<v1::UploadKeyRequest> read_next);
+Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKeysRequest request);
 
 }  // namespace keylease::gateway

@@ -1,18 +1,17 @@
-// The gateway's calls that take a job from admission to acceptance. They do not block.
+// The gateway's calls that upload a job's inputs and submit it.
 #pragma once
 
-#include "gateway/job_handlers.h"
+#include "gateway/call.h"
+#include "keylease/v1/gateway.pb.h"
 
 namespace keylease::gateway {
 
-// Refuses either call below at its headers, before its payload is read, if too many of the tenant's
-// inputs are waiting to be stored.
-absl::Status CheckInputQueue(const CallContext& call);
+// Fails if an input of the caller could not be stored soon. It needs no request, so the refusal
+// costs no transfer.
+absl::Status CheckInputCapacity(Call& call);
 
-// Each returns an error instead of finishing the call if the request is invalid.
-absl::Status UploadJobPart(const Call& call, const v1::UploadJobPartRequest& request,
-                           v1::UploadJobPartResponse& response);
-absl::Status SubmitJob(const Call& call, const v1::SubmitJobRequest& request,
-                       v1::JobResponse& response);
+Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
+                                                              v1::UploadJobPartRequest request);
+Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest request);
 
 }  // namespace keylease::gateway

@@ -1,6 +1,7 @@
 #include "gateway/wire_format.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/wire_format_lite.h>
 
 #include "base/status.h"
@@ -48,6 +49,13 @@ absl::StatusOr<int64_t> CountFields(const google::protobuf::Descriptor& type,
   return MakeError(
       ErrorCode::kLimitExceeded,
       fmt::format("the {} has more than the limit of {} fields", type.name(), max_field_count));
+}
+
+void AppendBytesFieldPrefix(int field_number, size_t size, std::string& message) {
+  google::protobuf::io::StringOutputStream stream(&message);
+  google::protobuf::io::CodedOutputStream output(&stream);
+  WireFormat::WriteTag(field_number, WireFormat::WIRETYPE_LENGTH_DELIMITED, &output);
+  output.WriteVarint64(size);
 }
 
 }  // namespace keylease::gateway

@@ -1,10 +1,12 @@
-// Inspects a tenant's serialized messages before they are parsed.
+// Works on serialized messages, to bound a request before it is parsed and to spare a response a
+// copy.
 #pragma once
 
 #include <google/protobuf/descriptor.h>
 #include <google/protobuf/io/coded_stream.h>
 
 #include <cstdint>
+#include <string>
 
 #include "absl/status/statusor.h"
 
@@ -19,5 +21,8 @@ inline constexpr uint64_t kParsedFieldBytes = 128;
 absl::StatusOr<int64_t> CountFields(const google::protobuf::Descriptor& type,
                                     google::protobuf::io::CodedInputStream& input,
                                     int64_t max_field_count);
+
+// Appends what precedes the `size` bytes of a bytes field in a serialized message.
+void AppendBytesFieldPrefix(int field_number, size_t size, std::string& message);
 
 }  // namespace keylease::gateway

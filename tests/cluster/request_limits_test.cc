@@ -112,7 +112,7 @@ TEST_F(RequestLimitsTest, AGatewayRefusesOnlyTheTenantWhoseInputQueueIsFull) {
     for (int job_index = 0; job_index < 50; ++job_index) {
       client->GetJobService().SubmitAndWaitAsync(
           batch_.ciphertexts.CopyWithNewJobId(), [&](const auto& result) {
-            if (absl::StrContains(result.status().message(), "requests waiting")) is_refused = true;
+            if (absl::StrContains(result.status().message(), "transfer queue")) is_refused = true;
           });
     }
     return is_refused.load();

@@ -1,1 +1,1 @@
-keylease_add_test(gateway keylease_gateway)
+keylease_add_test(gateway keylease_gateway keylease_simulator keylease_store_fakes)

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/status.h"
-#include "gateway/memory_quota.h"
-#include "gateway/rate_limiter.h"
+#include "gateway/limits/memory_quota.h"
+#include "gateway/limits/rate_limiter.h"
 
 namespace keylease::gateway {
 namespace {
@@ -40,7 +40,7 @@ class RateLimiterTest : public testing::Test {
   }
 
   RateLimiter limiter_;
-  const RateLimiter::Clock::time_point start_time_ = RateLimiter::Clock::now();
+  const TimePoint start_time_{24h};
 };
 
 TEST_F(RateLimiterTest, AdmitsTheCallsOfOneSecondAndThenTheRate) {

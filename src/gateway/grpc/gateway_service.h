@@ -1,7 +1,6 @@
-// The v1::Gateway service: authenticates each call, charges its memory and runs its handler.
+// v1::Gateway on gRPC.
 #pragma once
 
-#include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/service_type.h>
 
 #include <memory>
@@ -10,7 +9,8 @@
 
 namespace keylease::gateway {
 
-// `backend` must outlive the service.
+// `backend` must outlive the service, and the gRPC server must stop before the service is
+// destroyed.
 std::unique_ptr<grpc::Service> CreateGatewayService(Backend& backend);
 
 }  // namespace keylease::gateway

@@ -1,0 +1,45 @@
+# One weighted queue in the gateway
+
+## The problem
+
+The window of [noisy-tenant.md](noisy-tenant.md) bounded each tenant's operations by a latency signal. A tenant's rate is at most
+its window over the latency, the window was the same for a tenant with 20% of the traffic as for one with 0.1%, and the signal
+cannot tell a queue from a slower commit. With 150 ms added to every store commit for 12 s, at 45,000 jobs a minute on 6 cores:
+
+| Window of 0.3.0 | p50, s | p99, s | The slowest 1% |
+|---|---|---|---|
+| On | 0.57, 0.58 | 8.2, 5.4 | Waited for a permit; all of the three busiest tenants |
+| Off | 0.31, 0.30 | 1.01, 0.97 | The two slow writes; all tenants |
+
+No window at all is not an answer either: the other tenants of `noisy-tenant` then had a p99 of 7 to 9 s. The dominant-tenant rules
+took 11 files and three controllers, were fitted to that one scenario, cost about 37% of the throughput while active, and missed two
+equal noisy tenants. A cancelled call stayed queued and still became a job, and queued inputs timed out one window after the other.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A total bound that follows the latency | Has the same blind spot, and shrinks when the disks are slow |
+| A total bound that follows a queue length which the stores report | Not built. It does not see a queue in the coordinator or on a link |
+| A total bound that climbs the gradient of the throughput | Not built. It tells a queue from a slow commit, but needs seconds to converge, and throughput on shared machines varies more than its steps |
+| **A fixed total bound, shared by running cost per weight** | Chosen. It has no controller to oscillate, and one tenant may use all of it |
+
+The bound is a compromise that can be calculated. With 192 operations, a gateway carries 960 a second while each takes 0.2 s. Servers
+that complete 1,600 operations a second work off the backlog of two gateways in 0.24 s. A tenant with nothing in progress uses a reserve,
+so it does not wait in the gateway even if the running operations never finish.
+
+Refusal is by time waited instead of queue length, so it means the same at any speed. Results go before inputs, because they finish work.
+
+The same class bounds compilations. Their memory does not follow from the size of the JSON, by which they used to be charged: 64 circuits of
+40 kB took 9.5 GB. Estimating it before compiling would repeat the compiler's analysis. Instead at most four run at once, the compiler's own limits
+bound each, and the pool's closure holds the permit, so that cancelling calls cannot start more.
+
+## Key uploads
+
+Each upload listed all earlier keys to check the quota, which is 8 million entries for 4,096 keys. A count in the coordinator would be exact, but
+needs a commit per key and a repair after lost responses. Instead a gateway lists once and then accepts a sixteenth of the remaining quota, for at most 10 s.
+Near the quota every upload lists, so the refusal comes where it did.
+
+## Tests
+
+The tests of the queue, of cancellation and of the compilation bound run on the simulator, so they could not be run against the threaded gateway.

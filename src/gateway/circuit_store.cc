@@ -1,0 +1,173 @@
+#include "gateway/circuit_store.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/byte_size.h"
+#include "base/digest.h"
+#include "base/identifiers.h"
+#include "base/metrics.h"
+#include "base/object_names.h"
+#include "net/grpc/rpc.h"
+#include "plan/plan.h"
+
+namespace keylease::gateway {
+namespace {
+
+// Parsing takes about this many bytes of memory per byte of JSON. What the compiler allocates does
+// not follow from that size, so kMaxCompilationCount bounds it instead.
+constexpr uint64_t kCircuitMemoryFactor = 12;
+// Makes the circuit quota bound the number of objects too, and so the time to list them.
+constexpr uint64_t kMinChargedObjectBytes = 1'000'000;
+constexpr size_t kCacheEntryBytes = 1024;
+
+struct Compilation {
+  // Without its list of circuits.
+  v1::TenantRecord tenant;
+  v1::ObjectReference source;
+  v1::ObjectReference manifest;
+  compiler::Objective objective;
+  bool stores_plan;
+};
+
+struct CompiledPlan {
+  Buffer bytes;
+  std::string digest;
+};
+
+// Its outcome depends only on the arguments.
+absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manifest& manifest,
+                                         compiler::Objective objective) {
+  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
+  KL_ASSIGN_OR_RETURN(const v1::Plan plan,
+                      compiler::Compile(circuit, parameters,
+                                        {.available_keys = plan::GetManifestKeys(manifest),
+                                         .objective = objective}));
+  if (const size_t size = plan.ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the plan of circuit {} has {} bytes, above the limit of {}",
+                                 QuoteText(circuit.name), size, kMaxMessageBytes));
+  }
+  const Buffer bytes(plan.SerializeAsString());
+  return CompiledPlan{bytes, ComputeDigest(bytes.GetView())};
+}
+
+// An error is transient. The compiler's refusal is an outcome, which is cached.
+Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, Compilation input) {
+  static auto& compilation_count = GetCounter("gateway_compilations_total", "Started compilations");
+  const std::string& tenant = input.tenant.name();
+  // The permit is held until the plan is stored, and by the compiler even after a cancellation.
+  KL_CO_ASSIGN_OR_RETURN(const auto permit, co_await backend.GetLimits().WaitToCompile(tenant));
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto charge,
+      backend.GetLimits().ChargeBytes(tenant, kCircuitMemoryFactor * input.source.size()));
+  KL_CO_ASSIGN_OR_RETURN(const auto manifest, co_await backend.LoadManifest(input.manifest));
+  KL_CO_ASSIGN_OR_RETURN(const Buffer json, co_await backend.GetStores().Get(input.source));
+  compilation_count.Increment();
+  const absl::StatusOr<CompiledPlan> plan =
+      co_await RunOnPool(backend.GetRuntime(), Pool::kCompute,
+                         [json, manifest, objective = input.objective, permit, charge] {
+                           return CompilePlan(json.GetView(), *manifest, objective);
+                         });
+  absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
+  if (!plan.ok()) {
+    outcome = plan.status();
+  } else if (input.stores_plan) {
+    KL_CO_ASSIGN_OR_RETURN(
+        outcome, co_await PutWithinQuota(backend, input.tenant, GetPlanName(tenant, plan->digest),
+                                         plan->bytes));
+  }
+  const size_t byte_count = kCacheEntryBytes + outcome.status().message().size();
+  co_return CompilationCache::Entry{std::make_shared<const decltype(outcome)>(std::move(outcome)),
+                                    byte_count};
+}
+
+Task<absl::StatusOr<CompilationCache::Pointer>> GetOutcome(Backend& backend, Compilation input) {
+  std::string key = fmt::format("{} {} {} {}", input.source.name(), input.manifest.name(),
+                                static_cast<int>(input.objective), input.stores_plan);
+  return backend.GetCompilations().GetOrLoad(std::move(key), [&backend, input = std::move(input)] {
+    return RunCompilation(backend, input);
+  });
+}
+
+v1::TenantRecord CopyStorageSettings(const v1::TenantRecord& tenant) {
+  v1::TenantRecord copy;
+  copy.set_name(tenant.name());
+  copy.set_home_group(tenant.home_group());
+  *copy.mutable_settings() = tenant.settings();
+  return copy;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json) {
+  KL_CO_ASSIGN_OR_RETURN(const auto permit,
+                         co_await call.backend.GetLimits().WaitToCompile(call.caller.name));
+  // A longer text is refused by the parser before it allocates anything.
+  const uint64_t parsed_size = std::min(json.GetSize(), compiler::kMaxCircuitBytes);
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto charge,
+      call.backend.GetLimits().ChargeBytes(call.caller.name, kCircuitMemoryFactor * parsed_size));
+  const auto parse = [json, permit, charge]() -> absl::StatusOr<CircuitSummary> {
+    KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json.GetView()));
+    return CircuitSummary{circuit.name, circuit.digest};
+  };
+  co_return co_await RunOnPool(call.backend.GetRuntime(), Pool::kCompute, parse);
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
+                                                         const v1::TenantRecord& tenant,
+                                                         std::string name, Buffer content) {
+  uint64_t byte_count = std::max<uint64_t>(content.GetSize(), kMinChargedObjectBytes);
+  bool is_new = true;
+  // The name for an empty digest is the prefix of all names.
+  for (std::string prefix : {GetCircuitName(tenant.name(), ""), GetPlanName(tenant.name(), "")}) {
+    store::ListRequest request{.prefix = std::move(prefix)};
+    for (bool has_more = true; has_more;) {
+      KL_CO_ASSIGN_OR_RETURN(const auto objects,
+                             co_await backend.GetStores().List(tenant.home_group(), request));
+      for (const store::Object& object : objects) {
+        byte_count += std::max(object.reference.size(), kMinChargedObjectBytes);
+        if (object.reference.name() == name) is_new = false;
+        request.start_after = object.reference.name();
+      }
+      has_more = objects.size() == request.limit;
+    }
+  }
+  const v1::TenantSettings& settings = tenant.settings();
+  if (is_new && settings.has_circuit_quota_bytes() && byte_count > settings.circuit_quota_bytes()) {
+    co_return MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("the circuits and plans of tenant {} would count as {}, above its "
+                    "circuit quota of {}; ask an operator to raise the quota",
+                    tenant.name(), FormatByteSize(byte_count),
+                    FormatByteSize(settings.circuit_quota_bytes())));
+  }
+  co_return co_await backend.GetStores().Put(tenant.home_group(), std::move(name),
+                                             std::move(content));
+}
+
+Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
+                                                           const v1::TenantRecord& tenant,
+                                                           const v1::ObjectReference& source,
+                                                           compiler::Objective objective) {
+  KL_CO_ASSIGN_OR_RETURN(const auto outcome,
+                         co_await GetOutcome(backend, {CopyStorageSettings(tenant), source,
+                                                       tenant.current().manifest(), objective,
+                                                       /*stores_plan=*/true}));
+  co_return *outcome;
+}
+
+Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,
+                                  const v1::ObjectReference& source,
+                                  const v1::ObjectReference& manifest) {
+  KL_CO_ASSIGN_OR_RETURN(const auto outcome,
+                         co_await GetOutcome(backend, {CopyStorageSettings(tenant), source,
+                                                       manifest, compiler::Objective::kKeyAware,
+                                                       /*stores_plan=*/false}));
+  co_return outcome->ok();
+}
+
+}  // namespace keylease::gateway

@@ -1,0 +1,37 @@
+// Stores tenants' circuits, and compiles them into stored plans.
+#pragma once
+
+#include <string>
+
+#include "compiler/compiler.h"
+#include "gateway/call.h"
+
+namespace keylease::gateway {
+
+struct CircuitSummary {
+  std::string name;
+  std::string digest;
+};
+
+// Parses `json` in the caller's turn to compile, and fails as compiler::ParseCircuit does.
+Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json);
+
+// Circuits and plans are never deleted. Stores `content` unless it is new and exceeds the tenant's
+// circuit quota.
+Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
+                                                         const v1::TenantRecord& tenant,
+                                                         std::string name, Buffer content);
+
+// Returns the stored plan of the circuit `source` for the tenant's current keys. A gateway compiles
+// it once, however many calls wait for it, and remembers a refusal too.
+Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
+                                                           const v1::TenantRecord& tenant,
+                                                           const v1::ObjectReference& source,
+                                                           compiler::Objective objective);
+
+// Whether the circuit `source` compiles for the keys of `manifest`. Stores no plan.
+Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,
+                                  const v1::ObjectReference& source,
+                                  const v1::ObjectReference& manifest);
+
+}  // namespace keylease::gateway

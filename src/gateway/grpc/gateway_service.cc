@@ -1,0 +1,205 @@
+#include "gateway/grpc/gateway_service.h"
+
+#include <fmt/format.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/impl/codegen/server_callback_handlers.h>
+#include <grpcpp/support/proto_buffer_reader.h>
+
+#include <list>
+
+#include "base/metrics.h"
+#include "gateway/circuit_handlers.h"
+#include "gateway/grpc/raw_call.h"
+#include "gateway/job_handlers.h"
+#include "gateway/key_handlers.h"
+#include "gateway/submission_handlers.h"
+#include "gateway/wire_format.h"
+#include "net/grpc/rpc.h"
+
+namespace keylease::gateway {
+namespace {
+
+using Message = google::protobuf::Message;
+using Codec = grpc::SerializationTraits<Message>;
+using SerializedResponse = absl::StatusOr<grpc::ByteBuffer>;
+
+// Charged besides the request, which also bounds the number of open calls. A call about circuits or
+// keys may hold a tenant's record, its manifest and the listing of its keys.
+constexpr uint64_t kDefinitionCallBytes = 8 << 20;
+constexpr uint64_t kJobCallBytes = 32 << 10;
+// The request with the most fields has 2,048 upload tokens of 6 fields each.
+constexpr int64_t kMaxRequestFieldCount = 16'384;
+// As long as one attempt of the client library.
+constexpr std::chrono::seconds kDefaultTransferTimeout{600};
+
+void CountCall(const absl::Status& status) {
+  static auto& call_count = GetCounter("gateway_calls_total", "Finished tenant calls");
+  call_count.Increment();
+  if (status.ok()) return;
+  GetCounter("gateway_errors_total", "Failed tenant calls",
+             {{"code", std::string(GetErrorCodeName(GetErrorCode(status)))}})
+      .Increment();
+}
+
+// Returns an upper bound of the memory that `buffer` takes once it is parsed.
+absl::StatusOr<uint64_t> GetParsedSize(const google::protobuf::Descriptor& type,
+                                       grpc::ByteBuffer& buffer) {
+  grpc::ProtoBufferReader reader(&buffer);
+  google::protobuf::io::CodedInputStream input(&reader);
+  KL_ASSIGN_OR_RETURN(const int64_t field_count, CountFields(type, input, kMaxRequestFieldCount));
+  return buffer.Length() + field_count * kParsedFieldBytes;
+}
+
+// `charged_bytes` is the charge for the largest request of the call so far.
+template <typename Request>
+Task<absl::StatusOr<std::optional<Request>>> ReadRequest(RawCall& raw_call, Call& call,
+                                                         uint64_t& charged_bytes) {
+  KL_CO_ASSIGN_OR_RETURN(const auto buffer, co_await raw_call.ReadMessage());
+  if (buffer == nullptr) co_return std::nullopt;
+  KL_CO_ASSIGN_OR_RETURN(const uint64_t byte_count, GetParsedSize(*Request::descriptor(), *buffer));
+  if (byte_count > charged_bytes) {
+    KL_CO_RETURN_IF_ERROR(call.ChargeBytes(byte_count - charged_bytes));
+    charged_bytes = byte_count;
+  }
+  const auto parse = [buffer,
+                      charges = call.GetCharges()]() -> absl::StatusOr<std::optional<Request>> {
+    if (Request request; Codec::Deserialize(buffer.get(), &request).ok()) return request;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("the {} is malformed", Request::descriptor()->name()));
+  };
+  co_return co_await ProcessBytes(call.backend.GetRuntime(), byte_count, parse);
+}
+
+grpc::Slice MakeSlice(Buffer content) {
+  auto* const owner = new Buffer(std::move(content));
+  return {const_cast<char*>(owner->GetView().data()), owner->GetSize(),
+          [](void* buffer) { delete static_cast<Buffer*>(buffer); }, owner};
+}
+
+// A field may follow the others on the wire, so the attachment is a slice of its own.
+grpc::ByteBuffer SerializeResponse(const Message& response, const Call::Attachment& attachment) {
+  std::string bytes = response.SerializeAsString();
+  if (!attachment.content.IsEmpty()) {
+    AppendBytesFieldPrefix(attachment.field_number, attachment.content.GetSize(), bytes);
+  }
+  const std::array slices = {MakeSlice(Buffer(std::move(bytes))), MakeSlice(attachment.content)};
+  return {slices.data(), attachment.content.IsEmpty() ? size_t{1} : size_t{2}};
+}
+
+class GatewayService final : public grpc::Service {
+ public:
+  explicit GatewayService(Backend& backend)
+      : backend_(backend),
+        transfer_timeout_(backend.GetSettings().transfer_timeout_s() != 0
+                              ? std::chrono::seconds(backend.GetSettings().transfer_timeout_s())
+                              : kDefaultTransferTimeout) {
+    AddRawMethod("Ping", RespondToPing);
+    AddTenantMethod("GetTenant", GetTenant, kDefinitionCallBytes);
+    AddTenantMethod("RegisterCircuit", RegisterCircuit, kDefinitionCallBytes);
+    AddTenantMethod("GetCircuit", GetCircuit, kDefinitionCallBytes);
+    AddTenantMethod("GetPlan", GetPlan, kDefinitionCallBytes);
+    AddTenantMethod("BeginKeyUpload", BeginKeyUpload, kDefinitionCallBytes);
+    AddTenantMethod("UploadKey", UploadKey, kDefinitionCallBytes);
+    AddTenantMethod("CommitKeys", CommitKeys, kDefinitionCallBytes);
+    AddTenantMethod("UploadJobPart", UploadJobPart, kJobCallBytes, CheckInputCapacity);
+    AddTenantMethod("SubmitJob", SubmitJob, kJobCallBytes, CheckInputCapacity);
+    AddTenantMethod("GetJob", GetJob, kJobCallBytes);
+    AddTenantMethod("GetResultPart", GetResultPart, kJobCallBytes);
+    AddTenantMethod("CancelJob", CancelJob, kJobCallBytes);
+    AddTenantMethod("DeleteJobs", DeleteJobs, kJobCallBytes);
+    AddTenantMethod("ListJobs", ListJobs, kJobCallBytes);
+  }
+
+ private:
+  using Method = std::function<Task<SerializedResponse>(RawCall&, Call&)>;
+  // Runs before the request is received. An error ends the call.
+  using HeaderCheck = absl::Status (*)(Call&);
+
+  // The handler of a request stream also takes a RequestReader.
+  template <typename Request, typename Response, typename... Reader>
+  using Handler = Task<absl::StatusOr<Response>> (*)(Call&, Request, Reader...);
+
+  // It neither reads the request nor uses a quota.
+  static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& /*call*/) {
+    co_return SerializeResponse(v1::PingResponse(), {});
+  }
+
+  template <typename Request, typename Response, typename... Reader>
+  static Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
+                                             uint64_t call_bytes, HeaderCheck check,
+                                             RawCall& raw_call, Call& call) {
+    KL_CO_RETURN_IF_ERROR(call.backend.GetLimits().AdmitCall(call.caller));
+    KL_CO_RETURN_IF_ERROR(call.ChargeBytes(call_bytes));
+    if (check != nullptr) KL_CO_RETURN_IF_ERROR(check(call));
+    uint64_t request_bytes = 0;
+    const auto read_request = [&] { return ReadRequest<Request>(raw_call, call, request_bytes); };
+    KL_CO_ASSIGN_OR_RETURN(std::optional<Request> request, co_await read_request());
+    if (!request)
+      co_return MakeError(ErrorCode::kInvalidArgument, "the call has no request message");
+    KL_CO_ASSIGN_OR_RETURN(const Response response,
+                           co_await handle(call, *std::move(request), Reader(read_request)...));
+    co_return SerializeResponse(response, call.attachment);
+  }
+
+  template <typename Request, typename Response, typename... Reader>
+  void AddTenantMethod(const char* name,
+                       Task<absl::StatusOr<Response>> (*handle)(Call&, Request, Reader...),
+                       uint64_t call_bytes, HeaderCheck check = nullptr) {
+    AddRawMethod(
+        name, std::bind_front(RunHandler<Request, Response, Reader...>, handle, call_bytes, check));
+  }
+
+  static Task<SerializedResponse> FailOnCancellation(RawCall& raw_call) {
+    co_return co_await raw_call.WaitForCancellation();
+  }
+
+  Task<void> ServeCall(const Method& method, std::shared_ptr<RawCall> raw_call,
+                       absl::StatusOr<Identity> caller) {
+    if (!caller.ok()) {
+      CountCall(caller.status());
+      co_return co_await raw_call->Respond(caller.status());
+    }
+    Call call(backend_, *std::move(caller));
+    SerializedResponse response = co_await WhenAny(
+        backend_.GetRuntime(), FailOnCancellation(*raw_call), method(*raw_call, call));
+    CountCall(response.status());
+    co_await raw_call->Respond(std::move(response));
+  }
+
+  // Does what generated code does for a raw bidirectional callback method.
+  void AddRawMethod(const char* name, Method method) {
+    const auto& [path, stored_method] =
+        methods_.emplace_back(std::string("/keylease.v1.Gateway/") + name, std::move(method));
+    AddMethod(new grpc::internal::RpcServiceMethod(
+        path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING, nullptr));
+    MarkMethodRawCallback(
+        static_cast<int>(methods_.size()) - 1,
+        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
+            std::bind_front(&GatewayService::StartCall, this, std::cref(stored_method))));
+  }
+
+  // Runs on a thread of gRPC.
+  RawReactor* StartCall(const Method& method, grpc::CallbackServerContext* context) {
+    Runtime& runtime = backend_.GetRuntime();
+    const std::shared_ptr<RawCall> raw_call = RawCall::Create(runtime, *context, transfer_timeout_);
+    runtime.Post(
+        [this, task = ServeCall(method, raw_call, Authorize(*context, {Role::kTenant}))]() mutable {
+          calls_.Spawn(std::move(task));
+        });
+    return raw_call.get();
+  }
+
+  Backend& backend_;
+  const Duration transfer_timeout_;
+  // By path. gRPC keeps pointers to these.
+  std::list<std::pair<std::string, Method>> methods_;
+  TaskGroup calls_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateGatewayService(Backend& backend) {
+  return std::make_unique<GatewayService>(backend);
+}
+
+}  // namespace keylease::gateway

@@ -1,0 +1,76 @@
+#include "gateway/grpc/raw_call.h"
+
+#include "base/metrics.h"
+#include "net/grpc/rpc.h"
+#include "runtime/combinators.h"
+
+namespace keylease::gateway {
+
+std::shared_ptr<RawCall> RawCall::Create(Runtime& runtime, grpc::CallbackServerContext& context,
+                                         Duration transfer_timeout) {
+  auto call = std::make_shared<RawCall>(runtime, context, transfer_timeout);
+  call->self_ = call;
+  return call;
+}
+
+RawCall::RawCall(Runtime& runtime, grpc::CallbackServerContext& context, Duration transfer_timeout)
+    : runtime_(runtime),
+      remaining_transfer_time_(transfer_timeout),
+      cancelled_(runtime),
+      released_(runtime),
+      context_(&context) {}
+
+Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> RawCall::ReadMessage() {
+  Future<absl::StatusOr<bool>> has_message(runtime_);
+  read_finished_ = has_message.GetPromise();
+  StartRead(&request_);
+  KL_CO_ASSIGN_OR_RETURN(const bool is_read, co_await WaitForClient(std::move(has_message)));
+  if (!is_read) co_return nullptr;
+  auto message = std::make_shared<grpc::ByteBuffer>();
+  message->Swap(&request_);
+  co_return message;
+}
+
+Task<absl::Status> RawCall::WaitForCancellation() {
+  co_await AwaitFuture(std::move(cancelled_));
+  co_return MakeError(ErrorCode::kCancelled, "the client cancelled the call");
+}
+
+Task<void> RawCall::Respond(absl::StatusOr<grpc::ByteBuffer> response) {
+  if (response.ok()) {
+    response_.Swap(&*response);
+    // gRPC encrypts and sends on the calling thread.
+    co_await ProcessBytes(runtime_, response_.Length(), [self = shared_from_this()] {
+      self->StartWriteAndFinish(&self->response_, {}, grpc::Status::OK);
+    });
+  } else {
+    Finish(ToGrpcStatus(response.status()));
+  }
+  co_await IgnoreResult(WaitForClient(std::move(released_)));
+}
+
+Task<absl::StatusOr<bool>> RawCall::WaitForClient(Future<absl::StatusOr<bool>> transfer) {
+  static auto& timeout_count =
+      GetCounter("gateway_transfer_timeouts_total", "Calls cancelled because of a slow client");
+  const TimePoint start_time = runtime_.GetTime();
+  absl::StatusOr<bool> result =
+      co_await WithTimeout(runtime_, remaining_transfer_time_, AwaitFuture(std::move(transfer)));
+  remaining_transfer_time_ -= runtime_.GetTime() - start_time;
+  if (result.ok()) co_return result;
+  // gRPC never runs OnDone inside TryCancel.
+  const absl::MutexLock lock(&mutex_);
+  if (context_ != nullptr) {
+    std::exchange(context_, nullptr)->TryCancel();
+    timeout_count.Increment();
+  }
+  co_return result;
+}
+
+void RawCall::OnDone() {
+  const std::shared_ptr<RawCall> self = std::move(self_);
+  const absl::MutexLock lock(&mutex_);
+  context_ = nullptr;
+  released_promise_.SetValue(true);
+}
+
+}  // namespace keylease::gateway

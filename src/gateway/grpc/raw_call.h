@@ -1,0 +1,59 @@
+// Carries the serialized messages of one tenant call between gRPC's threads and the loop.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <memory>
+
+#include "absl/synchronization/mutex.h"
+#include "runtime/runtime.h"
+
+namespace keylease::gateway {
+
+using RawReactor = grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::ByteBuffer>;
+
+// Every method is served as a stream of raw messages, which a client cannot tell from a unary
+// method. gRPC then announces a call at its headers, so the gateway can refuse it before the
+// request is received, and charge the request before it is parsed.
+//
+// It keeps itself alive until gRPC has released it. Except for Create, call it on the loop.
+class RawCall final : public RawReactor, public std::enable_shared_from_this<RawCall> {
+ public:
+  // The call is cancelled once it has waited `transfer_timeout` in total for its client to send
+  // requests and to read the response.
+  static std::shared_ptr<RawCall> Create(Runtime& runtime, grpc::CallbackServerContext& context,
+                                         Duration transfer_timeout);
+  RawCall(Runtime& runtime, grpc::CallbackServerContext& context, Duration transfer_timeout);
+
+  // Returns null at the end of the request stream. After a cancellation, only Respond may follow.
+  Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> ReadMessage();
+  // Returns CANCELLED once the client has cancelled the call or disconnected.
+  Task<absl::Status> WaitForCancellation();
+  // Ends the call, and finishes once gRPC has released the response. Must be awaited exactly once.
+  Task<void> Respond(absl::StatusOr<grpc::ByteBuffer> response);
+
+ private:
+  // Returns the value of `transfer`, or cancels the call at the transfer timeout.
+  Task<absl::StatusOr<bool>> WaitForClient(Future<absl::StatusOr<bool>> transfer)
+      ABSL_LOCKS_EXCLUDED(mutex_);
+  void OnReadDone(bool ok) override { std::exchange(read_finished_, std::nullopt)->SetValue(ok); }
+  void OnCancel() override { cancelled_promise_.SetValue(); }
+  void OnDone() override ABSL_LOCKS_EXCLUDED(mutex_);
+
+  Runtime& runtime_;
+  Duration remaining_transfer_time_;
+  std::shared_ptr<RawCall> self_;
+  grpc::ByteBuffer request_;
+  grpc::ByteBuffer response_;
+  std::optional<Promise<absl::StatusOr<bool>>> read_finished_;
+  Future<> cancelled_;
+  const Promise<> cancelled_promise_ = cancelled_.GetPromise();
+  Future<absl::StatusOr<bool>> released_;
+  const Promise<absl::StatusOr<bool>> released_promise_ = released_.GetPromise();
+
+  absl::Mutex mutex_;
+  // Null once the call was cancelled here or released by gRPC.
+  grpc::CallbackServerContext* context_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace keylease::gateway

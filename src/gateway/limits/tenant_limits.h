@@ -1,0 +1,60 @@
+// What each tenant may do on one gateway, by the settings that the coordinator has sent.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "gateway/limits/memory_quota.h"
+#include "gateway/limits/rate_limiter.h"
+#include "gateway/limits/weighted_queue.h"
+#include "keylease/v1/coordinator.pb.h"
+#include "net/identity.h"
+
+namespace keylease::gateway {
+
+// A gateway compiles at most this many circuits at once, which bounds the compiler's memory.
+inline constexpr size_t kMaxCompilationCount = 4;
+
+// The settings may lag behind the coordinator, which checks every request's certificate again. Not
+// thread-safe.
+class TenantLimits {
+ public:
+  explicit TenantLimits(Runtime& runtime);
+
+  void Update(const v1::CoordinatorToGateway& message);
+
+  // Takes one call from the tenant's rate quota. Fails with OVERLOADED, or with PERMISSION_DENIED
+  // if the caller's certificate is known to be revoked.
+  absl::Status AdmitCall(const Identity& caller);
+  // For an admitted call that does the work of `call_count` more.
+  void AddCalls(const std::string& tenant, uint32_t call_count) {
+    rate_limiter_.AddCalls(tenant, call_count);
+  }
+  absl::StatusOr<MemoryQuota::Charge> ChargeBytes(const std::string& tenant, uint64_t byte_count) {
+    return memory_quota_.ChargeBytes(tenant, byte_count);
+  }
+
+  // These wait for the tenant's turn, or fail with OVERLOADED. Inputs and results share one queue.
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToStoreInput(const std::string& tenant,
+                                                               uint64_t byte_count);
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToReadResult(const std::string& tenant,
+                                                               uint64_t byte_count);
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToCompile(const std::string& tenant);
+
+  // Fails with OVERLOADED if an input of `tenant` has been waiting for more than `max_delay`.
+  absl::Status CheckInputDelay(const std::string& tenant, Duration max_delay) const {
+    return transfers_.CheckDelay(tenant, max_delay);
+  }
+
+ private:
+  double GetWeight(const std::string& tenant) const;
+
+  Runtime& runtime_;
+  std::map<std::string, v1::CoordinatorToGateway::Tenant> settings_by_tenant_;
+  RateLimiter rate_limiter_;
+  MemoryQuota memory_quota_;
+  WeightedQueue transfers_;
+  WeightedQueue compilations_;
+};
+
+}  // namespace keylease::gateway

@@ -1,0 +1,189 @@
+// The handlers on the simulator, with in-memory stores and a scripted coordinator.
+#include <gmock/gmock.h>
+
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/object_names.h"
+#include "gateway/circuit_handlers.h"
+#include "gateway/key_handlers.h"
+#include "gateway/submission_handlers.h"
+#include "net/frames/server.h"
+#include "tests/simulation/simulator/simulator.h"
+#include "tests/store_fakes/in_memory_object_store.h"
+
+namespace keylease::gateway {
+namespace {
+
+using std::chrono::seconds;
+
+v1::NodeConfig MakeConfig() {
+  v1::NodeConfig config;
+  config.mutable_settings()->set_allow_insecure_parameters(true);
+  v1::NodeDescription& coordinator = *config.add_peers();
+  coordinator.set_name("coordinator");
+  coordinator.set_role("coordinator");
+  coordinator.set_address("coordinator");
+  return config;
+}
+
+// The coordinator responds with `tenant_` to everything except admissions, which it only counts.
+class HandlerTest : public testing::Test {
+ protected:
+  HandlerTest() {
+    simulator_.StartNode("coordinator", Role::kCoordinator,
+                         std::bind_front(&HandlerTest::RunCoordinator, this));
+    tenant_.set_name("north");
+    v1::GenerationIdentity& identity = *tenant_.mutable_current()->mutable_identity();
+    identity.set_tenant("north");
+    identity.set_generation(1);
+    identity.set_secret_key_id(std::string(kSecretKeyIdSize, 's'));
+    identity.set_parameters_digest(parameters_.GetDigest());
+    v1::Manifest manifest;
+    manifest.set_format_version(kManifestVersion);
+    *manifest.mutable_identity() = identity;
+    *manifest.mutable_parameters() = parameters_.ToProto();
+    *tenant_.mutable_current()->mutable_manifest() = Put("manifest", manifest.SerializeAsString());
+  }
+
+  Task<void> RunCoordinator(Runtime& runtime) {
+    const net::Server server(
+        runtime, runtime.Listen("coordinator").value(),
+        {.allowed_roles = {Role::kGateway},
+         .handle_stream = std::bind_front(&HandlerTest::ServeGateway, this, std::ref(runtime))});
+    co_await WaitUntilCancelled();
+  }
+
+  Task<void> ServeGateway(Runtime& runtime, net::Connection connection) {
+    net::MessageStream<v1::GatewayToCoordinator, v1::CoordinatorToGateway> stream(
+        runtime, std::move(connection));
+    stream.GetOutbox().set_epoch(1);
+    co_await IgnoreResult(stream.Run([&](const v1::GatewayToCoordinator& message) {
+      for (const v1::TenantRequest& request : message.requests()) {
+        admission_count_ += request.has_admit_job();
+        if (request.has_admit_job()) continue;
+        v1::TenantResponse& response = *stream.GetOutbox().add_responses();
+        response.set_id(request.id());
+        *response.mutable_tenant() = tenant_;
+      }
+    }));
+  }
+
+  v1::ObjectReference Put(std::string name, std::string content) {
+    return simulator_
+        .RunTask(backend_.GetStores().Put(0, std::move(name), Buffer(std::move(content))))
+        .value();
+  }
+
+  template <typename Handler, typename... Arguments>
+  Task<absl::Status> RunCall(Handler handle, Arguments... arguments) {
+    Call call(backend_, {Role::kTenant, "north", "1"});
+    co_return (co_await handle(call, std::move(arguments)...)).status();
+  }
+
+  // Registers `count` circuits and requests the plan of each one `repeat_count` times at once.
+  std::vector<Task<absl::Status>> RequestPlans(int count, int repeat_count) {
+    const std::string json =
+        ReadFile(KEYLEASE_SOURCE_DIRECTORY "/examples/circuits/weekly_dose.json").value();
+    std::vector<Task<absl::Status>> calls;
+    for (int index = 0; index < count; ++index) {
+      v1::GetPlanRequest request;
+      request.set_circuit_name("circuit" + std::to_string(index));
+      (*tenant_.mutable_circuits())[request.circuit_name()] = Put(request.circuit_name(), json);
+      for (int repeat = 0; repeat < repeat_count; ++repeat)
+        calls.push_back(RunCall(GetPlan, request));
+    }
+    return calls;
+  }
+
+  Task<absl::Status> Submit() {
+    v1::SubmitJobRequest request;
+    request.mutable_header()->set_job_id(std::string(kJobIdSize, '0'));
+    *request.mutable_header()->mutable_identity() = tenant_.current().identity();
+    request.mutable_header()->set_plan_digest(ComputeDigest("plan"));
+    request.set_payload("payload");
+    return RunCall(SubmitJob, request);
+  }
+
+  static double GetCompilationCount() {
+    return GetCounter("gateway_compilations_total", "Started compilations").Value();
+  }
+
+  const ckks::Parameters parameters_ = ckks::Parameters::FromName("model-256").value();
+  v1::TenantRecord tenant_;
+  int admission_count_ = 0;
+  const double initial_compilation_count_ = GetCompilationCount();
+  const std::shared_ptr<store::InMemoryObjectStore::State> stores_ =
+      std::make_shared<store::InMemoryObjectStore::State>();
+  simulation::Simulator simulator_{1};
+  Runtime& runtime_ = simulator_.AddNode("gateway", Role::kGateway);
+  Backend backend_{runtime_, MakeConfig(),
+                   std::make_unique<store::InMemoryObjectStore>(runtime_, stores_)};
+  TaskGroup calls_;
+};
+
+TEST_F(HandlerTest, ConcurrentRequestsForAPlanShareOneCompilation) {
+  const std::vector<absl::Status> results =
+      simulator_.RunTask(WhenAll(runtime_, RequestPlans(1, 64)));
+  // The manifest has no keys.
+  EXPECT_TRUE(HasErrorCode(results.front(), ErrorCode::kMissingKey)) << results.front();
+  EXPECT_THAT(results, testing::Each(results.front()));
+  EXPECT_EQ(GetCompilationCount() - initial_compilation_count_, 1);
+}
+
+TEST_F(HandlerTest, CompilationsAreBoundedEvenAfterTheirCallsAreCancelled) {
+  simulator_.SetPoolDelay("gateway", Pool::kCompute, seconds(10));
+  for (int round = 0; round < 2; ++round) {
+    calls_.Spawn(IgnoreResult(WhenAll(runtime_, RequestPlans(64, 1))));
+    simulator_.RunFor(seconds(1));
+    calls_.CancelTasks();
+  }
+  EXPECT_EQ(GetCompilationCount() - initial_compilation_count_, kMaxCompilationCount - 1);
+}
+
+TEST_F(HandlerTest, CancelledSubmissionsThatAreStillQueuedNeverReachTheCoordinator) {
+  for (int index = 0; index < 400; ++index) calls_.Spawn(IgnoreResult(Submit()));
+  simulator_.RunFor(seconds(1));
+  const int started_count = admission_count_;
+  EXPECT_THAT(started_count, testing::AllOf(testing::Gt(0), testing::Lt(400)));
+  calls_.CancelTasks();
+  simulator_.RunFor(seconds(60));
+  EXPECT_EQ(admission_count_, started_count);
+}
+
+TEST_F(HandlerTest, RefusesInputsWhileNoStoreGroupIsReachable) {
+  Call call(backend_, {Role::kTenant, "north", "1"});
+  stores_->failure = MakeError(ErrorCode::kUnavailable, "no quorum");
+  simulator_.RunFor(seconds(7));
+  EXPECT_TRUE(HasErrorCode(CheckInputCapacity(call), ErrorCode::kUnavailable));
+  stores_->failure = absl::OkStatus();
+  simulator_.RunFor(seconds(1));
+  EXPECT_EQ(CheckInputCapacity(call), absl::OkStatus());
+}
+
+TEST_F(HandlerTest, KeyUploadsRarelyListTheEarlierKeysAndStopExactlyAtTheQuota) {
+  constexpr int kKeyCount = 1000;
+  tenant_.mutable_settings()->set_key_quota_bytes(kKeyCount * 100);
+  const v1::GenerationIdentity& identity = tenant_.current().identity();
+  stores_->latency = std::chrono::milliseconds(1);
+  int listing_count = 0;
+  for (int index = 0; index <= kKeyCount; ++index) {
+    v1::Manifest record;
+    record.set_format_version(kManifestVersion);
+    v1::ManifestEntry& key = *record.add_keys();
+    key.set_key_digest(ComputeDigest(std::to_string(index)));
+    key.mutable_object()->set_size(100);
+    const TimePoint start_time = runtime_.GetTime();
+    ASSERT_EQ(simulator_.RunTask(CheckKeyQuota(backend_, tenant_, identity, key)).ok(),
+              index < kKeyCount);
+    listing_count += runtime_.GetTime() > start_time;
+    Put(GetManifestEntryPrefix("north", identity.secret_key_id()) + EncodeHex(key.key_digest()),
+        record.SerializeAsString());
+  }
+  EXPECT_LT(listing_count, kKeyCount / 10);
+}
+
+}  // namespace
+}  // namespace keylease::gateway

@@ -1,5 +1,6 @@
 """Conversion of fitted scikit-learn models to circuits."""
 
+import json
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -286,4 +287,6 @@ def _charge_deviation(
             f"the circuit differs from the model by {deviation:.3g}, which is too much for "
             f"max_error {max_error}"
         )
-    return circuit
+    # Rounding errors of the weights partly cancel in a random record, but add up in a corner.
+    source_error = max(tolerance, 4 * column_count**0.5 * deviation)
+    return Circuit(json.dumps(json.loads(circuit.json_text) | {"source_error": source_error}))

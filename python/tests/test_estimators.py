@@ -154,3 +154,13 @@ def test_sampled_ranges_do_not_determine_the_extreme_samples():
         width = np.ptp(samples)
         assert samples.min() - width / 10 <= x.minimum < samples.min()
         assert samples.max() < x.maximum <= samples.max() + width / 10
+
+
+def test_stated_bound_includes_the_conversion():
+    model = Ridge().fit(FEATURES, CLASSES)
+    predict = model.predict
+    model.predict = lambda records: predict(records) + 2e-4 * np.sin(records["proline"])
+    circuit = keylease.convert_sklearn(model, "model", samples=FEATURES, max_error=1)
+    deviation = abs(circuit.evaluate(FEATURES)["prediction"][:, 0] - model.predict(FEATURES)).max()
+    assert 1e-4 < deviation <= json.loads(circuit.json_text)["source_error"]
+    assert circuit.compile("small").error_bound <= 1

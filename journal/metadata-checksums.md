@@ -34,6 +34,13 @@ leader, and the member stops only when the other two have a quorum.
 etcd's periodic comparison is off. The supervisors disarm alarms, after compacting and defragmenting
 for `NOSPACE`.
 
+## Measured
+
+A sweep flipped one bit in one member's database or log, restarted the cluster, compared every tenant's settings
+and committed a change. Almost half of the positions were random non-zero bytes, and the rest lay near records, the
+membership, the access rules and etcd's indexes, in up to eight copies of the page. All 90 restarts passed, the slowest
+in 5 s. In 11 the check reported the member, and in 7 etcd itself exited until the member rejoined.
+
 ## Found on the way
 
 - A takeover could read the recovery marker from a sole voter just before its replacement, and commit

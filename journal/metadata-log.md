@@ -81,3 +81,14 @@ per job, presumably because the host had become faster.
 
 The goal at 1,000 workers therefore stays unconfirmed, and with it the question whether several cells are needed.
 A thread per connection is the next limit for many workers on one host; an event-driven transport was not tried.
+
+## Copying a backlog forward
+
+Replaying a real run's records through four sessions at 1,000,000 jobs a minute, commits took 18 ms (p99 65) while
+records lived for 4.4 s. At 8 s, as when archival lags by 2 s, every record became an etcd key and commits took
+1,068 ms (p99 5,195) and kept rising. A prototype that copied a due segment's live job records into the next segment
+brought that to 22 ms (p99 113), with a database of 248 MB instead of 674.
+
+The built form copies any segment with at least 64 live records, so the log needs no knowledge of jobs and a quiet cell
+behaves as before. It stops after ten copies, since a backlog of hours would otherwise be rewritten every 6 s. The replay
+was not repeated on it.

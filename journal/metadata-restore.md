@@ -39,3 +39,8 @@ on store group 0.
 A tenant's stored bytes were committed once per 16 MiB, and the error grew with each takeover. The noise
 budget needs an exact sum too. Both now go into a record of about 100 bytes in the commit of each outcome.
 The commit log keeps such superseded writes out of etcd's keys.
+
+## Tests that failed before
+
+On the preceding commit, the live tests of the restore, of a drain across an outage and of circuits that stop
+running all failed. The tests of flipped bits use the new reader and were not run on the old one.

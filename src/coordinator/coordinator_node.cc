@@ -1,6 +1,7 @@
 #include "coordinator/coordinator_node.h"
 
 #include "coordinator/coordinator.h"
+#include "metadata/etcd_client.h"
 #include "net/node_host.h"
 #include "store/client/quorum_store.h"
 

@@ -33,24 +33,6 @@ void AddPut(std::string key, std::string value, etcd::TxnRequest& request) {
   put.set_value(std::move(value));
 }
 
-Task<absl::StatusOr<std::string>> ReadMemberValue(EtcdMember& member, std::string key,
-                                                  Duration timeout) {
-  etcd::RangeRequest request;
-  request.set_key(std::move(key));
-  KL_CO_ASSIGN_OR_RETURN(const etcd::RangeResponse response,
-                         co_await member.ReadRange(std::move(request), timeout));
-  co_return GetFirstValue(response);
-}
-
-Task<absl::StatusOr<StoredCell>> ReadMemberCell(EtcdMember& member, std::string cell_name) {
-  CellReader reader(cell_name);
-  while (!reader.IsComplete()) {
-    KL_CO_RETURN_IF_ERROR(
-        reader.AddPage(co_await member.ReadRange(reader.GetNextRequest(), kMaxAttemptTimeout)));
-  }
-  co_return reader.TakeCell();
-}
-
 }  // namespace
 
 CellStorage::CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name)
@@ -70,7 +52,7 @@ void CellStorage::RecordFailure() {
 }
 
 Task<absl::StatusOr<std::string>> CellStorage::ReadValue(std::string key) {
-  auto value = co_await ReadMemberValue(*members_[member_index_], std::move(key), kReadTimeout);
+  auto value = co_await members_[member_index_]->ReadValue(std::move(key), kReadTimeout);
   if (!value.ok()) RecordFailure();
   co_return value;
 }
@@ -85,7 +67,7 @@ Task<absl::StatusOr<std::string>> CellStorage::ReadAgreedLeaderRecord() const {
   AsyncQueue<absl::StatusOr<std::string>> responses(*runtime_);
   TaskGroup reads;
   for (const auto& member : members_) {
-    reads.Spawn(ForwardResult(ReadMemberValue(*member, leader_key_, kMaxAttemptTimeout),
+    reads.Spawn(ForwardResult(member->ReadValue(leader_key_, kMaxAttemptTimeout),
                               [&](auto response) { responses.Push(std::move(response)); }));
   }
   std::vector<std::string> copies;
@@ -158,7 +140,7 @@ Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord 
   absl::Status status;
   for (size_t count = 0; count < members_.size(); ++count) {
     absl::StatusOr<StoredCell> cell =
-        co_await ReadMemberCell(*members_[(member_index_ + count) % members_.size()], cell_name_);
+        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
     status.Update(cell.status());
     if (!cell.ok()) continue;
     // A member that was paused can return old data to a linearizable read (etcd issue 20418).

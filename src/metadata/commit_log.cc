@@ -17,6 +17,16 @@ constexpr size_t kMaxSegmentBytes = kMaxCommitBytes + 32 * kMaxCommitMutationCou
 // A checkpoint can write more than a batch holds, so it catches up. Both are within etcd's limits.
 constexpr size_t kMaxWriteCount = kMaxCommitMutationCount / 2;
 constexpr size_t kMaxWriteBytes = kMaxCommitBytes + (size_t{1} << 20);
+constexpr size_t kMinCopiedRecordCount = 64;
+constexpr int kMaxCopyCount = 10;
+// Above the size of a full batch.
+constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
+
+size_t CountBytes(const WriteSet& writes) {
+  size_t byte_count = 0;
+  for (const auto& [key, value] : writes) byte_count += value ? value->size() : 0;
+  return byte_count;
+}
 
 absl::StatusOr<std::string> EncodeSegment(const std::vector<Mutation>& mutations) {
   v1::LogSegment segment;
@@ -100,18 +110,52 @@ absl::StatusOr<Snapshot> CommitLog::Recover(StoredCell cell, Clock::time_point n
 
 absl::StatusOr<WriteSet> CommitLog::Append(std::vector<Mutation> mutations, Clock::time_point now) {
   WriteSet writes;
-  size_t byte_count = 0;
   if (!mutations.empty()) {
     RemoveSuperseded(mutations);
-    KL_ASSIGN_OR_RETURN(std::string frame, EncodeSegment(mutations));
-    byte_count = frame.size();
-    std::string name = fmt::format("{:016x}-{:016x}", epoch_, next_segment_index_);
-    writes[kSegmentPrefix + name] = std::move(frame);
-    AddSegment(std::move(name), std::move(mutations), now);
+    KL_RETURN_IF_ERROR(WriteSegment(std::move(mutations), now, writes));
   }
-  AddCheckpoint(writes, byte_count, now);
+  KL_ASSIGN_OR_RETURN(const size_t segment_count, CopyLiveRecords(now, writes));
+  AddCheckpoint(segment_count, writes);
   for (const auto& [key, value] : writes) UpdateChecksum(key, value);
   return writes;
+}
+
+absl::Status CommitLog::WriteSegment(std::vector<Mutation> mutations, Clock::time_point now,
+                                     WriteSet& writes) {
+  std::string name = fmt::format("{:016x}-{:016x}", epoch_, next_segment_index_);
+  KL_ASSIGN_OR_RETURN(writes[kSegmentPrefix + name], EncodeSegment(mutations));
+  AddSegment(std::move(name), std::move(mutations), now);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<size_t> CommitLog::CopyLiveRecords(Clock::time_point now, WriteSet& writes) {
+  size_t byte_count = CountBytes(writes);
+  size_t index = 0;
+  for (const size_t end = std::min(segments_.size(), kMaxWriteCount / 2);
+       index < end && segments_[index].checkpoint_time <= now; ++index) {
+    const Segment& segment = segments_[index];
+    if (segment.copy_count >= kMaxCopyCount) continue;
+    std::vector<std::pair<const std::string, LatestWrite>*> live_records;
+    size_t live_bytes = 0;
+    for (const std::string& key : segment.keys) {
+      const auto latest = latest_writes_.find(key);
+      if (latest == latest_writes_.end() || latest->second.segment_index != segment.index ||
+          !latest->second.value) {
+        continue;
+      }
+      live_records.push_back(&*latest);
+      live_bytes += key.size() + latest->second.value->size();
+    }
+    if (live_records.size() < kMinCopiedRecordCount || live_bytes > kMaxCopiedBytes) continue;
+    // The next transaction continues here.
+    if ((byte_count += live_bytes) > 2 * kMaxCopiedBytes) break;
+    std::vector<Mutation> copies;
+    copies.reserve(live_records.size());
+    for (auto* record : live_records) copies.push_back({record->first, std::move(record->second.value)});
+    KL_RETURN_IF_ERROR(WriteSegment(std::move(copies), now, writes));
+    segments_.back().copy_count = segment.copy_count + 1;
+  }
+  return index;
 }
 
 void CommitLog::UpdateChecksum(const std::string& stored_key,
@@ -133,13 +177,14 @@ void CommitLog::AddSegment(std::string name, std::vector<Mutation> mutations,
   }
 }
 
-void CommitLog::AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_point now) {
-  while (!segments_.empty() && segments_.front().checkpoint_time <= now &&
-         writes.size() < kMaxWriteCount) {
+void CommitLog::AddCheckpoint(size_t segment_count, WriteSet& writes) {
+  size_t byte_count = CountBytes(writes);
+  while (segment_count > 0 && writes.size() < kMaxWriteCount) {
     Segment& segment = segments_.front();
     if (segment.keys.empty()) {
       writes[kSegmentPrefix + segment.name] = std::nullopt;
       segments_.pop_front();
+      --segment_count;
       continue;
     }
     const std::string& key = segment.keys.back();

@@ -17,6 +17,9 @@ namespace keylease::metadata {
 // a checkpoint writes the mutations that no later segment supersedes under kRecordPrefix and
 // deletes the segment. The cell's state is its records with its segments applied in key order.
 //
+// etcd's cost is per key. So if many of a due segment's records are still live, as when archival
+// lags under load, they are copied to a new segment instead, up to ten times.
+//
 // It does no I/O, and assumes that every returned WriteSet is applied atomically and in order.
 class CommitLog {
  public:
@@ -41,6 +44,8 @@ class CommitLog {
     Clock::time_point checkpoint_time;
     // The keys that the checkpoint has yet to visit.
     std::vector<std::string> keys;
+    // How often its records have been copied from an earlier segment.
+    int copy_count = 0;
   };
 
   struct LatestWrite {
@@ -49,9 +54,11 @@ class CommitLog {
   };
 
   void AddSegment(std::string name, std::vector<Mutation> mutations, Clock::time_point now);
+  absl::Status WriteSegment(std::vector<Mutation> mutations, Clock::time_point now, WriteSet& writes);
+  // Returns the number of leading segments that the checkpoint may visit.
+  absl::StatusOr<size_t> CopyLiveRecords(Clock::time_point now, WriteSet& writes);
   void UpdateChecksum(const std::string& stored_key, const std::optional<std::string>& value);
-  // `byte_count` is the size of `writes`.
-  void AddCheckpoint(WriteSet& writes, size_t byte_count, Clock::time_point now);
+  void AddCheckpoint(size_t segment_count, WriteSet& writes);
 
   uint64_t epoch_;
   Clock::duration retention_;

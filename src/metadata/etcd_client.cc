@@ -1,13 +1,11 @@
 #include "metadata/etcd_client.h"
 
-#include "net/grpc/rpc.h"
-#include "net/grpc/unary_call.h"
+#include "net/node.h"
 
 namespace keylease::metadata {
 namespace {
 
-constexpr std::chrono::milliseconds kMembershipTimeout{2000};
-constexpr std::chrono::milliseconds kBulkReadTimeout{5000};
+constexpr std::chrono::seconds kHashTimeout{5};
 
 etcd::MemberIdRequest MakeMemberRequest(uint64_t member_id) {
   etcd::MemberIdRequest request;
@@ -17,84 +15,63 @@ etcd::MemberIdRequest MakeMemberRequest(uint64_t member_id) {
 
 }  // namespace
 
-EtcdClient::EtcdClient(const std::shared_ptr<grpc::Channel>& channel)
-    : channel_(channel),
-      key_value_stub_(etcd::KV::NewStub(channel)),
-      cluster_stub_(etcd::Cluster::NewStub(channel)),
-      maintenance_stub_(etcd::Maintenance::NewStub(channel)) {}
+EtcdClient::EtcdClient(Runtime& runtime, const TlsContext& tls, const v1::NodeDescription& node)
+    : channel_(tls.CreateChannel(GetEtcdEndpoint(node))), caller_(runtime) {}
 
-absl::StatusOr<std::string> EtcdClient::ReadValue(const std::string& key, Timeout timeout) const {
-  etcd::RangeRequest request;
-  request.set_key(key);
-  KL_ASSIGN_OR_RETURN(const etcd::RangeResponse response, ReadRange(request, timeout));
-  return response.kvs().empty() ? std::string() : response.kvs(0).value();
+Task<absl::StatusOr<etcd::RangeResponse>> EtcdClient::ReadRange(etcd::RangeRequest request,
+                                                                Duration timeout) {
+  return Call(&KeyValueCalls::Range, std::move(request), timeout);
 }
 
-absl::StatusOr<int64_t> EtcdClient::ReadRevision(Timeout timeout) const {
+Task<absl::StatusOr<etcd::TxnResponse>> EtcdClient::RunTransaction(etcd::TxnRequest request,
+                                                                   Duration timeout) {
+  return Call(&KeyValueCalls::Txn, std::move(request), timeout);
+}
+
+Task<absl::StatusOr<int64_t>> EtcdClient::ReadRevision(Duration timeout) {
   etcd::RangeRequest request;
   request.set_key(kCellRoot);
-  KL_ASSIGN_OR_RETURN(const etcd::RangeResponse response, ReadRange(request, timeout));
-  return response.header().revision();
+  KL_CO_ASSIGN_OR_RETURN(const auto response, co_await ReadRange(std::move(request), timeout));
+  co_return response.header().revision();
 }
 
-absl::StatusOr<StoredCell> EtcdClient::ReadCell(const std::string& cell_name) const {
-  CellReader reader(cell_name);
-  while (!reader.IsComplete()) {
-    KL_RETURN_IF_ERROR(reader.AddPage(ReadRange(reader.GetNextRequest(), kBulkReadTimeout)));
-  }
-  return reader.TakeCell();
-}
-
-absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeRequest& request,
-                                                          Timeout timeout) const {
-  return CallUnary(*key_value_stub_, &etcd::KV::Stub::Range, request, timeout);
-}
-
-absl::StatusOr<etcd::TxnResponse> EtcdClient::RunTransaction(const etcd::TxnRequest& request,
-                                                             Timeout timeout) const {
-  return CallUnary(*key_value_stub_, &etcd::KV::Stub::Txn, request, timeout);
-}
-
-absl::StatusOr<etcd::StatusResponse> EtcdClient::GetStatus() const {
-  return CallUnary(*maintenance_stub_, &etcd::Maintenance::Stub::Status, {}, kMembershipTimeout);
-}
-
-absl::StatusOr<etcd::MemberListResponse> EtcdClient::ListMembers() const {
-  return CallUnary(*cluster_stub_, &etcd::Cluster::Stub::MemberList, {}, kMembershipTimeout);
-}
-
-absl::StatusOr<uint32_t> EtcdClient::ComputeHash(int64_t revision) const {
+Task<absl::StatusOr<uint32_t>> EtcdClient::ComputeHash(int64_t revision) {
   etcd::HashRequest request;
   request.set_revision(revision);
-  KL_ASSIGN_OR_RETURN(
-      const etcd::HashResponse response,
-      CallUnary(*maintenance_stub_, &etcd::Maintenance::Stub::HashKV, request, kBulkReadTimeout));
-  return response.hash();
+  KL_CO_ASSIGN_OR_RETURN(const auto response,
+                         co_await Call(&MaintenanceCalls::HashKV, request, kHashTimeout));
+  co_return response.hash();
 }
 
-absl::StatusOr<etcd::MemberAddResponse> EtcdClient::AddLearner(const std::string& peer_url) const {
+Task<absl::StatusOr<etcd::MemberAddResponse>> EtcdClient::AddLearner(std::string peer_url) {
   etcd::MemberAddRequest request;
-  request.add_peer_urls(peer_url);
+  request.add_peer_urls(std::move(peer_url));
   request.set_is_learner(true);
-  return CallUnary(*cluster_stub_, &etcd::Cluster::Stub::MemberAdd, request, kMembershipTimeout);
+  return Call(&ClusterCalls::MemberAdd, std::move(request));
 }
 
-absl::Status EtcdClient::PromoteLearner(uint64_t member_id) const {
-  return CallUnary(*cluster_stub_, &etcd::Cluster::Stub::MemberPromote,
-                   MakeMemberRequest(member_id), kMembershipTimeout)
-      .status();
+Task<absl::Status> EtcdClient::RemoveMember(uint64_t member_id) {
+  co_return (co_await Call(&ClusterCalls::MemberRemove, MakeMemberRequest(member_id))).status();
 }
 
-absl::Status EtcdClient::RemoveMember(uint64_t member_id) const {
-  return CallUnary(*cluster_stub_, &etcd::Cluster::Stub::MemberRemove, MakeMemberRequest(member_id),
-                   kMembershipTimeout)
-      .status();
+Task<absl::Status> EtcdClient::PromoteLearner(uint64_t member_id) {
+  co_return (co_await Call(&ClusterCalls::MemberPromote, MakeMemberRequest(member_id))).status();
 }
 
-absl::Status EtcdClient::TransferLeadership(uint64_t member_id) const {
-  return CallUnary(*maintenance_stub_, &etcd::Maintenance::Stub::MoveLeader,
-                   MakeMemberRequest(member_id), kMembershipTimeout)
-      .status();
+Task<absl::Status> EtcdClient::TransferLeadership(uint64_t member_id) {
+  co_return (co_await Call(&MaintenanceCalls::MoveLeader, MakeMemberRequest(member_id))).status();
+}
+
+absl::StatusOr<EtcdMembers> ConnectToEtcd(Runtime& runtime, const v1::NodeConfig& config) {
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+  EtcdMembers members;
+  for (const v1::NodeDescription& node : GetPeers(config, Role::kMetadata)) {
+    members.push_back(std::make_shared<EtcdClient>(runtime, tls, node));
+  }
+  if (members.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the configuration names no metadata node");
+  }
+  return members;
 }
 
 }  // namespace keylease::metadata

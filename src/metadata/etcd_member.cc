@@ -1,49 +1,25 @@
 #include "metadata/etcd_member.h"
 
-#include "etcd/api.grpc.pb.h"
-#include "net/grpc/adapters.h"
-#include "net/node.h"
-
 namespace keylease::metadata {
 namespace {
 
-class GrpcEtcdMember final : public EtcdMember {
- public:
-  GrpcEtcdMember(Runtime& runtime, const std::shared_ptr<grpc::Channel>& channel)
-      : stub_(etcd::KV::NewStub(channel)), caller_(runtime) {}
-
-  Task<absl::StatusOr<etcd::RangeResponse>> ReadRange(etcd::RangeRequest request,
-                                                      Duration timeout) override {
-    return caller_.Call<etcd::RangeResponse>(
-        std::move(request), timeout,
-        [this](auto... arguments) { stub_->async()->Range(std::move(arguments)...); });
-  }
-
-  Task<absl::StatusOr<etcd::TxnResponse>> RunTransaction(etcd::TxnRequest request,
-                                                         Duration timeout) override {
-    return caller_.Call<etcd::TxnResponse>(std::move(request), timeout, [this](auto... arguments) {
-      stub_->async()->Txn(std::move(arguments)...);
-    });
-  }
-
- private:
-  const std::unique_ptr<etcd::KV::Stub> stub_;
-  net::UnaryCaller caller_;
-};
+constexpr std::chrono::seconds kPageTimeout{4};
 
 }  // namespace
 
-absl::StatusOr<EtcdMembers> ConnectToEtcd(Runtime& runtime, const v1::NodeConfig& config) {
-  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  EtcdMembers members;
-  for (const v1::NodeDescription& node : GetPeers(config, Role::kMetadata)) {
-    members.push_back(
-        std::make_shared<GrpcEtcdMember>(runtime, tls.CreateChannel(GetEtcdEndpoint(node))));
+Task<absl::StatusOr<std::string>> EtcdMember::ReadValue(std::string key, Duration timeout) {
+  etcd::RangeRequest request;
+  request.set_key(std::move(key));
+  KL_CO_ASSIGN_OR_RETURN(const auto response, co_await ReadRange(std::move(request), timeout));
+  co_return response.kvs().empty() ? std::string() : response.kvs(0).value();
+}
+
+Task<absl::StatusOr<StoredCell>> EtcdMember::ReadCell(std::string cell_name) {
+  CellReader reader(cell_name);
+  while (!reader.IsComplete()) {
+    KL_CO_RETURN_IF_ERROR(reader.AddPage(co_await ReadRange(reader.GetNextRequest(), kPageTimeout)));
   }
-  if (members.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the configuration names no metadata node");
-  }
-  return members;
+  co_return reader.TakeCell();
 }
 
 }  // namespace keylease::metadata

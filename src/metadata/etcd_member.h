@@ -1,16 +1,13 @@
-// A coordinator's calls to one etcd member. A simulation replaces this with a model.
+// The key-value calls of one etcd member. EtcdClient implements them, and so does a simulation's model.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "etcd/api.pb.h"
-#include "keylease/v1/node.pb.h"
+#include "metadata/stored_cell.h"
 #include "runtime/runtime.h"
 
 namespace keylease::metadata {
-
-namespace etcd = etcdserverpb;
 
 // Each method makes one attempt. After an error or a cancellation, a transaction may still be
 // applied at any later time.
@@ -23,11 +20,12 @@ class EtcdMember {
                                                               Duration timeout) = 0;
   virtual Task<absl::StatusOr<etcd::TxnResponse>> RunTransaction(etcd::TxnRequest request,
                                                                  Duration timeout) = 0;
+
+  // An absent key gives an empty value.
+  Task<absl::StatusOr<std::string>> ReadValue(std::string key, Duration timeout);
+  Task<absl::StatusOr<StoredCell>> ReadCell(std::string cell_name);
 };
 
 using EtcdMembers = std::vector<std::shared_ptr<EtcdMember>>;
-
-// Returns gRPC clients of the metadata nodes among the peers of `config`.
-absl::StatusOr<EtcdMembers> ConnectToEtcd(Runtime& runtime, const v1::NodeConfig& config);
 
 }  // namespace keylease::metadata

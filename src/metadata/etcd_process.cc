@@ -9,7 +9,6 @@
 #include <array>
 #include <csignal>
 #include <ctime>
-#include <thread>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
@@ -165,9 +164,8 @@ absl::StatusOr<std::filesystem::path> EtcdProcess::FindProgram() {
 }
 
 absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
-    const v1::NodeConfig& config, EtcdStartMode mode,
+    const std::filesystem::path& program, const v1::NodeConfig& config, EtcdStartMode mode,
     const std::vector<v1::NodeDescription>& members) {
-  KL_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram());
   KL_ASSIGN_OR_RETURN(const pid_t pid,
                       StartChild(program, MakeArguments(config, mode, members), STDOUT_FILENO));
   return std::make_unique<EtcdProcess>(pid);
@@ -175,11 +173,17 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
 
 EtcdProcess::~EtcdProcess() {
   if (HasExited()) return;
+  kill(pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+Task<void> EtcdProcess::Stop(Runtime& runtime) {
+  if (HasExited()) co_return;
   kill(pid_, SIGTERM);
-  const auto deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
+  const TimePoint deadline = runtime.GetTime() + kShutdownTimeout;
   while (!HasExited()) {
-    if (std::chrono::steady_clock::now() >= deadline) kill(pid_, SIGKILL);
-    std::this_thread::sleep_for(kExitPollInterval);
+    if (runtime.GetTime() >= deadline) kill(pid_, SIGKILL);
+    co_await runtime.Sleep(kExitPollInterval);
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "keylease/v1/node.pb.h"
+#include "runtime/runtime.h"
 
 namespace keylease::metadata {
 
@@ -40,14 +41,17 @@ class EtcdProcess {
 
   // `members` is the initial membership, for kBootstrap and kJoin.
   static absl::StatusOr<std::unique_ptr<EtcdProcess>> Start(
-      const v1::NodeConfig& config, EtcdStartMode mode,
+      const std::filesystem::path& program, const v1::NodeConfig& config, EtcdStartMode mode,
       const std::vector<v1::NodeDescription>& members);
 
   explicit EtcdProcess(pid_t pid) : pid_(pid) {}
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
-  // Gives a leader a moment to transfer its leadership, then kills the process.
+  // Kills the process.
   ~EtcdProcess();
+
+  // Gives a leader a moment to transfer its leadership. The process has exited afterwards.
+  Task<void> Stop(Runtime& runtime);
 
   bool HasExited();
   // User and system time, or zero once the process has ended.

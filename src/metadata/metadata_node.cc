@@ -3,53 +3,75 @@
 #include <fmt/format.h>
 
 #include "absl/algorithm/container.h"
-#include "base/status.h"
 #include "metadata/supervisor.h"
+#include "net/frames/server.h"
+#include "net/node_host.h"
 
 namespace keylease::metadata {
 namespace {
 
 constexpr size_t kMemberCount = 3;
 
-class MetadataNode final : public Node, public v1::Supervisor::Service {
+class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackService {
  public:
-  MetadataNode(const v1::NodeConfig& config, const TlsContext& tls) : supervisor_(config, tls) {}
+  using Context = grpc::CallbackServerContext;
+  using Reactor = grpc::ServerUnaryReactor;
 
-  absl::Status Start(const v1::NodeConfig& config, const TlsContext& tls) {
-    // Binding the port first keeps a second process with this configuration from touching etcd.
-    KL_ASSIGN_OR_RETURN(server_, NodeServer::Start(config, tls, *this, {this}));
-    supervisor_.Start();
-    return absl::OkStatus();
-  }
+  MetadataNode(Runtime& runtime, const v1::NodeConfig& config, const TlsContext& tls,
+               std::filesystem::path etcd_program, std::unique_ptr<Listener> listener)
+      : HostedNode(config.node()),
+        runtime_(runtime),
+        supervisor_(runtime, config, tls, std::move(etcd_program)),
+        server_(runtime, std::move(listener), {.get_status = [this] { return GetStatus(); }}) {}
 
   void FillStatus(v1::NodeStatus& status) const override { supervisor_.FillStatus(status); }
+  Task<void> PrepareToStop() override { return supervisor_.Stop(); }
+  std::vector<grpc::Service*> GetGrpcServices() override { return {this}; }
 
-  grpc::Status GetMemberState(grpc::ServerContext* context,
-                              const v1::GetMemberStateRequest* request,
-                              v1::MemberState* response) override {
-    const absl::Status status = Authorize(*context, {Role::kMetadata, Role::kOperator}).status();
-    if (status.ok()) *response = supervisor_.GetState(request->read_log());
-    return ToGrpcStatus(status);
+  Reactor* GetMemberState(Context* call, const v1::GetMemberStateRequest* request,
+                          v1::MemberState* response) override {
+    // Reading the log is slow, and only the operator's override needs it.
+    if (request->read_log()) return ServeOperator(*call, ReadState(true, *response));
+    return net::ServeUnaryCall(*call, {Role::kMetadata, Role::kOperator}, runtime_, calls_,
+                               ReadState(false, *response));
   }
 
-  grpc::Status PermitBootstrap(grpc::ServerContext* context,
-                               const v1::SupervisorRequest* /*request*/,
-                               v1::SupervisorResponse* /*response*/) override {
-    const absl::Status status = Authorize(*context, {Role::kOperator}).status();
-    if (status.ok()) supervisor_.PermitBootstrap();
-    return ToGrpcStatus(status);
+  Reactor* PermitBootstrap(Context* call, const v1::SupervisorRequest* /*request*/,
+                           v1::SupervisorResponse* /*response*/) override {
+    return ServeOperator(*call, supervisor_.PermitBootstrap());
   }
 
-  grpc::Status ForceRecovery(grpc::ServerContext* context, const v1::SupervisorRequest* /*request*/,
-                             v1::SupervisorResponse* /*response*/) override {
-    const absl::Status status = Authorize(*context, {Role::kOperator}).status();
-    return ToGrpcStatus(status.ok() ? supervisor_.RequestForcedRecovery() : status);
+  Reactor* ForceRecovery(Context* call, const v1::SupervisorRequest* /*request*/,
+                         v1::SupervisorResponse* /*response*/) override {
+    return ServeOperator(*call, supervisor_.RequestForcedRecovery());
   }
 
  private:
+  Reactor* ServeOperator(Context& call, Task<absl::Status> handler) {
+    return net::ServeUnaryCall(call, {Role::kOperator}, runtime_, calls_, std::move(handler));
+  }
+
+  Task<absl::Status> ReadState(bool reads_log, v1::MemberState& response) {
+    response = reads_log ? co_await supervisor_.ReadStateWithLog() : supervisor_.GetState();
+    co_return absl::OkStatus();
+  }
+
+  Runtime& runtime_;
   Supervisor supervisor_;
-  std::unique_ptr<NodeServer> server_;
+  TaskGroup calls_;
+  net::Server server_;
 };
+
+Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig config,
+                                                             std::filesystem::path etcd_program,
+                                                             Runtime& runtime) {
+  KL_CO_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+  // Binding the port first keeps a second process with this configuration from touching etcd.
+  KL_CO_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
+                         runtime.Listen(GetBindAddress(config, config.node().address())));
+  co_return std::make_unique<MetadataNode>(runtime, config, tls, std::move(etcd_program),
+                                           std::move(listener));
+}
 
 }  // namespace
 
@@ -63,11 +85,8 @@ absl::StatusOr<std::unique_ptr<Node>> StartMetadata(const v1::NodeConfig& config
                      fmt::format("peers has {} metadata nodes, but must have {}, including {}",
                                  members.size(), kMemberCount, config.node().name()));
   }
-  KL_RETURN_IF_ERROR(EtcdProcess::FindProgram().status());
-  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  auto node = std::make_unique<MetadataNode>(config, tls);
-  KL_RETURN_IF_ERROR(node->Start(config, tls));
-  return node;
+  KL_ASSIGN_OR_RETURN(const std::filesystem::path etcd_program, EtcdProcess::FindProgram());
+  return HostNode(config, {}, std::bind_front(CreateNode, config, etcd_program));
 }
 
 }  // namespace keylease::metadata

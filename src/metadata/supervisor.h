@@ -1,20 +1,14 @@
 // Runs one etcd member so that an old, empty or damaged disk loses no confirmed write.
 #pragma once
 
-#include <atomic>
-#include <chrono>
+#include <filesystem>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <string>
-#include <thread>
 #include <vector>
 
-#include "keylease/v1/metadata.grpc.pb.h"
-#include "metadata/etcd_client.h"
 #include "metadata/etcd_process.h"
 #include "metadata/member_check.h"
-#include "net/grpc/rpc.h"
+#include "metadata/supervisor_peers.h"
 
 namespace keylease::metadata {
 
@@ -35,39 +29,31 @@ namespace keylease::metadata {
 // and so waits until the leader is intact. A damaged member hands over the leadership, and rejoins
 // once the other two have a quorum without it.
 //
-// Thread-safe.
+// Not thread-safe.
 class Supervisor {
  public:
-  // `config` must name three metadata nodes, this one included.
-  Supervisor(v1::NodeConfig config, const TlsContext& tls);
+  // `config` must name three metadata nodes, this one included. The destructor kills etcd.
+  Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext& tls,
+             std::filesystem::path etcd_program);
 
-  // Starts supervising. The destructor stops etcd.
-  void Start();
+  // Ends the supervision, and stops etcd in an orderly way.
+  Task<void> Stop();
 
-  v1::MemberState GetState(bool read_log) const;
+  const v1::MemberState& GetState() const { return state_; }
+  // Also has the log while etcd runs.
+  Task<v1::MemberState> ReadStateWithLog();
   void FillStatus(v1::NodeStatus& status) const;
-  void PermitBootstrap();
-  absl::Status RequestForcedRecovery();
+  Task<absl::Status> PermitBootstrap();
+  Task<absl::Status> RequestForcedRecovery();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Peer {
-    v1::NodeDescription description;
-    std::unique_ptr<v1::Supervisor::Stub> supervisor;
-    EtcdClient etcd;
-  };
-
   // One execution of etcd.
   struct EtcdRun {
     std::unique_ptr<EtcdProcess> process;
     EtcdStartMode mode;
     // Since when a quorum has been missing with both peers reachable.
-    Clock::time_point stall_start_time;
+    TimePoint stall_start_time;
     MemberCheck check;
-    Clock::time_point next_check_time;
-    // The result of the last check. DATA_LOSS is final.
-    absl::Status check_status = absl::UnavailableError("the database has not been checked yet");
     bool is_access_restricted = false;
     bool had_quorum = false;
     // For kJoin: the member to promote once it has applied `catch_up_index`.
@@ -77,52 +63,43 @@ class Supervisor {
     bool IsLearner() const { return mode == EtcdStartMode::kJoin && !had_quorum; }
   };
 
-  void Run(const std::stop_token& stop_token);
+  Task<void> Run();
   // These return why the member does not serve.
-  absl::Status SuperviseStoppedMember();
-  absl::Status SuperviseRunningMember();
-  absl::Status HandleMissingQuorum();
-  absl::Status HandleQuorum();
-  absl::Status CheckDatabase();
-  absl::Status HandleDamage();
+  Task<absl::Status> SuperviseStoppedMember();
+  Task<absl::Status> SuperviseRunningMember();
+  Task<absl::Status> HandleMissingQuorum();
+  Task<absl::Status> HandleQuorum();
+  Task<absl::Status> HandleDamage();
 
-  bool IsQuorumImpossible(const std::vector<v1::MemberState>& peer_states) const;
-  absl::Status Rejoin(const Peer& peer);
-  absl::Status MaybePromote(const Peer& peer);
-  absl::Status MaybeRestartCluster(const std::vector<v1::MemberState>& peer_states);
-  absl::Status FollowPlan(const v1::RestartPlan& plan);
-  absl::Status StartEtcd(EtcdStartMode mode, const std::vector<v1::NodeDescription>& members);
-  void StopEtcd(std::string_view reason);
+  bool IsQuorumImpossible(const MemberStates& peer_states) const;
+  Task<absl::Status> Rejoin(EtcdClient& leader);
+  Task<absl::Status> MaybePromote(EtcdClient& leader);
+  Task<absl::Status> MaybeRestartCluster(const MemberStates& peer_states);
+  Task<absl::Status> FollowPlan(const v1::RestartPlan& plan);
+  Task<absl::Status> StartEtcd(EtcdStartMode mode, const std::vector<v1::NodeDescription>& members);
+  Task<void> StopEtcd(std::string_view reason);
+  Task<absl::StatusOr<v1::LogSummary>> ReadLog();
   // Reads the log and, if it differs from the published one, publishes it with a new stop token.
-  void PublishLog();
+  Task<void> PublishLog();
   void WithdrawLog();
 
-  // Returns the states of the peers that answer.
-  std::vector<v1::MemberState> FetchPeerStates() const;
-  // Returns the peers whose state satisfies `predicate`.
-  std::vector<const Peer*> SelectPeers(const std::vector<v1::MemberState>& peer_states,
-                                       bool (*predicate)(const v1::MemberState&)) const;
-
+  Runtime& runtime_;
   const v1::NodeConfig config_;
+  const std::filesystem::path etcd_program_;
   const std::vector<v1::NodeDescription> members_;
-  const EtcdClient local_etcd_;
-  std::vector<Peer> peers_;
-  std::atomic<bool> forced_recovery_requested_ = false;
+  EtcdClient local_etcd_;
+  SupervisorPeers peers_;
 
-  // Only the supervising thread uses these. The counts are since the last successful check.
-  std::optional<EtcdRun> run_;
-  int stall_count_ = 0;
-  int crash_count_ = 0;
-  // The disk has proved unusable, and only a rejoin replaces it.
-  std::atomic<bool> is_disk_damaged_ = false;
-
-  // Guards the members below.
-  mutable std::mutex mutex_;
   v1::MemberState state_;
   absl::Status status_ = absl::UnavailableError("starting");
-  double etcd_cpu_seconds_ = 0;
-
-  std::jthread thread_;
+  bool is_recovery_forced_ = false;
+  std::optional<EtcdRun> run_;
+  // These three are since the last successful check of the database.
+  int stall_count_ = 0;
+  int crash_count_ = 0;
+  // The disk has proved unusable, so its log takes no part in a restart.
+  bool is_disk_damaged_ = false;
+  TaskGroup task_;
 };
 
 }  // namespace keylease::metadata

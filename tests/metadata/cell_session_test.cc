@@ -100,12 +100,12 @@ TEST_F(CellSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
 TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
   ASSERT_EQ(CompareAndSwap("", "1", {{"records/key", "old"}}), absl::OkStatus());
   EXPECT_EQ(CompareAndSwap("", "1", {{"records/key", "retry"}}), absl::OkStatus());
-  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
               ElementsAre(Pair("key", "old")));
   ASSERT_EQ(CompareAndSwap("1", "2", {{"records/key", "new"}}), absl::OkStatus());
   EXPECT_TRUE(HasErrorCode(CompareAndSwap("", "1", {{"records/key", "old"}}),
                            ErrorCode::kFailedPrecondition));
-  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
               ElementsAre(Pair("key", "new")));
 }
 
@@ -123,7 +123,7 @@ TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
   ASSERT_TRUE(record.ParseFromString(ReadLeaderRecord()));
   EXPECT_EQ(record.format_version(), 3);
   ASSERT_EQ(session->CommitAndWait({Mutation::Delete("removed")}), absl::OkStatus());
-  EXPECT_THAT(ConnectToMember("metadata-0").ReadCell("main").value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
               ElementsAre(Pair("kept", "1")));
 }
 
@@ -171,20 +171,20 @@ TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
 TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
   for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
                           Role::kGateway, Role::kStore, Role::kOperator}) {
-    EXPECT_EQ(ConnectToMember("metadata-0", role).ReadRevision(std::chrono::seconds(30)).ok(),
+    EXPECT_EQ(Await(ConnectToMember("metadata-0", role).ReadRevision(std::chrono::seconds(30))).ok(),
               role == Role::kCoordinator || role == Role::kMetadata)
         << GetRoleName(role);
   }
 }
 
 TEST_F(CellSessionTest, ACoordinatorCannotAdministerEtcd) {
-  const EtcdClient client = ConnectToMember("metadata-0");
+  EtcdClient& client = ConnectToMember("metadata-0");
   etcd::TxnRequest request;
   request.add_success()->mutable_request_put()->set_key(kRecoveryMarkerKey);
   for (const absl::Status& status :
-       {client.RunTransaction(request, std::chrono::seconds(30)).status(),
-        client.RemoveMember(client.GetStatus().value().header().member_id()),
-        client.AddLearner("https://127.0.0.1:1").status()}) {
+       {Await(client.RunTransaction(request, std::chrono::seconds(30))).status(),
+        Await(client.RemoveMember(Await(client.GetStatus()).value().header().member_id())),
+        Await(client.AddLearner("https://127.0.0.1:1")).status()}) {
     EXPECT_THAT(status.ToString(), testing::HasSubstr("permission denied"));
   }
 }

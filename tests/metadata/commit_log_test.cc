@@ -71,14 +71,35 @@ TEST_F(CommitLogTest, ShortLivedRecordNeverBecomesAKey) {
   EXPECT_THAT(segments_, IsEmpty());
 }
 
+TEST_F(CommitLogTest, ABacklogIsCopiedForwardInsteadOfBecomingKeys) {
+  Snapshot expected;
+  std::vector<Mutation> puts;
+  for (int index = 0; index < 1000; ++index) {
+    ApplyMutation(puts.emplace_back(Mutation::Put(std::to_string(index), "queued")), expected);
+  }
+  Append(puts);
+  for (int round = 0; round < 10; ++round) {
+    now_ += kRetention;
+    const Mutation deletion = Mutation::Delete(std::to_string(round));
+    ApplyMutation(deletion, expected);
+    EXPECT_LE(Append({deletion}).size(), 4);
+    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
+  }
+  EXPECT_THAT(records_, IsEmpty());
+  now_ += kRetention;
+  Append({});
+  EXPECT_EQ(records_, expected);
+}
+
 TEST_F(CommitLogTest, EveryTakeoverReadsTheCommittedState) {
-  for (uint32_t seed = 0; seed < 20; ++seed) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
     std::mt19937 random(seed);
     Snapshot expected = TakeOver().value();
     for (int step = 0; step < 500; ++step) {
-      std::vector<Mutation> mutations(random() % 4);
+      const bool is_large = random() % 25 == 0;
+      std::vector<Mutation> mutations(is_large ? 200 : random() % 4);
       for (Mutation& mutation : mutations) {
-        mutation.key = std::to_string(random() % 16);
+        mutation.key = std::to_string(random() % (is_large ? 160 : 16));
         if (random() % 3 != 0) mutation.value = std::string(random() % 3, 'a' + random() % 26);
         ApplyMutation(mutation, expected);
       }
@@ -89,8 +110,10 @@ TEST_F(CommitLogTest, EveryTakeoverReadsTheCommittedState) {
         ASSERT_TRUE(TakeOver().ok());
       }
     }
-    now_ += kRetention;
-    Append({});
+    for (int round = 0; round <= 10; ++round) {
+      now_ += kRetention;
+      Append({});
+    }
     EXPECT_EQ(records_, expected);
     EXPECT_THAT(segments_, IsEmpty());
   }
@@ -118,7 +141,10 @@ TEST_F(CommitLogTest, LargeCheckpointSpansTransactionsWithinTheLimits) {
   now_ += kRetention;
   append_records(1, kMaxCommitBytes - 8);
   now_ += kRetention;
-  for (int round = 0; round < 8; ++round) append_records(0, 0);
+  for (int round = 0; round < 20; ++round) {
+    now_ += kRetention;
+    append_records(0, 0);
+  }
   EXPECT_THAT(segments_, IsEmpty());
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/file_io.h"
 #include "metadata/etcd_process.h"
-#include "net/grpc/unary_call.h"
 #include "tests/metadata/metadata_fixture.h"
 #include "tests/support/wait_until.h"
 
@@ -48,10 +47,10 @@ class CorruptionTest : public MetadataFixture {
 
   // A running member may still hold the text in its write buffer, or be moving it to another page.
   void DamageRunningMember(const std::string& name, const std::string& text) const {
-    const EtcdClient member = ConnectToMember(name);
+    EtcdClient& member = ConnectToMember(name);
     ASSERT_TRUE(test::WaitUntil([&] {
       FlipBit(name, text);
-      const auto cell = member.ReadCell("main");
+      const auto cell = Await(member.ReadCell("main"));
       return HasErrorCode(cell.ok() ? VerifyCell(*cell).status() : cell.status(),
                           ErrorCode::kDataLoss);
     }));
@@ -59,8 +58,9 @@ class CorruptionTest : public MetadataFixture {
 
   void ExpectRepair() const {
     for (const std::string& name : members_) {
+      EtcdClient& member = ConnectToMember(name);
       EXPECT_TRUE(test::WaitUntil([&] {
-        const auto cell = ConnectToMember(name).ReadCell("main");
+        const auto cell = Await(member.ReadCell("main"));
         return cell.ok() && VerifyCell(*cell).ok() && cell->records == expected_records_;
       })) << name;
     }
@@ -116,32 +116,31 @@ TEST_F(CorruptionTest, TheHashFindsDamageOutsideTheCells) {
   etcd::PutRequest& put = *request.add_success()->mutable_request_put();
   put.set_key(kRecoveryMarkerKey);
   put.set_value(text);
-  const EtcdClient member = ConnectToMember("metadata-2", Role::kMetadata);
+  EtcdClient& member = ConnectToMember("metadata-2", Role::kMetadata);
   const std::chrono::seconds timeout(10);
-  ASSERT_EQ(member.RunTransaction(request, timeout).status(), absl::OkStatus());
+  ASSERT_EQ(Await(member.RunTransaction(request, timeout)).status(), absl::OkStatus());
   ASSERT_TRUE(test::WaitUntil([&] {
     FlipBit("metadata-2", text);
-    return member.ReadValue(kRecoveryMarkerKey, timeout).value_or(text) != text;
+    return Await(member.ReadValue(kRecoveryMarkerKey, timeout)).value_or(text) != text;
   }));
   EXPECT_TRUE(test::WaitUntil([&] {
     return ReadFile(cluster_.GetDirectory().GetLogPath("metadata-2"))->find("its hash differs") !=
                std::string::npos &&
-           member.ReadValue(kRecoveryMarkerKey, timeout).value_or("") == text;
+           Await(member.ReadValue(kRecoveryMarkerKey, timeout)).value_or("") == text;
   }));
 }
 
 TEST_F(CorruptionTest, AlarmsAreDisarmed) {
-  const EtcdClient member = ConnectToMember("metadata-0", Role::kMetadata);
+  EtcdClient& member = ConnectToMember("metadata-0", Role::kMetadata);
   for (const etcd::AlarmType alarm : {etcd::NOSPACE, etcd::CORRUPT}) {
     etcd::AlarmRequest request;
     request.set_action(etcd::AlarmRequest::ACTIVATE);
-    request.set_member_id(member.GetStatus().value().header().member_id());
+    request.set_member_id(Await(member.GetStatus()).value().header().member_id());
     request.set_alarm(alarm);
-    ASSERT_TRUE(CallUnary(*etcd::Maintenance::NewStub(member.GetChannel()),
-                          &etcd::Maintenance::Stub::Alarm, request, std::chrono::seconds(30))
+    ASSERT_TRUE(Await(member.Call(&EtcdClient::MaintenanceCalls::Alarm, request, std::chrono::seconds(30)))
                     .ok());
     ASSERT_TRUE(test::WaitUntil([&] {
-      const auto status = member.GetStatus();
+      const auto status = Await(member.GetStatus());
       return status.ok() && status->errors().empty();
     }));
     WriteRecord(etcd::AlarmType_Name(alarm));

@@ -47,11 +47,9 @@ v1::TlsFiles MetadataFixture::IssueFiles(Role role) const {
   return files;
 }
 
-EtcdClient MetadataFixture::ConnectToMember(const std::string& name, Role role) const {
-  return EtcdClient(
-      TlsContext::Load(IssueFiles(role))
-          .value()
-          .CreateChannel(GetEtcdEndpoint(cluster_.GetDirectory().FindNode(name).value())));
+EtcdClient& MetadataFixture::ConnectToMember(const std::string& name, Role role) const {
+  return clients_.emplace_back(*runtime_, TlsContext::Load(IssueFiles(role)).value(),
+                               cluster_.GetDirectory().FindNode(name).value());
 }
 
 CampaignConfig MetadataFixture::MakeConfig(const std::string& node_name) const {
@@ -85,8 +83,8 @@ absl::Status MetadataFixture::CompareAndSwap(const std::string& expected, const 
 }
 
 std::string MetadataFixture::ReadLeaderRecord() const {
-  return ConnectToMember("metadata-0")
-      .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30))
+  return Await(ConnectToMember("metadata-0")
+      .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30)))
       .value();
 }
 

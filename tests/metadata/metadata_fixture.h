@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -37,7 +38,12 @@ class BlockingSession {
 class MetadataFixture : public testing::Test {
  protected:
   v1::TlsFiles IssueFiles(Role role) const;
-  EtcdClient ConnectToMember(const std::string& name, Role role = Role::kCoordinator) const;
+  // The client lives as long as the fixture.
+  EtcdClient& ConnectToMember(const std::string& name, Role role = Role::kCoordinator) const;
+  template <typename T>
+  T Await(Task<T> task) const {
+    return RunOnLoop(*runtime_, std::move(task));
+  }
   CampaignConfig MakeConfig(const std::string& node_name) const;
   absl::StatusOr<std::unique_ptr<BlockingSession>> RunCampaign(CampaignConfig config) const;
   std::unique_ptr<BlockingSession> BecomeLeader(const std::string& node_name) const {
@@ -64,6 +70,7 @@ class MetadataFixture : public testing::Test {
   void RestoreDisk(const std::string& name) const;
 
   const std::unique_ptr<AsioRuntime> runtime_ = AsioRuntime::Create({});
+  mutable std::list<EtcdClient> clients_;
   const test::TestCluster cluster_{{}, test::StartedRoles::kMetadataOnly};
   const std::vector<std::string> members_ = {"metadata-0", "metadata-1", "metadata-2"};
 };

@@ -50,7 +50,7 @@ class SupervisorTest : public MetadataFixture {
 
   void ExpectRecordsOnEveryMember() const {
     for (const std::string& name : members_) {
-      const StoredCell cell = ConnectToMember(name).ReadCell("main").value();
+      const StoredCell cell = Await(ConnectToMember(name).ReadCell("main")).value();
       EXPECT_EQ(VerifyCell(cell).status(), absl::OkStatus());
       EXPECT_THAT(CommitLog(0, {}).Recover(cell, {}).value(),
                   ElementsAre(Key("base"), Key("confirmed")));
@@ -71,10 +71,10 @@ TEST_F(SupervisorTest, EachMemberRejoinsWithAnEmptyDisk) {
 
 TEST_F(SupervisorTest, KillingTheSupervisorKillsEtcd) {
   const v1::NodeDescription node = cluster_.GetDirectory().FindNode("metadata-0").value();
-  const EtcdClient client = ConnectToMember("metadata-0");
-  ASSERT_TRUE(client.GetStatus().ok());
+  EtcdClient& client = ConnectToMember("metadata-0");
+  ASSERT_TRUE(Await(client.GetStatus()).ok());
   ASSERT_EQ(kill(cluster_.GetClient().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
-  EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(client.GetStatus().status()); }));
+  EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(Await(client.GetStatus()).status()); }));
 }
 
 TEST_F(SupervisorTest, KeepsAConfirmedWriteWhenADiskIsRolledBack) {
@@ -101,13 +101,13 @@ TEST_F(SupervisorTest, RecoversWhenOneOfTwoVotersIsEmptiedDuringARejoin) {
   WriteRecord("base");
   KillMembers({"metadata-2"});
   // These are the first steps of member 2's rejoin.
-  const EtcdClient client = ConnectToMember("metadata-0", Role::kMetadata);
+  EtcdClient& client = ConnectToMember("metadata-0", Role::kMetadata);
   const std::string peer_url =
       "https://" + cluster_.GetDirectory().FindNode("metadata-2")->etcd_peer_address();
   ASSERT_TRUE(test::WaitUntil([&] {
-    const auto list = client.ListMembers().value_or(etcd::MemberListResponse());
+    const auto list = Await(client.ListMembers()).value_or(etcd::MemberListResponse());
     for (const etcd::Member& member : list.members()) {
-      if (member.peer_urls(0) == peer_url) client.RemoveMember(member.id()).IgnoreError();
+      if (member.peer_urls(0) == peer_url) Await(client.RemoveMember(member.id())).IgnoreError();
     }
     return list.members_size() == 2;
   }));

@@ -51,14 +51,19 @@ bool RetentionSweeper::HasExpired(const v1::TenantRecord& tenant, const v1::JobR
 
 Task<void> RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
                                                const std::vector<v1::JobRecord>& page) {
-  std::vector<JobPointer> deleted_jobs;
+  std::vector<Task<void>> deletions;
   for (const v1::JobRecord& job : page) {
-    if (!HasExpired(tenant, job) || parts_.table.IsRecent(job)) continue;
-    co_await jobs_.DeleteJob(deleted_jobs.emplace_back(std::make_shared<v1::JobRecord>(job)));
+    if (HasExpired(tenant, job)) deletions.push_back(DeleteJob(tenant, job.header().job_id()));
   }
-  for (const JobPointer& job : deleted_jobs) {
-    while (parts_.table.IsRecent(*job)) co_await parts_.archiver.WaitForProgress();
-  }
+  co_await WhenAll(parts_.context.runtime, std::move(deletions));
+}
+
+Task<void> RetentionSweeper::DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id) {
+  // The tenant may have deleted the job since the listing, which has released its bytes.
+  const absl::StatusOr<JobPointer> job = co_await parts_.table.Find(tenant, job_id);
+  if (!job.ok()) co_return;
+  co_await jobs_.DeleteJob(*job);
+  while (parts_.table.IsRecent(**job)) co_await parts_.archiver.WaitForProgress();
 }
 
 }  // namespace keylease::coordinator

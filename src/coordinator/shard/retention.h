@@ -19,6 +19,7 @@ class RetentionSweeper {
   // Finishes once their records have left etcd, so a sweep holds one page of the recent jobs.
   Task<void> DeleteExpiredJobs(const v1::TenantRecord& tenant,
                                const std::vector<v1::JobRecord>& page);
+  Task<void> DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id);
 
   const ShardParts parts_;
   JobManager& jobs_;

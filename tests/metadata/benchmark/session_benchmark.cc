@@ -48,10 +48,10 @@ class SessionBenchmark : public MetadataFixture {
     fmt::print("window {}: {:.0f} mutations/s, p50 {:.1f} ms, p99 {:.1f} ms, database {} MB\n",
                window, 2 * latencies_ms.size() / duration_s, latencies_ms[latencies_ms.size() / 2],
                latencies_ms[latencies_ms.size() * 99 / 100],
-               first_member_.GetStatus().value().database_size() / 1'000'000);
+               Await(first_member_.GetStatus()).value().database_size() / 1'000'000);
   }
 
-  const EtcdClient first_member_ = ConnectToMember("metadata-0");
+  EtcdClient& first_member_ = ConnectToMember("metadata-0");
   size_t sequence_ = 0;
 };
 

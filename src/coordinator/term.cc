@@ -6,9 +6,9 @@ namespace keylease::coordinator {
 namespace {
 
 void AddTenantSettings(const v1::TenantRecord& tenant, v1::CoordinatorToGateway& message) {
-  (*message.mutable_call_rate_quotas())[tenant.name()] = tenant.settings().call_rate_quota();
   v1::CoordinatorToGateway::Tenant& entry = (*message.mutable_tenants())[tenant.name()];
   entry.set_weight(tenant.settings().weight());
+  entry.set_call_rate_quota(tenant.settings().call_rate_quota());
   *entry.mutable_revoked_serials() = tenant.revoked_serials();
 }
 

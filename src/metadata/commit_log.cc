@@ -151,7 +151,8 @@ absl::StatusOr<size_t> CommitLog::CopyLiveRecords(Clock::time_point now, WriteSe
     if ((byte_count += live_bytes) > 2 * kMaxCopiedBytes) break;
     std::vector<Mutation> copies;
     copies.reserve(live_records.size());
-    for (auto* record : live_records) copies.push_back({record->first, std::move(record->second.value)});
+    for (auto* record : live_records)
+      copies.push_back({record->first, std::move(record->second.value)});
     KL_RETURN_IF_ERROR(WriteSegment(std::move(copies), now, writes));
     segments_.back().copy_count = segment.copy_count + 1;
   }

@@ -54,7 +54,8 @@ class CommitLog {
   };
 
   void AddSegment(std::string name, std::vector<Mutation> mutations, Clock::time_point now);
-  absl::Status WriteSegment(std::vector<Mutation> mutations, Clock::time_point now, WriteSet& writes);
+  absl::Status WriteSegment(std::vector<Mutation> mutations, Clock::time_point now,
+                            WriteSet& writes);
   // Returns the number of leading segments that the checkpoint may visit.
   absl::StatusOr<size_t> CopyLiveRecords(Clock::time_point now, WriteSet& writes);
   void UpdateChecksum(const std::string& stored_key, const std::optional<std::string>& value);

@@ -14,11 +14,12 @@ namespace keylease::metadata {
 
 // Awaits `method` of `stub`, the result of a generated stub's async().
 template <typename Stub, typename Request, typename Response>
-Task<absl::StatusOr<Response>> CallMethod(
-    net::UnaryCaller& caller, std::type_identity_t<Stub>* stub,
-    void (Stub::*method)(grpc::ClientContext*, const Request*, Response*,
-                         std::function<void(grpc::Status)>),
-    std::type_identity_t<Request> request, Duration timeout) {
+Task<absl::StatusOr<Response>> CallMethod(net::UnaryCaller& caller,
+                                          std::type_identity_t<Stub>* stub,
+                                          void (Stub::*method)(grpc::ClientContext*, const Request*,
+                                                               Response*,
+                                                               std::function<void(grpc::Status)>),
+                                          std::type_identity_t<Request> request, Duration timeout) {
   return caller.Call<Response>(std::move(request), timeout, [stub, method](auto... arguments) {
     (stub->*method)(std::move(arguments)...);
   });
@@ -39,10 +40,11 @@ class EtcdClient final : public EtcdMember {
 
   // `method` belongs to one of the four types above.
   template <typename Stub, typename Request, typename Response>
-  Task<absl::StatusOr<Response>> Call(
-      void (Stub::*method)(grpc::ClientContext*, const Request*, Response*,
-                           std::function<void(grpc::Status)>),
-      std::type_identity_t<Request> request = {}, Duration timeout = kDefaultTimeout) {
+  Task<absl::StatusOr<Response>> Call(void (Stub::*method)(grpc::ClientContext*, const Request*,
+                                                           Response*,
+                                                           std::function<void(grpc::Status)>),
+                                      std::type_identity_t<Request> request = {},
+                                      Duration timeout = kDefaultTimeout) {
     return CallMethod(caller_, std::get<Stub*>(calls_), method, std::move(request), timeout);
   }
 

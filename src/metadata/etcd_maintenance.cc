@@ -27,8 +27,8 @@ Task<absl::Status> AddRole(EtcdClient& member, const std::string& role) {
       (co_await member.Call(&EtcdClient::AuthCalls::RoleAdd, request)).status());
 }
 
-Task<absl::Status> GrantPrefix(EtcdClient& member, const std::string& role, const std::string& prefix,
-                         etcd::Permission::Type type) {
+Task<absl::Status> GrantPrefix(EtcdClient& member, const std::string& role,
+                               const std::string& prefix, etcd::Permission::Type type) {
   etcd::GrantPermissionRequest request;
   request.set_role(role);
   request.mutable_permission()->set_type(type);
@@ -42,8 +42,8 @@ Task<absl::Status> AddUser(EtcdClient& member, const std::string& user, const st
   etcd::UserAddRequest addition;
   addition.set_name(user);
   addition.mutable_options()->set_no_password(true);
-  KL_CO_RETURN_IF_ERROR(IgnoreExisting(
-      (co_await member.Call(&EtcdClient::AuthCalls::UserAdd, addition)).status()));
+  KL_CO_RETURN_IF_ERROR(
+      IgnoreExisting((co_await member.Call(&EtcdClient::AuthCalls::UserAdd, addition)).status()));
   etcd::GrantRoleRequest grant;
   grant.set_user(user);
   grant.set_role(role);
@@ -52,13 +52,15 @@ Task<absl::Status> AddUser(EtcdClient& member, const std::string& user, const st
 
 Task<absl::Status> FreeSpace(EtcdClient& member) {
   etcd::CompactionRequest compaction;
-  KL_CO_ASSIGN_OR_RETURN(const int64_t revision, co_await member.ReadRevision(EtcdClient::kDefaultTimeout));
+  KL_CO_ASSIGN_OR_RETURN(const int64_t revision,
+                         co_await member.ReadRevision(EtcdClient::kDefaultTimeout));
   compaction.set_revision(revision);
   compaction.set_physical(true);
   // Fails if another member has compacted this revision.
   (co_await member.Call(&EtcdClient::KeyValueCalls::Compact, compaction, kDefragmentationTimeout))
       .IgnoreError();
-  co_return (co_await member.Call(&EtcdClient::MaintenanceCalls::Defragment, {}, kDefragmentationTimeout))
+  co_return (
+      co_await member.Call(&EtcdClient::MaintenanceCalls::Defragment, {}, kDefragmentationTimeout))
       .status();
 }
 
@@ -73,10 +75,13 @@ Task<absl::Status> RestrictAccess(EtcdClient& member) {
   if (!user.ok() || user->roles().empty()) {
     KL_CO_RETURN_IF_ERROR(co_await AddRole(member, kRootName));
     KL_CO_RETURN_IF_ERROR(co_await AddUser(member, kRootName, kRootName));
-    KL_CO_RETURN_IF_ERROR(co_await AddUser(member, std::string(GetRoleName(Role::kMetadata)), kRootName));
+    KL_CO_RETURN_IF_ERROR(
+        co_await AddUser(member, std::string(GetRoleName(Role::kMetadata)), kRootName));
     KL_CO_RETURN_IF_ERROR(co_await AddRole(member, coordinator));
-    KL_CO_RETURN_IF_ERROR(co_await GrantPrefix(member, coordinator, kCellRoot, etcd::Permission::READ_WRITE));
-    KL_CO_RETURN_IF_ERROR(co_await GrantPrefix(member, coordinator, kRecoveryMarkerKey, etcd::Permission::READ));
+    KL_CO_RETURN_IF_ERROR(
+        co_await GrantPrefix(member, coordinator, kCellRoot, etcd::Permission::READ_WRITE));
+    KL_CO_RETURN_IF_ERROR(
+        co_await GrantPrefix(member, coordinator, kRecoveryMarkerKey, etcd::Permission::READ));
     KL_CO_RETURN_IF_ERROR(co_await AddUser(member, coordinator, coordinator));
   }
   co_return (co_await member.Call(&EtcdClient::AuthCalls::AuthEnable)).status();
@@ -93,7 +98,8 @@ Task<absl::Status> ReplaceRecoveryMarker(Runtime& runtime, EtcdClient& member) {
 Task<absl::Status> ClearAlarms(EtcdClient& member) {
   static auto& alarm_counter =
       GetCounter("metadata_alarms_total", "etcd alarms that this node has disarmed.");
-  KL_CO_ASSIGN_OR_RETURN(const etcd::AlarmResponse list, co_await member.Call(&EtcdClient::MaintenanceCalls::Alarm));
+  KL_CO_ASSIGN_OR_RETURN(const etcd::AlarmResponse list,
+                         co_await member.Call(&EtcdClient::MaintenanceCalls::Alarm));
   bool has_freed_space = false;
   for (const etcd::AlarmMember& alarm : list.alarms()) {
     // A member that is still full raises the alarm again, and its own supervisor then gets here.

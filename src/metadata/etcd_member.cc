@@ -17,7 +17,8 @@ Task<absl::StatusOr<std::string>> EtcdMember::ReadValue(std::string key, Duratio
 Task<absl::StatusOr<StoredCell>> EtcdMember::ReadCell(std::string cell_name) {
   CellReader reader(cell_name);
   while (!reader.IsComplete()) {
-    KL_CO_RETURN_IF_ERROR(reader.AddPage(co_await ReadRange(reader.GetNextRequest(), kPageTimeout)));
+    KL_CO_RETURN_IF_ERROR(
+        reader.AddPage(co_await ReadRange(reader.GetNextRequest(), kPageTimeout)));
   }
   co_return reader.TakeCell();
 }

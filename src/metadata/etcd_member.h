@@ -1,4 +1,5 @@
-// The key-value calls of one etcd member. EtcdClient implements them, and so does a simulation's model.
+// The key-value calls of one etcd member. EtcdClient implements them, and so does a simulation's
+// model.
 #pragma once
 
 #include <memory>

@@ -65,12 +65,12 @@ Task<absl::Status> MemberCheck::CheckDatabase() {
   co_return MakeError(ErrorCode::kDataLoss, "its hash differs from that of the other two members");
 }
 
-Task<absl::Status> MemberCheck::CheckCell(const std::string& cell_name,
-                                    const Members& peers) {
+Task<absl::Status> MemberCheck::CheckCell(const std::string& cell_name, const Members& peers) {
   // Read before the member's own record, which therefore cannot be older.
   v1::LeaderRecord latest;
   for (EtcdClient* peer : peers) {
-    const auto bytes = co_await peer->ReadValue(GetCellPrefix(cell_name) + kLeaderKey, kPeerTimeout);
+    const auto bytes =
+        co_await peer->ReadValue(GetCellPrefix(cell_name) + kLeaderKey, kPeerTimeout);
     const auto record = ParseLeaderRecord(bytes.value_or(""));
     if (record.ok() && record->has_checksum() && IsWrittenBefore(latest, *record)) latest = *record;
   }
@@ -91,7 +91,7 @@ Task<absl::Status> MemberCheck::CheckCell(const std::string& cell_name,
   }
   if (peers.empty()) co_return absl::OkStatus();
   co_return MakeError(peers.size() == 1 ? ErrorCode::kFailedPrecondition : ErrorCode::kDataLoss,
-                   "its records have no checksum and differ from those of every running member");
+                      "its records have no checksum and differ from those of every running member");
 }
 
 Task<bool> MemberCheck::IsHashInMinority(const Members& peers) {
@@ -99,7 +99,8 @@ Task<bool> MemberCheck::IsHashInMinority(const Members& peers) {
   const auto first_revision = co_await peers[0]->ReadRevision(kPeerTimeout);
   const auto second_revision = co_await peers[1]->ReadRevision(kPeerTimeout);
   // The member's linearizable read waits until it has applied both revisions.
-  if (!first_revision.ok() || !second_revision.ok() || !(co_await member_.ReadRevision(kPeerTimeout)).ok()) {
+  if (!first_revision.ok() || !second_revision.ok() ||
+      !(co_await member_.ReadRevision(kPeerTimeout)).ok()) {
     co_return false;
   }
   const int64_t revision = std::min(*first_revision, *second_revision);

@@ -79,7 +79,8 @@ Task<void> Supervisor::Stop() {
 }
 
 Task<absl::StatusOr<v1::LogSummary>> Supervisor::ReadLog() {
-  return RunOnPool(runtime_, Pool::kDisk, std::bind_front(ReadLogSummary, GetEtcdDirectory(config_)));
+  return RunOnPool(runtime_, Pool::kDisk,
+                   std::bind_front(ReadLogSummary, GetEtcdDirectory(config_)));
 }
 
 Task<v1::MemberState> Supervisor::ReadStateWithLog() {
@@ -105,12 +106,12 @@ Task<absl::Status> Supervisor::PermitBootstrap() {
 Task<absl::Status> Supervisor::RequestForcedRecovery() {
   if (HasQuorum(state_) || absl::c_any_of(co_await peers_.FetchStates(), HasQuorum)) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
-                     "the metadata cluster has a quorum and needs no recovery");
+                        "the metadata cluster has a quorum and needs no recovery");
   }
   KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
   if (!absl::c_linear_search(log.voter_ids(), log.member_id())) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("the log of {} is not that of a voter", config_.node().name()));
+                        fmt::format("the log of {} is not that of a voter", config_.node().name()));
   }
   is_recovery_forced_ = true;
   co_return absl::OkStatus();
@@ -142,7 +143,8 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   }
   if (absl::c_any_of(peer_states, HasQuorum)) {
     const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
-    if (leaders.empty()) co_return MakeWaitingStatus("waiting for a leader with an intact database");
+    if (leaders.empty())
+      co_return MakeWaitingStatus("waiting for a leader with an intact database");
     co_return AddContext(co_await Rejoin(*leaders.front()), "cannot rejoin yet");
   }
   if (state_.stop_token().empty()) co_await PublishLog();
@@ -217,7 +219,8 @@ Task<absl::Status> Supervisor::SuperviseRunningMember() {
   const absl::Status probe = (co_await local_etcd_.ReadRevision(kRequestTimeout)).status();
   if (probe.ok()) co_return co_await HandleQuorum();
   // That is the error of every read while a CORRUPT alarm is active.
-  if (HasErrorCode(probe, ErrorCode::kDataLoss)) KL_CO_RETURN_IF_ERROR(co_await ClearAlarms(local_etcd_));
+  if (HasErrorCode(probe, ErrorCode::kDataLoss))
+    KL_CO_RETURN_IF_ERROR(co_await ClearAlarms(local_etcd_));
   co_return co_await HandleMissingQuorum();
 }
 
@@ -237,13 +240,14 @@ Task<absl::Status> Supervisor::HandleQuorum() {
       }
     }
     // No other member joins, and so no coordinator writes, until `has_quorum` is published.
-    if (!run_->had_quorum) KL_CO_RETURN_IF_ERROR(co_await ReplaceRecoveryMarker(runtime_, local_etcd_));
+    if (!run_->had_quorum)
+      KL_CO_RETURN_IF_ERROR(co_await ReplaceRecoveryMarker(runtime_, local_etcd_));
   }
   run_->had_quorum = true;
   run_->stall_start_time = runtime_.GetTime();
-    state_.set_has_quorum(true);
-    state_.set_member_id(status.header().member_id());
-    state_.set_is_leader(status.leader() == status.header().member_id());
+  state_.set_has_quorum(true);
+  state_.set_member_id(status.header().member_id());
+  state_.set_is_leader(status.leader() == status.header().member_id());
   if (!status.errors().empty()) KL_CO_RETURN_IF_ERROR(co_await ClearAlarms(local_etcd_));
   co_await run_->check.MaybeRun();
   state_.set_integrity(run_->check.GetIntegrity());
@@ -252,10 +256,12 @@ Task<absl::Status> Supervisor::HandleQuorum() {
   stall_count_ = crash_count_ = 0;
   is_disk_damaged_ = false;
   if (!run_->is_access_restricted && state_.is_leader()) {
-    KL_CO_RETURN_IF_ERROR(AddContext(co_await RestrictAccess(local_etcd_), "cannot enable access control"));
+    KL_CO_RETURN_IF_ERROR(
+        AddContext(co_await RestrictAccess(local_etcd_), "cannot enable access control"));
     run_->is_access_restricted = true;
   }
-  if (voter_count == 1) co_return MakeWaitingStatus("writes wait for a second metadata node to join");
+  if (voter_count == 1)
+    co_return MakeWaitingStatus("writes wait for a second metadata node to join");
   if (voter_count > 1) {
     // The disk has been in use without interruption, so it cannot have been rolled back.
     co_await StopEtcd("a second voter has joined");
@@ -268,7 +274,8 @@ Task<absl::Status> Supervisor::HandleDamage() {
   absl::Status damage = run_->check.GetStatus();
   const MemberStates peer_states = co_await peers_.FetchStates();
   // The log has its own checksums, so the member's vote stays valid until it can be spared.
-  bool is_dispensable = absl::c_all_of(peer_states, HasQuorum) && peer_states.size() == peers_.GetCount() &&
+  bool is_dispensable = absl::c_all_of(peer_states, HasQuorum) &&
+                        peer_states.size() == peers_.GetCount() &&
                         absl::c_any_of(peer_states, IsIntactLeader);
   for (const v1::MemberState& peer : peer_states) {
     if (state_.is_leader() && peer.has_quorum() && peer.integrity() == v1::MemberState::INTACT) {
@@ -288,7 +295,7 @@ Task<absl::Status> Supervisor::HandleDamage() {
 }
 
 Task<absl::Status> Supervisor::HandleMissingQuorum() {
-    state_.set_has_quorum(false);
+  state_.set_has_quorum(false);
   const MemberStates peer_states = co_await peers_.FetchStates();
   const bool has_peer_quorum = absl::c_any_of(peer_states, HasQuorum);
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
@@ -323,16 +330,18 @@ bool Supervisor::IsQuorumImpossible(const MemberStates& peer_states) const {
 Task<absl::Status> Supervisor::MaybePromote(EtcdClient& leader) {
   // etcd itself would promote a learner that has 90% of the log.
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse status, co_await local_etcd_.GetStatus());
-  if (status.applied_index() < run_->catch_up_index) co_return MakeWaitingStatus("applying the log");
+  if (status.applied_index() < run_->catch_up_index)
+    co_return MakeWaitingStatus("applying the log");
   co_return co_await leader.PromoteLearner(run_->learner_id);
 }
 
 Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
-                                   const std::vector<v1::NodeDescription>& members) {
+                                         const std::vector<v1::NodeDescription>& members) {
   static prometheus::Counter& start_counter =
       GetCounter("metadata_etcd_starts_total", "Times that this node has started etcd.");
   WithdrawLog();
-  KL_CO_RETURN_IF_ERROR(co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode)));
+  KL_CO_RETURN_IF_ERROR(co_await RunOnPool(
+      runtime_, Pool::kDisk, std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode)));
   if (mode == EtcdStartMode::kJoin) is_disk_damaged_ = false;
   KL_CO_ASSIGN_OR_RETURN(auto process, EtcdProcess::Start(etcd_program_, config_, mode, members));
   run_.emplace(std::move(process), mode, runtime_.GetTime(),

@@ -60,6 +60,14 @@ class CollectionTest : public testing::Test {
     }
   }
 
+  // A takeover after a recovery learns of the jobs that FillArchive wrote.
+  void StartRetention(uint64_t retention_s) {
+    cell_.etcd.ReplaceRecoveryMarker();
+    cell_.RestartCoordinators();
+    settings_.set_retention_s(retention_s);
+    cell_.UpdateSettings(settings_);
+  }
+
   SimulatedCell cell_;
   v1::TenantSettings settings_;
 };
@@ -143,8 +151,7 @@ TEST_F(CollectionTest, AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead) {
 TEST_F(CollectionTest, RetentionReachesAnIdentifierFromTheFuture) {
   FillArchive(600, {});
   FillArchive(1, days(30));
-  settings_.set_retention_s(100);
-  cell_.UpdateSettings(settings_);
+  StartRetention(100);
   // The archive always has more than a page of jobs within the retention period.
   for (int count = 0; count < 3; ++count) {
     FillArchive(600, {});
@@ -155,8 +162,7 @@ TEST_F(CollectionTest, RetentionReachesAnIdentifierFromTheFuture) {
 
 TEST_F(CollectionTest, RetentionDeletesABacklogOnePageAtATime) {
   FillArchive(3000, -days(1));
-  settings_.set_retention_s(1);
-  cell_.UpdateSettings(settings_);
+  StartRetention(1);
   uint64_t max_recent_job_count = 0;
   while (cell_.CountObjects(GetJobRecordPrefix(kTenant)) > 0) {
     ASSERT_LT(cell_.simulator.GetElapsedTime(), seconds(60));

@@ -171,8 +171,9 @@ TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
 TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
   for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
                           Role::kGateway, Role::kStore, Role::kOperator}) {
-    EXPECT_EQ(Await(ConnectToMember("metadata-0", role).ReadRevision(std::chrono::seconds(30))).ok(),
-              role == Role::kCoordinator || role == Role::kMetadata)
+    EXPECT_EQ(
+        Await(ConnectToMember("metadata-0", role).ReadRevision(std::chrono::seconds(30))).ok(),
+        role == Role::kCoordinator || role == Role::kMetadata)
         << GetRoleName(role);
   }
 }

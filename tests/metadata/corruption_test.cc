@@ -137,8 +137,9 @@ TEST_F(CorruptionTest, AlarmsAreDisarmed) {
     request.set_action(etcd::AlarmRequest::ACTIVATE);
     request.set_member_id(Await(member.GetStatus()).value().header().member_id());
     request.set_alarm(alarm);
-    ASSERT_TRUE(Await(member.Call(&EtcdClient::MaintenanceCalls::Alarm, request, std::chrono::seconds(30)))
-                    .ok());
+    ASSERT_TRUE(
+        Await(member.Call(&EtcdClient::MaintenanceCalls::Alarm, request, std::chrono::seconds(30)))
+            .ok());
     ASSERT_TRUE(test::WaitUntil([&] {
       const auto status = Await(member.GetStatus());
       return status.ok() && status->errors().empty();

@@ -84,7 +84,7 @@ absl::Status MetadataFixture::CompareAndSwap(const std::string& expected, const 
 
 std::string MetadataFixture::ReadLeaderRecord() const {
   return Await(ConnectToMember("metadata-0")
-      .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30)))
+                   .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30)))
       .value();
 }
 

@@ -74,7 +74,8 @@ TEST_F(SupervisorTest, KillingTheSupervisorKillsEtcd) {
   EtcdClient& client = ConnectToMember("metadata-0");
   ASSERT_TRUE(Await(client.GetStatus()).ok());
   ASSERT_EQ(kill(cluster_.GetClient().GetNodeReports({node})[0].status.pid(), SIGKILL), 0);
-  EXPECT_TRUE(test::WaitUntil([&] { return absl::IsUnavailable(Await(client.GetStatus()).status()); }));
+  EXPECT_TRUE(
+      test::WaitUntil([&] { return absl::IsUnavailable(Await(client.GetStatus()).status()); }));
 }
 
 TEST_F(SupervisorTest, KeepsAConfirmedWriteWhenADiskIsRolledBack) {

@@ -138,10 +138,7 @@ void JobTable::RecordArchivedId(const std::string& tenant_name, const std::strin
     return context_.session.Commit({PutGreatestArchivedId(tenant_name, job_id)});
   }
   // As the greatest, this identifier would send every admission to the stores until its time.
-  v1::WatermarkRecord& record = tenant.watermark;
-  const bool has_range = record.greatest_future_id() > tenant.greatest_archived_id;
-  if (!has_range || job_id < record.least_future_id()) record.set_least_future_id(job_id);
-  if (job_id > record.greatest_future_id()) record.set_greatest_future_id(job_id);
+  AddFutureId(job_id, tenant.greatest_archived_id, tenant.watermark);
   SaveWatermark(tenant_name);
 }
 
@@ -160,9 +157,7 @@ void JobTable::RemoveArchived(const v1::JobRecord& job) {
 }
 
 void JobTable::SaveWatermark(const std::string& tenant) {
-  v1::WatermarkRecord& record = GetWatermark(tenant);
-  record.set_format_version(kWatermarkRecordVersion);
-  context_.session.Commit({PutWatermark(tenant, record)});
+  context_.session.Commit({PutWatermark(tenant, GetWatermark(tenant))});
 }
 
 absl::Status JobTable::CheckWatermark(const std::string& tenant, const std::string& job_id) {

@@ -60,6 +60,13 @@ absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot)
   return records;
 }
 
+void AddFutureId(const std::string& job_id, const std::string& greatest_archived_id,
+                 v1::WatermarkRecord& record) {
+  const bool has_range = record.greatest_future_id() > greatest_archived_id;
+  if (!has_range || job_id < record.least_future_id()) record.set_least_future_id(job_id);
+  if (job_id > record.greatest_future_id()) record.set_greatest_future_id(job_id);
+}
+
 Mutation PutCell(const v1::CellRecord& cell) {
   return Mutation::Put(kCellKey, cell.SerializeAsString());
 }
@@ -75,7 +82,8 @@ Mutation PutTenantUsage(const v1::TenantRecord& tenant) {
   return Mutation::Put(kUsagePrefix + tenant.name(), usage.SerializeAsString());
 }
 
-Mutation PutWatermark(const std::string& tenant, const v1::WatermarkRecord& record) {
+Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record) {
+  record.set_format_version(kWatermarkRecordVersion);
   return Mutation::Put(kWatermarkPrefix + tenant, record.SerializeAsString());
 }
 

@@ -25,12 +25,16 @@ struct CellRecords {
 
 absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot);
 
+// Widens the record's range of future identifiers, or starts a new one if the last has passed.
+void AddFutureId(const std::string& job_id, const std::string& greatest_archived_id,
+                 v1::WatermarkRecord& record);
+
 // Each returns the mutation that stores its argument.
 metadata::Mutation PutCell(const v1::CellRecord& cell);
 metadata::Mutation PutTenant(const v1::TenantRecord& tenant);
 // Stores only the fields that jobs change. They override those of the last PutTenant.
 metadata::Mutation PutTenantUsage(const v1::TenantRecord& tenant);
-metadata::Mutation PutWatermark(const std::string& tenant, const v1::WatermarkRecord& record);
+metadata::Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record);
 metadata::Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id);
 metadata::Mutation PutJob(const v1::JobRecord& job);
 metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);

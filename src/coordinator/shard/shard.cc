@@ -107,10 +107,10 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request.delete_job()));
     case v1::TenantRequest::kListJobs:
       co_return co_await ReturnWhenDurable(co_await table_.List(tenant, request.list_jobs()));
-    default:
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "this coordinator does not know the operation");
+    case v1::TenantRequest::OPERATION_NOT_SET:
+      break;
   }
+  co_return MakeError(ErrorCode::kInvalidArgument, "this coordinator does not know the operation");
 }
 
 Task<Shard::Result> Shard::DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id) {

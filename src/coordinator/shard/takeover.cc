@@ -26,15 +26,15 @@ constexpr uint64_t kEpochAllowance = 1000;
 
 constexpr size_t kMaxConcurrentJobCount = 64;
 
-// Returns the objects under `prefix` in name order, with their content if `include_content` is set.
+// Returns every page of `request`.
 Task<absl::StatusOr<std::vector<store::Object>>> ListAll(store::ObjectStore& stores, uint32_t group,
-                                                         std::string prefix, bool include_content) {
-  store::ListRequest request{.prefix = std::move(prefix)};
+                                                         store::ListRequest request) {
   std::vector<store::Object> objects;
   while (true) {
-    KL_CO_ASSIGN_OR_RETURN(std::vector<store::Object> page,
-                           co_await (include_content ? ListWithContent(stores, group, request)
-                                                     : stores.List(group, request)));
+    KL_CO_ASSIGN_OR_RETURN(
+        std::vector<store::Object> page,
+        co_await (request.include_content ? ListWithContent(stores, group, request)
+                                          : stores.List(group, request)));
     std::ranges::move(page, std::back_inserter(objects));
     if (page.size() < request.limit) co_return objects;
     request.start_after = objects.back().reference.name();
@@ -73,9 +73,10 @@ class Reconciliation {
 
  private:
   Task<absl::Status> AdoptTenants(const std::string& cell_name) {
-    KL_CO_ASSIGN_OR_RETURN(
-        const auto copies,
-        co_await ListAll(stores_, kBackupGroup, GetTenantBackupPrefix(cell_name, ""), true));
+    KL_CO_ASSIGN_OR_RETURN(const auto copies,
+                           co_await ListAll(stores_, kBackupGroup,
+                                            {.prefix = GetTenantBackupPrefix(cell_name, ""),
+                                             .include_content = true}));
     for (const store::Object& object : copies) {
       KL_CO_ASSIGN_OR_RETURN(
           const auto copy,
@@ -90,7 +91,21 @@ class Reconciliation {
       greatest_id = std::max(greatest_id, id_bound);
       session_.Commit({PutTenant(tenant)});
       session_.Commit({PutGreatestArchivedId(name, greatest_id)});
+      KL_CO_RETURN_IF_ERROR(co_await AdoptFutureIds(tenant, greatest_id));
     }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> AdoptFutureIds(const v1::TenantRecord& tenant, const std::string& id_bound) {
+    const std::string prefix = GetJobRecordPrefix(tenant.name());
+    KL_CO_ASSIGN_OR_RETURN(const auto jobs, co_await ListAll(stores_, tenant.home_group(),
+                                                             {prefix, prefix + id_bound}));
+    if (jobs.empty()) co_return absl::OkStatus();
+    v1::WatermarkRecord& record = records_.watermarks[tenant.name()];
+    for (const store::Object& job : {jobs.front(), jobs.back()}) {
+      AddFutureId(job.reference.name().substr(prefix.size()), id_bound, record);
+    }
+    session_.Commit({PutWatermark(tenant.name(), record)});
     co_return absl::OkStatus();
   }
 
@@ -119,7 +134,8 @@ class Reconciliation {
     const std::string prefix = GetResultPrefix(GetTenantName(job), job.header().job_id());
     std::map<uint64_t, v1::ObjectReference> results_by_part;
     for (const uint32_t group : stores_.GetGroupIndexes()) {
-      KL_CO_ASSIGN_OR_RETURN(const auto objects, co_await ListAll(stores_, group, prefix, false));
+      KL_CO_ASSIGN_OR_RETURN(const auto objects,
+                             co_await ListAll(stores_, group, {.prefix = prefix}));
       for (const store::Object& object : objects) {
         const uint64_t part_index = std::strtoull(&object.reference.name()[prefix.size()], {}, 10);
         results_by_part[part_index] = object.reference;

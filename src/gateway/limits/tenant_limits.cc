@@ -26,9 +26,10 @@ TenantLimits::TenantLimits(Runtime& runtime)
       compilations_(runtime, {"compilation", kMaxCompilationCount - 1, 1, kCompilationTimeout}) {}
 
 void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
-  for (const auto& [tenant, quota] : message.call_rate_quotas())
-    rate_limiter_.SetQuota(tenant, quota);
-  for (const auto& [tenant, settings] : message.tenants()) settings_by_tenant_[tenant] = settings;
+  for (const auto& [tenant, settings] : message.tenants()) {
+    rate_limiter_.SetQuota(tenant, settings.call_rate_quota());
+    settings_by_tenant_[tenant] = settings;
+  }
 }
 
 absl::Status TenantLimits::AdmitCall(const Identity& caller) {

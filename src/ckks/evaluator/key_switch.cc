@@ -199,8 +199,10 @@ class LimbSwitcher {
         prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes,
                            product.key_tile_bytes);
       }
+      if (product.target->limbs[0] + offset == last_listed_output_) continue;
       prefetch_list_.Add(product.target->limbs[half] + offset, tile_size_);
     }
+    last_listed_output_ = product.target->limbs[0] + offset;
     prefetch_list_.Add(product.rotation->source_indices.data() + offset, tile_size_);
     if (const Factor& weights = product.weights; weights.residues != nullptr) {
       const size_t mirrored = degree_ - tile_size_ - offset;
@@ -332,6 +334,8 @@ class LimbSwitcher {
   const uint64_t lift_factor_;
 
   PrefetchList prefetch_list_;
+  // Consecutive products often add to one tile, which is then cached.
+  const uint64_t* last_listed_output_ = nullptr;
   std::vector<Block> scratch_;
   // The sums come first.
   std::deque<Target> targets_;

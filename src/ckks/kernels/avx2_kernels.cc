@@ -61,6 +61,7 @@ class FmaArithmetic {
   };
 
   static constexpr size_t kLaneCount = 4;
+  static constexpr bool kTwistsLeaves = false;
   static constexpr size_t kStagesPerPass = 4;
   // One more than this many products of a lazy and a canonical residue stay below kSumOffset / 3.
   static constexpr size_t kMaxSumLength = IsNarrow ? 12 : 3;
@@ -184,6 +185,8 @@ class FmaArithmetic {
     x = Center(x + y);
     y = MultiplyTwiddle(difference, twiddle);
   }
+  static void FinishInversePass(__m256d* /*vectors*/) {}
+  static __m256d FinishInverseProduct(__m256d product) { return product; }
   static void Interleave(__m256d& x, __m256d& y) {
     const __m256d even = _mm256_unpacklo_pd(x, y);
     const __m256d odd = _mm256_unpackhi_pd(x, y);
@@ -210,8 +213,10 @@ class FmaArithmetic {
     const __m256d high = _mm256_fmadd_pd(left, right, sum.high);
     sum = {high, sum.low + _mm256_fmadd_pd(left, right, sum.high - high)};
   }
+  template <bool IsShort = false>
   __m256d ReduceToFactor(const Accumulator& sum) const { return Center(Collapse(sum)); }
   void Fold(Accumulator& sum) const { sum = StartSum(ReduceToFactor(sum)); }
+  template <bool IsShort = false>
   __m256d Reduce(const Accumulator& sum) const { return Normalize(Collapse(sum)); }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
   bool IsCanonical(__m256d residues) const {

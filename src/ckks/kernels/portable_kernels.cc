@@ -21,6 +21,7 @@ class PortableArithmetic {
   };
 
   static constexpr size_t kLaneCount = 1;
+  static constexpr bool kTwistsLeaves = false;
   static constexpr size_t kStagesPerPass = 2;
   static constexpr size_t kMaxSumLength = kMaxTermCount;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 62;
@@ -93,6 +94,8 @@ class PortableArithmetic {
     x = SubtractIfAtLeast(x + y, 2 * prime_);
     y = MultiplyTwiddle(difference, twiddle);
   }
+  static void FinishInversePass(uint64_t* /*vectors*/) {}
+  static uint64_t FinishInverseProduct(uint64_t product) { return product; }
   static uint64_t MakeLazy(uint64_t residues) { return residues; }
   uint64_t Normalize(uint64_t residue) const {
     return SubtractIfAtLeast(SubtractIfAtLeast(residue, 2 * prime_), prime_);
@@ -107,10 +110,12 @@ class PortableArithmetic {
   static void AddProduct(uint64_t left, uint64_t right, Uint128& sum) {
     sum += Uint128{left} * right;
   }
+  template <bool IsShort = false>
   uint64_t ReduceToFactor(Uint128 sum) const {
     return MultiplyTwiddle(sum >> 64, word_base_) + MultiplyTwiddle(sum, one_);
   }
   void Fold(Uint128& sum) const { sum = ReduceToFactor(sum); }
+  template <bool IsShort = false>
   uint64_t Reduce(Uint128 sum) const { return Normalize(ReduceToFactor(sum)); }
   static uint64_t GetMaximum(uint64_t left, uint64_t right) { return std::max(left, right); }
   bool IsCanonical(uint64_t residue) const { return residue < prime_; }

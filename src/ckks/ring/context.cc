@@ -79,7 +79,7 @@ InstructionSet GetDefaultInstructionSet() {
 
 size_t GetContextBytes(const Parameters& parameters) {
   const size_t degree = parameters.GetRingDegree();
-  return parameters.GetPrimes().size() * GetKernelTableBytes(degree) + degree * sizeof(double);
+  return parameters.GetPrimes().size() * GetTwiddleBytes(degree) + degree * sizeof(double);
 }
 
 size_t GetLiveContextBytes() { return live_context_bytes; }

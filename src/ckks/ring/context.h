@@ -24,9 +24,9 @@ bool IsSupported(InstructionSet instruction_set);
 // name a slower one. All instruction sets give identical results.
 InstructionSet GetDefaultInstructionSet();
 
-// The memory of the context of `parameters`: 18 MB at `full`.
+// Bounds the memory of the context of `parameters`: 18 MB at `full`.
 size_t GetContextBytes(const Parameters& parameters);
-// The memory of all contexts in the process.
+// Its sum over all contexts in the process.
 size_t GetLiveContextBytes();
 
 // Immutable and thread-safe.

@@ -221,7 +221,7 @@ class HardwareProbe {
   }
 
   // The memory floor applies only to keys and diagonals that are not in a cache.
-  Json GetLowWatermark(size_t ntt_count, size_t byte_count) const {
+  Json GetFloors(size_t ntt_count, size_t byte_count) const {
     const double bytes_per_second = buffer_.size() * kBlockBytes / GetMedian(read_seconds_);
     return {{"ntt_count", ntt_count},
             {"ntt_s", GetMedian(ntt_seconds_)},
@@ -244,27 +244,31 @@ class HardwareProbe {
 };
 
 // Returns null for an operation without a floor.
-Json ComputeFloor(const Operation& operation, const ckks::Parameters& parameters,
+Json ComputeFloor(const Operation& operation, const ckks::Parameters& pool,
                   const EngineBenchmarkOptions& options, size_t baby_count,
                   const HardwareProbe& probe) {
-  const size_t limbs = operation.limb_count;
-  const size_t key_bytes = ckks::GetResidentKeyBytes(parameters, limbs, options.key_storage);
-  // Each digit, and each polynomial that is divided by P, takes one transform per limb.
-  const size_t rotation_ntt_count = (limbs + 2) * (limbs + 1);
-  const size_t two_prime_digit_count = ckks::ListDigits(limbs, ckks::DigitWidth::kTwoPrimes).size();
-  if (operation.make_trial == &TrialFactory::MakeRotation) {
-    return probe.GetLowWatermark(rotation_ntt_count, key_bytes);
+  const bool is_product = operation.make_trial == &TrialFactory::MakeProduct;
+  const bool is_matrix = operation.make_trial == &TrialFactory::MakeMatrixProduct;
+  if (!is_product && !is_matrix && operation.make_trial != &TrialFactory::MakeRotation)
+    return nullptr;
+  const ckks::KeySwitchShape shape = SelectBenchmarkShape(
+      pool, operation.limb_count, is_product ? SwitchUse::kRelinearization : SwitchUse::kRotation);
+  const size_t prime_count = shape.GetBasis().GetPrimes().GetCount();
+  // Each digit, and each polynomial that is divided by P, takes one transform per prime.
+  size_t ntt_count = (shape.digits.size() + 2) * prime_count;
+  size_t byte_count = ckks::GetResidentKeyBytes(
+      pool, ckks::MakeHybridSlice(pool, v1::KEY_ROLE_RELINEARIZATION, 0, shape),
+      options.key_storage);
+  if (is_matrix) {
+    const size_t giant_count = kMatrixSize / baby_count;
+    ntt_count += (giant_count - 1) * (shape.digits.size() + 1) * prime_count;
+    byte_count = (baby_count + giant_count - 2) * byte_count +
+                 kMatrixSize * ckks::GetPlaintextBytes(pool, pool.GetSlotCount(), shape.GetBasis());
   }
-  if (operation.make_trial == &TrialFactory::MakeProduct) {
-    return probe.GetLowWatermark((two_prime_digit_count + 2) * (limbs + 1), key_bytes);
-  }
-  if (operation.make_trial != &TrialFactory::MakeMatrixProduct) return nullptr;
-  const size_t giant_count = kMatrixSize / baby_count;
-  return probe.GetLowWatermark(
-      rotation_ntt_count + (giant_count - 1) * (two_prime_digit_count + 1) * (limbs + 1),
-      (baby_count + giant_count - 2) * key_bytes +
-          kMatrixSize * ckks::GetPlaintextBytes(parameters, parameters.GetSlotCount(),
-                                                parameters.GetChainBasis(limbs, true)));
+  Json floors = probe.GetFloors(ntt_count, byte_count);
+  floors["digit_count"] = shape.digits.size();
+  floors["special_prime_count"] = shape.special.GetCount();
+  return floors;
 }
 
 void GenerateKeys(Library& library) {
@@ -279,6 +283,7 @@ absl::Status MeasureOperations(const EngineBenchmarkOptions& options, const ckks
                                Json& report) {
   const ckks::Parameters& parameters = context.GetParameters();
   const TrialFactory factory(parameters.GetSlotCount());
+  const ckks::Parameters pool = WidenPool(parameters);
   Json floors;
   Json timings;
   for (const auto& library : libraries) GenerateKeys(*library);
@@ -303,8 +308,7 @@ absl::Status MeasureOperations(const EngineBenchmarkOptions& options, const ckks
       timings[libraries[index]->GetName()][operation.name] = {
           {"median", GetMedian(samples[index])}, {"minimum", *minimum}, {"maximum", *maximum}};
     }
-    Json floor =
-        ComputeFloor(operation, parameters, options, libraries[0]->GetBabyStepCount(), probe);
+    Json floor = ComputeFloor(operation, pool, options, libraries[0]->GetBabyStepCount(), probe);
     if (!floor.is_null()) floors[operation.name] = std::move(floor);
   }
   report["roofline"] = std::move(floors);
@@ -316,16 +320,32 @@ absl::Status MeasureOperations(const EngineBenchmarkOptions& options, const ckks
 
 absl::StatusOr<Json> RunEngineBenchmark(const EngineBenchmarkOptions& options,
                                         std::vector<std::unique_ptr<Library>> peers) {
-  KL_ASSIGN_OR_RETURN(const auto context, ckks::Context::FromName(options.parameters));
+  KL_ASSIGN_OR_RETURN(const auto choice, ckks::ParameterChoice::FromName(options.parameters));
+  // The deepest plans of `auto` have the ring degree of `full`.
+  KL_ASSIGN_OR_RETURN(
+      const auto context,
+      ckks::Context::FromName(choice.GetFixed() != nullptr ? options.parameters : "full"));
+  const ckks::Parameters& parameters = context->GetParameters();
+  if (parameters.IsCatalogPool()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "parameters {} have no chain of levels to time; use small, medium, full or model-N",
+            parameters.GetName()));
+  }
   if (options.round_count < 1) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("round_count {} must be at least 1", options.round_count));
   }
-  peers.insert(peers.begin(), CreateKeyleaseLibrary(context, options.key_storage));
+  peers.insert(peers.begin(),
+               CreateKeyleaseLibrary(parameters, KeyKind::kChain, options.key_storage));
+  peers.insert(peers.begin(),
+               CreateKeyleaseLibrary(parameters, KeyKind::kHybrid, options.key_storage));
   Json report = {{"parameters", options.parameters},
                  {"instruction_set", ckks::GetInstructionSetName(context->GetInstructionSet())},
                  {"key_storage", ckks::GetKeyStorageName(options.key_storage)},
-                 {"top_limb_count", context->GetParameters().GetMaxLimbCount()},
+                 {"top_limb_count", parameters.GetMaxLimbCount()},
+                 {"hybrid_prime_count", WidenPool(parameters).GetPrimes().size()},
                  {"low_limb_count", kLowLimbCount}};
   try {
     KL_RETURN_IF_ERROR(MeasureOperations(options, *context, peers, report));

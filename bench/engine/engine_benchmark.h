@@ -19,8 +19,9 @@ struct EngineBenchmarkOptions {
   int round_count = 7;
 };
 
-// Returns Keylease's medians in seconds, such as `rotate_top_level_s`, and the inputs and results
-// of the roofline. `libraries` has the median, minimum and maximum of Keylease and each of `peers`.
+// Returns Keylease's medians in seconds with hybrid keys, such as `rotate_top_level_s`, and the
+// inputs and results of the roofline. `libraries` has the median, minimum and maximum of Keylease
+// with each kind of key, and of each of `peers`.
 // Every result is decrypted and compared; a wrong one is VERIFICATION_FAILED.
 absl::StatusOr<nlohmann::ordered_json> RunEngineBenchmark(
     const EngineBenchmarkOptions& options, std::vector<std::unique_ptr<Library>> peers = {});

@@ -8,8 +8,23 @@
 
 namespace keylease::bench {
 
-std::unique_ptr<Library> CreateKeyleaseLibrary(std::shared_ptr<const ckks::Context> context,
-                                               ckks::KeyStorage key_storage);
+enum class KeyKind { kHybrid, kChain };
+
+// The data primes of `chain`, and as many special primes as its ring degree allows at 128-bit
+// security. An insecure set gets as many as `full`, which it models.
+ckks::Parameters WidenPool(const ckks::Parameters& chain);
+
+enum class SwitchUse { kRotation, kRelinearization };
+
+// The fastest hybrid shape in `pool` for a key switch on `limb_count` limbs. A rotation adds at
+// most the noise of a chain key, and a relinearization at most that of the rescale that follows it.
+ckks::KeySwitchShape SelectBenchmarkShape(const ckks::Parameters& pool, size_t limb_count,
+                                          SwitchUse use);
+
+// With hybrid keys, the library works in WidenPool(chain).
+std::unique_ptr<Library> CreateKeyleaseLibrary(
+    const ckks::Parameters& chain, KeyKind key_kind, ckks::KeyStorage key_storage,
+    ckks::InstructionSet instruction_set = ckks::GetDefaultInstructionSet());
 
 // Loads and binds all of `key`. Throws on failure.
 ckks::BoundKey LoadKey(std::shared_ptr<const ckks::Context> context,

@@ -45,7 +45,7 @@ class Library {
   }
 
   virtual Handle Rotate(const Handle& ciphertext, int steps) = 0;
-  // Adds the ciphertext to its rotation by 1, that sum to its rotation by 2, and so on.
+  // Sums the rotations by 0 to `window` - 1, a power of two, in a logarithmic number of rounds.
   virtual Handle SumWindow(const Handle& ciphertext, int window) = 0;
   virtual Handle AddScalar(const Handle& ciphertext, double value) = 0;
   virtual Handle MultiplyPlaintext(const Handle& ciphertext, const Handle& plaintext) = 0;

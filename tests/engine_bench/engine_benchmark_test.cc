@@ -14,12 +14,15 @@ TEST(EngineBenchmarkTest, VerifiesEveryOperationAndReportsTheDocumentedFields) {
     EXPECT_GT(report->at(name), 0);
     EXPECT_EQ(report->at("libraries").front().at(name).at("median"), report->at(name));
   }
-  EXPECT_EQ(report->at("roofline").at("rotate_top_level_s").at("ntt_count"), 306);
+  EXPECT_EQ(report->at("libraries").size(), 2);
+  // Six digits and two divisions, on 16 data primes and 3 special primes.
+  EXPECT_EQ(report->at("roofline").at("rotate_top_level_s").at("ntt_count"), 8 * 19);
 }
 
 TEST(EngineBenchmarkTest, RefusesInvalidOptions) {
   for (const EngineBenchmarkOptions& options :
        {EngineBenchmarkOptions{.parameters = "tiny"},
+        EngineBenchmarkOptions{.parameters = "pool-4096"},
         EngineBenchmarkOptions{.parameters = "small", .round_count = 0}}) {
     EXPECT_TRUE(HasErrorCode(RunEngineBenchmark(options).status(), ErrorCode::kInvalidArgument));
   }

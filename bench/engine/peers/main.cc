@@ -18,11 +18,10 @@ absl::Status CompareEngines(const EngineBenchmarkOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto context, ckks::Context::FromName(options.parameters));
   const ckks::Parameters& parameters = context->GetParameters();
   std::vector<std::unique_ptr<Library>> peers;
-  peers.push_back(CreateKeyleaseLibrary(context, ckks::KeyStorage::kSeeded));
+  peers.push_back(CreateKeyleaseLibrary(parameters, KeyKind::kHybrid, ckks::KeyStorage::kSeeded));
   if (context->GetInstructionSet() > ckks::InstructionSet::kAvx2) {
-    peers.push_back(CreateKeyleaseLibrary(
-        std::make_shared<ckks::Context>(parameters, ckks::InstructionSet::kAvx2),
-        options.key_storage));
+    peers.push_back(CreateKeyleaseLibrary(parameters, KeyKind::kHybrid, options.key_storage,
+                                          ckks::InstructionSet::kAvx2));
   }
 #ifdef KEYLEASE_HAS_SEAL
   peers.push_back(CreateSealLibrary(parameters));

@@ -214,10 +214,14 @@ class FmaArithmetic {
     sum = {high, sum.low + _mm256_fmadd_pd(left, right, sum.high - high)};
   }
   template <bool IsShort = false>
-  __m256d ReduceToFactor(const Accumulator& sum) const { return Center(Collapse(sum)); }
+  __m256d ReduceToFactor(const Accumulator& sum) const {
+    return Center(Collapse(sum));
+  }
   void Fold(Accumulator& sum) const { sum = StartSum(ReduceToFactor(sum)); }
   template <bool IsShort = false>
-  __m256d Reduce(const Accumulator& sum) const { return Normalize(Collapse(sum)); }
+  __m256d Reduce(const Accumulator& sum) const {
+    return Normalize(Collapse(sum));
+  }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
   bool IsCanonical(__m256d residues) const {
     return _mm256_movemask_pd(_mm256_cmp_pd(residues, prime_, _CMP_GE_OQ)) == 0;

@@ -18,18 +18,22 @@ typename Arithmetic::Vector LoadLowerFactor(const Factor& factor, size_t index) 
 // The same for any `index`.
 template <typename Arithmetic>
 typename Arithmetic::Vector LoadFactor(const Factor& factor, size_t ring_degree, size_t index) {
-  if (!factor.is_compact || index < ring_degree / 2) return LoadLowerFactor<Arithmetic>(factor, index);
-  return Arithmetic::Reverse(LoadLowerFactor<Arithmetic>(factor, ring_degree - Arithmetic::kLaneCount - index));
+  if (!factor.is_compact || index < ring_degree / 2)
+    return LoadLowerFactor<Arithmetic>(factor, index);
+  return Arithmetic::Reverse(
+      LoadLowerFactor<Arithmetic>(factor, ring_degree - Arithmetic::kLaneCount - index));
 }
 
 // Calls add_term(index) for each term, and folds `sums` whenever they could otherwise overflow.
 template <typename Arithmetic, size_t OutputCount, typename AddTerm>
 void ForEachTerm(const Arithmetic& arithmetic, size_t term_count,
-                 typename Arithmetic::Accumulator (&sums)[2][OutputCount], const AddTerm& add_term) {
+                 typename Arithmetic::Accumulator (&sums)[2][OutputCount],
+                 const AddTerm& add_term) {
   for (size_t index = 0, next_fold = Arithmetic::kMaxSumLength; index < term_count; ++index) {
     if constexpr (Arithmetic::kMaxSumLength < kMaxTermCount) {
       if (index == next_fold) {
-        Unroll<2 * OutputCount>([&](auto position) { arithmetic.Fold(sums[position % 2][position / 2]); });
+        Unroll<2 * OutputCount>(
+            [&](auto position) { arithmetic.Fold(sums[position % 2][position / 2]); });
         next_fold += Arithmetic::kMaxSumLength;
       }
     }
@@ -48,8 +52,9 @@ struct KeyProductCall {
 // short sums. Each step works on two vectors, to hide the latency of the accumulators.
 template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCount>
 [[gnu::flatten, gnu::noinline]] void RunKeyProductLoop(const Arithmetic arithmetic,
-                                        const typename Arithmetic::Unpacker unpacker,
-                                        const KeyProductCall call, PrefetchQueue& prefetch) {
+                                                       const typename Arithmetic::Unpacker unpacker,
+                                                       const KeyProductCall call,
+                                                       PrefetchQueue& prefetch) {
   using Vector = typename Arithmetic::Vector;
   using Accumulator = typename Arithmetic::Accumulator;
   using Permutation = typename Arithmetic::Permutation;
@@ -74,7 +79,9 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
     queue.Advance(burst_count);
     const Permutation permutations[2] = {Permutation(product.source_indices + index),
                                          Permutation(product.source_indices + index + kLaneCount)};
-    const auto get_output = [&](size_t part, size_t half) { return product.outputs[half] + index + part * kLaneCount; };
+    const auto get_output = [&](size_t part, size_t half) {
+      return product.outputs[half] + index + part * kLaneCount;
+    };
     Accumulator outputs[2][2] = {};
     if (product.accumulates) {
       for_each_sum([&](size_t part, size_t half) {
@@ -86,23 +93,26 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
     const auto add_term = [&](const DigitTerm& term) {
       for (const uint8_t* key : term.key_halves) {
         Unroll<(kStep + 7) / 8>([&](auto line) {
-          PrefetchLine(key + index * key_bit_count / 8 + kKeyPrefetchBytes + kCacheLineBytes * line);
+          PrefetchLine(key + index * key_bit_count / 8 + kKeyPrefetchBytes +
+                       kCacheLineBytes * line);
         });
       }
       const Vector digits[2] = {permutations[0].Load(term.digit), permutations[1].Load(term.digit)};
       for_each_sum([&](size_t part, size_t half) {
         const uint8_t* key = term.key_halves[half];
         const size_t offset = index + part * kLaneCount;
-        arithmetic.AddProduct(digits[part],
-                              IsKeyPacked ? unpacker.Load(key, offset)
-                                          : Arithmetic::Load(reinterpret_cast<const uint64_t*>(key) + offset),
-                              sums[part][half]);
+        arithmetic.AddProduct(
+            digits[part],
+            IsKeyPacked ? unpacker.Load(key, offset)
+                        : Arithmetic::Load(reinterpret_cast<const uint64_t*>(key) + offset),
+            sums[part][half]);
       });
     };
     Unroll<2>([&](auto half) {
       if (product.addends[half] == nullptr) return;
       Unroll<2>([&](auto part) {
-        arithmetic.AddProduct(permutations[part].Load(product.addends[half]), addend_factor, sums[part][half]);
+        arithmetic.AddProduct(permutations[part].Load(product.addends[half]), addend_factor,
+                              sums[part][half]);
       });
     });
     if constexpr (kIsShort) {
@@ -115,14 +125,17 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
     }
     if constexpr (HasWeights) {
       const size_t offset = product.weight_offset + index;
-      const Vector weights[2] = {LoadFactor<Arithmetic>(product.weights, call.ring_degree, offset),
-                                 LoadFactor<Arithmetic>(product.weights, call.ring_degree, offset + kLaneCount)};
+      const Vector weights[2] = {
+          LoadFactor<Arithmetic>(product.weights, call.ring_degree, offset),
+          LoadFactor<Arithmetic>(product.weights, call.ring_degree, offset + kLaneCount)};
       for_each_sum([&](size_t part, size_t half) {
-        arithmetic.AddProduct(arithmetic.template ReduceToFactor<kIsShort>(sums[part][half]), weights[part], outputs[part][half]);
+        arithmetic.AddProduct(arithmetic.template ReduceToFactor<kIsShort>(sums[part][half]),
+                              weights[part], outputs[part][half]);
       });
     }
     for_each_sum([&](size_t part, size_t half) {
-      Arithmetic::Store(arithmetic.template Reduce<kIsShort || HasWeights>(outputs[part][half]), get_output(part, half));
+      Arithmetic::Store(arithmetic.template Reduce < kIsShort || HasWeights > (outputs[part][half]),
+                        get_output(part, half));
     });
   }
   prefetch = queue;
@@ -134,9 +147,11 @@ void RunKeyProduct(const Arithmetic& arithmetic, const typename Arithmetic::Unpa
   const KeyProduct& product = call.product;
   const auto run = [&]<bool IsKeyPacked, size_t TermCount>() {
     if (product.weights.residues == nullptr) {
-      RunKeyProductLoop<Arithmetic, IsKeyPacked, false, TermCount>(arithmetic, unpacker, call, prefetch);
+      RunKeyProductLoop<Arithmetic, IsKeyPacked, false, TermCount>(arithmetic, unpacker, call,
+                                                                   prefetch);
     } else {
-      RunKeyProductLoop<Arithmetic, IsKeyPacked, true, TermCount>(arithmetic, unpacker, call, prefetch);
+      RunKeyProductLoop<Arithmetic, IsKeyPacked, true, TermCount>(arithmetic, unpacker, call,
+                                                                  prefetch);
     }
   };
   if (!product.is_key_packed) return run.template operator()<false, 0>();

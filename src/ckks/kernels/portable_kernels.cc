@@ -116,7 +116,9 @@ class PortableArithmetic {
   }
   void Fold(Uint128& sum) const { sum = ReduceToFactor(sum); }
   template <bool IsShort = false>
-  uint64_t Reduce(Uint128 sum) const { return Normalize(ReduceToFactor(sum)); }
+  uint64_t Reduce(Uint128 sum) const {
+    return Normalize(ReduceToFactor(sum));
+  }
   static uint64_t GetMaximum(uint64_t left, uint64_t right) { return std::max(left, right); }
   bool IsCanonical(uint64_t residue) const { return residue < prime_; }
 

@@ -27,13 +27,15 @@ TwiddleTable::TwiddleTable(const Modulus& modulus, size_t ring_degree, uint64_t 
   const bool is_forward = direction == Direction::kForward;
   const std::vector<uint64_t> factors =
       ComputeFactors(modulus, ring_degree, is_forward ? root : modulus.Invert(root));
-  const auto store_factor = [&](uint64_t factor, size_t index, uint64_t* values, uint64_t* quotients) {
+  const auto store_factor = [&](uint64_t factor, size_t index, uint64_t* values,
+                                uint64_t* quotients) {
     const EncodedFactor encoded = format.encode_factor(factor, modulus.GetValue());
     values[index] = encoded.value;
     quotients[index] = encoded.quotient;
   };
 
-  const size_t node_count = format.twists_leaves ? ring_degree / LeafTwist::kLaneCount : ring_degree;
+  const size_t node_count =
+      format.twists_leaves ? ring_degree / LeafTwist::kLaneCount : ring_degree;
   values_ = Block(node_count * sizeof(uint64_t));
   quotients_ = Block(node_count * sizeof(uint64_t));
   twiddles_ = {values_.GetData(), quotients_.GetData()};

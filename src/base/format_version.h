@@ -13,7 +13,10 @@
 namespace keylease {
 
 // Objects in the stores. Keys and ciphertexts have their versions in src/ckks.
-inline constexpr uint32_t kManifestVersion = 1;
+// Version 2 added `auto` and hybrid keys. A manifest that has neither is written as version 1,
+// which every client reads.
+inline constexpr uint32_t kManifestVersion = 2;
+inline constexpr uint32_t kChainKeyManifestVersion = 1;
 
 inline constexpr uint32_t kPlanVersion = 2;
 

@@ -51,7 +51,8 @@ Task<absl::StatusOr<v1::ObjectReference>> FindPlanOfCircuit(Backend& backend,
   KL_CO_RETURN_IF_ERROR(CheckTenantHasKeys(tenant));
   co_return co_await GetOrCompilePlan(
       backend, tenant, source,
-      request.conventional() ? compiler::Objective::kConventional : compiler::Objective::kKeyAware);
+      {request.conventional() ? compiler::Objective::kConventional : compiler::Objective::kKeyAware,
+       plan::GetBatchClass(request.record_count())});
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> FindPlanByDigest(Backend& backend,

@@ -27,7 +27,7 @@ struct Compilation {
   v1::TenantRecord tenant;
   v1::ObjectReference source;
   v1::ObjectReference manifest;
-  compiler::Objective objective;
+  PlanVariant variant;
   bool stores_plan;
 };
 
@@ -38,13 +38,15 @@ struct CompiledPlan {
 
 // Its outcome depends only on the arguments.
 absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manifest& manifest,
-                                         compiler::Objective objective) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+                                         PlanVariant variant) {
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(manifest.parameters()));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
   KL_ASSIGN_OR_RETURN(const v1::Plan plan,
                       compiler::Compile(circuit, parameters,
                                         {.available_keys = plan::GetManifestKeys(manifest),
-                                         .objective = objective}));
+                                         .objective = variant.objective,
+                                         .record_count = variant.batch_class}));
   if (const size_t size = plan.ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("the plan of circuit {} has {} bytes, above the limit of {}",
@@ -68,8 +70,8 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   compilation_count.Increment();
   const absl::StatusOr<CompiledPlan> plan =
       co_await RunOnPool(backend.GetRuntime(), Pool::kCompute,
-                         [json, manifest, objective = input.objective, permit, charge] {
-                           return CompilePlan(json.GetView(), *manifest, objective);
+                         [json, manifest, variant = input.variant, permit, charge] {
+                           return CompilePlan(json.GetView(), *manifest, variant);
                          });
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (!plan.ok()) {
@@ -85,8 +87,9 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
 }
 
 Task<absl::StatusOr<CompilationCache::Pointer>> GetOutcome(Backend& backend, Compilation input) {
-  std::string key = fmt::format("{} {} {} {}", input.source.name(), input.manifest.name(),
-                                static_cast<int>(input.objective), input.stores_plan);
+  std::string key = fmt::format("{} {} {} {} {}", input.source.name(), input.manifest.name(),
+                                static_cast<int>(input.variant.objective),
+                                input.variant.batch_class, input.stores_plan);
   return backend.GetCompilations().GetOrLoad(std::move(key), [&backend, input = std::move(input)] {
     return RunCompilation(backend, input);
   });
@@ -152,10 +155,10 @@ Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
 Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::TenantRecord& tenant,
                                                            const v1::ObjectReference& source,
-                                                           compiler::Objective objective) {
+                                                           PlanVariant variant) {
   KL_CO_ASSIGN_OR_RETURN(const auto outcome,
                          co_await GetOutcome(backend, {CopyStorageSettings(tenant), source,
-                                                       tenant.current().manifest(), objective,
+                                                       tenant.current().manifest(), variant,
                                                        /*stores_plan=*/true}));
   co_return *outcome;
 }
@@ -163,10 +166,10 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,
                                   const v1::ObjectReference& source,
                                   const v1::ObjectReference& manifest) {
-  KL_CO_ASSIGN_OR_RETURN(const auto outcome,
-                         co_await GetOutcome(backend, {CopyStorageSettings(tenant), source,
-                                                       manifest, compiler::Objective::kKeyAware,
-                                                       /*stores_plan=*/false}));
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto outcome,
+      co_await GetOutcome(backend, {CopyStorageSettings(tenant), source, manifest, PlanVariant(),
+                                    /*stores_plan=*/false}));
   co_return outcome->ok();
 }
 

@@ -13,6 +13,13 @@ struct CircuitSummary {
   std::string digest;
 };
 
+// What selects one of a circuit's plans, besides the keys.
+struct PlanVariant {
+  compiler::Objective objective = compiler::Objective::kKeyAware;
+  // From plan::GetBatchClass.
+  uint64_t batch_class = 0;
+};
+
 // Parses `json` in the caller's turn to compile, and fails as compiler::ParseCircuit does.
 Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json);
 
@@ -27,7 +34,7 @@ Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
 Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::TenantRecord& tenant,
                                                            const v1::ObjectReference& source,
-                                                           compiler::Objective objective);
+                                                           PlanVariant variant);
 
 // Whether the circuit `source` compiles for the keys of `manifest`. Stores no plan.
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,

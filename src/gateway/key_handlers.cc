@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -11,6 +12,7 @@
 #include "base/generation_identity.h"
 #include "base/object_names.h"
 #include "ckks/keys/key_format.h"
+#include "ckks/ring/parameter_choice.h"
 #include "gateway/circuit_handlers.h"
 
 namespace keylease::gateway {
@@ -29,7 +31,7 @@ constexpr size_t kAllowanceEntryBytes = 256;
 using Entries = std::map<std::string, v1::ManifestEntry>;
 
 struct Upload {
-  ckks::Parameters parameters;
+  ckks::ParameterChoice parameters;
   v1::TenantRecord tenant;
 };
 
@@ -38,6 +40,14 @@ absl::Status MakeKeyCountError(size_t key_count) {
                    fmt::format("{} keys exceed the limit of {} per generation; generate a new "
                                "generation with fewer keys",
                                key_count, kMaxKeyCount));
+}
+
+void SetFormatVersion(const ckks::ParameterChoice& parameters, v1::Manifest& manifest) {
+  const bool has_hybrid_key = std::ranges::any_of(
+      manifest.keys(), [](const v1::ManifestEntry& key) { return key.slice().has_shape(); });
+  manifest.set_format_version(parameters.GetFixed() == nullptr || has_hybrid_key
+                                  ? kManifestVersion
+                                  : kChainKeyManifestVersion);
 }
 
 // Objects of a secret key are refused once they have been collected.
@@ -53,7 +63,7 @@ absl::Status ExplainDeletion(const absl::Status& status, const v1::GenerationIde
 Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity& identity,
                                         const v1::ParameterSet& parameter_set) {
   KL_CO_RETURN_IF_ERROR(call.ValidateIdentity(identity));
-  KL_CO_ASSIGN_OR_RETURN(ckks::Parameters parameters, ckks::Parameters::FromProto(parameter_set));
+  KL_CO_ASSIGN_OR_RETURN(auto parameters, ckks::ParameterChoice::FromProto(parameter_set));
   if (parameters.GetDigest() != identity.parameters_digest()) {
     co_return MakeError(ErrorCode::kKeyMismatch,
                         "the identity's parameters_digest is not the digest of the parameters");
@@ -61,8 +71,8 @@ Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity
   if (!parameters.IsSecure() && !call.backend.GetSettings().allow_insecure_parameters()) {
     co_return MakeError(
         ErrorCode::kInsecureParameters,
-        fmt::format("parameter set {} is below 128-bit security; use small, medium or "
-                    "full, or a test cluster with --allow-insecure-parameters",
+        fmt::format("parameter set {} is below 128-bit security; use auto, small, "
+                    "medium or full, or a test cluster with --allow-insecure-parameters",
                     parameters.GetName()));
   }
   v1::TenantRequest request;
@@ -133,7 +143,6 @@ Task<absl::StatusOr<v1::Manifest>> LoadBaseManifest(Backend& backend, const Uplo
     co_return *current;
   }
   v1::Manifest manifest;
-  manifest.set_format_version(kManifestVersion);
   *manifest.mutable_identity() = identity;
   *manifest.mutable_parameters() = upload.parameters.ToProto();
   co_return manifest;
@@ -222,15 +231,15 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(size));
   KL_CO_ASSIGN_OR_RETURN(const Upload upload,
                          co_await OpenUpload(call, identity, request.parameters()));
-  KL_CO_RETURN_IF_ERROR(co_await CheckKeyQuota(call.backend, upload.tenant, identity, response));
+  KL_CO_ASSIGN_OR_RETURN(const ckks::Parameters ring,
+                         upload.parameters.GetKeyRing(response.slice()));
   // The first use of a parameter set computes its tables.
-  KL_CO_ASSIGN_OR_RETURN(ckks::KeyValidator validator,
-                         co_await RunOnPool(call.backend.GetRuntime(), Pool::kHashing,
-                                            [parameters = upload.parameters, identity, response] {
-                                              return ckks::KeyValidator::Create(
-                                                  ckks::Context::Get(parameters), identity,
-                                                  response);
-                                            }));
+  KL_CO_ASSIGN_OR_RETURN(
+      ckks::KeyValidator validator,
+      co_await RunOnPool(call.backend.GetRuntime(), Pool::kHashing, [ring, identity, response] {
+        return ckks::KeyValidator::Create(ckks::Context::Get(ring), identity, response);
+      }));
+  KL_CO_RETURN_IF_ERROR(co_await CheckKeyQuota(call.backend, upload.tenant, identity, response));
   const auto receiver =
       std::make_shared<KeyReceiver>(KeyReceiver{std::move(validator), Buffer::Allocate(size)});
   KL_CO_ASSIGN_OR_RETURN(
@@ -247,8 +256,8 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
 
   // A manifest of this one key proves to any gateway that it was validated and stored.
   v1::Manifest record;
-  record.set_format_version(kManifestVersion);
   *record.add_keys() = response;
+  SetFormatVersion(upload.parameters, record);
   const absl::Status status =
       (co_await stores.Put(
            upload.tenant.home_group(),
@@ -256,9 +265,8 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
            Buffer(record.SerializeAsString())))
           .status();
   // An earlier upload of this key may have gone to another group.
-  if (!HasErrorCode(status, ErrorCode::kAlreadyExists))
-    KL_CO_RETURN_IF_ERROR(ExplainDeletion(status, identity));
-  co_return response;
+  if (status.ok() || HasErrorCode(status, ErrorCode::kAlreadyExists)) co_return response;
+  co_return ExplainDeletion(status, identity);
 }
 
 Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKeysRequest request) {
@@ -276,6 +284,7 @@ Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKe
     co_return status;
   }
 
+  SetFormatVersion(upload.parameters, manifest);
   const Buffer bytes(manifest.SerializeAsString());
   const auto object = co_await call.backend.GetStores().Put(
       upload.tenant.home_group(),

@@ -54,9 +54,10 @@ absl::Status ValidateHeader(const Call& call, const v1::JobHeader& header) {
   return absl::OkStatus();
 }
 
-// A request with a payload first waits for its tenant's turn.
+// A request with a payload first waits for its tenant's turn. `starts_upload` tells the coordinator
+// that every part will follow.
 Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader& header,
-                                                 size_t payload_bytes) {
+                                                 size_t payload_bytes, bool starts_upload) {
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, header));
   Admission admission;
   if (payload_bytes > 0) {
@@ -68,6 +69,7 @@ Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader
   v1::TenantRequest request;
   *request.mutable_admit_job() = header;
   request.set_payload_bytes(payload_bytes);
+  request.set_starts_upload(starts_upload);
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
                          co_await call.CallCoordinator(std::move(request)));
   if (reply.has_job()) co_return Admission{.known_job = std::move(*reply.mutable_job())};
@@ -158,8 +160,9 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
     KL_CO_RETURN_IF_ERROR(
         call.backend.GetLimits().CheckInputDelay(call.caller.name, kMaxInputDelay / 2));
   }
-  KL_CO_ASSIGN_OR_RETURN(Admission admission, co_await RequestAdmission(call, request.header(),
-                                                                        request.payload().size()));
+  KL_CO_ASSIGN_OR_RETURN(Admission admission,
+                         co_await RequestAdmission(call, request.header(), request.payload().size(),
+                                                   /*starts_upload=*/request.payload().empty()));
   v1::UploadJobPartResponse response;
   if (admission.known_job) {
     *response.mutable_job() = *std::move(admission.known_job);
@@ -175,8 +178,9 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
 
 Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest request) {
   const v1::JobHeader& header = request.header();
-  KL_CO_ASSIGN_OR_RETURN(Admission admission,
-                         co_await RequestAdmission(call, header, request.payload().size()));
+  KL_CO_ASSIGN_OR_RETURN(
+      Admission admission,
+      co_await RequestAdmission(call, header, request.payload().size(), /*starts_upload=*/false));
   if (admission.known_job) {
     co_return co_await RequestJob(call, MakeReadJobRequest(header.job_id(), request.wait_ms()),
                                   request.include_result());

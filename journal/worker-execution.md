@@ -86,3 +86,25 @@ One worker with one thread ran eight risk scores of two chunks with resident key
 Its other threads used 16 ms per job, idle time included, against 750 ms on the compute thread, so
 the hand-offs do not matter at this size. With two tenants evicting each other, under budgets of
 130 MB and 200 MB, the peak resident set was 255 MB, of which the idle process is 23 MB.
+
+## On the runtime
+
+The worker had a strand, three pools of its own, a thread per connection and gRPC's threads. A spill wrote its file on
+whichever thread ran the strand, and a task's state was spread over eleven callbacks. It is now coroutines on one loop.
+Commit 8b333ca has the strand, and early start, which hid about 2 ms of a small job and is deleted.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who schedules steps | The loop, with one pool call per step; the compute threads themselves, under a mutex | The threads. A deep task has hundreds of steps, and each would cost two wake-ups, on a one-core worker also two context switches |
+| When memory is released | Flags for each thread that may still use it, as before; reference-counted leases | Leases, which pool work copies. Cancellation is then only the destruction of a coroutine |
+| Plans, manifests and tables | One budget with the workspace, where tasks that hold plans and wait for scratch space deadlock; sizes sent by the scheduler, so that one reservation covers all; a budget each, acquired in a fixed order | A budget each. It needs no trust in the scheduler, and a large task cannot evict the tables that keys depend on |
+| A plan above its budget | Refuse the job; load it alone | Load it alone, so that every stored plan keeps running |
+
+Before, 12 plans of 66 MB took 1,096 MiB on budgets of 192, because tasks read their plans before any reservation, and
+50 custom rings took 4,487 MiB, because resident keys kept their tables. A plan is charged at three times its stored
+size during the load and at its measured size afterwards. The first figure is too low for a plan that is mostly
+instructions, until it is parsed.
+
+The worker's tests now run on the simulator. They found that a task which joined a failing transfer failed with it,
+although the stores had recovered; it now gets a transfer of its own. The tests of the catalog and of the frozen disk
+were written with the port, so they never ran against the old code.

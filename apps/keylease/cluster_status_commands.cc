@@ -130,9 +130,16 @@ void AppendWorkers(const CellInterval& interval, CommandOutput& output) {
         interval.GetRate(earlier.usage().total_peer_key_bytes(), usage.total_peer_key_bytes());
     Json tenants = Json::array();
     for (const v1::TenantResidency& tenant : worker.tenants()) {
+      Json rings = Json::array();
+      for (const v1::RingResidency& ring : tenant.rings()) {
+        rings.push_back({{"ring_degree", ring.ring_degree()},
+                         {"key_bytes", ring.key_bytes()},
+                         {"key_count", ring.key_count()}});
+      }
       tenants.push_back({{"name", tenant.tenant()},
                          {"key_bytes", tenant.key_bytes()},
-                         {"key_count", tenant.key_count()}});
+                         {"key_count", tenant.key_count()},
+                         {"rings", rings}});
     }
     workers.push_back({{"name", worker.name()},
                        {"draining", worker.draining()},
@@ -161,6 +168,7 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
     v1::TenantSnapshot queue;
     uint64_t key_bytes = 0;
     size_t worker_count = 0;
+    std::map<uint32_t, uint64_t> key_bytes_by_ring_degree;
   };
   std::map<std::string, TenantTotals> totals_by_name;
   for (const v1::TenantSnapshot& tenant : pool.tenants()) {
@@ -168,13 +176,17 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
   }
   for (const v1::WorkerSnapshot& worker : pool.workers()) {
     for (const v1::TenantResidency& tenant : worker.tenants()) {
-      totals_by_name[tenant.tenant()].key_bytes += tenant.key_bytes();
-      ++totals_by_name[tenant.tenant()].worker_count;
+      TenantTotals& totals = totals_by_name[tenant.tenant()];
+      totals.key_bytes += tenant.key_bytes();
+      ++totals.worker_count;
+      for (const v1::RingResidency& ring : tenant.rings()) {
+        totals.key_bytes_by_ring_degree[ring.ring_degree()] += ring.key_bytes();
+      }
     }
   }
   Json& tenants = output.json["tenants"] = Json::array();
   std::vector<TableRow> rows = {
-      {"TENANT", "OPEN JOBS", "OPEN WORK", "QUEUED TASKS", "KEYS", "ON WORKERS"}};
+      {"TENANT", "OPEN JOBS", "OPEN WORK", "QUEUED TASKS", "KEYS", "ON WORKERS", "KEYS BY RING"}};
   for (const auto& [name, totals] : totals_by_name) {
     const double open_work_s = static_cast<double>(totals.queue.open_work_us()) / 1e6;
     tenants.push_back({{"name", name},
@@ -183,10 +195,14 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
                        {"queued_task_count", totals.queue.queued_task_count()},
                        {"resident_key_bytes", totals.key_bytes},
                        {"worker_count", totals.worker_count}});
-    rows.push_back({name, std::to_string(totals.queue.open_job_count()),
-                    fmt::format("{:.1f} s", open_work_s),
-                    std::to_string(totals.queue.queued_task_count()),
-                    FormatByteSize(totals.key_bytes), std::to_string(totals.worker_count)});
+    std::vector<std::string> rings;
+    for (const auto& [ring_degree, key_bytes] : totals.key_bytes_by_ring_degree) {
+      rings.push_back(fmt::format("N={}: {}", ring_degree, FormatByteSize(key_bytes)));
+    }
+    rows.push_back(
+        {name, std::to_string(totals.queue.open_job_count()), fmt::format("{:.1f} s", open_work_s),
+         std::to_string(totals.queue.queued_task_count()), FormatByteSize(totals.key_bytes),
+         std::to_string(totals.worker_count), fmt::format("{}", fmt::join(rings, ", "))});
   }
   if (!totals_by_name.empty()) output.text += "\n" + FormatTable(rows);
 }

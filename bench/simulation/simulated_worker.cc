@@ -211,7 +211,7 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
 SimulatedWorker* SimulatedWorker::FindPeer(const v1::Task& task, const std::string& digest,
                                            uint32_t limb_count) {
   for (const v1::KeySource& source : task.key_sources()) {
-    const auto peer = environment_.workers.find(source.address());
+    const auto peer = environment_.workers.find(source.peer().address());
     if (peer != environment_.workers.end() && peer->second->HasKey(digest, limb_count) &&
         std::count(source.key_digests().begin(), source.key_digests().end(), digest) > 0) {
       return peer->second;
@@ -243,7 +243,7 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
   v1::TaskResult failure;
   double read_bytes = task.input().size();
   for (const v1::IntermediateSource& source : task.intermediates()) {
-    const auto peer = environment_.workers.find(source.address());
+    const auto peer = environment_.workers.find(source.peer().address());
     double source_bytes = 0;
     for (const uint32_t value : source.values()) {
       if (peer == environment_.workers.end() ||

@@ -56,7 +56,6 @@ class FairQueue {
   void RemoveWork(Flow& flow, uint64_t rank, double work_s, bool was_served, uint32_t thread_count);
 
   const absl::node_hash_map<std::string, TenantFlows>& GetTenants() const { return tenants_; }
-  uint64_t CountOpenJobs() const { return open_job_count_; }
 
  private:
   const Tuning& tuning_;

@@ -58,8 +58,6 @@ struct Job {
   uint32_t finished_part_count = 0;
   TimePoint start_time;
   bool is_running = false;
-  // False from Scheduler::StartJobEarly until AddJob.
-  bool is_accepted = true;
   JobCompletion completion;
 };
 

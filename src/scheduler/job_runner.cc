@@ -77,16 +77,6 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
   for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) QueueReadyGroups(job, index);
 }
 
-void JobRunner::AcceptJob(Job& job) {
-  job.is_accepted = true;
-  for (const Part& part : job.parts) {
-    for (const uint64_t task_id : part.task_ids) {
-      const Attempt& attempt = attempts_.at(task_id);
-      if (attempt.writes_result) pool_.GetCommand(*attempt.worker).add_accepted_task_ids(task_id);
-    }
-  }
-}
-
 JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
     StopPart(job, index, /*keeps_result_writer=*/false);
@@ -108,9 +98,7 @@ JobCompletion JobRunner::CloseJob(Job& job) {
 
 void JobRunner::CompleteJob(Job& job, absl::Status status) {
   job.completion.status = std::move(status);
-  const bool is_accepted = job.is_accepted;
-  JobCompletion completion = CloseJob(job);
-  if (is_accepted) completions_.push_back(std::move(completion));
+  completions_.push_back(CloseJob(job));
 }
 
 void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
@@ -137,7 +125,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
   task.set_task_id(task_id);
   DescribeTask(
       job, ready.part_index, attempt.groups, epoch_,
-      [this](uint64_t id) -> const std::string& { return attempts_.at(id).worker->address; }, task);
+      [this](uint64_t id) -> const v1::Peer& { return attempts_.at(id).worker->peer; }, task);
   attempt.writes_result = !task.result_name().empty();
   if (attempt.is_load) {
     pool_.BeginLoad(task_id, worker, working_set, *task.mutable_key_sources());

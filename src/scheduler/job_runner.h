@@ -46,11 +46,9 @@ class JobRunner {
   Job* FindJob(uint64_t job_number);
   // Ranks the job's parts and queues their first groups.
   void StartJob(Job& job, BoundPlan& plan, TimePoint now);
-  // Lets the tasks of a job that started early store their results.
-  void AcceptJob(Job& job);
   // Cancels the job's tasks and forgets it.
   JobCompletion CloseJob(Job& job);
-  // As CloseJob, and adds an accepted job's completion to TakeCompletions.
+  // As CloseJob, and adds the completion to TakeCompletions.
   void CompleteJob(Job& job, absl::Status status);
   std::vector<JobCompletion> TakeCompletions() { return std::exchange(completions_, {}); }
 

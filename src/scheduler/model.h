@@ -120,6 +120,7 @@ struct Copy {
 struct ResidentKey {
   uint32_t limb_count = 0;
   uint64_t bytes = 0;
+  uint32_t ring_degree = 0;
 };
 
 struct RunningTask {
@@ -143,7 +144,8 @@ struct Worker {
   // Increases with the time of attachment.
   uint64_t id = 0;
   std::string name;
-  std::string address;
+  // How other workers reach it.
+  v1::Peer peer;
   uint64_t incarnation = 0;
   WorkerBudgets budgets;
   // As configured. Tasks get a part of it.

@@ -44,7 +44,6 @@ Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
   worker = std::make_unique<Worker>(
       Worker{.id = ++membership_version_,
              .name = hello.name(),
-             .address = hello.address(),
              .incarnation = hello.incarnation(),
              .budgets = {hello.key_budget_bytes(), hello.task_workspace_bytes(),
                          hello.max_task_workspace_bytes()},
@@ -52,6 +51,8 @@ Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
              .thread_count = std::max(1U, hello.thread_count()),
              .max_shared_chunk_count = std::max(1U, hello.max_shared_chunk_count()),
              .usage = hello.usage()});
+  worker->peer.set_name(hello.name());
+  worker->peer.set_address(hello.address());
   workers_.push_back(worker.get());
   UpdateTotals();
   ApplyResidency(*worker, hello.keys());
@@ -206,7 +207,7 @@ void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_
     if (index == load.peers.size()) {
       load.peers.push_back(peer);
       ++peer->upload_count;
-      sources.Add()->set_address(peer->address);
+      *sources.Add()->mutable_peer() = peer->peer;
     }
     sources[index].add_key_digests(need.key->digest);
   }
@@ -270,7 +271,7 @@ void Pool::ApplyResidency(Worker& worker,
                           const google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys) {
   for (const v1::KeyResidency& key : keys) {
     SetResidentKey(worker, InternKey(key.key_digest(), key.tenant()),
-                   {key.limb_count(), key.resident_bytes()});
+                   {key.limb_count(), key.resident_bytes(), key.ring_degree()});
   }
 }
 

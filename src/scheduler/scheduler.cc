@@ -10,7 +10,6 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "plan/plan.h"
-#include "scheduler/early_jobs.h"
 #include "scheduler/generation_prefetch_queue.h"
 #include "scheduler/job_runner.h"
 #include "scheduler/plan_registry.h"
@@ -132,16 +131,8 @@ class CellScheduler final : public Scheduler {
   }
 
   void AddJob(JobSubmission submission) override {
-    early_jobs_.HandleAcceptance(*submission.record);
-    OpenJob(std::move(submission));
-  }
-
-  bool CanStartJobEarly() const override {
-    return tuning_.early_start && fair_queue_.CountOpenJobs() < pool_.GetThreadCount();
-  }
-
-  void StartJobEarly(JobSubmission submission) override {
-    if (Job* job = OpenJob(std::move(submission))) early_jobs_.AddJob(*job);
+    const Job* job = runner_.OpenJob(submission.record, *submission.plan);
+    if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
   }
 
   std::optional<JobCompletion> RemoveJob(const std::string& tenant,
@@ -173,7 +164,6 @@ class CellScheduler final : public Scheduler {
   }
 
   void DropGeneration(const std::string& tenant, uint64_t generation) override {
-    early_jobs_.DropTenantJobs(tenant);
     prefetch_queue_.RemoveGenerations(tenant, generation);
     plans_.RemoveGenerations(tenant, generation);
   }
@@ -213,13 +203,6 @@ class CellScheduler final : public Scheduler {
   }
 
  private:
-  // Returns nullptr if the job is open already.
-  Job* OpenJob(JobSubmission submission) {
-    Job* job = runner_.OpenJob(submission.record, *submission.plan);
-    if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
-    return job;
-  }
-
   bool HasPendingWork() const {
     return !pool_.GetBacklog().empty() || pool_.HasLoads() || !runner_.GetAttempts().empty() ||
            !runner_.GetIsolatedTasks().empty() || !runner_.GetSuspendedTasks().empty() ||
@@ -229,7 +212,6 @@ class CellScheduler final : public Scheduler {
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
-      early_jobs_.DropOverdueJobs(now);
       for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
         runner_.Hedge(task_id);
       }
@@ -350,7 +332,6 @@ class CellScheduler final : public Scheduler {
   PlanRegistry plans_;
   FairQueue fair_queue_;
   JobRunner runner_;
-  EarlyJobs early_jobs_{runner_};
   StallDetector stall_detector_;
   const std::unique_ptr<Policy> policy_;
   GenerationPrefetchQueue prefetch_queue_{pool_, plans_, *policy_};

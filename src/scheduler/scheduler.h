@@ -109,13 +109,8 @@ class Scheduler {
   virtual absl::Status CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
                                       const v1::Manifest& manifest) = 0;
 
-  // Never refuses. A job that is already open is ignored, unless StartJobEarly opened it.
+  // Never refuses. A job that is already open is ignored.
   virtual void AddJob(JobSubmission submission) = 0;
-  // Whether cores are idle, so that StartJobEarly would shorten a job's latency.
-  virtual bool CanStartJobEarly() const = 0;
-  // Computes a job that is not accepted yet. It stores no result and has no completion until AddJob
-  // names the same inputs. Otherwise it is dropped: soon, or by DropGeneration.
-  virtual void StartJobEarly(JobSubmission submission) = 0;
   // Cancels the job's tasks. No completion follows. Returns the traces so far and
   // `has_losing_attempts`, with an OK status and no results, or nullopt if the job is not open.
   virtual std::optional<JobCompletion> RemoveJob(const std::string& tenant,

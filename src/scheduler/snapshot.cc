@@ -9,7 +9,7 @@ namespace {
 v1::WorkerSnapshot DescribeWorker(const Worker& worker) {
   v1::WorkerSnapshot snapshot;
   snapshot.set_name(worker.name);
-  snapshot.set_address(worker.address);
+  snapshot.set_address(worker.peer.address());
   snapshot.set_thread_count(worker.thread_count);
   snapshot.set_draining(worker.is_draining);
   snapshot.set_key_budget_bytes(worker.budgets.key_bytes);
@@ -18,15 +18,21 @@ v1::WorkerSnapshot DescribeWorker(const Worker& worker) {
   snapshot.set_task_count(worker.attempt_count);
   snapshot.set_finished_task_count(worker.finished_task_count);
   snapshot.set_compute_us(worker.compute_us);
-  std::map<std::string_view, v1::TenantResidency*> tenants;
+  std::map<std::string_view, std::map<uint32_t, v1::RingResidency>> tenants;
   for (const auto& [key, resident] : worker.keys) {
-    v1::TenantResidency*& tenant = tenants[key->tenant];
-    if (tenant == nullptr) {
-      tenant = snapshot.add_tenants();
-      tenant->set_tenant(key->tenant);
+    v1::RingResidency& ring = tenants[key->tenant][resident.ring_degree];
+    ring.set_ring_degree(resident.ring_degree);
+    ring.set_key_bytes(ring.key_bytes() + resident.bytes);
+    ring.set_key_count(ring.key_count() + 1);
+  }
+  for (const auto& [name, rings] : tenants) {
+    v1::TenantResidency& tenant = *snapshot.add_tenants();
+    tenant.set_tenant(std::string(name));
+    for (const auto& [ring_degree, ring] : rings) {
+      *tenant.add_rings() = ring;
+      tenant.set_key_bytes(tenant.key_bytes() + ring.key_bytes());
+      tenant.set_key_count(tenant.key_count() + ring.key_count());
     }
-    tenant->set_key_bytes(tenant->key_bytes() + resident.bytes);
-    tenant->set_key_count(tenant->key_count() + 1);
   }
   std::sort(snapshot.mutable_tenants()->begin(), snapshot.mutable_tenants()->end(),
             [](const v1::TenantResidency& left, const v1::TenantResidency& right) {

@@ -44,7 +44,7 @@ void AddIntermediates(const Job& job, const Part& part, const std::vector<uint32
   for (const auto& [task_id, values] : values_by_task) {
     v1::IntermediateSource& source = *task.add_intermediates();
     source.set_task_id(task_id);
-    source.set_address(locate_task(task_id));
+    *source.mutable_peer() = locate_task(task_id);
     source.mutable_values()->Add(values.begin(), values.end());
   }
 }
@@ -117,7 +117,6 @@ void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_
   task.set_part_index(input_index);
   task.set_lease_mode(plan.working_sets[groups.front()]->lease_mode);
   task.set_rank(part.rank);
-  task.set_awaits_acceptance(!job.is_accepted);
   for (const uint32_t group_index : groups) {
     const StageGroup& group = plan.groups[group_index];
     task.mutable_stages()->Add(group.stages.begin(), group.stages.end());
@@ -129,7 +128,6 @@ void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_
     task.set_result_name(fmt::format("{}{}-{}-{}",
                                      GetResultPrefix(job.GetTenant(), task.header().job_id()),
                                      input_index, epoch, task.task_id()));
-    task.set_result_group(input.group());
   }
 }
 

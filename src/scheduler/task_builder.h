@@ -21,8 +21,8 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
 // ciphertext transfer each.
 std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker);
 
-// Returns the address of the worker that keeps the values of a task.
-using TaskLocator = std::function<const std::string&(uint64_t task_id)>;
+// Returns the worker that keeps the values of a task.
+using TaskLocator = std::function<const v1::Peer&(uint64_t task_id)>;
 
 // Fills in what follows from the job and from `task.task_id()`. `groups` is from ExtendGroups.
 void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_t>& groups,

@@ -14,7 +14,8 @@
 namespace keylease::scheduler {
 namespace {
 
-constexpr std::string_view kRetiredNames[] = {"constant_cost", "eviction", "fetch_overlap",
+constexpr std::string_view kRetiredNames[] = {"constant_cost",   "early_start",
+                                              "eviction",        "fetch_overlap",
                                               "parallel_stages", "spare_copy_threshold"};
 
 using Setter = std::function<absl::Status(const std::string& text)>;
@@ -63,7 +64,6 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"batching", MakeSetter(tuning.batching)},
       {"fair_queueing", MakeSetter(tuning.fair_queueing)},
       {"short_tasks_first", MakeSetter(tuning.short_tasks_first)},
-      {"early_start", MakeSetter(tuning.early_start)},
       {"hedging", MakeSetter(tuning.hedging)},
       {"key_source",
        MakeChoiceSetter(tuning.key_source, {{"least-loaded", KeySourceChoice::kLeastLoaded},

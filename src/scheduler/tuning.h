@@ -45,8 +45,6 @@ struct Tuning {
   bool short_tasks_first = true;
   // The tasks of a worker that stops making progress also run elsewhere.
   bool hedging = true;
-  // While cores are idle, a job computes at the same time as its input is stored.
-  bool early_start = true;
   // "least-loaded", or "store", which gains 9 to 13% for the baselines with whole keys and
   // nothing for `schedule`.
   KeySourceChoice key_source = KeySourceChoice::kLeastLoaded;

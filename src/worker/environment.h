@@ -2,37 +2,44 @@
 #pragma once
 
 #include "keylease/v1/worker.pb.h"
-#include "store/client/store_client.h"
-#include "worker/memory/lease_cache.h"
+#include "runtime/synchronization.h"
+#include "store/client/object_store.h"
 #include "worker/peer_client.h"
-#include "worker/strand.h"
-#include "worker/thread_pool.h"
 #include "worker/worker_options.h"
 
 namespace keylease::worker {
 
-using LeaseId = LeaseCache::LeaseId;
+// Collects what the scheduler has not been told yet.
+class ReportBuffer {
+ public:
+  explicit ReportBuffer(Executor& executor) : changed_(executor) {}
 
-// The rank of prefetches, which every task precedes.
-inline constexpr uint64_t kLastRank = UINT64_MAX;
+  v1::WorkerReport& GetReport() {
+    if (!std::exchange(has_report_, true)) changed_.NotifyAll();
+    return report_;
+  }
+  // Finishes once GetReport has been called since the last TakeReport.
+  Task<void> WaitForReport() {
+    while (!has_report_) co_await changed_.Wait();
+  }
+  v1::WorkerReport TakeReport() {
+    has_report_ = false;
+    return std::exchange(report_, {});
+  }
 
-// All control state belongs to the strand: a component that takes an Environment is for use on
-// the strand only, unless it says otherwise. Other threads post their results to the strand.
-struct Environment {
-  const WorkerOptions& options;
-  Strand& strand;
-  store::StoreClient& stores;
-  PeerClient& peers;
-  // These threads never wait for I/O.
-  ThreadPool& compute_threads;
-  // Each pool runs blocking transfers. They are separate so that keys never delay values.
-  ThreadPool& key_threads;
-  ThreadPool& value_threads;
-  // Sent to the coordinator after each batch of events.
-  v1::WorkerReport& report;
+ private:
+  v1::WorkerReport report_;
+  bool has_report_ = false;
+  Condition changed_;
 };
 
-inline constexpr size_t kKeyThreadCount = 4;
-inline constexpr size_t kValueThreadCount = 4;
+// A component that takes an Environment is for use on the loop only.
+struct Environment {
+  Runtime& runtime;
+  const WorkerOptions& options;
+  store::ObjectStore& stores;
+  PeerClient& peers;
+  ReportBuffer& reports;
+};
 
 }  // namespace keylease::worker

@@ -1,8 +1,10 @@
 #include "worker/peer_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-#include "worker/pending_result.h"
+#include "runtime/combinators.h"
 
 namespace keylease::worker {
 namespace {
@@ -16,73 +18,64 @@ constexpr milliseconds kKeyTimeout{500};
 constexpr milliseconds kValueTimeout{3000};
 constexpr uint64_t kMinBytesPerMillisecond = 10'000;
 
-struct Response {
-  v1::PeerResponse header;
-  std::string payload;
-};
-
-absl::StatusOr<Response> CallPeer(net::FrameChannel& channel, const PeerClient::Call& call,
-                                  const v1::PeerRequest& request, milliseconds timeout) {
-  PendingResult<net::Frame> pending;
-  KL_RETURN_IF_ERROR(
-      channel.Call(request.SerializeAsString(), nullptr, call.byte_count, pending.GetCallback()));
-  KL_ASSIGN_OR_RETURN(
-      net::Frame frame,
-      pending.Wait(call.stop, timeout + milliseconds(call.byte_count / kMinBytesPerMillisecond)));
-  Response response{.payload = std::move(frame.payload)};
-  if (!response.header.ParseFromString(frame.header)) {
-    return MakeError(ErrorCode::kDataLoss, "the peer's response is malformed");
-  }
-  KL_RETURN_IF_ERROR(FromErrorProto(response.header.error()));
-  return response;
-}
-
 }  // namespace
 
-absl::StatusOr<std::string> PeerClient::ReadKey(const Call& call,
-                                                const v1::ReadKeyRequest& request) {
-  const Peer peer = GetPeer(call.address);
-  if (Clock::now() < peer.suspended_until) {
-    return MakeError(ErrorCode::kOverloaded, "the previous read from this peer failed");
+Task<absl::StatusOr<Buffer>> PeerClient::ReadKey(v1::Peer peer, v1::ReadKeyRequest request,
+                                                 uint64_t byte_count) {
+  if (runtime_.GetTime() < GetPeerState(peer).suspension_end_time) {
+    co_return MakeError(ErrorCode::kOverloaded,
+                        fmt::format("the previous read from worker {} failed", peer.name()));
   }
   v1::PeerRequest header;
-  *header.mutable_read_key() = request;
-  KL_ASSIGN_OR_RETURN(Response response, CallPeer(*peer.channel, call, header, kKeyTimeout));
-  return std::move(response.payload);
+  *header.mutable_read_key() = std::move(request);
+  KL_CO_ASSIGN_OR_RETURN(
+      SerializedValue response,
+      co_await CallPeer(std::move(peer), std::move(header), byte_count, kKeyTimeout));
+  co_return std::move(response.bytes);
 }
 
-absl::StatusOr<SerializedValue> PeerClient::ReadValue(const Call& call,
-                                                      const v1::ReadValueRequest& request) {
+Task<absl::StatusOr<SerializedValue>> PeerClient::ReadValue(v1::Peer peer,
+                                                            v1::ReadValueRequest request,
+                                                            uint64_t byte_count) {
   v1::PeerRequest header;
-  *header.mutable_read_value() = request;
-  KL_ASSIGN_OR_RETURN(Response response,
-                      CallPeer(*GetPeer(call.address).channel, call, header, kValueTimeout));
-  return SerializedValue{std::make_shared<const std::string>(std::move(response.payload)),
-                         response.header.digest()};
+  *header.mutable_read_value() = std::move(request);
+  return CallPeer(std::move(peer), std::move(header), byte_count, kValueTimeout);
 }
 
-PeerClient::Peer PeerClient::GetPeer(const std::string& address) {
-  // Declared before the lock, because closing a channel waits for its threads.
-  decltype(peers_)::node_type evicted;
-  const std::lock_guard lock(mutex_);
-  if (peers_.size() >= kMaxPeerCount && !peers_.contains(address)) {
-    evicted = peers_.extract(
-        std::min_element(peers_.begin(), peers_.end(), [](const auto& left, const auto& right) {
-          return left.second.last_use < right.second.last_use;
-        }));
-  }
-  Peer& peer = peers_[address];
-  if (!peer.channel) {
-    peer.channel = std::make_shared<net::FrameChannel>(credentials_, address, Role::kWorker);
-  }
-  peer.last_use = Clock::now();
-  return peer;
+void PeerClient::SuspendPeer(const v1::Peer& peer) {
+  GetPeerState(peer).suspension_end_time = runtime_.GetTime() + kSuspensionDuration;
 }
 
-void PeerClient::SuspendPeer(const std::string& address) {
-  const std::lock_guard lock(mutex_);
-  const auto found = peers_.find(address);
-  if (found != peers_.end()) found->second.suspended_until = Clock::now() + kSuspensionDuration;
+PeerClient::PeerState& PeerClient::GetPeerState(const v1::Peer& peer) {
+  const std::pair key(peer.name(), peer.address());
+  if (peers_.size() >= kMaxPeerCount && !peers_.contains(key)) {
+    peers_.erase(std::ranges::min_element(
+        peers_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
+  PeerState& state = peers_[key];
+  if (state.channel == nullptr) {
+    state.channel = std::make_shared<net::Channel>(
+        runtime_, Endpoint{peer.address(), Role::kWorker, peer.name()});
+  }
+  state.last_use_time = runtime_.GetTime();
+  return state;
+}
+
+Task<absl::StatusOr<SerializedValue>> PeerClient::CallPeer(v1::Peer peer, v1::PeerRequest request,
+                                                           uint64_t byte_count, Duration timeout) {
+  // The call keeps its channel even if other peers displace it.
+  const std::shared_ptr<net::Channel> channel = GetPeerState(peer).channel;
+  KL_CO_ASSIGN_OR_RETURN(
+      net::Message response,
+      co_await WithTimeout(runtime_, timeout + milliseconds(byte_count / kMinBytesPerMillisecond),
+                           channel->Call({request.SerializeAsString()}, {byte_count})));
+  v1::PeerResponse header;
+  if (!header.ParseFromString(response.header)) {
+    co_return MakeError(ErrorCode::kDataLoss,
+                        fmt::format("the response of worker {} is malformed", peer.name()));
+  }
+  KL_CO_RETURN_IF_ERROR(FromErrorProto(header.error()));
+  co_return SerializedValue{std::move(response.payload), header.digest()};
 }
 
 }  // namespace keylease::worker

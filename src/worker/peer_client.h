@@ -1,58 +1,51 @@
-// Blocking reads from other workers.
+// Reads from other workers.
 #pragma once
 
-#include <chrono>
 #include <map>
 #include <memory>
-#include <mutex>
-#include <stop_token>
 #include <string>
 
 #include "keylease/v1/peer.pb.h"
-#include "net/frames/frame_channel.h"
+#include "keylease/v1/worker.pb.h"
+#include "net/frames/channel.h"
 
 namespace keylease::worker {
 
 // A serialized v1::KeptValue, and the digest that its producer computed.
 struct SerializedValue {
-  net::SharedBytes bytes;
+  Buffer bytes;
   std::string digest;
 };
 
-// Keeps connections to a bounded number of peers. The caller verifies what it reads. Thread-safe.
+// Keeps connections to a bounded number of peers. The caller verifies what it reads. The timeout of
+// a read follows from `byte_count`, its expected size. Not thread-safe.
 class PeerClient {
  public:
-  // Where to read, and how many bytes to expect, from which the timeout follows.
-  struct Call {
-    std::string address;
-    uint64_t byte_count = 0;
-    std::stop_token stop;
-  };
-
-  explicit PeerClient(std::shared_ptr<net::TlsCredentials> credentials)
-      : credentials_(std::move(credentials)) {}
+  explicit PeerClient(Runtime& runtime) : runtime_(runtime) {}
 
   // Fails at once with OVERLOADED while the peer is suspended.
-  absl::StatusOr<std::string> ReadKey(const Call& call, const v1::ReadKeyRequest& request);
-  absl::StatusOr<SerializedValue> ReadValue(const Call& call, const v1::ReadValueRequest& request);
+  Task<absl::StatusOr<Buffer>> ReadKey(v1::Peer peer, v1::ReadKeyRequest request,
+                                       uint64_t byte_count);
+  Task<absl::StatusOr<SerializedValue>> ReadValue(v1::Peer peer, v1::ReadValueRequest request,
+                                                  uint64_t byte_count);
 
-  // Stops asking the peer for keys for a few seconds.
-  void SuspendPeer(const std::string& address);
+  // Stops requesting keys from the peer for a few seconds.
+  void SuspendPeer(const v1::Peer& peer);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Peer {
-    std::shared_ptr<net::FrameChannel> channel;
-    Clock::time_point last_use;
-    Clock::time_point suspended_until;
+  struct PeerState {
+    std::shared_ptr<net::Channel> channel;
+    TimePoint last_use_time;
+    TimePoint suspension_end_time = TimePoint::min();
   };
 
-  Peer GetPeer(const std::string& address);
+  PeerState& GetPeerState(const v1::Peer& peer);
+  Task<absl::StatusOr<SerializedValue>> CallPeer(v1::Peer peer, v1::PeerRequest request,
+                                                 uint64_t byte_count, Duration timeout);
 
-  const std::shared_ptr<net::TlsCredentials> credentials_;
-  std::mutex mutex_;
-  std::map<std::string, Peer> peers_;  // Guarded by mutex_.
+  Runtime& runtime_;
+  // By name and address.
+  std::map<std::pair<std::string, std::string>, PeerState> peers_;
 };
 
 }  // namespace keylease::worker

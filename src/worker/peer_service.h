@@ -1,34 +1,31 @@
 // Serves resident keys and kept values to other workers.
 #pragma once
 
-#include "net/frames/frame_connection.h"
-#include "worker/key_cache.h"
-#include "worker/value_store.h"
+#include "net/frames/message.h"
+#include "worker/keys/key_cache.h"
+#include "worker/memory/value_store.h"
 
 namespace keylease::worker {
 
 class PeerService {
  public:
-  PeerService(const Environment& environment, KeyCache& keys, const ValueStore& values)
+  PeerService(const Environment& environment, KeyCache& keys, ValueStore& values)
       : environment_(environment),
         keys_(keys),
         values_(values),
-        transfer_budget_(environment.options.transfer_bytes) {}
+        buffer_bytes_(environment.runtime, environment.options.transfer_bytes) {}
 
-  // Runs on the connection's thread and waits for the strand, so the server must stop before the
-  // loop.
-  void HandleRequest(net::FrameConnection& connection, const net::Frame& frame);
+  Task<net::Message> HandleRequest(net::Message request);
 
  private:
-  absl::StatusOr<net::SharedBytes> ReadPayload(const std::string& request_bytes,
-                                               v1::PeerResponse& response);
-  absl::StatusOr<net::SharedBytes> ReadKey(const v1::ReadKeyRequest& request);
+  Task<absl::StatusOr<SerializedValue>> ReadPayload(std::string request_bytes);
+  Task<absl::StatusOr<Buffer>> ReadKey(v1::ReadKeyRequest request);
 
   const Environment& environment_;
   KeyCache& keys_;
-  const ValueStore& values_;
+  ValueStore& values_;
   // For keys. A value is sent from the memory in which it is kept.
-  TransferBudget transfer_budget_;
+  Semaphore buffer_bytes_;
 };
 
 }  // namespace keylease::worker

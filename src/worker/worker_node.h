@@ -3,17 +3,18 @@
 
 #include <memory>
 
+#include "net/hosted_node.h"
 #include "net/node.h"
-#include "store/client/store_client.h"
+#include "store/client/object_store.h"
 
 namespace keylease::worker {
 
-// Also limits the free memory that the process's allocators retain.
+// Starts a worker on a production runtime, and limits the free memory that the process's allocators
+// retain.
 absl::StatusOr<std::unique_ptr<Node>> StartWorker(const v1::NodeConfig& config);
 
-// As StartWorker, with the given store client. If another owner shares it, no operation of the
-// worker may be pending when the node is destroyed.
-absl::StatusOr<std::unique_ptr<Node>> StartWorkerWithStores(
-    const v1::NodeConfig& config, std::shared_ptr<store::StoreClient> stores);
+// Creates a worker on `runtime`. `stores` must use the same runtime.
+Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateWorker(
+    Runtime& runtime, v1::NodeConfig config, std::unique_ptr<store::ObjectStore> stores);
 
 }  // namespace keylease::worker

@@ -17,6 +17,9 @@ constexpr uint64_t kMinDefaultWorkspaceBytes = 64 * kMebibyte;
 constexpr uint64_t kMaxOversizedTaskBytes = 4096 * kMebibyte;
 constexpr uint64_t kMaxTransferBytes = 64 * kMebibyte;
 constexpr uint64_t kMaxIdleBlockBytes = 512 * kMebibyte;
+constexpr uint64_t kMinManifestBudgetBytes = 8 * kMebibyte;
+constexpr uint64_t kMinPlanBudgetBytes = 32 * kMebibyte;
+constexpr uint64_t kMinTableBudgetBytes = 64 * kMebibyte;
 
 absl::Status ApplyTuning(const std::string& name, const std::string& value,
                          WorkerOptions& options) {
@@ -33,18 +36,12 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
       options.max_shared_chunk_count > 0) {
     return absl::OkStatus();
   }
-  if (uint32_t interval_s = 0;
-      name == "worker.scrub_interval_s" && absl::SimpleAtoi(value, &interval_s)) {
-    options.scrub_interval = std::chrono::seconds(interval_s);
-    return absl::OkStatus();
-  }
   // A cluster's configuration files may still name this retired switch.
   if (name == "worker.batch_scheduling") return absl::OkStatus();
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
-                  "worker.min_parallel_ring_degree=INTEGER, worker.max_shared_chunks=INTEGER and "
-                  "worker.scrub_interval_s=INTEGER",
+                  "worker.min_parallel_ring_degree=INTEGER and worker.max_shared_chunks=INTEGER",
                   name, value));
 }
 
@@ -68,6 +65,14 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.transfer_bytes = std::min(budget / 16, kMaxTransferBytes);
   options.idle_block_bytes = std::min(budget / 8, kMaxIdleBlockBytes);
   options.task_workspace_bytes = budget - 2 * options.transfer_bytes - options.idle_block_bytes;
+  const auto take_share = [&](uint64_t divisor, uint64_t min_bytes) {
+    const uint64_t byte_count = std::max(budget / divisor, min_bytes);
+    options.task_workspace_bytes -= byte_count - min_bytes;
+    return byte_count;
+  };
+  options.manifest_budget_bytes = take_share(128, kMinManifestBudgetBytes);
+  options.plan_budget_bytes = take_share(16, kMinPlanBudgetBytes);
+  options.table_budget_bytes = take_share(16, kMinTableBudgetBytes);
   options.max_task_workspace_bytes =
       std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
 

@@ -1,7 +1,6 @@
 // A worker's settings, with the defaults applied.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 
 #include "ckks/keys/resident_key.h"
@@ -22,11 +21,17 @@ struct WorkerOptions {
   uint64_t workspace_budget_bytes = 0;
   uint32_t thread_count = 0;
 
-  // The workspace budget is the sum of `task_workspace_bytes`, `idle_block_bytes` and twice
+  // The workspace budget covers `task_workspace_bytes`, `idle_block_bytes` and twice
   // `transfer_bytes`, which limits the buffers of key transfers and, separately, of served peers.
   uint64_t task_workspace_bytes = 0;
   uint64_t idle_block_bytes = 0;
   uint64_t transfer_bytes = 0;
+  // The budgets of the cached manifests, plans and tables of custom parameter sets. Each has a
+  // fixed minimum beside the workspace budget, and a larger share comes out of
+  // `task_workspace_bytes`.
+  uint64_t manifest_budget_bytes = 0;
+  uint64_t plan_budget_bytes = 0;
+  uint64_t table_budget_bytes = 0;
   // A task that needs more than `task_workspace_bytes` and at most this much runs alone. The two
   // are equal if the operator has set the workspace budget.
   uint64_t max_task_workspace_bytes = 0;
@@ -39,9 +44,6 @@ struct WorkerOptions {
   // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
   // their keys. More than two gained nothing; see journal/worker-execution.md.
   uint32_t max_shared_chunk_count = 2;
-  // "worker.scrub_interval_s": the least time between two verifications of a cached key or
-  // constant. A verification reads it once.
-  std::chrono::seconds scrub_interval{30};
 };
 
 }  // namespace keylease::worker

@@ -36,8 +36,7 @@ absl::Status SchedulerFixture::CheckAdmission(const SimulatedTenant& tenant,
 }
 
 JobSubmission SchedulerFixture::MakeSubmission(const SimulatedTenant& tenant,
-                                               const std::string& job_id, uint32_t part_count,
-                                               const std::string& input_digest) {
+                                               const std::string& job_id, uint32_t part_count) {
   const auto manifest = std::make_shared<v1::Manifest>(MakeSimulatedManifest(tenant, 1));
   const auto record = std::make_shared<v1::JobRecord>();
   record->mutable_header()->set_job_id(job_id);
@@ -46,7 +45,6 @@ JobSubmission SchedulerFixture::MakeSubmission(const SimulatedTenant& tenant,
   record->mutable_plan()->set_digest("plan");
   record->mutable_manifest()->set_digest("manifest");
   for (uint32_t index = 0; index < part_count; ++index) record->add_inputs()->set_group(index);
-  record->mutable_inputs(0)->set_digest(input_digest);
   return {record, tenant.plans.front(), manifest};
 }
 

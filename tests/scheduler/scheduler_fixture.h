@@ -30,8 +30,7 @@ class SchedulerFixture : public ::testing::Test {
                     const SimulatedTenant& tenant = {}, int first_key = 0, int end_key = 0);
   absl::Status CheckAdmission(const SimulatedTenant& tenant, uint64_t record_count = 1);
   static JobSubmission MakeSubmission(const SimulatedTenant& tenant, const std::string& job_id,
-                                      uint32_t part_count = 1,
-                                      const std::string& input_digest = "");
+                                      uint32_t part_count = 1);
   void AddJob(const SimulatedTenant& tenant, const std::string& job_id, uint32_t part_count = 1);
 
   // Advances through every wake-up time of the period, and returns the tasks sent in it.

@@ -42,7 +42,6 @@ TEST_F(SchedulerTest, CompletesAJobWithOneResultPerPart) {
   ASSERT_THAT(tasks, SizeIs(2));
   EXPECT_EQ(tasks[1].task.result_name(),
             fmt::format("{}1-7-{}", GetResultPrefix("small", "job"), tasks[1].task.task_id()));
-  EXPECT_EQ(tasks[1].task.result_group(), 1);
   ReportSuccess(tasks[1]);
   ReportSuccess(tasks[1]);
   EXPECT_TRUE(scheduler_->IsJobRunning("small", "job"));
@@ -79,7 +78,7 @@ TEST_F(SchedulerTest, SendsEachStageToTheWorkerWithItsKeys) {
   EXPECT_EQ(second.worker, "second");
   EXPECT_FALSE(second.task.has_input());
   ASSERT_THAT(second.task.intermediates(), SizeIs(1));
-  EXPECT_EQ(second.task.intermediates(0).address(), "first:1");
+  EXPECT_EQ(second.task.intermediates(0).peer().address(), "first:1");
   ReportSuccess(second);
   AdvanceBy(0);
   EXPECT_THAT(commands_["first"].released_task_ids(), ElementsAre(first.task.task_id()));
@@ -184,7 +183,7 @@ TEST_F(SchedulerTest, NamesAPeerAsTheSourceAndAvoidsADrainingWorker) {
   const SentTask sent = TakeOnlyTask();
   EXPECT_EQ(sent.worker, "other");
   ASSERT_THAT(sent.task.key_sources(), SizeIs(1));
-  EXPECT_EQ(sent.task.key_sources(0).address(), "holder:1");
+  EXPECT_EQ(sent.task.key_sources(0).peer().address(), "holder:1");
 }
 
 TEST_F(SchedulerTest, SumsEveryPartIntoThePerBatchTask) {

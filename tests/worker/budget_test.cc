@@ -6,7 +6,6 @@
 
 #include "ckks/ring/memory_pool.h"
 #include "plan/task_memory.h"
-#include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 #include "worker/memory/lease_cache.h"
 #include "worker/worker_options.h"
@@ -51,7 +50,7 @@ TEST_F(BudgetTest, AFixedStorageKeepsItsSize) {
 
 TEST_F(BudgetTest, ExpandsKeysIntoFreeMemoryAndReleasesItForOtherKeys) {
   const uint64_t budget = 2 * tenant_.GetSliceBytes();
-  const TestTenant other_tenant(*stores_, "south", MakeNetworkCircuit());
+  const TestTenant other_tenant(stores_, "south", MakeNetworkCircuit());
   TestWorker& worker = StartWorker({.key_bytes = budget});
   const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
   const auto expect_key_bytes = [&](uint64_t expected_bytes) {
@@ -93,18 +92,18 @@ TEST_F(BudgetTest, StreamsThroughABudgetOfOneSlice) {
 
 TEST_F(BudgetTest, ATaskOfLowerRankOvertakesAStreamedOne) {
   TestWorker& worker = StartWorker({.key_bytes = tenant_.GetSliceBytes() * 3 / 4});
-  const TestTenant short_tenant(*stores_, "south", MakeRotationCircuit(1));
+  const TestTenant short_tenant(stores_, "south", MakeRotationCircuit(1));
   const TestJob short_job = short_tenant.CreateJob(1);
   const v1::Task short_task = short_tenant.CreateTask(short_job);
   const TestJob streamed_job = tenant_.CreateJob(kRecordCount);
   const v1::Task streamed_task = tenant_.CreateTask(streamed_job);
   ASSERT_LT(short_task.rank(), streamed_task.rank());
 
-  stores_->PauseReads(tenant_.GetManifest().keys(0).object());
+  stores_.PauseReads(tenant_.GetManifest().keys(0).object());
   worker.StartTask(streamed_task);
-  ASSERT_TRUE(WaitUntil([this] { return stores_->HasPausedRead(); }));
+  ASSERT_TRUE(WaitForPausedRead());
   short_tenant.ExpectCorrect(short_job, {worker.RunTask(short_task)});
-  stores_->ResumeReads();
+  stores_.ResumeReads();
   tenant_.ExpectCorrect(streamed_job, {worker.WaitForResult(streamed_task)});
 }
 
@@ -167,7 +166,7 @@ TEST_F(BudgetTest, FinishesManyCompetingTasksWithCancellations) {
   TestWorker& worker = StartWorker(budgets);
   std::deque<TestTenant> tenants;
   for (const char* name : {"a", "b", "c", "d"}) {
-    tenants.emplace_back(*stores_, name, MakeNetworkCircuit());
+    tenants.emplace_back(stores_, name, MakeNetworkCircuit());
   }
   std::mt19937 generator(1);
   std::vector<std::tuple<const TestTenant*, TestJob, v1::Task>> submissions;
@@ -202,7 +201,7 @@ TEST_F(BudgetTest, PrefetchLoadsKeysAndConstantsWithoutLeasing) {
   EXPECT_EQ(RunJob(worker, tenant_).store_key_bytes(), 0);
 
   // Another tenant's equal circuit shares the encoded constants.
-  RunJob(worker, TestTenant(*stores_, "south", MakeNetworkCircuit()));
+  RunJob(worker, TestTenant(stores_, "south", MakeNetworkCircuit()));
   EXPECT_EQ(worker.GetUsage().workspace_bytes(), constant_bytes);
 }
 

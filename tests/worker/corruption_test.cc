@@ -6,7 +6,6 @@
 
 #include "absl/strings/escaping.h"
 #include "plan/executor.h"
-#include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 
 namespace keylease::test {
@@ -67,9 +66,9 @@ class CorruptionTest : public WorkerTest {
   // Flips a bit in the workers' copies, and keeps the stored `object` intact.
   void FlipCachedBit(const v1::ObjectReference& object, const std::string& pattern_hex,
                      size_t offset) {
-    const std::string object_hex = absl::BytesToHexString(stores_->Get(object).value());
+    const std::string object_hex = absl::BytesToHexString(stores_.GetContent(object));
     EXPECT_GT(FlipBitInEveryCopy(pattern_hex, offset), 0);
-    stores_->ReplaceContent(object, absl::HexStringToBytes(object_hex));
+    stores_.GetContent(object) = absl::HexStringToBytes(object_hex);
   }
 
   // Changes a weight by about 3%.
@@ -82,7 +81,8 @@ class CorruptionTest : public WorkerTest {
     const v1::ManifestEntry& entry = tenant_.GetManifest().keys(0);
     FlipCachedBit(
         entry.object(),
-        absl::BytesToHexString(stores_->Get(entry.object())->substr(entry.header_size(), 32)), 0);
+        absl::BytesToHexString(stores_.GetContent(entry.object()).substr(entry.header_size(), 32)),
+        0);
   }
 
   void ExpectOneFailureAndRepair(TestWorker& worker, const TestJob& job) {
@@ -90,12 +90,13 @@ class CorruptionTest : public WorkerTest {
     tenant_.ExpectCorrect(job, {worker.RunTask(tenant_.CreateTask(job))});
   }
 
-  static bool WaitForEviction(const TestWorker& worker) {
-    return WaitUntil([&] {
-      const v1::WorkerReport report = worker.GetReport();
-      return std::ranges::any_of(report.keys(),
-                                 [](const auto& key) { return key.limb_count() == 0; });
-    });
+  bool WaitForEviction(const TestWorker& worker) {
+    return simulator_.RunUntil(
+        [&] {
+          return std::ranges::any_of(worker.GetReport().keys(),
+                                     [](const auto& key) { return key.limb_count() == 0; });
+        },
+        std::chrono::seconds(60));
   }
 };
 
@@ -117,7 +118,7 @@ TEST_F(CorruptionTest, AChangedWeightIsNeverEncodedForAnotherTenant) {
   // The same constants in another plan.
   std::string circuit = MakeNetworkCircuit();
   circuit.replace(circuit.find("\"test\""), 6, "\"copy\"");
-  RunJob(worker, TestTenant(*stores_, "south", circuit));
+  RunJob(worker, TestTenant(stores_, "south", circuit));
 }
 
 TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
@@ -127,17 +128,18 @@ TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
         plan::EncodeConstant(*context, tenant_.GetPlan().constants(0)).value();
     return EncodeAsHex<uint64_t>(plaintext.polynomial.GetLimb(0).first(4));
   }();
-  for (const auto& [record_count, scrub_interval_s] :
-       {std::pair<size_t, uint32_t>(kFullRecordCount, 3600), {1, 0}}) {
-    TestWorker& worker = StartWorker({.scrub_interval_s = scrub_interval_s});
+  for (const auto& [record_count, idle_s] :
+       {std::pair<size_t, uint32_t>(kFullRecordCount, 0), {1, 30}}) {
+    TestWorker& worker = StartWorker();
     RunJob(worker, tenant_);
     EXPECT_GT(FlipBitInEveryCopy(pattern_hex, 0), 0);
+    simulator_.RunFor(std::chrono::seconds(idle_s));
     ExpectOneFailureAndRepair(worker, tenant_.CreateJob(record_count));
   }
 }
 
 TEST_F(CorruptionTest, AChangedKeyIsDroppedAfterItsNextUse) {
-  TestWorker& worker = StartWorker({.scrub_interval_s = 0});
+  TestWorker& worker = StartWorker();
   RunJob(worker, tenant_);
   FlipKeyBit();
   worker.RunTask(tenant_.CreateTask(tenant_.CreateJob(1)));
@@ -151,7 +153,7 @@ TEST_F(CorruptionTest, AChangedKeyIsNotServedToAPeer) {
   FlipKeyBit();
   const TestJob job = tenant_.CreateJob(kRecordCount);
   v1::Task task = tenant_.CreateTask(job);
-  *task.add_key_sources() = tenant_.MakeKeySource(peer.GetAddress());
+  *task.add_key_sources() = tenant_.MakeKeySource(peer.GetPeer());
   tenant_.ExpectCorrect(job, {StartWorker().RunTask(task)});
   ASSERT_TRUE(WaitForEviction(peer));
   RunJob(peer, tenant_);

@@ -1,34 +1,37 @@
 // A key of the wrong step, tenant or generation is never used, wherever it comes from (P1).
 #include <gmock/gmock.h>
 
-#include "net/frames/frame_server.h"
-#include "net/frames/socket.h"
 #include "tests/worker/test_worker.h"
 #include "worker/peer_client.h"
 
 namespace keylease::test {
 namespace {
 
-std::shared_ptr<net::TlsCredentials> IssueCredentials(const TestAuthority& authority, Role role) {
-  return net::TlsCredentials::Load(authority.IssueFiles(role, "test")).value();
-}
-
-// Answers every request with `payload`, or never if that is null.
+// Responds to every request with `payload`, or never if that is empty.
 class FixedPeer {
  public:
-  FixedPeer(const TestAuthority& authority, const net::SharedBytes& payload)
-      : server_(net::ListenOnAddress(address_).value(),
-                {IssueCredentials(authority, Role::kWorker),
-                 {Role::kWorker},
-                 [payload](const auto& connection, const net::Frame& request) {
-                   if (payload) connection->Send(request.call_id, "", payload);
-                 }}) {}
+  FixedPeer(simulation::Simulator& simulator, const std::string& name, std::string payload)
+      : payload_(std::move(payload)),
+        runtime_(simulator.AddNode(name, Role::kWorker)),
+        server_(runtime_, runtime_.Listen(name).value(),
+                {.allowed_roles = {Role::kWorker},
+                 .handle_request = [this](auto&&... /*arguments*/) { return Respond(); }}) {
+    peer_.set_name(name);
+    peer_.set_address(name);
+  }
 
-  const std::string& GetAddress() const { return address_; }
+  const v1::Peer& GetPeer() const { return peer_; }
 
  private:
-  const std::string address_ = PickLoopbackAddress();
-  const net::FrameServer server_;
+  Task<net::Message> Respond() {
+    if (payload_.IsEmpty()) co_await WaitUntilCancelled();
+    co_return net::Message{.payload = payload_};
+  }
+
+  const Buffer payload_;
+  Runtime& runtime_;
+  v1::Peer peer_;
+  net::Server server_;
 };
 
 enum class WrongKey { kStep, kTenant, kGeneration };
@@ -47,7 +50,7 @@ class KeyIdentityTest : public WorkerTest, public testing::WithParamInterface<Wr
   const TestTenant& GetOwner() const { return GetParam() == WrongKey::kStep ? victim_ : impostor_; }
 
   std::string ReadObject(const v1::ManifestEntry& entry) {
-    return stores_->Get(entry.object()).value();
+    return stores_.GetContent(entry.object());
   }
 
   // The right header followed by the wrong key's segments.
@@ -60,8 +63,8 @@ class KeyIdentityTest : public WorkerTest, public testing::WithParamInterface<Wr
     return worker.RunTask(victim_.CreateTask(victim_.CreateJob(1)));
   }
 
-  TestTenant victim_{*stores_, "west", MakeRotationCircuit(1)};
-  const TestTenant impostor_{*stores_, GetParam() == WrongKey::kTenant ? "south" : "west",
+  TestTenant victim_{stores_, "west", MakeRotationCircuit(1)};
+  const TestTenant impostor_{stores_, GetParam() == WrongKey::kTenant ? "south" : "west",
                              MakeRotationCircuit(1), GetParam() == WrongKey::kTenant ? 1U : 2U};
 };
 
@@ -72,24 +75,23 @@ TEST_P(KeyIdentityTest, InEveryReplicaFailsTheTask) {
   std::string wrong_object = ReadObject(GetWrongEntry());
   wrong_object.resize(right_object.size());
 
-  stores_->ReplaceContent(GetRightEntry().object(), wrong_object);
+  stores_.GetContent(GetRightEntry().object()) = wrong_object;
   ExpectFailure(RunVictimTask(worker), ErrorCode::kKeyMismatch);
-  stores_->ReplaceContent(GetRightEntry().object(), spliced_object);
+  stores_.GetContent(GetRightEntry().object()) = spliced_object;
   ExpectFailure(RunVictimTask(worker), ErrorCode::kDataLoss);
   EXPECT_EQ(worker.GetStatus().resident_key_bytes(), 0);
 
-  stores_->ReplaceContent(GetRightEntry().object(), right_object);
+  stores_.GetContent(GetRightEntry().object()) = right_object;
   RunJob(worker, victim_);
 }
 
 TEST_P(KeyIdentityTest, OnAPeerIsReplacedFromTheStores) {
-  const FixedPeer wrong_peer(authority_,
-                             std::make_shared<std::string>(ReadObject(GetWrongEntry())));
-  const FixedPeer splicing_peer(authority_, std::make_shared<std::string>(SpliceObjects()));
+  FixedPeer wrong_peer(simulator_, "wrong", ReadObject(GetWrongEntry()));
+  FixedPeer splicing_peer(simulator_, "splicing", SpliceObjects());
   for (const FixedPeer* peer : {&wrong_peer, &splicing_peer}) {
     const TestJob job = victim_.CreateJob(kRecordCount);
     v1::Task task = victim_.CreateTask(job);
-    *task.add_key_sources() = victim_.MakeKeySource(peer->GetAddress());
+    *task.add_key_sources() = victim_.MakeKeySource(peer->GetPeer());
     const v1::TaskResult result = StartWorker().RunTask(task);
     victim_.ExpectCorrect(job, {result});
     EXPECT_EQ(result.trace().peer_key_bytes(),
@@ -129,7 +131,7 @@ INSTANTIATE_TEST_SUITE_P(WrongKeys, KeyIdentityTest,
 using PeerTest = WorkerTest;
 
 TEST_F(PeerTest, RefusesAManifestOfAnotherGeneration) {
-  tenant_.SetManifest(TestTenant(*stores_, "north", MakeNetworkCircuit(), 2).GetManifest());
+  tenant_.SetManifest(TestTenant(stores_, "north", MakeNetworkCircuit(), 2).GetManifest());
   ExpectFailure(StartWorker().RunTask(tenant_.CreateTask(tenant_.CreateJob(1))),
                 ErrorCode::kKeyMismatch);
 }
@@ -141,7 +143,7 @@ TEST_F(PeerTest, TakesWhatAPeerHasAndTheRestFromTheStores) {
   for (const v1::LeaseMode mode : {v1::LEASE_MODE_SLICES, v1::LEASE_MODE_WHOLE_KEYS}) {
     v1::Task task = tenant_.CreateTask(job);
     task.set_lease_mode(mode);
-    *task.add_key_sources() = tenant_.MakeKeySource(peer.GetAddress());
+    *task.add_key_sources() = tenant_.MakeKeySource(peer.GetPeer());
     const v1::TaskResult result = StartWorker().RunTask(task);
     tenant_.ExpectCorrect(job, {result});
     EXPECT_EQ(result.trace().peer_key_bytes(), tenant_.GetWireSliceBytes());
@@ -150,13 +152,13 @@ TEST_F(PeerTest, TakesWhatAPeerHasAndTheRestFromTheStores) {
 }
 
 TEST_F(PeerTest, FallsBackToTheStoresIfThePeerHasStoppedOrHangs) {
-  const std::string stopped_address = StartWorker().GetAddress();
+  const v1::Peer stopped_peer = StartWorker().GetPeer();
   workers_.clear();
-  const FixedPeer hanging_peer(authority_, nullptr);
+  FixedPeer hanging_peer(simulator_, "hanging", "");
   const TestJob job = tenant_.CreateJob(kRecordCount);
-  for (const std::string& address : {stopped_address, hanging_peer.GetAddress()}) {
+  for (const v1::Peer& peer : {stopped_peer, hanging_peer.GetPeer()}) {
     v1::Task task = tenant_.CreateTask(job);
-    *task.add_key_sources() = tenant_.MakeKeySource(address);
+    *task.add_key_sources() = tenant_.MakeKeySource(peer);
     tenant_.ExpectCorrect(job, {StartWorker().RunTask(task)});
   }
 }
@@ -169,9 +171,23 @@ TEST_F(PeerTest, ServesOnlyWorkers) {
   request.set_task_id(head.task_id());
   request.set_value_index(head.kept_values(0));
   for (const Role role : {Role::kWorker, Role::kTenant, Role::kGateway, Role::kOperator}) {
-    worker::PeerClient client(IssueCredentials(authority_, role));
-    EXPECT_EQ(client.ReadValue({worker.GetAddress()}, request).ok(), role == Role::kWorker);
+    worker::PeerClient client(simulator_.AddNode(std::string(GetRoleName(role)), role));
+    EXPECT_EQ(simulator_.RunTask(client.ReadValue(worker.GetPeer(), request, 0)).ok(),
+              role == Role::kWorker);
   }
+}
+
+TEST_F(PeerTest, ReadsNothingFromAnotherWorkerAtThePeersAddress) {
+  TestWorker& actual = StartWorker();
+  RunJob(actual, tenant_);
+  v1::Peer expected = actual.GetPeer();
+  expected.set_name("another-worker");
+  const TestJob job = tenant_.CreateJob(kRecordCount);
+  v1::Task task = tenant_.CreateTask(job);
+  *task.add_key_sources() = tenant_.MakeKeySource(expected);
+  const v1::TaskResult result = StartWorker().RunTask(task);
+  tenant_.ExpectCorrect(job, {result});
+  EXPECT_EQ(result.trace().peer_key_bytes(), 0);
 }
 
 }  // namespace

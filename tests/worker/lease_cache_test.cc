@@ -75,7 +75,7 @@ TEST(LeaseCacheTest, EvictsADemotedEntryFirstAlthoughAPeerReadsIt) {
   for (int count = 0; count < 5; ++count) UseEntry(cache, "demoted", 4);
   cache.Demote("demoted");
   cache.Release(
-      Reserve(cache, {MakeRequest("demoted", 4)}, 0, LeaseCache::Purpose::kPeerRequest)->lease_id);
+      Reserve(cache, {MakeRequest("demoted", 4)}, 0, LeaseCache::Purpose::kPin)->lease_id);
   UseEntry(cache, "new", 4);
   EXPECT_EQ(cache.GetDepth("demoted"), 0);
   EXPECT_EQ(cache.GetDepth("cold"), 4);

@@ -3,7 +3,6 @@
 
 #include <fstream>
 
-#include "tests/support/wait_until.h"
 #include "tests/worker/test_worker.h"
 
 namespace keylease::test {
@@ -15,28 +14,33 @@ class TaskTest : public WorkerTest {
  protected:
   // Starts a task that then waits for its last key.
   v1::Task StartBlockedTask(TestWorker& worker) {
-    stores_->PauseReads(tenant_.GetManifest().keys().rbegin()->object());
+    stores_.PauseReads(tenant_.GetManifest().keys().rbegin()->object());
     v1::Task task = tenant_.CreateTask(tenant_.CreateJob(kRecordCount));
     worker.StartTask(task);
-    EXPECT_TRUE(WaitUntil([this] { return stores_->HasPausedRead(); }));
+    EXPECT_TRUE(WaitForPausedRead());
     return task;
+  }
+
+  int CountChunkStages() const {
+    return std::ranges::count(summing_tenant_.GetPlan().stages(), false, &v1::Stage::is_per_batch);
+  }
+
+  v1::Task CreatePartTask(const TestJob& job, uint32_t part_index) const {
+    return summing_tenant_.CreateTask(job, part_index, 0, CountChunkStages());
   }
 
   // Runs the per-chunk stages of each part. Returns the task for the remaining stages.
   v1::Task RunParts(TestWorker& worker, const TestJob& job) {
-    const auto& stages = summing_tenant_.GetPlan().stages();
-    const int chunk_stage_count = std::count_if(
-        stages.begin(), stages.end(), [](const v1::Stage& stage) { return !stage.is_per_batch(); });
-    v1::Task final_task = summing_tenant_.CreateTask(job, 0, chunk_stage_count);
+    v1::Task final_task = summing_tenant_.CreateTask(job, 0, CountChunkStages());
     for (uint32_t part_index = 0; part_index < job.inputs.size(); ++part_index) {
-      const v1::Task task = summing_tenant_.CreateTask(job, part_index, 0, chunk_stage_count);
+      const v1::Task task = CreatePartTask(job, part_index);
       EXPECT_FALSE(worker.RunTask(task).trace().has_error());
-      AddSource(task, worker.GetAddress(), final_task);
+      AddSource(task, worker.GetPeer(), final_task);
     }
     return final_task;
   }
 
-  const TestTenant summing_tenant_{*stores_, "east", MakeBatchSumCircuit()};
+  const TestTenant summing_tenant_{stores_, "east", MakeBatchSumCircuit()};
 };
 
 TEST_F(TaskTest, ComputesEachPartAndTracesIt) {
@@ -53,7 +57,9 @@ TEST_F(TaskTest, ComputesEachPartAndTracesIt) {
   tenant_.ExpectCorrect(job, results);
   EXPECT_EQ(results[0].trace().leased_key_bytes(), tenant_.GetSliceBytes());
   EXPECT_EQ(results[0].trace().whole_key_bytes(), tenant_.GetWholeKeyBytes());
-  EXPECT_GT(results[0].trace().compute_us(), 0);
+  EXPECT_EQ(results[0].trace().ring_degree(), 256);
+  EXPECT_EQ(results[0].trace().leased_key_count(), tenant_.GetManifest().keys_size());
+  EXPECT_GT(results[0].trace().fetch_us(), 0);
   EXPECT_EQ(worker.GetReport().computed_task_ids_size(), 3);
   EXPECT_EQ(worker.GetUsage().leased_key_bytes(), 0);
   // The three tasks shared one transfer of each slice.
@@ -63,7 +69,7 @@ TEST_F(TaskTest, ComputesEachPartAndTracesIt) {
 // The tasks wait for one key, so that they become runnable together.
 TEST_F(TaskTest, TasksThatShareStepsSucceedAndFailSeparately) {
   TestWorker& worker = StartWorker();
-  stores_->PauseReads(tenant_.GetManifest().keys(0).object());
+  stores_.PauseReads(tenant_.GetManifest().keys(0).object());
   std::vector<TestJob> jobs;
   std::vector<v1::Task> tasks;
   for (const size_t record_count : {1, 2, 3, 13, 5, 6, 16, 8}) {
@@ -72,7 +78,7 @@ TEST_F(TaskTest, TasksThatShareStepsSucceedAndFailSeparately) {
   *tasks[1].mutable_input() = summing_tenant_.CreateJob(2).inputs[0];
   for (const v1::Task& task : tasks) worker.StartTask(task);
   worker.ApplyMinimumGeneration("unused", 1);
-  stores_->ResumeReads();
+  stores_.ResumeReads();
   worker.CancelTask(tasks[0]);
   ExpectFailure(worker.WaitForResult(tasks[1]), ErrorCode::kMixedGenerations);
   for (size_t index = 2; index < tasks.size(); ++index) {
@@ -90,7 +96,7 @@ TEST_F(TaskTest, SplitsAJobAtEveryStageOnOneOrTwoWorkers) {
     ASSERT_FALSE(first.RunTask(head).trace().has_error());
     for (TestWorker* consumer : {&first, &second}) {
       v1::Task tail = tenant_.CreateTask(job, 0, split);
-      AddSource(head, first.GetAddress(), tail);
+      AddSource(head, first.GetPeer(), tail);
       tenant_.ExpectCorrect(job, {consumer->RunTask(tail)});
     }
   }
@@ -104,7 +110,7 @@ TEST_F(TaskTest, ReportsReleasedAndForeignValuesAsMissing) {
   producer.RunTask(head);
   const auto expect_missing = [&](const TestJob& consuming_job) {
     v1::Task tail = tenant_.CreateTask(consuming_job, 0, 1);
-    AddSource(head, producer.GetAddress(), tail);
+    AddSource(head, producer.GetPeer(), tail);
     const v1::TaskResult result = consumer.RunTask(tail);
     ExpectFailure(result, ErrorCode::kUnavailable);
     EXPECT_THAT(result.missing_task_ids(), ElementsAre(head.task_id()));
@@ -143,13 +149,29 @@ TEST_F(TaskTest, SpillsValuesThatWouldBlockTheirConsumerAndVerifiesThem) {
 
   const std::filesystem::path spill_directory = worker.GetDataDirectory() / "spilled-values";
   ASSERT_TRUE(std::filesystem::exists(spill_directory));
-  std::fstream file(std::filesystem::directory_iterator(spill_directory)->path());
+  const std::filesystem::path task_directory =
+      *std::filesystem::directory_iterator(spill_directory);
+  std::fstream file(std::filesystem::directory_iterator(task_directory)->path());
   file.seekp(2000).write("corrupt", 7).flush();
   final_task.set_task_id(final_task.task_id() + 1'000'000);
   EXPECT_EQ(worker.RunTask(final_task).missing_task_ids_size(), 1);
 
   worker.Reattach();
-  EXPECT_TRUE(std::filesystem::is_empty(spill_directory));
+  EXPECT_TRUE(simulator_.RunUntil([&] { return std::filesystem::is_empty(spill_directory); }));
+}
+
+TEST_F(TaskTest, AFrozenDiskDelaysOnlyTheTaskThatNeedsASpill) {
+  TestWorker& worker = StartWorker({.workspace_bytes = 400'000});
+  simulator_.SetPoolDelay(worker.GetPeer().name(), Pool::kDisk, std::chrono::hours(1));
+  const TestJob job = summing_tenant_.CreateJob(400);
+  std::vector<v1::Task> tasks;
+  for (uint32_t part_index = 0; part_index < job.inputs.size(); ++part_index) {
+    worker.StartTask(tasks.emplace_back(CreatePartTask(job, part_index)));
+  }
+  simulator_.RunFor(std::chrono::seconds(30));
+  ASSERT_LT(worker.GetReport().results_size(), tasks.size());
+  for (const v1::Task& task : tasks) worker.CancelTask(task);
+  RunJob(worker, summing_tenant_);
 }
 
 TEST_F(TaskTest, RefusesAnInputOfAnotherGenerationPartOrPlan) {
@@ -160,7 +182,7 @@ TEST_F(TaskTest, RefusesAnInputOfAnotherGenerationPartOrPlan) {
     *task.mutable_input() = input;
     return worker.RunTask(task);
   };
-  const TestTenant successor(*stores_, "north", MakeNetworkCircuit(), 2);
+  const TestTenant successor(stores_, "north", MakeNetworkCircuit(), 2);
   ExpectFailure(run_with_input(successor.CreateJob(16).inputs[0]), ErrorCode::kMixedGenerations);
   ExpectFailure(run_with_input(job.inputs[1]), ErrorCode::kInvalidInput);
 
@@ -178,10 +200,10 @@ TEST_F(TaskTest, RefusesStagesOutsideThePlan) {
 TEST_F(TaskTest, ReportsAStoreFailureAndRecovers) {
   TestWorker& worker = StartWorker();
   const v1::Task task = StartBlockedTask(worker);
-  stores_->SetFailure(MakeError(ErrorCode::kUnavailable, "no quorum"));
-  stores_->ResumeReads();
+  stores_.GetState().failure = MakeError(ErrorCode::kUnavailable, "no quorum");
+  stores_.ResumeReads();
   ExpectFailure(worker.WaitForResult(task), ErrorCode::kUnavailable);
-  stores_->SetFailure(absl::OkStatus());
+  stores_.GetState().failure = absl::OkStatus();
   RunJob(worker, tenant_);
   EXPECT_EQ(worker.GetStatus().resident_key_bytes(), tenant_.GetSliceBytes());
 }
@@ -190,7 +212,7 @@ TEST_F(TaskTest, ComputesOtherTasksWhileOneWaitsForAKey) {
   TestWorker& worker = StartWorker();
   const v1::Task blocked = StartBlockedTask(worker);
   RunJob(worker, summing_tenant_);
-  stores_->ResumeReads();
+  stores_.ResumeReads();
   EXPECT_TRUE(worker.WaitForResult(blocked).has_result());
 }
 
@@ -202,9 +224,9 @@ TEST_F(TaskTest, CancellationFreesTheBudgetForAWaitingTask) {
   worker.StartTask(waiting);
   worker.CancelTask(blocked);
   summing_tenant_.ExpectCorrect(job, {worker.WaitForResult(waiting)});
-  stores_->ResumeReads();
+  stores_.ResumeReads();
   EXPECT_EQ(worker.GetReport().results_size(), 1);
-  EXPECT_FALSE(stores_->Stat(0, blocked.result_name()).ok());
+  EXPECT_FALSE(stores_.HasObject(blocked.result_name()));
 }
 
 TEST_F(TaskTest, DetachEndsTasksAndKeepsTheCache) {
@@ -212,11 +234,34 @@ TEST_F(TaskTest, DetachEndsTasksAndKeepsTheCache) {
   RunJob(worker, summing_tenant_);
   const v1::Task blocked = StartBlockedTask(worker);
   const v1::WorkerHello hello = worker.Reattach();
-  stores_->ResumeReads();
+  stores_.ResumeReads();
   EXPECT_GE(hello.keys_size(), summing_tenant_.GetManifest().keys_size());
   EXPECT_EQ(RunJob(worker, summing_tenant_).store_key_bytes(), 0);
-  EXPECT_TRUE(WaitUntil([&] { return worker.GetUsage().leased_key_bytes() == 0; }));
-  EXPECT_FALSE(stores_->Stat(0, blocked.result_name()).ok());
+  EXPECT_TRUE(simulator_.RunUntil([&] { return worker.GetUsage().leased_key_bytes() == 0; }));
+  EXPECT_FALSE(stores_.HasObject(blocked.result_name()));
+}
+
+TEST_F(TaskTest, StoresItsResultInAGroupThatHasRoom) {
+  stores_.GetState().groups[0].writable_bytes = 0;
+  TestWorker& worker = StartWorker();
+  const TestJob job = tenant_.CreateJob(kRecordCount);
+  ExpectFailure(worker.RunTask(tenant_.CreateTask(job)), ErrorCode::kDiskFull);
+  stores_.GetState().groups[1] = {};
+  tenant_.ExpectCorrect(job, {worker.RunTask(tenant_.CreateTask(job))});
+}
+
+TEST_F(TaskTest, StopsDuringAComputation) {
+  TestWorker& worker = StartWorker();
+  RunJob(worker, tenant_);
+  for (const Pool pool : {Pool::kCompute, Pool::kHashing}) {
+    simulator_.SetPoolDelay(worker.GetPeer().name(), pool, std::chrono::seconds(5));
+  }
+  worker.StartTask(tenant_.CreateTask(tenant_.CreateJob(kRecordCount)));
+  worker.StartTask(summing_tenant_.CreateTask(summing_tenant_.CreateJob(1)));
+  simulator_.RunFor(std::chrono::seconds(1));
+  worker.Stop();
+  simulator_.RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(worker.GetReport().results_size(), 1);
 }
 
 TEST_F(TaskTest, AnnouncesAnOrderlyStop) {
@@ -231,12 +276,12 @@ TEST_F(TaskTest, ARetiredGenerationLosesItsTasksAndKeys) {
   const v1::Task blocked = StartBlockedTask(worker);
   worker.ApplyMinimumGeneration("north", 2);
   ExpectFailure(worker.WaitForResult(blocked), ErrorCode::kStaleGeneration);
-  stores_->ResumeReads();
-  EXPECT_TRUE(WaitUntil(
+  stores_.ResumeReads();
+  EXPECT_TRUE(simulator_.RunUntil(
       [&] { return worker.GetStatus().resident_key_bytes() == summing_tenant_.GetSliceBytes(); }));
   ExpectFailure(worker.RunTask(tenant_.CreateTask(tenant_.CreateJob(1))),
                 ErrorCode::kStaleGeneration);
-  RunJob(worker, TestTenant(*stores_, "north", MakeNetworkCircuit(), 2));
+  RunJob(worker, TestTenant(stores_, "north", MakeNetworkCircuit(), 2));
 }
 
 }  // namespace

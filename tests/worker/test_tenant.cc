@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/digest.h"
 #include "base/format_version.h"
+#include "base/object_names.h"
 #include "client/batch_encryptor.h"
 #include "client/key_generator.h"
 #include "client/result_decryptor.h"
@@ -57,10 +57,6 @@ uint64_t GetNextId() {
   return ++last_id;
 }
 
-v1::ObjectReference PutContent(store::StoreClient& stores, const std::string& content) {
-  return stores.Put(0, EncodeHex(ComputeDigest(content)), content).value();
-}
-
 uint64_t GetSeededBytes(const ckks::Parameters& parameters, std::span<const v1::KeySlice> slices) {
   uint64_t byte_count = 0;
   for (const v1::KeySlice& slice : slices) {
@@ -94,28 +90,33 @@ std::string MakeBatchSumCircuit() {
   return circuit.dump();
 }
 
-TestTenant::TestTenant(store::StoreClient& stores, const std::string& name,
-                       const std::string& circuit_json, uint64_t generation)
+TestTenant::TestTenant(TestStore& stores, const std::string& name, const std::string& circuit_json,
+                       uint64_t generation, const TenantOptions& options)
     : stores_(stores),
       circuit_(compiler::ParseCircuit(circuit_json).value()),
-      secret_(std::make_shared<client::SecretKey>(ckks::Context::FromName("model-256").value())) {
+      secret_(std::make_shared<client::SecretKey>(ckks::Context::Get(options.parameters))) {
   v1::Plan plan = compiler::Compile(circuit_, GetParameters()).value();
   plan.set_chunks_per_part(kChunksPerPart);
   plan.set_max_records(std::min<uint64_t>(plan.max_records(), 1000));
+  if (options.padding_bytes > 0) {
+    plan.add_constants()->mutable_values()->Resize(options.padding_bytes / sizeof(double),
+                                                   generation);
+  }
   const std::string plan_bytes = plan.SerializeAsString();
   plan_ = client::BoundPlan::Parse(plan_bytes, secret_->MakeIdentity(name, generation)).value();
-  plan_reference_ = PutContent(stores, plan_bytes);
+  plan_reference_ = stores.Put(plan_bytes);
 
   manifest_.set_format_version(kManifestVersion);
   *manifest_.mutable_identity() = plan_.identity;
   *manifest_.mutable_parameters() = plan.parameters();
-  for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan)) AddKey(slice);
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan))
+    AddKey(slice, options.has_whole_keys);
 }
 
-void TestTenant::AddKey(v1::KeySlice slice) {
-  slice.set_limb_count(GetParameters().GetMaxLimbCount());
+void TestTenant::AddKey(v1::KeySlice slice, bool is_whole) {
+  if (is_whole) slice.set_limb_count(GetParameters().GetMaxLimbCount());
   ckks::SerializedKey key = client::GenerateKey(*secret_, plan_.identity, slice).value();
-  *key.entry.mutable_object() = PutContent(stores_, key.bytes);
+  *key.entry.mutable_object() = stores_.Put(key.bytes);
   v1::Manifest manifest = manifest_;
   *manifest.add_keys() = key.entry;
   SetManifest(manifest);
@@ -130,7 +131,7 @@ void TestTenant::AddRotationKey(int steps) {
 
 void TestTenant::SetManifest(const v1::Manifest& manifest) {
   manifest_ = manifest;
-  manifest_reference_ = PutContent(stores_, manifest.SerializeAsString());
+  manifest_reference_ = stores_.Put(manifest.SerializeAsString());
 }
 
 uint64_t TestTenant::GetSliceBytes() const {
@@ -166,7 +167,7 @@ TestJob TestTenant::CreateJob(size_t record_count) const {
                          .value();
   TestJob job{batch->GetHeader(), {}, compiler::EvaluateCircuit(circuit_, {records}).value()[0]};
   const client::MemoryBatch loaded = client::MemoryBatch::Load(*batch).value();
-  for (const std::string& part : loaded.GetParts()) job.inputs.push_back(PutContent(stores_, part));
+  for (const std::string& part : loaded.GetParts()) job.inputs.push_back(stores_.Put(part));
   return job;
 }
 
@@ -181,7 +182,10 @@ v1::Task TestTenant::CreateTask(const TestJob& job, uint32_t part_index, int beg
   *task.mutable_manifest() = manifest_reference_;
   task.set_part_index(part_index);
   if (!plan.stages(begin).is_per_batch()) *task.mutable_input() = job.inputs[part_index];
-  if (end == plan.stages_size()) task.set_result_name(fmt::format("result-{}", task.task_id()));
+  if (end == plan.stages_size()) {
+    task.set_result_name(fmt::format(
+        "{}{}", GetResultPrefix(plan_.identity.tenant(), job.header.job_id()), task.task_id()));
+  }
 
   std::set<uint32_t> later_inputs;
   for (int index = end; index < plan.stages_size(); ++index) {
@@ -210,9 +214,9 @@ v1::Prefetch TestTenant::CreatePrefetch() const {
   return prefetch;
 }
 
-v1::KeySource TestTenant::MakeKeySource(const std::string& address) const {
+v1::KeySource TestTenant::MakeKeySource(const v1::Peer& peer) const {
   v1::KeySource source;
-  source.set_address(address);
+  *source.mutable_peer() = peer;
   for (const v1::ManifestEntry& entry : manifest_.keys()) {
     source.add_key_digests(entry.key_digest());
   }
@@ -225,7 +229,7 @@ void TestTenant::ExpectCorrect(const TestJob& job,
   for (size_t index = 0; index < results.size(); ++index) {
     ASSERT_FALSE(results[index].trace().has_error()) << results[index].DebugString();
     const absl::StatusOr<client::ResultRows> rows = client::DecryptResultPart(
-        plan_, {secret_}, job.header, index, stores_.Get(results[index].result()).value(), 1);
+        plan_, {secret_}, job.header, index, stores_.GetContent(results[index].result()), 1);
     ASSERT_TRUE(rows.ok()) << rows.status();
     actual.insert(actual.end(), rows->values.begin(), rows->values.end());
   }
@@ -233,10 +237,10 @@ void TestTenant::ExpectCorrect(const TestJob& job,
               testing::Pointwise(testing::DoubleNear(GetPlan().error_bound()), job.expected));
 }
 
-void AddSource(const v1::Task& producer, const std::string& address, v1::Task& consumer) {
+void AddSource(const v1::Task& producer, const v1::Peer& peer, v1::Task& consumer) {
   v1::IntermediateSource& source = *consumer.add_intermediates();
   source.set_task_id(producer.task_id());
-  source.set_address(address);
+  *source.mutable_peer() = peer;
   *source.mutable_values() = producer.kept_values();
 }
 

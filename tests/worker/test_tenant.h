@@ -9,7 +9,7 @@
 #include "client/secret_key.h"
 #include "compiler/frontend/circuit.h"
 #include "keylease/v1/worker.pb.h"
-#include "store/client/store_client.h"
+#include "tests/worker/test_store.h"
 
 namespace keylease::test {
 
@@ -28,11 +28,19 @@ struct TestJob {
   std::vector<double> expected;
 };
 
-// Uses the parameters model-256, whole keys, and parts of two chunks.
+struct TenantOptions {
+  ckks::Parameters parameters = ckks::Parameters::FromName("model-256").value();
+  // Otherwise each key has only the limbs that the plan reads.
+  bool has_whole_keys = true;
+  // The size of a constant that no stage reads.
+  size_t padding_bytes = 0;
+};
+
+// Its plan has parts of two chunks.
 class TestTenant {
  public:
-  TestTenant(store::StoreClient& stores, const std::string& name, const std::string& circuit_json,
-             uint64_t generation = 1);
+  TestTenant(TestStore& stores, const std::string& name, const std::string& circuit_json,
+             uint64_t generation = 1, const TenantOptions& options = {});
 
   const v1::Plan& GetPlan() const { return *plan_.plan; }
   const v1::Manifest& GetManifest() const { return manifest_; }
@@ -55,17 +63,17 @@ class TestTenant {
   v1::Task CreateTask(const TestJob& job, uint32_t part_index = 0, int begin = 0,
                       int end = -1) const;
   v1::Prefetch CreatePrefetch() const;
-  // Names `address` as the source of all keys.
-  v1::KeySource MakeKeySource(const std::string& address) const;
+  // Names `peer` as the source of all keys.
+  v1::KeySource MakeKeySource(const v1::Peer& peer) const;
 
   // Expects that the results succeeded and decrypt to the job's cleartext result.
   void ExpectCorrect(const TestJob& job, const std::vector<v1::TaskResult>& results) const;
 
  private:
-  void AddKey(v1::KeySlice slice);
+  void AddKey(v1::KeySlice slice, bool is_whole = true);
   const ckks::Parameters& GetParameters() const { return secret_->GetContext()->GetParameters(); }
 
-  store::StoreClient& stores_;
+  TestStore& stores_;
   const compiler::Circuit circuit_;
   const std::shared_ptr<const client::SecretKey> secret_;
   client::BoundPlan plan_;
@@ -74,7 +82,7 @@ class TestTenant {
   v1::ObjectReference manifest_reference_;
 };
 
-// Makes `consumer` read the values that `producer` has kept at `address`.
-void AddSource(const v1::Task& producer, const std::string& address, v1::Task& consumer);
+// Makes `consumer` read the values that `producer` has kept at `peer`.
+void AddSource(const v1::Task& producer, const v1::Peer& peer, v1::Task& consumer);
 
 }  // namespace keylease::test

@@ -2,57 +2,28 @@
 
 #include <algorithm>
 
-#include "net/grpc/coordinator_link.h"
+#include "worker/worker_node.h"
 
 namespace keylease::test {
 
-void PausableStore::GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset,
-                                  uint64_t length, store::RangeVerifier verify,
-                                  Callback<std::string> done) {
-  auto read = [this, reference, offset, length, verify = std::move(verify),
-               done = std::move(done)] {
-    store::InMemoryStore::GetRangeAsync(reference, offset, length, verify, done);
-  };
-  std::unique_lock lock(pause_mutex_);
-  if (reference.name() == paused_name_) return paused_reads_.push_back(std::move(read));
-  lock.unlock();
-  read();
-}
-
-void PausableStore::PauseReads(const v1::ObjectReference& reference) {
-  const std::lock_guard lock(pause_mutex_);
-  paused_name_ = reference.name();
-}
-
-bool PausableStore::HasPausedRead() const {
-  const std::lock_guard lock(pause_mutex_);
-  return !paused_reads_.empty();
-}
-
-void PausableStore::ResumeReads() {
-  std::unique_lock lock(pause_mutex_);
-  paused_name_.clear();
-  const auto reads = std::exchange(paused_reads_, {});
-  lock.unlock();
-  for (const auto& read : reads) read();
-}
-
-TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::StoreClient> stores,
-                       const Budgets& budgets) {
+TestWorker::TestWorker(simulation::Simulator& simulator, TestStore& stores, const std::string& name,
+                       const Budgets& budgets)
+    : simulator_(simulator),
+      coordinator_runtime_(simulator.AddNode("coordinator-of-" + name, Role::kCoordinator)),
+      server_(coordinator_runtime_, coordinator_runtime_.Listen(name + ":2").value(),
+              {.allowed_roles = {Role::kWorker},
+               .handle_stream = std::bind_front(&TestWorker::ServeStream, this)}) {
+  peer_.set_name(name);
+  peer_.set_address(name + ":1");
   v1::NodeConfig config;
   v1::NodeDescription& coordinator = *config.add_peers();
+  coordinator.set_name("coordinator-of-" + name);
   coordinator.set_role("coordinator");
-  coordinator.set_address(PickLoopbackAddress());
-  v1::NodeConfig server_config;
-  *server_config.mutable_node() = coordinator;
-  server_ =
-      NodeServer::Start(server_config, authority.IssueContext(Role::kCoordinator, "coordinator"),
-                        *this, {this})
-          .value();
+  coordinator.set_address(name + ":2");
   v1::NodeDescription& node = *config.mutable_node();
-  node.set_name("worker");
+  node.set_name(name);
   node.set_role("worker");
-  node.set_address(address_);
+  node.set_address(peer_.address());
   node.set_key_budget_bytes(budgets.key_bytes);
   node.set_workspace_budget_bytes(budgets.workspace_bytes);
   node.set_thread_count(budgets.thread_count);
@@ -60,87 +31,55 @@ TestWorker::TestWorker(const TestAuthority& authority, std::shared_ptr<store::St
   tuning["worker.min_parallel_ring_degree"] = "256";
   tuning["worker.key_storage"] = budgets.key_storage;
   tuning["worker.max_shared_chunks"] = "4";
-  tuning["worker.scrub_interval_s"] = std::to_string(budgets.scrub_interval_s);
   config.set_data_directory(directory_.GetPath());
-  *config.mutable_tls() = authority.IssueFiles(Role::kWorker, "worker");
-  node_ = worker::StartWorkerWithStores(config, std::move(stores)).value();
-  WaitUntil([this] { return !hellos_.empty(); });
+  Runtime& runtime = simulator.AddNode(name, Role::kWorker);
+  node_ = simulator.RunTask(worker::CreateWorker(runtime, config, stores.CreateClient(runtime)))
+              .value();
+  WaitUntil([this] { return hello_.has_value(); });
 }
 
-TestWorker::~TestWorker() {
-  node_ = nullptr;
-  server_ = nullptr;
-}
-
-Task<void> TestWorker::ServeStream(Runtime& runtime, net::Connection connection) {
-  return Stream::Accept(
-      runtime, std::move(connection), [this](const std::shared_ptr<Stream>& stream) {
-        {
-          const std::lock_guard lock(mutex_);
-          stream_ = stream;
-        }
-        stream->Send([](v1::CoordinatorToWorker& message) { message.set_epoch(1); });
-        return Stream::Handlers{
-            [this](v1::WorkerToCoordinator& message) { HandleMessage(message); },
-            [](const absl::Status& /*status*/) {}};
-      });
+Task<void> TestWorker::ServeStream(net::Connection connection) {
+  Stream stream(coordinator_runtime_, std::move(connection));
+  stream_ = &stream;
+  stream.GetOutbox().set_epoch(1);
+  co_await IgnoreResult(stream.Run(std::bind_front(&TestWorker::HandleMessage, this)));
 }
 
 void TestWorker::HandleMessage(const v1::WorkerToCoordinator& message) {
-  v1::CoordinatorToWorker response;
-  if (message.report().is_stopping()) response.mutable_command()->set_acknowledges_stop(true);
-  Send(response);
-  const std::lock_guard lock(mutex_);
-  if (message.has_hello()) hellos_.push_back(message.hello());
+  if (message.has_hello()) hello_ = message.hello();
   report_.MergeFrom(message.report());
-  applied_minimum_generation_count_ += message.applied_minimum_generations_size();
-  changed_.notify_all();
-}
-
-void TestWorker::WaitUntil(const std::function<bool()>& condition) {
-  std::unique_lock lock(mutex_);
-  if (!changed_.wait_for(lock, std::chrono::seconds(120), condition)) {
-    throw std::runtime_error("the worker did not answer within the timeout");
+  has_applied_minimum_generation_ |= !message.applied_minimum_generations().empty();
+  if (message.report().is_stopping()) {
+    stream_->GetOutbox().mutable_command()->set_acknowledges_stop(true);
   }
 }
 
-std::shared_ptr<TestWorker::Stream> TestWorker::GetStream() const {
-  const std::lock_guard lock(mutex_);
-  return stream_;
+void TestWorker::WaitUntil(const std::function<bool()>& condition) {
+  if (!simulator_.RunUntil(condition, std::chrono::minutes(1))) {
+    throw std::runtime_error("the worker did not respond within the timeout");
+  }
 }
 
-v1::NodeStatus TestWorker::GetStatus() const {
-  v1::NodeStatus status;
-  node_->FillStatus(status);
-  return status;
-}
-
-void TestWorker::Send(const v1::CoordinatorToWorker& message) {
-  GetStream()->Send([&message](v1::CoordinatorToWorker& next) { next.MergeFrom(message); });
+void TestWorker::Stop() {
+  simulator_.RunTask(node_->PrepareToStop());
+  node_ = nullptr;
 }
 
 void TestWorker::StartTask(const v1::Task& task) {
-  v1::CoordinatorToWorker message;
-  *message.mutable_command()->add_tasks() = task;
-  Send(message);
+  *stream_->GetOutbox().mutable_command()->add_tasks() = task;
 }
 
 void TestWorker::CancelTask(const v1::Task& task) {
-  v1::CoordinatorToWorker message;
-  message.mutable_command()->add_cancelled_task_ids(task.task_id());
-  Send(message);
+  stream_->GetOutbox().mutable_command()->add_cancelled_task_ids(task.task_id());
   ApplyMinimumGeneration("unused", 1);
 }
 
 v1::TaskResult TestWorker::WaitForResult(const v1::Task& task) {
-  v1::TaskResult found;
-  WaitUntil([&] {
-    for (const v1::TaskResult& result : report_.results()) {
-      if (result.task_id() == task.task_id()) found = result;
-    }
-    return found.task_id() != 0;
-  });
-  return found;
+  const auto find_result = [&] {
+    return std::ranges::find(report_.results(), task.task_id(), &v1::TaskResult::task_id);
+  };
+  WaitUntil([&] { return find_result() != report_.results().end(); });
+  return *find_result();
 }
 
 v1::TaskResult TestWorker::RunTask(const v1::Task& task) {
@@ -149,38 +88,24 @@ v1::TaskResult TestWorker::RunTask(const v1::Task& task) {
 }
 
 void TestWorker::RunPrefetch(const v1::Prefetch& prefetch) {
-  v1::CoordinatorToWorker message;
-  *message.mutable_command()->add_prefetches() = prefetch;
-  Send(message);
+  *stream_->GetOutbox().mutable_command()->add_prefetches() = prefetch;
   WaitUntil([&] {
-    const auto& ids = report_.finished_prefetch_ids();
-    return std::find(ids.begin(), ids.end(), prefetch.prefetch_id()) != ids.end();
+    return std::ranges::count(report_.finished_prefetch_ids(), prefetch.prefetch_id()) > 0;
   });
 }
 
 void TestWorker::ApplyMinimumGeneration(const std::string& tenant, uint64_t generation) {
-  v1::CoordinatorToWorker message;
-  v1::MinimumGeneration& minimum_generation = *message.add_minimum_generations();
+  v1::MinimumGeneration& minimum_generation = *stream_->GetOutbox().add_minimum_generations();
   minimum_generation.set_tenant(tenant);
   minimum_generation.set_generation(generation);
-  Send(message);
-  WaitUntil([this] { return std::exchange(applied_minimum_generation_count_, 0) > 0; });
+  WaitUntil([this] { return std::exchange(has_applied_minimum_generation_, false); });
 }
 
 v1::WorkerHello TestWorker::Reattach() {
-  WaitUntil([this] {
-    hellos_.clear();
-    return true;
-  });
-  GetStream()->Close();
-  WaitUntil([this] { return !hellos_.empty(); });
-  const std::lock_guard lock(mutex_);
-  return hellos_.back();
-}
-
-v1::WorkerReport TestWorker::GetReport() const {
-  const std::lock_guard lock(mutex_);
-  return report_;
+  hello_.reset();
+  stream_->Close(MakeError(ErrorCode::kCancelled, "the test has closed the stream"));
+  WaitUntil([this] { return hello_.has_value(); });
+  return *hello_;
 }
 
 v1::TaskTrace WorkerTest::RunJob(TestWorker& worker, const TestTenant& tenant, v1::LeaseMode mode) {

@@ -1,36 +1,18 @@
-// A worker in the test's process, attached to a coordinator that the test drives.
+// A simulated worker, attached to a coordinator that the test drives.
 #pragma once
 
 #include <gtest/gtest.h>
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 
-#include "keylease/v1/coordinator.grpc.pb.h"
-#include "net/grpc/message_stream.h"
-#include "tests/store_fakes/in_memory_store.h"
+#include "keylease/v1/coordinator.pb.h"
+#include "net/frames/message_stream.h"
+#include "net/frames/server.h"
+#include "tests/simulation/simulator/simulator.h"
 #include "tests/support/test_authority.h"
 #include "tests/worker/test_tenant.h"
-#include "worker/worker_node.h"
 
 namespace keylease::test {
-
-// Can suspend the range reads of one object.
-class PausableStore : public store::InMemoryStore {
- public:
-  void GetRangeAsync(const v1::ObjectReference& reference, uint64_t offset, uint64_t length,
-                     store::RangeVerifier verify, Callback<std::string> done) override;
-
-  void PauseReads(const v1::ObjectReference& reference);
-  bool HasPausedRead() const;
-  void ResumeReads();
-
- private:
-  mutable std::mutex pause_mutex_;
-  std::string paused_name_;
-  std::vector<std::function<void()>> paused_reads_;
-};
 
 struct Budgets {
   uint64_t key_bytes = uint64_t{256} << 20;
@@ -38,22 +20,21 @@ struct Budgets {
   uint64_t workspace_bytes = 0;
   uint32_t thread_count = 1;
   std::string key_storage = "auto";
-  uint32_t scrub_interval_s = 3600;
 };
 
-// Waits throw std::runtime_error on timeout.
-class TestWorker : private StreamService, private Node {
+// Waits run the simulation, and throw std::runtime_error on timeout.
+class TestWorker {
  public:
-  TestWorker(const TestAuthority& authority, std::shared_ptr<store::StoreClient> stores,
+  TestWorker(simulation::Simulator& simulator, TestStore& stores, const std::string& name,
              const Budgets& budgets);
-  ~TestWorker() override;
 
-  const std::string& GetAddress() const { return address_; }
+  const v1::Peer& GetPeer() const { return peer_; }
   const std::filesystem::path& GetDataDirectory() const { return directory_.GetPath(); }
-  v1::NodeStatus GetStatus() const;
+  v1::NodeStatus GetStatus() const { return node_->GetStatus(); }
 
-  void Stop() { node_ = nullptr; }
-  void Send(const v1::CoordinatorToWorker& message);
+  // An orderly stop.
+  void Stop();
+  void Send(const v1::CoordinatorToWorker& message) { stream_->GetOutbox().MergeFrom(message); }
   void StartTask(const v1::Task& task);
   void CancelTask(const v1::Task& task);
   v1::TaskResult WaitForResult(const v1::Task& task);
@@ -66,47 +47,47 @@ class TestWorker : private StreamService, private Node {
   v1::WorkerHello Reattach();
 
   // The merge of all reports so far.
-  v1::WorkerReport GetReport() const;
-  v1::WorkerUsage GetUsage() const { return *GetReport().usage().rbegin(); }
+  const v1::WorkerReport& GetReport() const { return report_; }
+  v1::WorkerUsage GetUsage() const { return *report_.usage().rbegin(); }
 
  private:
-  using Stream = ServerStream<v1::WorkerToCoordinator, v1::CoordinatorToWorker>;
+  using Stream = net::MessageStream<v1::WorkerToCoordinator, v1::CoordinatorToWorker>;
 
-  Task<void> ServeStream(Runtime& runtime, net::Connection connection) override;
-  void FillStatus(v1::NodeStatus& /*status*/) const override {}
+  Task<void> ServeStream(net::Connection connection);
   void HandleMessage(const v1::WorkerToCoordinator& message);
-  // Evaluates `condition` under the lock.
   void WaitUntil(const std::function<bool()>& condition);
-  std::shared_ptr<Stream> GetStream() const;
 
+  simulation::Simulator& simulator_;
   const TemporaryDirectory directory_{};
-  const std::string address_ = PickLoopbackAddress();
-
-  // Guards the members below.
-  mutable std::mutex mutex_;
-  std::condition_variable changed_;
-  std::shared_ptr<Stream> stream_;
-  std::vector<v1::WorkerHello> hellos_;
+  v1::Peer peer_;
+  Runtime& coordinator_runtime_;
+  Stream* stream_ = nullptr;
+  std::optional<v1::WorkerHello> hello_;
   v1::WorkerReport report_;
-  int applied_minimum_generation_count_ = 0;
-
-  std::unique_ptr<NodeServer> server_;
-  std::unique_ptr<Node> node_;
+  bool has_applied_minimum_generation_ = false;
+  net::Server server_;
+  std::unique_ptr<HostedNode> node_;
 };
 
 class WorkerTest : public testing::Test {
  protected:
   TestWorker& StartWorker(const Budgets& budgets = {}) {
-    return *workers_.emplace_back(std::make_unique<TestWorker>(authority_, stores_, budgets));
+    return *workers_.emplace_back(std::make_unique<TestWorker>(
+        simulator_, stores_, "worker-" + std::to_string(++worker_count_), budgets));
   }
 
   // Runs a new job of one part as one task and expects the correct result.
   static v1::TaskTrace RunJob(TestWorker& worker, const TestTenant& tenant,
                               v1::LeaseMode mode = v1::LEASE_MODE_SLICES);
 
-  const TestAuthority authority_{};
-  const std::shared_ptr<PausableStore> stores_ = std::make_shared<PausableStore>();
-  TestTenant tenant_{*stores_, "north", MakeNetworkCircuit()};
+  bool WaitForPausedRead() {
+    return simulator_.RunUntil([this] { return stores_.HasPausedRead(); });
+  }
+
+  TestStore stores_;
+  simulation::Simulator simulator_{1};
+  TestTenant tenant_{stores_, "north", MakeNetworkCircuit()};
+  size_t worker_count_ = 0;
   std::vector<std::unique_ptr<TestWorker>> workers_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "absl/strings/ascii.h"
 #include "apps/common/text_format.h"
@@ -49,12 +50,22 @@ std::string GetKeyRoleName(const v1::KeySlice& key) {
   return absl::AsciiStrToLower(v1::KeyRole_Name(key.role()).substr(sizeof "KEY_ROLE"));
 }
 
+// The data primes on which the key switches.
+uint32_t CountKeyLimbs(const v1::KeySlice& key) {
+  if (!key.has_shape()) return key.limb_count();
+  uint32_t limb_count = 0;
+  for (const uint64_t digit : key.shape().digits()) limb_count += std::popcount(digit);
+  return limb_count;
+}
+
 Json DescribeTask(const v1::TaskTrace& task, const v1::Plan* plan) {
   Json fetched_keys = Json::array();
   for (const v1::KeySlice& key : task.fetched_keys()) {
-    fetched_keys.push_back({{"role", GetKeyRoleName(key)},
-                            {"galois_element", key.galois_element()},
-                            {"limb_count", key.limb_count()}});
+    Json json = {{"role", GetKeyRoleName(key)},
+                 {"galois_element", key.galois_element()},
+                 {"limb_count", CountKeyLimbs(key)}};
+    if (key.has_shape()) json["digit_count"] = key.shape().digits_size();
+    fetched_keys.push_back(std::move(json));
   }
   Json json = {{"worker", task.worker()},
                {"part_index", task.part_index()},
@@ -65,6 +76,8 @@ Json DescribeTask(const v1::TaskTrace& task, const v1::Plan* plan) {
                {"fetch_s", ToSeconds(task.fetch_us())},
                {"compute_s", ToSeconds(task.compute_us())},
                {"store_s", ToSeconds(task.store_us())},
+               {"ring_degree", task.ring_degree()},
+               {"leased_key_count", task.leased_key_count()},
                {"leased_key_bytes", task.leased_key_bytes()},
                {"whole_key_bytes", task.whole_key_bytes()},
                {"store_key_bytes", task.store_key_bytes()},
@@ -76,14 +89,18 @@ Json DescribeTask(const v1::TaskTrace& task, const v1::Plan* plan) {
 
 std::string FormatTaskTable(const v1::JobRecord& job, const v1::Plan* plan) {
   std::vector<TableRow> rows = {{"PART", "STAGES", "WORKER", "DISPATCHED", "QUEUE", "FETCH",
-                                 "COMPUTE", "STORE", "KEYS LEASED", "NODES", ""}};
+                                 "COMPUTE", "STORE", "RING", "KEYS LEASED", "NODES", ""}};
   for (const v1::TaskTrace& task : job.tasks()) {
     TableRow row = {std::to_string(task.part_index()), FormatStageRanges(task), task.worker()};
     for (const uint64_t microseconds : {task.dispatch_us(), task.queue_us(), task.fetch_us(),
                                         task.compute_us(), task.store_us()}) {
       row.push_back(FormatDuration(ToSeconds(microseconds)));
     }
-    row.push_back(FormatByteSize(task.leased_key_bytes()));
+    // Stored traces may lack the ring and the count.
+    const bool has_ring = task.ring_degree() > 0;
+    row.push_back(has_ring ? std::to_string(task.ring_degree()) : "");
+    row.push_back((has_ring ? fmt::format("{} in ", task.leased_key_count()) : "") +
+                  FormatByteSize(task.leased_key_bytes()));
     row.push_back(fmt::format("{}", fmt::join(GetNodeNames(task, plan), ",")));
     row.push_back(task.error().code());
     rows.push_back(std::move(row));
@@ -100,9 +117,10 @@ std::string FormatKeyTransfers(const v1::JobRecord& job) {
                     FormatByteSize(task.store_key_bytes()), FormatByteSize(task.peer_key_bytes()));
     for (const v1::KeySlice& key : task.fetched_keys()) {
       text += fmt::format(
-          "  {} key{}, {} limbs\n", GetKeyRoleName(key),
+          "  {} key{}, {} limbs{}\n", GetKeyRoleName(key),
           key.galois_element() == 0 ? "" : fmt::format(", Galois element {}", key.galois_element()),
-          key.limb_count());
+          CountKeyLimbs(key),
+          key.has_shape() ? fmt::format(" in {} digits", key.shape().digits_size()) : "");
     }
   }
   return text.empty() ? "No key moved for this job.\n" : text;

@@ -51,8 +51,8 @@ class LeaseCache {
 
   // Whether a reservation is evidence of future use.
   enum class Purpose {
-    kUse,          // A task or a prefetch.
-    kPeerRequest,  // Pins the entries without making them more likely to stay.
+    kUse,  // A task or a prefetch.
+    kPin,  // Pins the entries without making them more likely to stay.
   };
 
   // The entry is now charged to `depth`. Zero means that it is gone.

@@ -1,0 +1,353 @@
+#include "worker/keys/key_cache.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plan/task_memory.h"
+#include "runtime/combinators.h"
+#include "worker/memory/loaded_plan.h"
+
+namespace keylease::worker {
+namespace {
+
+constexpr size_t kMaxTransferCount = 4;
+constexpr uint64_t kMaxRangeBytes = uint64_t{4} << 20;
+constexpr std::chrono::seconds kScrubCheckInterval{1};
+
+std::vector<LeaseCache::Request> MakeRequests(const std::vector<KeyRequirement>& keys) {
+  std::vector<LeaseCache::Request> requests;
+  requests.reserve(keys.size());
+  for (const KeyRequirement& requirement : keys) {
+    requests.push_back({requirement.GetDigest(),
+                        std::span(requirement.key->prefix_bytes).first(requirement.limb_count),
+                        requirement.key->storage == ckks::KeyStorage::kAuto});
+  }
+  return requests;
+}
+
+v1::Peer FindPeer(const KeySources& sources, const std::string& key_digest) {
+  for (const v1::KeySource& source : sources) {
+    if (std::ranges::count(source.key_digests(), key_digest) > 0) return source.peer();
+  }
+  return {};
+}
+
+// The wire size of the segments after `from_limb_count`, up to those of `target`.
+uint64_t GetRangeBytes(const KeyRequirement& target, uint32_t from_limb_count) {
+  const std::vector<uint64_t>& offsets = target.key->piece_offsets;
+  return offsets[target.limb_count + 1] - offsets[from_limb_count + 1];
+}
+
+void NotifyHolder(KeyLease& lease, const absl::Status& status) {
+  lease.status.Update(status);
+  if (lease.changed) std::exchange(lease.changed, std::nullopt)->SetValue();
+}
+
+}  // namespace
+
+KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue)
+    : environment_(environment), queue_(queue), lease_cache_(environment.options.key_budget_bytes) {
+  tasks_.Spawn(ScrubKeys());
+}
+
+std::shared_ptr<KeyLease> KeyCache::TryLease(const std::vector<KeyRequirement>& keys,
+                                             const LoadOptions& options) {
+  std::shared_ptr<KeyLease> lease = Reserve(keys, LeaseCache::Purpose::kUse);
+  if (lease == nullptr) return nullptr;
+  for (const KeyRequirement& requirement : keys) {
+    const std::string& digest = requirement.GetDigest();
+    Entry& entry = entries_.at(digest);
+    entry.is_ring_dropped = false;
+    if (entry.limb_count >= requirement.limb_count) continue;
+    const auto position = std::ranges::find_if(
+        entry.waiters, [&](const Waiter& waiter) { return waiter.priority.first > options.rank; });
+    entry.waiters.insert(position, {lease.get(),
+                                    requirement,
+                                    {options.rank, ++request_count_},
+                                    FindPeer(options.sources, digest),
+                                    options.context,
+                                    options.fetches});
+    requested_digests_.insert(digest);
+  }
+  StartTransfers();
+  return lease;
+}
+
+bool KeyCache::TryExpandLease(const KeyLease& lease) {
+  const auto evictions = lease_cache_.ExpandLease(lease.id, environment_.runtime.GetTime());
+  if (evictions) ApplyEvictions(*evictions);
+  return evictions.has_value();
+}
+
+std::optional<ResidentKeys> KeyCache::FindResidentKeys(
+    const std::vector<KeyRequirement>& keys) const {
+  ResidentKeys resident_keys;
+  resident_keys.reserve(keys.size());
+  for (const KeyRequirement& requirement : keys) {
+    const auto found = entries_.find(requirement.GetDigest());
+    if (found == entries_.end() || found->second.limb_count < requirement.limb_count) {
+      return std::nullopt;
+    }
+    resident_keys.push_back(found->second.resident);
+  }
+  return resident_keys;
+}
+
+Task<absl::Status> KeyCache::WaitForKeys(KeyLease& lease, const std::vector<KeyRequirement>& keys) {
+  while (lease.status.ok() && !FindResidentKeys(keys)) {
+    Future<> changed(environment_.runtime);
+    lease.changed = changed.GetPromise();
+    co_await changed;
+  }
+  co_return lease.status;
+}
+
+std::optional<KeyCache::PinnedKey> KeyCache::PinResidentKey(const std::string& key_digest,
+                                                            uint32_t limb_count) {
+  const auto found = entries_.find(key_digest);
+  if (found == entries_.end()) return std::nullopt;
+  const Entry& entry = found->second;
+  const uint32_t depth = std::min(limb_count, entry.limb_count);
+  if (depth == 0) return std::nullopt;
+  // Resident segments are charged already, so this cannot fail.
+  return PinnedKey{Reserve({{entry.key, depth}}, LeaseCache::Purpose::kPin), entry.resident, depth};
+}
+
+std::shared_ptr<KeyLease> KeyCache::Reserve(const std::vector<KeyRequirement>& keys,
+                                            LeaseCache::Purpose purpose) {
+  const TimePoint now = environment_.runtime.GetTime();
+  const auto reservation = lease_cache_.Reserve(MakeRequests(keys), 0, purpose, now);
+  if (!reservation) return nullptr;
+  ApplyEvictions(reservation->evictions);
+  for (const KeyRequirement& requirement : keys) {
+    const auto [entry, is_new] = entries_.try_emplace(requirement.GetDigest());
+    if (!is_new) continue;
+    entry->second.key = requirement.key;
+    entry->second.scrub_due_time = now + kScrubInterval;
+  }
+  auto lease = std::make_unique<KeyLease>(KeyLease{reservation->lease_id, purpose, keys});
+  leases_[lease->id] = lease.get();
+  return issuer_.IssueLease(std::move(lease),
+                            [this](const KeyLease& released) { Release(released); });
+}
+
+void KeyCache::Release(const KeyLease& lease) {
+  leases_.erase(lease.id);
+  lease_cache_.Release(lease.id);
+  for (const KeyRequirement& requirement : lease.keys) {
+    const std::string& digest = requirement.GetDigest();
+    Entry& entry = entries_.at(digest);
+    entry.is_used_since_scrub |= lease.purpose == LeaseCache::Purpose::kUse;
+    std::erase_if(entry.waiters, [&](const Waiter& waiter) { return waiter.lease == &lease; });
+    // Segments that never arrived stay charged only while another lease awaits them.
+    const uint32_t useful_limb_count = IsObsolete(entry) ? 0 : entry.limb_count;
+    if (useful_limb_count < requirement.limb_count) {
+      ApplyEviction(digest, lease_cache_.Trim(digest, useful_limb_count));
+    }
+  }
+  queue_.ScheduleRetry();
+}
+
+void KeyCache::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions) {
+  for (const LeaseCache::Eviction& eviction : evictions) {
+    const Entry& entry = entries_.at(eviction.id);
+    if (entry.resident) entry.resident->TrimExpansion(eviction.expansion_depth);
+    ApplyEviction(eviction.id, eviction.depth);
+  }
+}
+
+void KeyCache::ApplyEviction(const std::string& key_digest, uint32_t limb_count) {
+  const auto found = entries_.find(key_digest);
+  Entry& entry = found->second;
+  if (limb_count < entry.limb_count) {
+    entry.limb_count = limb_count;
+    entry.resident->Trim(limb_count);
+    DescribeResidency(entry, *environment_.reports.GetReport().add_keys());
+  }
+  if (limb_count == 0) entries_.erase(found);
+}
+
+KeyCache::Entry* KeyCache::FindNextTransfer() {
+  Entry* next = nullptr;
+  for (auto digest = requested_digests_.begin(); digest != requested_digests_.end();) {
+    const auto found = entries_.find(*digest);
+    if (found == entries_.end() || found->second.waiters.empty()) {
+      digest = requested_digests_.erase(digest);
+      continue;
+    }
+    ++digest;
+    Entry& entry = found->second;
+    if (entry.is_busy) continue;
+    if (!next || entry.waiters.front().priority < next->waiters.front().priority) next = &entry;
+  }
+  return next;
+}
+
+void KeyCache::StartTransfers() {
+  const uint64_t budget_bytes = environment_.options.transfer_bytes;
+  const uint64_t max_range_bytes =
+      std::min(kMaxRangeBytes, budget_bytes / (kMaxTransferCount * plan::kTransferCopyCount));
+  while (transfer_count_ < kMaxTransferCount) {
+    Entry* const entry = FindNextTransfer();
+    if (entry == nullptr) return;
+    const Waiter& waiter = entry->waiters.front();
+    KeyTransfer transfer{waiter.requirement, waiter.context, waiter.peer, entry->resident};
+    while (transfer.target.limb_count > entry->limb_count + 1 &&
+           GetRangeBytes(transfer.target, entry->limb_count) > max_range_bytes) {
+      --transfer.target.limb_count;
+    }
+    // A segment cannot be split, so one above the budget is transferred alone.
+    const uint64_t buffer_bytes =
+        plan::kTransferCopyCount * GetRangeBytes(transfer.target, entry->limb_count);
+    if (transfer_count_ > 0 && transfer_buffer_bytes_ + buffer_bytes > budget_bytes) return;
+    tasks_.Spawn(TransferRange(*entry, std::move(transfer), buffer_bytes));
+  }
+}
+
+Task<void> KeyCache::TransferRange(Entry& entry, KeyTransfer transfer, uint64_t buffer_bytes) {
+  // The waiter's lease covers these segments, so this charges nothing and cannot fail.
+  Lease lease = Reserve({transfer.target}, LeaseCache::Purpose::kPin);
+  if (!entry.resident) entry.context = transfer.context.get();
+  entry.is_busy = true;
+  ++transfer_count_;
+  transfer_buffer_bytes_ += buffer_bytes;
+  const uint64_t last_request = request_count_;
+  const absl::Status status = co_await RunKeyTransfer(environment_, transfer);
+  entry.is_busy = false;
+  --transfer_count_;
+  transfer_buffer_bytes_ -= buffer_bytes;
+  total_traffic_ += transfer.traffic;
+  if (transfer.resident) {
+    if (!entry.resident) entry.key = transfer.target.key;
+    entry.resident = transfer.resident;
+    entry.limb_count = transfer.resident->GetLimbCount();
+    DescribeResidency(entry, *environment_.reports.GetReport().add_keys());
+  }
+  NotifyWaiters(entry, transfer, last_request, status);
+  lease = nullptr;
+  StartTransfers();
+}
+
+void KeyCache::NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t last_request,
+                             const absl::Status& status) {
+  if (entry.waiters.empty()) return;
+  if (Waiter& first = entry.waiters.front(); first.fetches != nullptr && transfer.resident) {
+    first.fetches->traffic += transfer.traffic;
+    if (!std::exchange(first.has_traffic, true)) first.fetches->keys.push_back(first.requirement);
+  }
+  std::erase_if(entry.waiters, [&](const Waiter& waiter) {
+    const bool is_complete = waiter.requirement.limb_count <= entry.limb_count;
+    // A waiter that came during the transfer, or has another manifest, gets a transfer of its own.
+    const bool has_failed = !status.ok() && waiter.priority.second <= last_request &&
+                            waiter.requirement.key == transfer.target.key;
+    if (!is_complete && !has_failed) return false;
+    NotifyHolder(*waiter.lease, is_complete ? absl::OkStatus() : status);
+    return true;
+  });
+}
+
+// Verifies the keys that were leased since their last verification, one at a time.
+Task<void> KeyCache::ScrubKeys() {
+  while (true) {
+    co_await environment_.runtime.Sleep(kScrubCheckInterval);
+    const TimePoint now = environment_.runtime.GetTime();
+    std::vector<std::string> due_digests;
+    for (const auto& [digest, entry] : entries_) {
+      if (entry.is_used_since_scrub && entry.scrub_due_time <= now) due_digests.push_back(digest);
+    }
+    for (std::string& digest : due_digests) co_await ScrubKey(std::move(digest));
+  }
+}
+
+Task<void> KeyCache::ScrubKey(std::string key_digest) {
+  std::optional<PinnedKey> pinned = PinResidentKey(key_digest, UINT32_MAX);
+  if (!pinned) co_return;
+  Entry& entry = entries_.at(key_digest);
+  if (entry.is_busy) co_return;
+  entry.is_busy = true;
+  entry.is_used_since_scrub = false;
+  entry.scrub_due_time = environment_.runtime.GetTime() + kScrubInterval;
+  if (!co_await RunOnPool(environment_.runtime, Pool::kHashing,
+                          [pinned] { return pinned->key->IsIntact(); })) {
+    const absl::Status status = MakeCorruptionError("key");
+    const auto is_corrupt = [&](const KeyRequirement& key) {
+      return key.GetDigest() == key_digest;
+    };
+    for (const auto& [id, lease] : leases_) {
+      if (std::ranges::any_of(lease->keys, is_corrupt)) NotifyHolder(*lease, status);
+    }
+    entry.waiters.clear();
+    std::exchange(entry.resident, nullptr)->Trim(0);
+    entry.limb_count = 0;
+    DescribeResidency(entry, *environment_.reports.GetReport().add_keys());
+  }
+  entry.is_busy = false;
+  StartTransfers();
+}
+
+void KeyCache::SuspectKey(const std::string& key_digest) {
+  const auto found = entries_.find(key_digest);
+  if (found == entries_.end()) return;
+  found->second.is_used_since_scrub = true;
+  found->second.scrub_due_time = TimePoint::min();
+}
+
+void KeyCache::DropKeysOfRing(const ckks::Context& context) {
+  for (auto& [digest, entry] : entries_) entry.is_ring_dropped |= entry.context == &context;
+  DropRetiredKeys();
+}
+
+void KeyCache::RaiseMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  uint64_t& minimum_generation = minimum_generations_[tenant];
+  minimum_generation = std::max(minimum_generation, generation);
+}
+
+void KeyCache::DropRetiredKeys() {
+  std::vector<std::string> digests;
+  for (const auto& [digest, entry] : entries_) {
+    if (IsObsolete(entry)) digests.push_back(digest);
+  }
+  for (const std::string& digest : digests) ApplyEviction(digest, lease_cache_.Trim(digest, 0));
+}
+
+bool KeyCache::IsRetired(const v1::GenerationIdentity& identity) const {
+  const auto found = minimum_generations_.find(identity.tenant());
+  return found != minimum_generations_.end() && identity.generation() < found->second;
+}
+
+bool KeyCache::IsObsolete(const Entry& entry) const {
+  return entry.is_ring_dropped || IsRetired(entry.key->identity);
+}
+
+absl::Status KeyCache::CheckGeneration(const v1::GenerationIdentity& identity) const {
+  if (!IsRetired(identity)) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kStaleGeneration,
+      fmt::format("generation {} was replaced by generation {}; encrypt the batch again",
+                  identity.generation(), minimum_generations_.at(identity.tenant())));
+}
+
+void KeyCache::DescribeResidency(const Entry& entry, v1::KeyResidency& residency) {
+  residency.set_key_digest(entry.key->entry.key_digest());
+  residency.set_tenant(entry.key->identity.tenant());
+  residency.set_ring_degree(entry.key->ring_degree);
+  residency.set_limb_count(entry.limb_count);
+  residency.set_resident_bytes(entry.key->GetResidentBytes(entry.limb_count));
+}
+
+void KeyCache::ListResidentKeys(v1::WorkerHello& hello) const {
+  for (const auto& [digest, entry] : entries_) {
+    if (entry.limb_count > 0) DescribeResidency(entry, *hello.add_keys());
+  }
+}
+
+void KeyCache::FillUsage(v1::WorkerUsage& usage) const {
+  usage.set_resident_key_bytes(lease_cache_.GetChargedBytes());
+  usage.set_peak_key_bytes(lease_cache_.GetPeakBytes());
+  usage.set_leased_key_bytes(lease_cache_.GetLeasedBytes());
+  usage.set_total_store_key_bytes(total_traffic_.store_bytes);
+  usage.set_total_peer_key_bytes(total_traffic_.peer_bytes);
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,161 @@
+// The resident keys of a worker, their leases, their transfers and their verification.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "worker/keys/key_transfer.h"
+#include "worker/memory/lease.h"
+#include "worker/memory/lease_cache.h"
+#include "worker/memory/lease_queue.h"
+
+namespace keylease::worker {
+
+using plan::KeyRequirement;
+using KeySources = google::protobuf::RepeatedPtrField<v1::KeySource>;
+using ResidentKeys = std::vector<std::shared_ptr<const ckks::ResidentKey>>;
+
+// A pointer to it from KeyCache is a Lease.
+struct KeyLease {
+  LeaseCache::LeaseId id = 0;
+  LeaseCache::Purpose purpose = LeaseCache::Purpose::kUse;
+  std::vector<KeyRequirement> keys;
+  // Not OK once a key could not be loaded, or was found corrupt.
+  absl::Status status;
+  // Wakes the holder when a key has arrived or `status` has changed.
+  std::optional<Promise<>> changed;
+};
+
+// What was fetched on behalf of one task.
+struct KeyFetches {
+  KeyTraffic traffic;
+  std::vector<KeyRequirement> keys;
+};
+
+// Segments are charged to the budget when they are leased, and allocated only afterwards. Each key
+// has at most one transfer at a time, which holds a lease of its own.
+class KeyCache {
+ public:
+  struct LoadOptions {
+    // Transfers start for the lowest rank first, and then in the order of a lease's keys.
+    uint64_t rank = 0;
+    const KeySources& sources;
+    // Of the keys' ring.
+    std::shared_ptr<const ckks::Context> context;
+    // May be null.
+    std::shared_ptr<KeyFetches> fetches;
+  };
+
+  struct PinnedKey {
+    Lease lease;
+    std::shared_ptr<const ckks::ResidentKey> key;
+    // The pinned depth.
+    uint32_t limb_count = 0;
+  };
+
+  // `queue` is retried whenever a lease ends.
+  KeyCache(const Environment& environment, LeaseQueue& queue);
+
+  // Leases all of `keys`, which must be distinct, and starts to fetch their missing segments.
+  // Returns null if they do not fit now. No BoundKey may outlive the lease.
+  std::shared_ptr<KeyLease> TryLease(const std::vector<KeyRequirement>& keys,
+                                     const LoadOptions& options);
+  // Adds the memory of the keys' uniform halves to the lease if the budget has room for them. Only
+  // then may the lease's holder call ResidentKey::BindExpanded.
+  bool TryExpandLease(const KeyLease& lease);
+
+  // Returns nullopt unless all required segments are resident.
+  std::optional<ResidentKeys> FindResidentKeys(const std::vector<KeyRequirement>& keys) const;
+  // Finishes once FindResidentKeys has a result for `keys`, which `lease` covers, or with the
+  // lease's error. A lease has one waiter at a time.
+  Task<absl::Status> WaitForKeys(KeyLease& lease, const std::vector<KeyRequirement>& keys);
+
+  // Leases the resident segments of a key, up to `limb_count`, without counting as a use.
+  std::optional<PinnedKey> PinResidentKey(const std::string& key_digest, uint32_t limb_count);
+
+  void Demote(const std::string& key_digest) { lease_cache_.Demote(key_digest); }
+  // Has the key verified within a second, however recent its last verification is.
+  void SuspectKey(const std::string& key_digest);
+  // Frees the keys of one ring, at once or with their last lease.
+  void DropKeysOfRing(const ckks::Context& context);
+
+  // Retires the tenant's generations below `generation`. Their keys are freed by the next
+  // DropRetiredKeys, or with their last lease.
+  void RaiseMinimumGeneration(const std::string& tenant, uint64_t generation);
+  void DropRetiredKeys();
+  // Returns STALE_GENERATION for a retired generation.
+  absl::Status CheckGeneration(const v1::GenerationIdentity& identity) const;
+
+  void ListResidentKeys(v1::WorkerHello& hello) const;
+  void FillUsage(v1::WorkerUsage& usage) const;
+
+ private:
+  struct Waiter {
+    KeyLease* lease = nullptr;
+    KeyRequirement requirement;
+    // The rank, then the order of the requests.
+    std::pair<uint64_t, uint64_t> priority;
+    v1::Peer peer;
+    std::shared_ptr<const ckks::Context> context;
+    std::shared_ptr<KeyFetches> fetches;
+    bool has_traffic = false;
+  };
+
+  struct Entry {
+    std::shared_ptr<const plan::KeyDescriptor> key;
+    std::shared_ptr<ckks::ResidentKey> resident;
+    // The tables that `resident` keeps allocated.
+    const ckks::Context* context = nullptr;
+    // The resident depth as of the last finished transfer.
+    uint32_t limb_count = 0;
+    // Set during a transfer or a verification.
+    bool is_busy = false;
+    bool is_used_since_scrub = false;
+    bool is_ring_dropped = false;
+    TimePoint scrub_due_time;
+    // In order of priority.
+    std::vector<Waiter> waiters;
+  };
+
+  std::shared_ptr<KeyLease> Reserve(const std::vector<KeyRequirement>& keys,
+                                    LeaseCache::Purpose purpose);
+  void Release(const KeyLease& lease);
+  void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
+  void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
+  bool IsRetired(const v1::GenerationIdentity& identity) const;
+  bool IsObsolete(const Entry& entry) const;
+  static void DescribeResidency(const Entry& entry, v1::KeyResidency& residency);
+
+  void StartTransfers();
+  Entry* FindNextTransfer();
+  Task<void> TransferRange(Entry& entry, KeyTransfer transfer, uint64_t buffer_bytes);
+  void NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t last_request,
+                     const absl::Status& status);
+
+  Task<void> ScrubKeys();
+  Task<void> ScrubKey(std::string key_digest);
+
+  const Environment& environment_;
+  LeaseQueue& queue_;
+  LeaseCache lease_cache_;
+  // By key digest.
+  std::map<std::string, Entry> entries_;
+  std::map<LeaseCache::LeaseId, KeyLease*> leases_;
+  // Includes the digest of every entry with a waiter.
+  std::set<std::string> requested_digests_;
+  absl::flat_hash_map<std::string, uint64_t> minimum_generations_;
+  size_t transfer_count_ = 0;
+  uint64_t transfer_buffer_bytes_ = 0;
+  uint64_t request_count_ = 0;
+  KeyTraffic total_traffic_;
+  LeaseIssuer issuer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::worker

@@ -1,0 +1,53 @@
+// The plans, manifests and precomputed tables that tasks refer to.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "plan/keyset.h"
+#include "worker/environment.h"
+#include "worker/memory/loaded_plan.h"
+#include "worker/memory/object_cache.h"
+
+namespace keylease::worker {
+
+// Destroy it on the loop, because it holds leases.
+struct Program {
+  std::shared_ptr<const plan::Keyset> keyset;
+  std::shared_ptr<const LoadedPlan> plan;
+  // Of the plan's ring.
+  std::shared_ptr<const ckks::Context> context;
+  // By how much the three exceed their budgets. A task charges that to the workspace.
+  uint64_t excess_bytes = 0;
+  std::array<Lease, 3> leases;
+};
+
+// Reads each object once, verified by its digest, and keeps the most recently used ones. Every task
+// leases its manifest, its plan, its tables and then its workspace, in this order, so none of them
+// deadlock.
+class Catalog {
+ public:
+  // Resident keys keep their tables allocated, so `on_tables_evicted` has to drop those keys.
+  Catalog(const Environment& environment,
+          std::function<void(const ckks::Context&)> on_tables_evicted);
+
+  // Fails unless the manifest belongs to `identity` and has keys for the plan's ring. The arguments
+  // must outlive the task.
+  Task<absl::StatusOr<Program>> LeaseProgram(const v1::GenerationIdentity& identity,
+                                             const v1::ObjectReference& manifest,
+                                             const v1::ObjectReference& plan, uint64_t rank);
+
+  // Makes the next LeaseProgram read both objects again.
+  void InvalidateObjects(const v1::ObjectReference& manifest, const v1::ObjectReference& plan);
+
+  uint64_t GetChargedBytes() const;
+
+ private:
+  const Environment& environment_;
+  ObjectCache<plan::Keyset> keysets_;
+  ObjectCache<LoadedPlan> plans_;
+  ObjectCache<ckks::Context> contexts_;
+};
+
+}  // namespace keylease::worker

@@ -1,0 +1,93 @@
+#include "worker/memory/loaded_plan.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include "absl/hash/hash.h"
+#include "base/digest.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/status.h"
+#include "plan/executor.h"
+#include "plan/plan.h"
+
+namespace keylease::worker {
+namespace {
+
+// Covers every field, and needs no memory in proportion to the message. The result differs between
+// processes.
+size_t ComputeChecksum(const google::protobuf::MessageLite& message) {
+  struct Sink : google::protobuf::io::CopyingOutputStream {
+    bool Write(const void* data, int size) override {
+      checksum = absl::HashOf(checksum, std::string_view(static_cast<const char*>(data), size));
+      return true;
+    }
+    size_t checksum = 0;
+  } sink;
+  {
+    google::protobuf::io::CopyingOutputStreamAdaptor stream(&sink);
+    message.SerializePartialToZeroCopyStream(&stream);
+  }
+  return sink.checksum;
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const LoadedPlan>> LoadedPlan::Parse(std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(v1::Plan message, plan::ParsePlan(bytes));
+  KL_ASSIGN_OR_RETURN(auto parameters, ckks::Parameters::FromProto(message.parameters()));
+  return std::make_shared<LoadedPlan>(std::move(message), ComputeDigest(bytes),
+                                      std::move(parameters));
+}
+
+LoadedPlan::LoadedPlan(v1::Plan message, std::string digest, ckks::Parameters parameters)
+    : message_(std::move(message)),
+      checksum_(ComputeChecksum(message_)),
+      digest_(std::move(digest)),
+      parameters_(std::move(parameters)) {
+  for (const v1::PlanConstant& constant : message_.constants()) {
+    constant_checksums_[constant.digest()] = ComputeChecksum(constant);
+  }
+  for (const v1::PlanValue& value : message_.values()) {
+    is_batch_value_.push_back(value.is_summed_over_batch());
+  }
+  for (const v1::Stage& stage : message_.stages()) {
+    Hasher hasher;
+    for (const uint32_t index : stage.constants())
+      hasher.Update(message_.constants(index).digest());
+    constant_set_digests_.push_back(hasher.Finish());
+    if (!stage.is_per_batch()) continue;
+    for (const uint32_t index : stage.output_values()) is_batch_value_[index] = true;
+  }
+}
+
+uint64_t LoadedPlan::GetMemoryBytes() const {
+  // A digest on the heap, and the container's node for it.
+  constexpr uint64_t kDigestEntryBytes = 128;
+  return message_.SpaceUsedLong() +
+         kDigestEntryBytes * (constant_checksums_.size() + constant_set_digests_.size());
+}
+
+bool LoadedPlan::IsIntact() const { return ComputeChecksum(message_) == checksum_; }
+
+absl::StatusOr<SharedPlaintext> LoadedPlan::EncodeConstant(const ckks::Context& context,
+                                                           const v1::PlanConstant& constant) const {
+  absl::StatusOr<ckks::Plaintext> plaintext = plan::EncodeConstant(context, constant);
+  const auto expected = constant_checksums_.find(constant.digest());
+  if (expected == constant_checksums_.end() || expected->second != ComputeChecksum(constant)) {
+    return MakeCorruptionError("plan");
+  }
+  KL_RETURN_IF_ERROR(plaintext.status());
+  return std::make_shared<const ckks::Plaintext>(*std::move(plaintext));
+}
+
+absl::Status MakeCorruptionError(std::string_view subject) {
+  GetCounter("worker_corruptions_total", "Checksum mismatches in a worker's memory",
+             {{"subject", std::string(subject)}})
+      .Increment();
+  LogEvent(LogLevel::kError, "memory_corruption", {{"subject", subject}});
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("the worker's cached {} does not match its checksum", subject));
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,104 @@
+#include "worker/memory/workspace.h"
+
+#include <algorithm>
+
+namespace keylease::worker {
+namespace {
+
+// The requests for the distinct constant sets of some stages.
+class ConstantRequests {
+ public:
+  ConstantRequests(const LoadedPlan& plan, std::span<const uint32_t> stages) {
+    sizes_.reserve(stages.size());
+    for (const uint32_t stage : stages) {
+      const std::string& id = plan.GetConstantSetDigest(stage);
+      const uint64_t byte_count = plan.GetMessage().stages(stage).constant_bytes();
+      const auto has_id = [&id](const LeaseCache::Request& request) { return request.id == id; };
+      if (byte_count == 0 || std::any_of(requests_.begin(), requests_.end(), has_id)) continue;
+      requests_.push_back({id, {&sizes_.emplace_back(byte_count), 1}});
+    }
+  }
+
+  std::span<const LeaseCache::Request> GetRequests() const { return requests_; }
+
+ private:
+  // Never reallocated, because the requests point into it.
+  std::vector<uint64_t> sizes_;
+  std::vector<LeaseCache::Request> requests_;
+};
+
+}  // namespace
+
+ConstantSet::ConstantSet(const v1::Plan& plan, const v1::Stage& stage) {
+  for (const uint32_t index : stage.constants()) slots_.try_emplace(plan.constants(index).digest());
+}
+
+absl::StatusOr<SharedPlaintext> ConstantSet::GetOrEncode(const Program& program,
+                                                         const v1::PlanConstant& constant) {
+  const auto found = slots_.find(constant.digest());
+  if (found == slots_.end()) return SharedPlaintext();
+  Slot& slot = found->second;
+  const absl::MutexLock lock(&slot.mutex);
+  if (!slot.plaintext) {
+    KL_ASSIGN_OR_RETURN(slot.plaintext, program.plan->EncodeConstant(*program.context, constant));
+  }
+  return slot.plaintext;
+}
+
+void ConstantSet::DropCorruptPlaintexts() {
+  for (auto& [digest, slot] : slots_) {
+    SharedPlaintext plaintext;
+    {
+      const absl::MutexLock lock(&slot.mutex);
+      plaintext = slot.plaintext;
+    }
+    if (!plaintext || plaintext->IsIntact()) continue;
+    ++corruption_count_;
+    const absl::MutexLock lock(&slot.mutex);
+    if (slot.plaintext == plaintext) slot.plaintext = nullptr;
+  }
+}
+
+Workspace::Workspace(const Environment& environment, LeaseQueue& queue)
+    : environment_(environment),
+      queue_(queue),
+      lease_cache_(environment.options.task_workspace_bytes) {}
+
+bool Workspace::CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
+                           uint64_t scratch_bytes) const {
+  return lease_cache_.CanReserve(ConstantRequests(plan, stages).GetRequests(), scratch_bytes);
+}
+
+std::shared_ptr<WorkspaceLease> Workspace::Reserve(const LoadedPlan& plan,
+                                                   std::span<const uint32_t> stages,
+                                                   uint64_t scratch_bytes) {
+  const TimePoint now = environment_.runtime.GetTime();
+  const LeaseCache::Reservation reservation =
+      lease_cache_
+          .Reserve(ConstantRequests(plan, stages).GetRequests(), scratch_bytes,
+                   LeaseCache::Purpose::kUse, now)
+          .value();
+  for (const LeaseCache::Eviction& eviction : reservation.evictions) entries_.erase(eviction.id);
+  auto lease = std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id});
+  for (const uint32_t index : stages) {
+    const v1::Stage& stage = plan.GetMessage().stages(index);
+    if (stage.constant_bytes() == 0) continue;
+    Entry& entry = entries_[plan.GetConstantSetDigest(index)];
+    if (!entry.constants) entry = {std::make_shared<ConstantSet>(plan.GetMessage(), stage), now};
+    const bool is_scrub_due = now - entry.scrub_time >= kScrubInterval;
+    if (is_scrub_due) entry.scrub_time = now;
+    lease->constants[index] = {entry.constants, entry.constants->GetCorruptionCount(),
+                               is_scrub_due};
+  }
+  return issuer_.IssueLease(std::move(lease), [this](const WorkspaceLease& released) {
+    lease_cache_.Release(released.id);
+    queue_.ScheduleRetry();
+  });
+}
+
+void Workspace::FillUsage(v1::WorkerUsage& usage) const {
+  usage.set_workspace_bytes(lease_cache_.GetChargedBytes());
+  usage.set_peak_workspace_bytes(lease_cache_.GetPeakBytes());
+}
+
+}  // namespace keylease::worker

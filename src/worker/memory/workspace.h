@@ -1,0 +1,86 @@
+// The memory of tasks other than keys: scratch space and the cache of encoded constants.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "absl/synchronization/mutex.h"
+#include "worker/memory/catalog.h"
+#include "worker/memory/lease_cache.h"
+
+namespace keylease::worker {
+
+// The constants of one stage, each encoded at its first use. Thread-safe.
+class ConstantSet {
+ public:
+  ConstantSet(const v1::Plan& plan, const v1::Stage& stage);
+
+  // Returns a null pointer if `constant` is not in the set.
+  absl::StatusOr<SharedPlaintext> GetOrEncode(const Program& program,
+                                              const v1::PlanConstant& constant);
+
+  // Reads every plaintext. A corrupt one is counted, and is encoded again at its next use.
+  void DropCorruptPlaintexts();
+  uint64_t GetCorruptionCount() const { return corruption_count_; }
+
+ private:
+  struct Slot {
+    absl::Mutex mutex;
+    SharedPlaintext plaintext ABSL_GUARDED_BY(mutex);
+  };
+
+  // By constant digest.
+  absl::node_hash_map<std::string, Slot> slots_;
+  std::atomic<uint64_t> corruption_count_ = 0;
+};
+
+struct LeasedConstants {
+  std::shared_ptr<ConstantSet> set;
+  // As of the lease's start.
+  uint64_t corruption_count = 0;
+  // Whether it is the holder's turn to call DropCorruptPlaintexts.
+  bool is_scrub_due = false;
+};
+
+// By stage index. Stages without constants are absent.
+using ConstantSets = absl::flat_hash_map<uint32_t, LeasedConstants>;
+
+struct WorkspaceLease {
+  LeaseCache::LeaseId id = 0;
+  ConstantSets constants;
+};
+
+class Workspace {
+ public:
+  // `queue` is retried whenever a lease ends.
+  Workspace(const Environment& environment, LeaseQueue& queue);
+
+  // `stages` are those whose constants the lease is to hold.
+  bool CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
+                  uint64_t scratch_bytes) const;
+  // Requires CanReserve. The result is a Lease.
+  std::shared_ptr<WorkspaceLease> Reserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
+                                          uint64_t scratch_bytes);
+
+  void FillUsage(v1::WorkerUsage& usage) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<ConstantSet> constants;
+    TimePoint scrub_time;
+  };
+
+  const Environment& environment_;
+  LeaseQueue& queue_;
+  LeaseCache lease_cache_;
+  // By LoadedPlan::GetConstantSetDigest.
+  absl::flat_hash_map<std::string, Entry> entries_;
+  LeaseIssuer issuer_;
+};
+
+}  // namespace keylease::worker

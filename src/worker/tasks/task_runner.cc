@@ -1,0 +1,190 @@
+#include "worker/tasks/task_runner.h"
+
+namespace keylease::worker {
+
+using Phase = TaskTracer::Phase;
+
+TaskRunner::TaskRunner(const Environment& environment, Caches& caches, std::string own_name)
+    : environment_(environment),
+      caches_(caches),
+      intermediate_reader_(environment, caches.values, std::move(own_name)),
+      compute_queue_(std::make_shared<ComputeQueue>(environment.runtime, environment.options)),
+      tasks_(environment.runtime) {}
+
+void TaskRunner::StartTask(v1::Task request) {
+  const Request owned = std::make_shared<v1::Task>(std::move(request));
+  tasks_.StartOperation(owned->task_id(), owned->header().identity(), RunAndReport(owned));
+}
+
+Task<void> TaskRunner::RunAndReport(Request request) {
+  TaskTracer tracer(environment_.runtime);
+  v1::TaskResult result;
+  const absl::Status status = co_await RunTask(request, tracer, result);
+  // A changed bit in the cached plan or manifest can cause any error but a transient one.
+  if (!status.ok() && !IsRetryable(status)) {
+    caches_.catalog.InvalidateObjects(request->manifest(), request->plan());
+  }
+  result.set_task_id(request->task_id());
+  *result.mutable_trace() = tracer.Finish(*request, status);
+  *environment_.reports.GetReport().add_results() = std::move(result);
+}
+
+Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
+                                       v1::TaskResult& result) {
+  const v1::GenerationIdentity& identity = request->header().identity();
+  KL_CO_RETURN_IF_ERROR(caches_.keys.CheckGeneration(identity));
+  auto computation = std::make_shared<Computation>();
+  computation->request = request;
+  KL_CO_ASSIGN_OR_RETURN(computation->program,
+                         co_await caches_.catalog.LeaseProgram(identity, request->manifest(),
+                                                               request->plan(), request->rank()));
+  KL_CO_ASSIGN_OR_RETURN(computation->schedule,
+                         ScheduleTask(*request, computation->program, environment_.options));
+  tracer.RecordSchedule(*computation->program.plan, computation->schedule);
+  tracer.EnterPhase(Phase::kQueue);
+  co_await caches_.queue.WaitForGrant(
+      {request->rank(), [&] { return TryReserveMemory(*computation, tracer); }});
+  tracer.EnterPhase(Phase::kFetch);
+  KL_CO_RETURN_IF_ERROR(co_await Compute(computation, tracer, result));
+
+  Lease output_lease = std::move(computation->output_lease);
+  TaskOutputs outputs = std::move(computation->outputs);
+  computation = nullptr;
+  if (request->result_name().empty()) {
+    caches_.values.Keep(request->task_id(), identity, std::move(outputs.kept_values),
+                        std::move(output_lease));
+    // A waiting task may need these values to be spilled.
+    caches_.queue.ScheduleRetry();
+    co_return absl::OkStatus();
+  }
+  environment_.reports.GetReport().add_computed_task_ids(request->task_id());
+  tracer.EnterPhase(Phase::kStore);
+  KL_CO_ASSIGN_OR_RETURN(
+      v1::ObjectReference stored,
+      co_await environment_.stores.PutInAnyGroup(
+          request->result_name(), std::move(outputs.result.bytes), outputs.result.digest));
+  *result.mutable_result() = std::move(stored);
+  co_return absl::OkStatus();
+}
+
+bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) {
+  const LoadedPlan& plan = *computation.program.plan;
+  TaskSchedule& schedule = computation.schedule;
+  if (!caches_.workspace.CanReserve(plan, schedule.cached_constant_stages,
+                                    schedule.scratch_bytes + schedule.output_bytes)) {
+    caches_.values.MaybeStartSpill();
+    return false;
+  }
+  if (!TryLeaseKeys(computation, schedule.is_streamed ? schedule.steps[0].keys : schedule.keys,
+                    tracer)) {
+    return false;
+  }
+  schedule.is_lease_expanded =
+      !schedule.is_streamed && caches_.keys.TryExpandLease(*computation.key_leases.front());
+  computation.scratch_lease =
+      caches_.workspace.Reserve(plan, schedule.cached_constant_stages, schedule.scratch_bytes);
+  computation.inputs.constants = &computation.scratch_lease->constants;
+  computation.output_lease = caches_.workspace.Reserve(plan, {}, schedule.output_bytes);
+  return true;
+}
+
+bool TaskRunner::TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
+                              TaskTracer& tracer) {
+  const v1::Task& request = *computation.request;
+  std::shared_ptr<KeyLease> lease = caches_.keys.TryLease(
+      keys,
+      {request.rank(), request.key_sources(), computation.program.context, tracer.GetKeyFetches()});
+  if (lease == nullptr) return false;
+  computation.key_leases.push_back(std::move(lease));
+  return true;
+}
+
+// Runs as far ahead of the computation as the key budget allows.
+Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tracer,
+                                       Condition& leased) {
+  for (const Step& step : std::span(computation.schedule.steps).subspan(1)) {
+    co_await caches_.queue.WaitForGrant(
+        {computation.request->rank(), [&] { return TryLeaseKeys(computation, step.keys, tracer); },
+         [&] { return computation.key_leases.empty(); }});
+    leased.NotifyAll();
+  }
+}
+
+Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::TaskResult& result) {
+  const v1::Task& request = *computation->request;
+  if (request.has_input()) {
+    KL_CO_ASSIGN_OR_RETURN(computation->inputs.part,
+                           co_await environment_.stores.Get(request.input()));
+  }
+  if (request.intermediates().empty() && !computation->schedule.steps.back().is_per_batch) {
+    co_return absl::OkStatus();
+  }
+  co_return co_await intermediate_reader_.Read(computation, request, computation->program,
+                                               computation->inputs.intermediates, result);
+}
+
+Task<absl::Status> TaskRunner::Compute(ComputationPointer computation, TaskTracer& tracer,
+                                       v1::TaskResult& result) {
+  const TaskSchedule& schedule = computation->schedule;
+  std::deque<std::shared_ptr<KeyLease>>& leases = computation->key_leases;
+  Condition leased(environment_.runtime);
+  TaskGroup leasing;
+  if (schedule.is_streamed) leasing.Spawn(LeaseLaterSteps(*computation, tracer, leased));
+  KL_CO_RETURN_IF_ERROR(co_await FetchInputs(computation, result));
+  if (!schedule.is_streamed && computation->request->lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+    KL_CO_RETURN_IF_ERROR(co_await caches_.keys.WaitForKeys(*leases.front(), schedule.keys));
+  }
+  while (!computation->IsComputed()) {
+    const size_t step_index = computation->next_step_index;
+    while (leases.empty()) co_await leased.Wait();
+    KL_CO_RETURN_IF_ERROR(
+        co_await caches_.keys.WaitForKeys(*leases.front(), schedule.steps[step_index].keys));
+    AddReadySteps(*computation, schedule.is_streamed ? step_index + 1 : schedule.steps.size());
+    tracer.EnterPhase(Phase::kQueue);
+    co_await compute_queue_->Run(computation);
+    tracer.EnterPhase(Phase::kFetch);
+    tracer.RecordComputeTime(computation->compute_time);
+    // A key that was found corrupt meanwhile invalidates the outputs, or has caused the error.
+    KL_CO_RETURN_IF_ERROR(leases.front()->status);
+    KL_CO_RETURN_IF_ERROR(computation->status);
+    if (!schedule.is_streamed) continue;
+    computation->step_keys[step_index].clear();
+    leases.pop_front();
+  }
+  co_return absl::OkStatus();
+}
+
+void TaskRunner::AddReadySteps(Computation& computation, size_t end_step_index) {
+  while (computation.step_keys.size() < end_step_index) {
+    std::optional<ResidentKeys> keys = caches_.keys.FindResidentKeys(
+        computation.schedule.steps[computation.step_keys.size()].keys);
+    if (!keys) return;
+    computation.step_keys.push_back(*std::move(keys));
+  }
+}
+
+void TaskRunner::CancelTask(uint64_t task_id) {
+  caches_.values.Drop(task_id);
+  tasks_.CancelOperation(task_id);
+}
+
+void TaskRunner::CancelAllTasks() {
+  caches_.values.DropIf([](const v1::GenerationIdentity& /*identity*/) { return true; });
+  tasks_.CancelAllOperations();
+}
+
+void TaskRunner::FailRetiredTasks() {
+  caches_.values.DropIf([this](const v1::GenerationIdentity& identity) {
+    return !caches_.keys.CheckGeneration(identity).ok();
+  });
+  for (const auto& [task_id, identity] : tasks_.ListOperations()) {
+    const absl::Status status = caches_.keys.CheckGeneration(identity);
+    if (status.ok()) continue;
+    tasks_.CancelOperation(task_id);
+    v1::TaskResult& result = *environment_.reports.GetReport().add_results();
+    result.set_task_id(task_id);
+    *result.mutable_trace()->mutable_error() = ToErrorProto(status);
+  }
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,68 @@
+// Takes tasks from their arrival to their result.
+#pragma once
+
+#include <memory>
+
+#include "worker/tasks/compute_queue.h"
+#include "worker/tasks/operation_table.h"
+#include "worker/tasks/task_tracer.h"
+
+namespace keylease::worker {
+
+// The memory that tasks and prefetches share.
+struct Caches {
+  Caches(const Environment& environment, std::filesystem::path spill_directory)
+      : queue(environment.runtime),
+        keys(environment, queue),
+        workspace(environment, queue),
+        catalog(environment, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
+        values(environment.runtime, std::move(spill_directory)) {}
+
+  // For keys and workspace, which a task reserves together.
+  LeaseQueue queue;
+  KeyCache keys;
+  Workspace workspace;
+  Catalog catalog;
+  ValueStore values;
+};
+
+// A task loads its program, reserves its memory, fetches, computes and stores its result.
+//
+// There is no deadlock: a task reserves its keys and workspace together, and whatever holds them
+// finishes without reserving more. The exception is a streamed task, which holds workspace while it
+// waits for the keys of its next step. It holds no keys that it cannot use, and may take one step's
+// keys ahead of a task that is blocked.
+class TaskRunner {
+ public:
+  TaskRunner(const Environment& environment, Caches& caches, std::string own_name);
+
+  void StartTask(v1::Task request);
+  // Cancelled tasks report nothing, and their kept values are dropped.
+  void CancelTask(uint64_t task_id);
+  void CancelAllTasks();
+  // Fails the tasks of retired generations and drops their kept values.
+  void FailRetiredTasks();
+
+ private:
+  using Request = std::shared_ptr<const v1::Task>;
+  using ComputationPointer = std::shared_ptr<Computation>;
+
+  Task<void> RunAndReport(Request request);
+  Task<absl::Status> RunTask(Request request, TaskTracer& tracer, v1::TaskResult& result);
+  bool TryReserveMemory(Computation& computation, TaskTracer& tracer);
+  bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
+                    TaskTracer& tracer);
+  Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
+  Task<absl::Status> FetchInputs(ComputationPointer computation, v1::TaskResult& result);
+  Task<absl::Status> Compute(ComputationPointer computation, TaskTracer& tracer,
+                             v1::TaskResult& result);
+  void AddReadySteps(Computation& computation, size_t end_step_index);
+
+  const Environment& environment_;
+  Caches& caches_;
+  IntermediateReader intermediate_reader_;
+  const std::shared_ptr<ComputeQueue> compute_queue_;
+  OperationTable tasks_;
+};
+
+}  // namespace keylease::worker

@@ -1,0 +1,301 @@
+#include "worker/tasks/task_schedule.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/byte_size.h"
+#include "ckks/evaluator/operation_figures.h"
+#include "plan/plan.h"
+#include "plan/task_memory.h"
+
+namespace keylease::worker {
+namespace {
+
+// Ways to run a task, from the fastest to the one with the least workspace.
+enum class Strategy {
+  kCacheConstants,
+  kEncodePerOperation,
+  kSplitHoistedOperations,
+  kUseOneThread
+};
+
+// Each step copies the values that enter it, so short stages are joined up to this estimated time.
+constexpr double kMinStepCostUs = 1000;
+
+template <typename Indexes>
+bool AreBelow(const Indexes& indexes, int limit) {
+  return std::all_of(indexes.begin(), indexes.end(),
+                     [limit](uint32_t index) { return index < static_cast<uint32_t>(limit); });
+}
+
+absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
+  const v1::Plan& plan = loaded.GetMessage();
+  if (task.header().plan_digest() != loaded.GetDigest()) {
+    return MakeError(ErrorCode::kPlanMismatch, "the job was encrypted for another plan");
+  }
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, task.header().record_count()));
+  const auto& stages = task.stages();
+  const auto has_known_values = [&plan](const v1::IntermediateSource& source) {
+    return AreBelow(source.values(), plan.values_size());
+  };
+  const bool is_valid =
+      !stages.empty() && AreBelow(stages, plan.stages_size()) &&
+      std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end() &&
+      (*stages.rbegin() + 1 == static_cast<uint32_t>(plan.stages_size())) !=
+          task.result_name().empty() &&
+      task.part_index() < plan::GetPartCount(plan, task.header().record_count()) &&
+      AreBelow(task.kept_values(), plan.values_size()) &&
+      std::all_of(task.intermediates().begin(), task.intermediates().end(), has_known_values);
+  if (is_valid) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the stages, values, part_index or result_name of task {} do not match its plan",
+                  task.task_id()));
+}
+
+class ScheduleBuilder {
+ public:
+  ScheduleBuilder(const v1::Task& task, const Program& program, const WorkerOptions& options)
+      : task_(task), program_(program), plan_(program.plan->GetMessage()), options_(options) {}
+
+  absl::StatusOr<TaskSchedule> Build() {
+    KL_RETURN_IF_ERROR(SelectKeys());
+    if (!plan_.stages(task_.stages(0)).is_per_batch()) {
+      schedule_.chunk_count =
+          plan::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
+    }
+    memory_ = plan::GetTaskMemory(plan_, task_.stages(), schedule_.chunk_count);
+    memory_.input_part_bytes = task_.input().size();
+    schedule_.output_bytes = memory_.output_bytes;
+    const uint64_t budget = options_.task_workspace_bytes;
+    for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
+                                    Strategy::kSplitHoistedOperations, Strategy::kUseOneThread}) {
+      const uint64_t needed_bytes = ApplyStrategy(strategy);
+      if (needed_bytes <= budget) return FinishSchedule(budget - needed_bytes);
+    }
+    const uint64_t needed_bytes = schedule_.scratch_bytes + schedule_.output_bytes;
+    if (needed_bytes > options_.max_task_workspace_bytes) {
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("the job needs {} of workspace, but a worker has at most {} for one task; "
+                      "submit fewer records or raise --workspace-budget",
+                      FormatByteSize(needed_bytes),
+                      FormatByteSize(options_.max_task_workspace_bytes)));
+    }
+    // Taking the whole workspace makes the task run alone, so it may as well use all threads.
+    if (ApplyStrategy(Strategy::kSplitHoistedOperations) > options_.max_task_workspace_bytes) {
+      ApplyStrategy(Strategy::kUseOneThread);
+    }
+    schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
+    schedule_.scratch_bytes = budget - schedule_.output_bytes;
+    return FinishSchedule(0);
+  }
+
+ private:
+  // Uses `spare_bytes` for an oversized program, and to run more chunks together.
+  TaskSchedule FinishSchedule(uint64_t spare_bytes) {
+    const uint64_t program_bytes = std::min(program_.excess_bytes, spare_bytes);
+    schedule_.scratch_bytes += program_bytes;
+    spare_bytes -= program_bytes;
+    if (schedule_.chunk_count > 0) {
+      schedule_.is_streamed ? RepeatStepsPerPass(spare_bytes) : ShareSteps(spare_bytes);
+    }
+    return std::move(schedule_);
+  }
+
+  // Most of the spare memory is left to other tasks and to constants.
+  void ShareSteps(uint64_t spare_bytes) {
+    schedule_.shared_chunk_count =
+        std::min<uint64_t>(std::min(schedule_.chunk_count, options_.max_shared_chunk_count),
+                           1 + spare_bytes / 4 / std::max<uint64_t>(step_bytes_, 1));
+    schedule_.scratch_bytes += (schedule_.shared_chunk_count - 1) * step_bytes_;
+  }
+
+  // Each pass fetches the keys again, so it takes as many chunks as fit.
+  void RepeatStepsPerPass(uint64_t spare_bytes) {
+    const uint32_t chunk_count = schedule_.chunk_count;
+    const uint32_t pass_chunk_count =
+        std::min<uint64_t>(chunk_count, 1 + spare_bytes / std::max<uint64_t>(live_bytes_, 1));
+    schedule_.scratch_bytes += (pass_chunk_count - 1) * live_bytes_;
+    const std::vector<Step> steps = std::exchange(schedule_.steps, {});
+    const auto batch_steps = steps.begin() + schedule_.chunk_step_count;
+    for (uint32_t first_chunk = 0; first_chunk < chunk_count; first_chunk += pass_chunk_count) {
+      for (auto step = steps.begin(); step != batch_steps; ++step) {
+        Step& copy = schedule_.steps.emplace_back(*step);
+        copy.first_chunk = first_chunk;
+        copy.end_chunk = std::min(chunk_count, first_chunk + pass_chunk_count);
+      }
+    }
+    schedule_.chunk_step_count = schedule_.steps.size();
+    schedule_.steps.insert(schedule_.steps.end(), batch_steps, steps.end());
+  }
+
+  absl::Status SelectKeys() {
+    const bool has_slices = task_.lease_mode() == v1::LEASE_MODE_SLICES;
+    if (task_.lease_mode() != v1::LEASE_MODE_STREAMED) {
+      KL_RETURN_IF_ERROR(FindStageKeys(/*takes_whole_keys=*/!has_slices));
+      if (task_.lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
+        for (const KeyRequirement& key :
+             program_.keyset->ListKeys(program_.plan->GetParameters().GetDigest())) {
+          MergeRequirement(key, schedule_.keys);
+        }
+      }
+      if (SumResidentBytes(schedule_.keys) <= options_.key_budget_bytes) return absl::OkStatus();
+    }
+    schedule_.is_streamed = true;
+    KL_RETURN_IF_ERROR(FindStageKeys(/*takes_whole_keys=*/false));
+    for (int position = 0; position < task_.stages_size(); ++position) {
+      const uint64_t key_bytes = SumResidentBytes(stage_keys_[position]);
+      if (key_bytes <= options_.key_budget_bytes) continue;
+      return MakeError(
+          ErrorCode::kExceedsBudget,
+          fmt::format("node '{}' reads {} of keys in one operation, but a worker's key budget is "
+                      "{}; use smaller parameters or raise --key-budget",
+                      plan_.stages(task_.stages(position)).name(), FormatByteSize(key_bytes),
+                      FormatByteSize(options_.key_budget_bytes)));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status FindStageKeys(bool takes_whole_keys) {
+    stage_keys_.clear();
+    schedule_.keys.clear();
+    for (const uint32_t stage : task_.stages()) {
+      KL_ASSIGN_OR_RETURN(stage_keys_.emplace_back(),
+                          program_.keyset->FindStageKeys(plan_.stages(stage)));
+      for (KeyRequirement& key : stage_keys_.back()) {
+        if (takes_whole_keys) key = key.GetWholeKey();
+        MergeRequirement(key, schedule_.keys);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns the workspace that the task then needs for one chunk at a time.
+  uint64_t ApplyStrategy(Strategy strategy) {
+    schedule_.thread_count = strategy == Strategy::kUseOneThread
+                                 ? 1
+                                 : options_.GetTaskThreadCount(program_.plan->GetParameters());
+    GroupStages(strategy);
+    live_bytes_ = MarkDeadValues();
+    step_bytes_ = 0;
+    uint64_t cached_bytes = 0;
+    schedule_.cached_constant_stages.clear();
+    for (const Step& step : schedule_.steps) {
+      uint64_t step_bytes = plan::GetStepBytes(plan_, step.stages) + CountHelperBytes(step);
+      for (const uint32_t index : step.stages) {
+        const v1::Stage& stage = plan_.stages(index);
+        if (strategy == Strategy::kCacheConstants) {
+          schedule_.cached_constant_stages.push_back(index);
+          cached_bytes += stage.constant_bytes();
+        } else {
+          step_bytes += stage.constant_bytes();
+        }
+      }
+      step_bytes_ = std::max(step_bytes_, step_bytes);
+    }
+    schedule_.scratch_bytes = memory_.GetScratchBytes(step_bytes_);
+    return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
+  }
+
+  // The scratch space of the threads besides the one that Stage.workspace_bytes includes.
+  uint64_t CountHelperBytes(const Step& step) const {
+    const ckks::Parameters& parameters = program_.plan->GetParameters();
+    if (schedule_.thread_count == 1) return 0;
+    const auto count_bytes = [&](const auto& shape) -> uint64_t {
+      return ckks::GetWorkspaceBytes(parameters, shape, step.keys.size(), schedule_.thread_count) -
+             ckks::GetWorkspaceBytes(parameters, shape, step.keys.size());
+    };
+    uint64_t byte_count = count_bytes(size_t{0});
+    for (const KeyRequirement& key : step.keys) {
+      const v1::KeySlice& slice = key.key->entry.slice();
+      byte_count =
+          std::max(byte_count, slice.has_shape() ? count_bytes(ckks::GetKeyShape(parameters, slice))
+                                                 : count_bytes(size_t{key.limb_count}));
+    }
+    return byte_count;
+  }
+
+  void GroupStages(Strategy strategy) {
+    std::vector<Step>& steps = schedule_.steps;
+    steps.clear();
+    schedule_.chunk_step_count = 0;
+    for (int position = 0; position < task_.stages_size(); ++position) {
+      const v1::Stage& stage = plan_.stages(task_.stages(position));
+      if (steps.empty() || !CanJoinStep(steps.back(), position, strategy)) {
+        steps.push_back({.is_per_batch = stage.is_per_batch()});
+        if (!stage.is_per_batch()) ++schedule_.chunk_step_count;
+      }
+      Step& step = steps.back();
+      step.stages.push_back(task_.stages(position));
+      step.cost_us += stage.cost_us();
+      for (const KeyRequirement& key : stage_keys_[position]) MergeRequirement(key, step.keys);
+    }
+  }
+
+  bool CanJoinStep(const Step& step, int position, Strategy strategy) const {
+    const v1::Stage& stage = plan_.stages(task_.stages(position));
+    if (strategy >= Strategy::kSplitHoistedOperations ||
+        step.is_per_batch != stage.is_per_batch() ||
+        step.stages.back() + 1 != task_.stages(position)) {
+      return false;
+    }
+    // Half the budget is left for the next step, whose keys arrive while this one computes.
+    if (schedule_.is_streamed &&
+        SumResidentBytes(step.keys) + SumResidentBytes(stage_keys_[position]) >
+            options_.key_budget_bytes / 2) {
+      return false;
+    }
+    return stage.split_cost_us() > 0 ||
+           (strategy == Strategy::kCacheConstants && step.cost_us < kMinStepCostUs);
+  }
+
+  // Returns the most bytes of one chunk that are live between two steps.
+  uint64_t MarkDeadValues() {
+    std::vector<bool> is_read_later(plan_.values_size());
+    uint64_t live_bytes = 0;
+    uint64_t peak_bytes = 0;
+    for (auto step = schedule_.steps.rbegin(); step != schedule_.steps.rend(); ++step) {
+      for (auto stage = step->stages.rbegin(); stage != step->stages.rend(); ++stage) {
+        for (const uint32_t value : plan_.stages(*stage).output_values()) {
+          if (is_read_later[value]) {
+            live_bytes -= plan_.values(value).memory_bytes();
+          } else {
+            step->dead_values.push_back(value);
+          }
+        }
+        for (const uint32_t value : plan_.stages(*stage).input_values()) {
+          if (is_read_later[value]) continue;
+          is_read_later[value] = true;
+          live_bytes += plan_.values(value).memory_bytes();
+          step->dead_values.push_back(value);
+        }
+      }
+      peak_bytes = std::max(peak_bytes, live_bytes);
+    }
+    return peak_bytes;
+  }
+
+  const v1::Task& task_;
+  const Program& program_;
+  const v1::Plan& plan_;
+  const WorkerOptions& options_;
+  plan::TaskMemory memory_;
+  // By position in the task's stages.
+  std::vector<std::vector<KeyRequirement>> stage_keys_;
+  // Of one chunk: between two steps, and during a step.
+  uint64_t live_bytes_ = 0;
+  uint64_t step_bytes_ = 0;
+  TaskSchedule schedule_;
+};
+
+}  // namespace
+
+absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& program,
+                                          const WorkerOptions& options) {
+  KL_RETURN_IF_ERROR(ValidateTask(task, *program.plan));
+  return ScheduleBuilder(task, program, options).Build();
+}
+
+}  // namespace keylease::worker

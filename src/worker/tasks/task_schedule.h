@@ -1,0 +1,61 @@
+// What a task runs, in which groups, and how much memory that takes.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "worker/memory/catalog.h"
+
+namespace keylease::worker {
+
+using plan::KeyRequirement;
+
+// Stages that run in one call of the executor. A task can be preempted between steps only.
+struct Step {
+  std::vector<uint32_t> stages;
+  bool is_per_batch = false;
+  // Estimated, for one chunk.
+  double cost_us = 0;
+  // Must be resident before the step starts.
+  std::vector<KeyRequirement> keys;
+  // The values that no later step of the task reads.
+  std::vector<uint32_t> dead_values;
+  // In a streamed task, the step runs on the chunks [first_chunk, end_chunk).
+  uint32_t first_chunk = 0;
+  uint32_t end_chunk = 0;
+};
+
+struct TaskSchedule {
+  // The per-chunk steps come first.
+  std::vector<Step> steps;
+  size_t chunk_step_count = 0;
+  // Zero if all steps are per batch.
+  uint32_t chunk_count = 0;
+
+  // A streamed task leases each step's keys separately, and runs that step on as many chunks as the
+  // workspace holds; `steps` repeats the per-chunk steps for each such pass. Any other task leases
+  // `keys` once, and runs all steps on `shared_chunk_count` chunks at a time.
+  bool is_streamed = false;
+  uint32_t shared_chunk_count = 1;
+  // The threads over which a step may spread its limbs while they are idle.
+  uint32_t thread_count = 1;
+  // In order of first use.
+  std::vector<KeyRequirement> keys;
+  // Whether the lease of `keys` includes their uniform halves. Set when the lease is granted.
+  bool is_lease_expanded = false;
+
+  // The stages whose constants the task leases from the cache. Other constants are encoded for each
+  // operation, and `scratch_bytes` includes them.
+  std::vector<uint32_t> cached_constant_stages;
+  // Held until the task has computed.
+  uint64_t scratch_bytes = 0;
+  // Held until the result is stored, or the kept values are released or spilled.
+  uint64_t output_bytes = 0;
+};
+
+// Validates `task` against its plan. Returns the fastest schedule that fits the budgets, or
+// EXCEEDS_BUDGET if a stage by itself does not fit.
+absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& program,
+                                          const WorkerOptions& options);
+
+}  // namespace keylease::worker

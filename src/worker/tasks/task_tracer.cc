@@ -1,0 +1,87 @@
+#include "worker/tasks/task_tracer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace keylease::worker {
+namespace {
+
+// The trace is stored with the job's record, so its size is bounded.
+constexpr size_t kMaxTracedKeyCount = 16;
+
+prometheus::Counter& GetTaskCounter(const std::string& outcome) {
+  return GetCounter("worker_tasks_total", "Finished tasks", {{"outcome", outcome}});
+}
+
+prometheus::Histogram& GetPhaseHistogram(const std::string& phase) {
+  return GetDurationHistogram("worker_task_seconds", "Time of one task in each phase",
+                              {{"phase", phase}});
+}
+
+struct TaskMetrics {
+  prometheus::Counter& succeeded = GetTaskCounter("succeeded");
+  prometheus::Counter& failed = GetTaskCounter("failed");
+  prometheus::Histogram& queue = GetPhaseHistogram("queue");
+  prometheus::Histogram& fetch = GetPhaseHistogram("fetch");
+  prometheus::Histogram& compute = GetPhaseHistogram("compute");
+  prometheus::Histogram& store = GetPhaseHistogram("store");
+};
+
+// Returns the duration in microseconds.
+uint64_t ObserveDuration(Duration duration, prometheus::Histogram& histogram) {
+  duration = std::max(duration, Duration::zero());
+  histogram.Observe(ToSeconds(duration));
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
+}  // namespace
+
+void TaskTracer::EnterPhase(Phase phase) {
+  const TimePoint now = runtime_.GetTime();
+  durations_[static_cast<size_t>(phase_)] += now - phase_start_;
+  phase_ = phase;
+  phase_start_ = now;
+}
+
+void TaskTracer::RecordSchedule(const LoadedPlan& plan, const TaskSchedule& schedule) {
+  trace_.set_ring_degree(plan.GetParameters().GetRingDegree());
+  trace_.set_leased_key_count(schedule.keys.size());
+  trace_.set_leased_key_bytes(SumResidentBytes(schedule.keys));
+  for (const KeyRequirement& requirement : schedule.keys) {
+    trace_.set_whole_key_bytes(trace_.whole_key_bytes() + requirement.key->top_level_bytes);
+  }
+}
+
+v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& status) {
+  static const TaskMetrics metrics;
+  EnterPhase(phase_);
+  trace_.set_store_key_bytes(key_fetches_->traffic.store_bytes);
+  trace_.set_peer_key_bytes(key_fetches_->traffic.peer_bytes);
+  for (const KeyRequirement& key : key_fetches_->keys | std::views::take(kMaxTracedKeyCount)) {
+    *trace_.add_fetched_keys() = key.GetSlice();
+  }
+  const auto [fetch_time, queue_time, store_time] = durations_;
+  trace_.set_queue_us(ObserveDuration(queue_time - compute_time_, metrics.queue));
+  trace_.set_fetch_us(ObserveDuration(fetch_time, metrics.fetch));
+  trace_.set_compute_us(ObserveDuration(compute_time_, metrics.compute));
+  trace_.set_store_us(ObserveDuration(store_time, metrics.store));
+  (status.ok() ? metrics.succeeded : metrics.failed).Increment();
+  if (!status.ok()) *trace_.mutable_error() = ToErrorProto(status);
+  LogEvent(status.ok() ? LogLevel::kDebug : LogLevel::kWarning,
+           status.ok() ? "task_succeeded" : "task_failed",
+           {{"tenant", task.header().identity().tenant()},
+            {"job_id", task.header().job_id()},
+            {"part_index", task.part_index()},
+            {"queue_us", trace_.queue_us()},
+            {"fetch_us", trace_.fetch_us()},
+            {"compute_us", trace_.compute_us()},
+            {"store_us", trace_.store_us()},
+            {"fetched_key_bytes", trace_.store_key_bytes() + trace_.peer_key_bytes()},
+            {"error", status}});
+  return std::move(trace_);
+}
+
+}  // namespace keylease::worker

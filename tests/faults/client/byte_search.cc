@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/digest.h"
 
 namespace keylease::faults {
 namespace {
@@ -96,6 +97,11 @@ std::vector<std::pair<uint64_t, uint64_t>> ListPopulatedRanges(pid_t pid) {
 }
 
 }  // namespace
+
+std::string SampleBytes(std::string_view bytes) {
+  constexpr size_t kSampleSize = 16;
+  return EncodeHex(bytes.substr(bytes.size() / 2 / kSampleSize * kSampleSize, kSampleSize));
+}
 
 ByteSearch::ByteSearch(std::vector<Pattern> patterns)
     : patterns_(std::move(patterns)), open_flags_(O_RDONLY), anchor_filter_(1 << kFilterBits) {

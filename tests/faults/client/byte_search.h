@@ -29,6 +29,9 @@ struct SearchReport {
   std::map<std::string, uint64_t> match_counts_by_label;
 };
 
+// Returns 16 bytes from the middle of `bytes`, in hexadecimal. They identify random content.
+std::string SampleBytes(std::string_view bytes);
+
 class ByteSearch {
  public:
   explicit ByteSearch(std::vector<Pattern> patterns);

@@ -10,8 +10,8 @@
 #include "client/client.h"
 #include "client/key_generator.h"
 #include "deployment/cluster_client.h"
+#include "plan/executor.h"
 #include "store/client/quorum_client.h"
-#include "tests/faults/client/history.h"
 
 namespace keylease::faults {
 namespace {
@@ -137,6 +137,12 @@ std::vector<std::string> ListResidentLimbs(const std::shared_ptr<const ckks::Con
   return limbs;
 }
 
+template <typename Values>
+std::string SampleValues(const Values& values) {
+  return SampleBytes(
+      {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0])});
+}
+
 }  // namespace
 
 std::vector<Pattern> ListSecretPatterns(const fs::path& homes_directory) {
@@ -183,6 +189,26 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
     }
   }
   return patterns;
+}
+
+Json SampleCachedBytes(const fs::path& cluster_directory, const fs::path& home_directory,
+                       const std::string& circuit_name) {
+  const auto client = RequireValue(client::Client::Open(home_directory));
+  const client::BoundPlan bound = RequireValue(client->GetPlan(circuit_name));
+  const v1::Manifest manifest = RequireValue(client->GetKeyService().GetManifest());
+  const auto stores = OpenStores(cluster_directory);
+  Json samples;
+  for (const v1::ManifestEntry& entry : manifest.keys()) {
+    const ckks::SerializedKey key = {RequireValue(stores->Get(entry.object())), entry};
+    samples["resident_key"].push_back(
+        SampleBytes(ListResidentLimbs(bound.context, manifest.identity(), key).front()));
+  }
+  for (const v1::PlanConstant& constant : bound.plan->constants()) {
+    samples["plan_constant"].push_back(SampleValues(constant.values()));
+    const ckks::Plaintext plaintext = RequireValue(plan::EncodeConstant(*bound.context, constant));
+    samples["encoded_constant"].push_back(SampleValues(plaintext.polynomial.GetLimb(0)));
+  }
+  return samples;
 }
 
 }  // namespace keylease::faults

@@ -1,4 +1,5 @@
-// The byte strings of secret keys, and of evaluation keys together with wrong ones.
+// The byte strings of secret keys, and of evaluation keys together with wrong ones, and samples
+// of what workers cache.
 #pragma once
 
 #include <filesystem>
@@ -6,6 +7,7 @@
 #include <vector>
 
 #include "tests/faults/client/byte_search.h"
+#include "tests/faults/client/history.h"
 
 namespace keylease::faults {
 
@@ -24,5 +26,11 @@ struct SubstitutionOptions {
 // Maps each rotation key of the tenant's current generation to a well-formed key of the same shape:
 // the stored bytes under the label "stored", and the limbs in memory under "resident".
 std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options);
+
+// Returns lists of SampleBytes, one for each key of the tenant and each constant of the circuit's
+// plan, under "resident_key", "plan_constant" and "encoded_constant".
+Json SampleCachedBytes(const std::filesystem::path& cluster_directory,
+                       const std::filesystem::path& home_directory,
+                       const std::string& circuit_name);
 
 }  // namespace keylease::faults

@@ -19,6 +19,9 @@ constexpr double kLightJobsPerSecond = 24;
 constexpr std::array kSubmissionWindowsSeconds = {20, 3};
 constexpr uint64_t kResultQuotaBytes = 48 << 20;
 constexpr uint64_t kInputQuotaBytes = 512 << 10;
+// 24 days. One flipped bit makes it 5 s.
+constexpr uint64_t kRetentionSeconds = (1 << 21) + 5;
+constexpr uint64_t kDefaultSubmissionWindowSeconds = 7 * 86400;
 constexpr double kZipfExponent = 1.1;
 constexpr double kArchivalTimeoutSeconds = 180;
 // In the order of MakeTrafficCircuits.
@@ -99,6 +102,12 @@ void Load::CreateTenants() {
   for (const char* name : {"expanding-0", "expanding-1"}) {
     definitions.push_back({name, "model-4096", {GenerateDeepNetwork(random, 256)}});
   }
+  definitions.push_back({"probe", "model-256", {GenerateRiskScore(random)}});
+  definitions.push_back(
+      {"flipped", "model-2048", {GenerateMatrixProduct(random), MakeElementProduct()}});
+  definitions.push_back({"retained", "model-256", {MakeElementProduct()}});
+  definitions.back().settings.set_retention_s(kRetentionSeconds);
+  definitions.back().settings.set_submission_window_s(kDefaultSubmissionWindowSeconds);
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];
@@ -128,7 +137,9 @@ void Load::RunClient(const std::stop_token& stop) {
     const auto next_start = std::chrono::steady_clock::now() +
                             DrawDelay(random, kClientThreadCount / options_.jobs_per_second);
     if (traffic_level_ == TrafficLevel::kFull) RunJob(random);
-    if (DrawEvent(random, 0.03)) RetryRetainedBatch(random);
+    if (traffic_level_ != TrafficLevel::kIdle && DrawEvent(random, 0.03)) {
+      RetryRetainedBatch(random);
+    }
     SleepUnlessStopped(next_start - std::chrono::steady_clock::now(), stop);
   }
 }
@@ -137,7 +148,7 @@ void Load::RunLightClient(const std::stop_token& stop) {
   Random random = MakeRandom();
   while (
       SleepUnlessStopped(DrawDelay(random, kLightClientThreadCount / kLightJobsPerSecond), stop)) {
-    if (traffic_level_ == TrafficLevel::kNone) continue;
+    if (traffic_level_ < TrafficLevel::kLight) continue;
     if (light_traffic_->RunJob(random) && traffic_level_ == TrafficLevel::kLight) ++accepted_count_;
   }
 }
@@ -186,6 +197,7 @@ void Load::RunRegenerations(const std::stop_token& stop,
                             const std::function<RecordedTenant&(Random&)>& draw_tenant) {
   Random random = MakeRandom();
   while (SleepUnlessStopped(DrawDelay(random, 6), stop)) {
+    if (traffic_level_ == TrafficLevel::kIdle) continue;
     RecordedTenant& tenant = draw_tenant(random);
     std::jthread concurrent_regeneration;
     if (DrawEvent(random, 0.2)) {
@@ -235,6 +247,12 @@ void Load::ReadJobs(const std::string& tenant_name) {
   RecordedTenant& tenant = GetTenant(tenant_name);
   const auto jobs = tenant.GetJobs();
   VisitIndexes(jobs.size(), [&](size_t index) { tenant.Read(*jobs[index], "read"); });
+}
+
+void Load::RereadOutcomes(const std::string& tenant_name) {
+  RecordedTenant& tenant = GetTenant(tenant_name);
+  const auto jobs = tenant.GetJobs();
+  VisitIndexes(jobs.size(), [&](size_t index) { tenant.WaitForOutcome(*jobs[index]); });
 }
 
 void Load::DeleteJobs(const std::string& tenant_name) {

@@ -25,7 +25,9 @@ struct LoadOptions {
   double jobs_per_second = 100;
 };
 
-enum class TrafficLevel { kNone, kLight, kFull };
+// kNone starts no new job, but still regenerates keys and submits batches again. kIdle does
+// neither.
+enum class TrafficLevel { kIdle, kNone, kLight, kFull };
 
 // Thread-safe. The tenants `tenant-N` carry the background traffic. LightTraffic uses
 // `merging-N`, and only directed steps use the other tenants.
@@ -44,6 +46,8 @@ class Load {
   // Reads each job that has no known outcome once, without waiting for one.
   void ReadOpenJobs(const std::string& tenant_name);
   void ReadJobs(const std::string& tenant_name);
+  // Reads every job, also one with a known outcome, until the answer is final.
+  void RereadOutcomes(const std::string& tenant_name);
   void DeleteJobs(const std::string& tenant_name);
   // Submits the retained batches of the light traffic again, and reads all its jobs.
   void RereadLightTraffic();

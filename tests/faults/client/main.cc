@@ -5,6 +5,7 @@
 
 #include "absl/debugging/failure_signal_handler.h"
 #include "absl/debugging/symbolize.h"
+#include "absl/strings/escaping.h"
 #include "tests/faults/client/key_patterns.h"
 #include "tests/faults/client/load.h"
 
@@ -31,6 +32,9 @@ Json ExecuteStep(Load& load, const Json& request) {
     load.WaitForJobs(tenant);
   } else if (step == "regenerate_keys") {
     load.RegenerateKeys(tenant, request.at("immediate"));
+  } else if (step == "generate_keys") {
+    load.GetTenant(tenant).GenerateKeys(request.at("immediate"));
+    load.GetTenant(tenant).RefreshPlans();
   } else if (step == "get_generation") {
     const v1::GetTenantResponse state = load.GetTenant(tenant).GetServiceState();
     return {{"generation", state.manifest().identity().generation()},
@@ -39,12 +43,15 @@ Json ExecuteStep(Load& load, const Json& request) {
     load.ReadOpenJobs(tenant);
   } else if (step == "read_jobs") {
     load.ReadJobs(tenant);
+  } else if (step == "reread_outcomes") {
+    load.RereadOutcomes(tenant);
   } else if (step == "delete_jobs") {
     load.DeleteJobs(tenant);
   } else if (step == "reread_light_traffic") {
     load.RereadLightTraffic();
   } else if (step == "set_traffic_level") {
-    static const std::map<std::string, TrafficLevel> kLevels = {{"none", TrafficLevel::kNone},
+    static const std::map<std::string, TrafficLevel> kLevels = {{"idle", TrafficLevel::kIdle},
+                                                                {"none", TrafficLevel::kNone},
                                                                 {"light", TrafficLevel::kLight},
                                                                 {"full", TrafficLevel::kFull}};
     load.SetTrafficLevel(kLevels.at(request.at("level")));
@@ -117,6 +124,29 @@ int RunProgram(int argument_count, char** arguments) {
   search->add_option("--homes", homes_directory)->required();
   search->callback([&] { SearchLocations(ListSecretPatterns(homes_directory), locations); });
 
+  std::string hexadecimal_bytes;
+  std::string hexadecimal_replacement;
+  CLI::App* search_bytes = app.add_subcommand("search-bytes", "Find or overwrite a byte string");
+  search_bytes->add_option("--bytes", hexadecimal_bytes, "Hexadecimal, at least 8 bytes")
+      ->required();
+  search_bytes->add_option("--replacement", hexadecimal_replacement, "Of the same length");
+  search_bytes->callback([&] {
+    SearchLocations({{"bytes", absl::HexStringToBytes(hexadecimal_bytes),
+                      absl::HexStringToBytes(hexadecimal_replacement)}},
+                    locations);
+  });
+
+  std::filesystem::path home_directory;
+  std::string circuit_name;
+  CLI::App* sample =
+      app.add_subcommand("sample-cached-bytes", "Sample a circuit's keys and constants");
+  sample->add_option("--cluster", options.cluster_directory)->required();
+  sample->add_option("--home", home_directory)->required();
+  sample->add_option("--circuit", circuit_name)->required();
+  sample->callback([&] {
+    PrintLine(SampleCachedBytes(options.cluster_directory, home_directory, circuit_name));
+  });
+
   SubstitutionOptions substitution;
   CLI::App* substitute = app.add_subcommand("substitute-keys", "Overwrite a tenant's keys");
   substitute->add_option("--cluster", substitution.cluster_directory)->required();
@@ -126,7 +156,7 @@ int RunProgram(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"step", "tenant", "generation"}));
   substitute->callback([&] { SearchLocations(ListSubstitutionPatterns(substitution), locations); });
 
-  for (CLI::App* command : {search, substitute}) {
+  for (CLI::App* command : {search, search_bytes, substitute}) {
     command->add_option("locations", locations, "Paths, or pid:NUMBER")->required();
   }
   CLI11_PARSE(app, argument_count, arguments);

@@ -4,8 +4,10 @@
 #include <cmath>
 #include <future>
 #include <limits>
+#include <thread>
 
 #include "base/digest.h"
+#include "tests/faults/client/byte_search.h"
 
 namespace keylease::faults {
 namespace {
@@ -16,11 +18,17 @@ using Calls = client::GatewayPool::Calls;
 constexpr double kAnswerTimeoutSeconds = 240;
 constexpr uint32_t kPollMilliseconds = 10'000;
 
+constexpr std::chrono::milliseconds kRetryDelay(50);
+
+// Whether the request must be repeated. The client library leaves DISK_FULL to its caller.
+bool IsIndefinite(const absl::Status& status) {
+  return IsRetryable(status) || HasErrorCode(status, ErrorCode::kDiskFull);
+}
+
 template <typename Attempt>
 void RepeatUntilFinal(Attempt attempt) {
   const double deadline = GetMonotonicSeconds() + kAnswerTimeoutSeconds;
-  while (!attempt() && GetMonotonicSeconds() < deadline) {
-  }
+  while (!attempt() && GetMonotonicSeconds() < deadline) std::this_thread::sleep_for(kRetryDelay);
 }
 
 // For calls that must succeed and are not part of the history.
@@ -29,7 +37,7 @@ auto RetryUntilValue(Call call) {
   decltype(call()) result;
   RepeatUntilFinal([&] {
     result = call();
-    return result.ok() || !IsRetryable(result.status());
+    return result.ok() || !IsIndefinite(result.status());
   });
   return RequireValue(std::move(result));
 }
@@ -68,6 +76,10 @@ double MeasureError(const std::vector<double>& values, const std::vector<double>
     error = std::max(error, std::abs(values[index] - expected_values[index]));
   }
   return error;
+}
+
+std::string ComputeShortDigest(std::string_view bytes) {
+  return EncodeHex(ComputeDigest(bytes)).substr(0, 16);
 }
 
 absl::StatusOr<v1::JobResponse> WrapRecord(absl::StatusOr<v1::JobRecord> record) {
@@ -229,6 +241,7 @@ Json RecordedTenant::BeginSubmitEvent(const Submission& submission) const {
   size_t input_bytes = 0;
   for (const std::string& part : submission.batch.GetParts()) input_bytes += part.size();
   event["input_bytes"] = input_bytes;
+  event["input_sample"] = SampleBytes(submission.batch.GetParts().front());
   event["age_s"] = GetMonotonicSeconds() - job.creation_seconds;
   if (job.is_mixed) event["is_mixed"] = true;
   if (job.input_seeds.size() > 1) event["payload_index"] = submission.payload_index;
@@ -239,8 +252,11 @@ Json RecordedTenant::MeasureResult(const Job& job, const v1::JobResponse& respon
   client::ResultRows rows;
   const absl::Status status =
       client_->Decrypt({response.job(), {response.result()}}, client::MakeCollectingSink(rows));
-  Json result = {{"digest", EncodeHex(ComputeDigest(response.result())).substr(0, 16)}};
+  Json result = {{"digest", ComputeShortDigest(response.result())},
+                 {"sample", SampleBytes(response.result())}};
   if (status.ok()) {
+    result["values_digest"] = ComputeShortDigest(
+        {reinterpret_cast<const char*>(rows.values.data()), rows.values.size() * sizeof(double)});
     std::vector<double> errors(job.input_seeds.size());
     for (size_t index = 0; index < errors.size(); ++index) {
       errors[index] = MeasureError(rows.values, ComputeExpectedValues(job, index));
@@ -258,7 +274,7 @@ Json RecordedTenant::MeasureResult(const Job& job, const v1::JobResponse& respon
 bool RecordedTenant::RecordAnswer(Json event, Job& job,
                                   const absl::StatusOr<v1::JobResponse>& response) {
   History::EndEvent(event, response.status());
-  bool is_final = !response.ok() && !IsRetryable(response.status());
+  bool is_final = !response.ok() && !IsIndefinite(response.status());
   if (response.ok()) {
     event.update(DescribeRecord(response->job()));
     if (!response->result().empty()) event["result"] = MeasureResult(job, *response);
@@ -305,7 +321,7 @@ void RecordedTenant::SubmitConcurrently(const std::vector<Submission>& submissio
   for (size_t index = 0; index < calls.size(); ++index) {
     const absl::StatusOr<v1::JobResponse> response = calls[index].second.get();
     RecordAnswer(std::move(calls[index].first), *submissions[index].job, response);
-    if (!response.ok() && IsRetryable(response.status())) Submit(submissions[index]);
+    if (!response.ok() && IsIndefinite(response.status())) Submit(submissions[index]);
   }
 }
 
@@ -393,7 +409,7 @@ std::optional<uint64_t> RecordedTenant::GenerateKeys(bool immediate) {
       event["secret_key_id"] = EncodeHex(report->manifest.identity().secret_key_id());
     }
     history_.AppendEvent(event);
-    return report.ok() || !IsRetryable(report.status());
+    return report.ok() || !IsIndefinite(report.status());
   });
   return generation;
 }

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from fault_check.broken_builds import find_undetected_patches
-from fault_check.directed_cases import CASES
+from fault_check.cases import CASES
 from fault_check.network import can_create_namespaces
 from fault_check.report import check_runs
 from fault_check.runner import PROFILES, run_profile
@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="inject faults under load and check the history")
     run.add_argument("--profile", choices=PROFILES, default="full")
     run.add_argument("--programs", type=Path, required=True, help="the build's bin directory")
-    run.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES))
+    run.add_argument("--cases", nargs="*", choices=CASES, help="instead of those of the profile")
     run.add_argument("--half", type=int, choices=(0, 1), help="run only every second case")
     run.add_argument("--sanitized", action="store_true", help="skip the checks of process memory")
     broken = commands.add_parser("break", help="require a violation from each broken build")
@@ -40,10 +40,11 @@ def run_clusters(arguments: argparse.Namespace, output_directory: Path) -> bool:
         undetected_names = find_undetected_patches(output_directory, arguments.seed)
         print(f"undetected patches: {', '.join(undetected_names) or 'none'}")
         return not undetected_names
-    case_names = arguments.cases if arguments.half is None else arguments.cases[arguments.half :: 2]
-    profile = dataclasses.replace(
-        PROFILES[arguments.profile], case_names=case_names, is_sanitized=arguments.sanitized
-    )
+    profile = dataclasses.replace(PROFILES[arguments.profile], is_sanitized=arguments.sanitized)
+    if arguments.cases is not None:
+        profile = dataclasses.replace(profile, case_names=arguments.cases, divided_case_names=[])
+    if arguments.half is not None:
+        profile = dataclasses.replace(profile, case_names=profile.case_names[arguments.half :: 2])
     return not run_profile(profile, arguments.programs.resolve(), output_directory, arguments.seed)
 
 

@@ -15,7 +15,7 @@ CASES_BY_PROMISE = {
     "P1": ["substitute_resident_keys", "substitute_stored_keys"],
     "P2": [
         "lose_store_quorum",
-        "start_early_without_store_quorum",
+        "submit_without_store_quorum",
         "roll_back_merged_tombstones",
         "replace_leader_across_checkpoints",
     ],

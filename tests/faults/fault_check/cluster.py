@@ -1,9 +1,11 @@
 """A cluster deployed from a topology file, with a supervisor in the role of systemd."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
+import resource
 import signal
 import subprocess
 import threading
@@ -13,10 +15,17 @@ from pathlib import Path
 from typing import Any
 
 from fault_check.disk import Disk
-from fault_check.events import EventLog, wait_until
+from fault_check.events import SERVICE_TIMEOUT_S, EventLog, wait_until
 from fault_check.network import Network, run_command
 
 NODE_COUNTS = {"metadata": 3, "store": 3, "coordinator": 2, "gateway": 2, "worker": 3}
+METRICS_PORTS = {
+    "gateway": 7401,
+    "coordinator": 7411,
+    "worker": 7421,
+    "store": 7431,
+    "metadata": 7441,
+}
 KEY_BUDGET_BYTES = 24 << 20
 WORKSPACE_BUDGET_BYTES = 64 << 20
 
@@ -105,13 +114,15 @@ class Cluster:
                 command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, env=environment
             )
 
-    def kill_node(self, name: str) -> None:
-        """Kills only the node's main process, which must take its etcd down too."""
+    def kill_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:
+        """Signals only the node's main process, which must take its etcd down too."""
         with self._lock:
             self._record_worker_memory(name)
             process = self._processes.pop(name)
-        process.kill()
-        process.wait()
+        process.send_signal(signal_number)
+        status = process.wait(SERVICE_TIMEOUT_S)
+        if signal_number == signal.SIGTERM and status != 0:
+            self._record_exit(name, status)
         wait_until(lambda: not self.network.list_process_ids(name), f"the end of {name}")
 
     @contextlib.contextmanager
@@ -134,6 +145,32 @@ class Cluster:
         yield
         self._send_signal(process_ids, signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def fill_disks(self, names: list[str]) -> Iterator[None]:
+        sound_names = set(names) - self.nodes_with_bad_disks
+        self.nodes_with_bad_disks |= sound_names
+        for name in names:
+            self.disks[name].remove_free_space()
+        yield
+        for name in names:
+            self.disks[name].restore_free_space()
+        time.sleep(1)  # The supervisor records an exit that the full disk has caused.
+        self.nodes_with_bad_disks -= sound_names
+
+    @contextlib.contextmanager
+    def exhaust_descriptors(self, name: str) -> Iterator[None]:
+        """Makes every call of the node's main process that opens a descriptor fail with EMFILE."""
+        process_id = self.get_process_id(name)
+        limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+        yield
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+
+    def get_process_id(self, name: str) -> int:
+        with self._lock:
+            return self._processes[name].pid
+
     @staticmethod
     def _send_signal(process_ids: list[int], signal_number: int) -> None:
         for pid in process_ids:
@@ -148,6 +185,19 @@ class Cluster:
             if byte_count := report.get("peak_key_bytes"):
                 self._record_byte_count("reported_key_bytes", report["name"], byte_count)
         return reports
+
+    def get_counter(self, name: str, metric: str) -> float:
+        """Returns the sum over all labels, or 0 while the node or the counter is absent."""
+        port = METRICS_PORTS[get_role(name)]
+        connection = http.client.HTTPConnection(self.network.addresses[name], port, timeout=10)
+        try:
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        except (OSError, http.client.HTTPException):
+            return 0
+        finally:
+            connection.close()
+        return sum(map(float, re.findall(rf"^keylease_{metric}\b.* (\S+)$", text, re.MULTILINE)))
 
     def list_unready_nodes(self) -> dict[str, str]:
         """Returns the reason for each node that does not serve."""
@@ -193,6 +243,10 @@ class Cluster:
             operation, node=name, byte_count=byte_count, key_budget_bytes=self._key_budgets[name]
         )
 
+    def _record_exit(self, name: str, status: int) -> None:
+        has_bad_disk = name in self.nodes_with_bad_disks
+        self.log.append_event("node_exit", node=name, status=status, has_bad_disk=has_bad_disk)
+
     def _supervise_nodes(self) -> None:
         while True:
             time.sleep(0.25)
@@ -200,10 +254,5 @@ class Cluster:
                 for name, process in list(self._processes.items()):
                     self._record_worker_memory(name)
                     if process.poll() is not None:
-                        self.log.append_event(
-                            "node_exit",
-                            node=name,
-                            status=process.returncode,
-                            has_bad_disk=name in self.nodes_with_bad_disks,
-                        )
+                        self._record_exit(name, process.returncode)
                         self.start_node(name)

@@ -1,5 +1,6 @@
 """A node's data directory, as a file system of its own that can be damaged."""
 
+import os
 import random
 import shutil
 from pathlib import Path
@@ -7,6 +8,11 @@ from pathlib import Path
 from fault_check.network import run_command
 
 CAPACITY = "8g"
+
+
+def get_used_size(path: Path) -> int:
+    """Excludes preallocated space at the end, which holds nothing that could be damaged."""
+    return max(1, len(path.read_bytes().rstrip(b"\0")))
 
 
 class Disk:
@@ -43,15 +49,34 @@ class Disk:
     def _set_capacity(self, size: str) -> None:
         run_command("mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.path)
 
+    def _list_files(self) -> list[Path]:
+        """Returns the files that have content. A running node may remove them at any time."""
+        return sorted(
+            map(
+                Path,
+                run_command(
+                    "find", self.path, "-ignore_readdir_race", "-type", "f", "-size", "+0"
+                ).splitlines(),
+            )
+        )
+
+    def flip_bits(self, generator: random.Random) -> list[str]:
+        """Flips one bit in each of up to eight files of a paused node. Returns their names."""
+        paths = self._list_files()
+        damaged_paths = generator.sample(paths, min(8, len(paths)))
+        for path in damaged_paths:
+            offset = generator.randrange(get_used_size(path))
+            with path.open("r+b") as file:
+                value = os.pread(file.fileno(), 1, offset)[0] ^ 1 << generator.randrange(8)
+                os.pwrite(file.fileno(), bytes([value]), offset)
+        return [str(path.relative_to(self.path)) for path in damaged_paths]
+
     def corrupt_files(self, generator: random.Random) -> list[str]:
         """Overwrites or truncates up to three files of a stopped node. Returns their names."""
-        paths = sorted(
-            path for path in self.path.rglob("*") if path.is_file() and path.stat().st_size > 0
-        )
+        paths = self._list_files()
         damaged_paths = generator.sample(paths, min(3, len(paths)))
         for path in damaged_paths:
-            # Preallocated space at the end holds nothing that could be damaged.
-            used_size = max(1, len(path.read_bytes().rstrip(b"\0")))
+            used_size = get_used_size(path)
             with path.open("r+b") as file:
                 if generator.random() < 0.2:
                     file.truncate(generator.randrange(used_size))

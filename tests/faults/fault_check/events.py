@@ -13,6 +13,10 @@ CLIENT_HISTORY_NAME = "history.jsonl"
 INJECTOR_LOG_NAME = "injector.jsonl"
 # The longest time for which the cluster may make no progress once all faults are undone.
 RECOVERY_TIMEOUT_S = 150
+# The longest time in which the healthy nodes must take over from a faulty one, while it is faulty.
+SERVICE_TIMEOUT_S = 60
+# The longest time from the next use of a corrupt key or constant in a worker to its repair.
+MEMORY_REPAIR_TIMEOUT_S = 60
 
 
 class EventLog:
@@ -36,10 +40,12 @@ def read_events(path: Path) -> list[Event]:
         return [json.loads(line) for line in file if line.endswith("\n")]
 
 
-def wait_until(condition: Callable[[], object], description: str) -> None:
-    """Polls `condition`, and raises TimeoutError after RECOVERY_TIMEOUT_S."""
-    deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+def wait_until(
+    condition: Callable[[], object], description: str, timeout_s: float = RECOVERY_TIMEOUT_S
+) -> None:
+    """Polls `condition`, and raises TimeoutError after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {RECOVERY_TIMEOUT_S} s for {description}")
+            raise TimeoutError(f"waited {timeout_s} s for {description}")
         time.sleep(0.05)

@@ -29,7 +29,12 @@ class Job:
         return [call for call in self.calls if call["operation"] == operation]
 
     def get_first_begin(self, operation: str) -> float:
-        return min((call["begin"] for call in self.list_calls(operation)), default=math.inf)
+        return self._first_begins.get(operation, math.inf)
+
+    @cached_property
+    def _first_begins(self) -> dict[str, float]:
+        calls = sorted(self.calls, key=lambda call: call["begin"], reverse=True)
+        return {call["operation"]: call["begin"] for call in calls}
 
     @cached_property
     def records(self) -> list[Event]:
@@ -79,17 +84,18 @@ class History:
                 self._events[event["operation"]].append(event)
         self.jobs = list(jobs.values())
         self.accepted_jobs = [job for job in self.jobs if job.records]
+        self.jobs_by_tenant: dict[str, list[Job]] = defaultdict(list)
+        for job in self.jobs:
+            self.jobs_by_tenant[job.tenant].append(job)
 
     def list_events(self, operation: str) -> list[Event]:
         return self._events[operation]
 
     def list_jobs_submitted_during(self, window: Event) -> list[Job]:
         """Selects by the window's `begin` and `end` and, if it has one, by its `tenant`."""
+        jobs = self.jobs_by_tenant[window["tenant"]] if "tenant" in window else self.jobs
         return [
-            job
-            for job in self.jobs
-            if window.get("tenant", job.tenant) == job.tenant
-            and window["begin"] < job.get_first_begin("submit") < window["end"]
+            job for job in jobs if window["begin"] < job.get_first_begin("submit") < window["end"]
         ]
 
     def get_peak_bytes(self, operation: str) -> dict[int, int]:

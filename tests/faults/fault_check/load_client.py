@@ -74,18 +74,26 @@ class LoadClient:
 
     def run_jobs(self, tenant: str, circuit: str, job_count: int, **options: Any) -> list[Event]:
         """Takes the options of start_submissions. Returns the tenant's calls meanwhile."""
+        with self.collect_calls(tenant) as calls:
+            self.start_submissions(tenant, circuit, job_count, **options).result(STEP_TIMEOUT_S)
+            self.run_step("wait_for_jobs", tenant=tenant)
+        return calls
+
+    @contextlib.contextmanager
+    def collect_calls(self, tenant: str) -> Iterator[list[Event]]:
+        """Yields a list that has the tenant's calls of the block once the block has ended."""
         offset = self._history_path.stat().st_size
-        self.start_submissions(tenant, circuit, job_count, **options).result(STEP_TIMEOUT_S)
-        self.run_step("wait_for_jobs", tenant=tenant)
+        tenant_calls: list[Event] = []
+        yield tenant_calls
         with self._history_path.open("rb") as file:
             file.seek(offset - 1)
             # The first and the last line may be incomplete.
             calls = [json.loads(line) for line in file.readlines()[1:] if line.endswith(b"\n")]
-        return [call for call in calls if call["tenant"] == tenant]
+        tenant_calls += [call for call in calls if call["tenant"] == tenant]
 
     @contextlib.contextmanager
     def reduce_traffic(self, level: str) -> Iterator[None]:
-        """`level` is "light" or "none"."""
+        """`level` is "light", "none", or "idle", which also stops regenerations and retries."""
         self.run_step("set_traffic_level", level=level)
         yield
         self.run_step("set_traffic_level", level="full")
@@ -117,3 +125,16 @@ class LoadClient:
             *("--home", self._homes_directory / tenant, "--mismatch", mismatch, *locations),
         )
         return sum(sum(report["matches"].values()) for report in reports)
+
+    def sample_cached_bytes(self, tenant: str, circuit: str) -> dict[str, list[str]]:
+        """Returns hexadecimal samples of "resident_key", "plan_constant" and "encoded_constant"."""
+        return self._run_search(
+            *("sample-cached-bytes", "--cluster", self._cluster_directory),
+            *("--home", self._homes_directory / tenant, "--circuit", circuit),
+        )[0]
+
+    def search_bytes(self, sample: str, location: object, replacement: str = "") -> int:
+        """Counts the matches in a path or in "pid:NUMBER". Both strings are hexadecimal."""
+        options = ("--replacement", replacement) if replacement else ()
+        report = self._run_search("search-bytes", "--bytes", sample, *options, location)[0]
+        return int(report["matches"].get("bytes", 0))

@@ -1,7 +1,9 @@
 """One network namespace per node on a bridge. Requires a private network and mount namespace."""
 
+import contextlib
+import itertools
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 # Names the bridge's own address, from which the load and the operator connect.
 CLIENT = "client"
@@ -22,7 +24,11 @@ def run_command(*arguments: object, input_text: str | None = None) -> str:
 
 
 def can_create_namespaces() -> bool:
-    probe = "ip link add type bridge && ip link add type veth && nft add table ip probe"
+    probe = (
+        "ip link add type bridge && ip link add type veth && nft add table ip probe"
+        " && nft add chain ip probe rules '{ type nat hook output priority 0; }'"
+        " && tc qdisc add dev veth0 root tbf rate 1mbit burst 16k latency 1s"
+    )
     return subprocess.run([*ISOLATION_COMMAND, "sh", "-c", probe], check=False).returncode == 0
 
 
@@ -31,6 +37,8 @@ class Network:
 
     def __init__(self, node_names: Iterable[str]) -> None:
         self.addresses = {CLIENT: "192.0.2.254"}
+        self._ports: dict[str, str] = {}
+        self._table_indexes = itertools.count()
         run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
         self._configure_links(
             "link set lo up",
@@ -40,6 +48,7 @@ class Network:
         )
         for index, name in enumerate(node_names, start=1):
             self.addresses[name] = f"192.0.2.{index}"
+            self._ports[name] = f"port-{index}"
             self._configure_links(
                 f"netns add {name}",
                 f"link add port-{index} type veth peer name eth0 netns {name}",
@@ -65,17 +74,56 @@ class Network:
     def list_process_ids(name: str) -> list[int]:
         return [int(word) for word in run_command("ip", "netns", "pids", name).split()]
 
-    def drop_packets(self, table: str, sources: list[str], destinations: list[str]) -> None:
-        """Silently drops the packets from `sources` to `destinations`, until restore_packets."""
-        addresses = ", ".join(self.addresses[source] for source in sources)
-        rules = (
+    @contextlib.contextmanager
+    def _add_rule(self, names: list[str], chain_type: str, rule: str) -> Iterator[None]:
+        """Adds the nftables rule to the namespaces of `names` for the duration of the block."""
+        table = f"fault_{next(self._table_indexes)}"
+        commands = (
             f"add table ip {table}\n"
-            f"add chain ip {table} input {{ type filter hook input priority 0; }}\n"
-            f"add rule ip {table} input ip saddr {{ {addresses} }} drop\n"
+            f"add chain ip {table} rules {{ type {chain_type} priority 0; }}\n"
+            f"add rule ip {table} rules {rule}\n"
         )
-        for name in destinations:
-            run_command(*self.get_command_prefix(name), "nft", "-f", "-", input_text=rules)
-
-    def restore_packets(self, table: str, destinations: list[str]) -> None:
-        for name in destinations:
+        for name in names:
+            run_command(*self.get_command_prefix(name), "nft", "-f", "-", input_text=commands)
+        yield
+        for name in names:
             run_command(*self.get_command_prefix(name), "nft", f"delete table ip {table}")
+
+    @contextlib.contextmanager
+    def drop_packets(self, sources: list[str], destinations: list[str]) -> Iterator[None]:
+        """Drops them at the receiver, so that the sender gets no error."""
+        addresses = ", ".join(self.addresses[source] for source in sources)
+        with self._add_rule(destinations, "filter hook input", f"ip saddr {{ {addresses} }} drop"):
+            yield
+
+    @contextlib.contextmanager
+    def partition_nodes(self, side: list[str], other_side: list[str]) -> Iterator[None]:
+        with self.drop_packets(side, other_side), self.drop_packets(other_side, side):
+            yield
+
+    @contextlib.contextmanager
+    def misdirect_address(self, name: str, receiver: str) -> Iterator[None]:
+        """Sends all other hosts' connections for `name` to `receiver`, like a wrong DNS record."""
+        senders = [sender for sender in self.addresses if sender != name]
+        rule = f"ip daddr {self.addresses[name]} dnat to {self.addresses[receiver]}"
+        with self._add_rule(senders, "nat hook output", rule):
+            yield
+
+    @contextlib.contextmanager
+    def limit_bandwidth(self, name: str, megabits_per_second: int) -> Iterator[None]:
+        """Limits what the host sends and what a node receives, each behind a queue of 1 s."""
+        devices = (
+            [(CLIENT, "switch")]
+            if name == CLIENT
+            else [(name, "eth0"), (CLIENT, self._ports[name])]
+        )
+        queue = ("tbf", "rate", f"{megabits_per_second}mbit", "burst", "16k", "latency", "1s")
+        for host, device in devices:
+            run_command(
+                *self.get_command_prefix(host), "tc", "qdisc", "add", "dev", device, "root", *queue
+            )
+        yield
+        for host, device in devices:
+            run_command(
+                *self.get_command_prefix(host), "tc", "qdisc", "delete", "dev", device, "root"
+            )

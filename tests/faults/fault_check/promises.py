@@ -4,8 +4,8 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from fault_check.events import Event
-from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, get_first_end
+from fault_check.events import MEMORY_REPAIR_TIMEOUT_S, Event
+from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, Job, get_first_end
 
 MAX_ERROR = 0.001
 # A worker's growth beyond its idle size that no budget covers: connections, plans, allocator slack.
@@ -47,19 +47,32 @@ def check_altered_upload_tokens_are_refused(history: History) -> Violations:
             yield f"{job} was accepted with an altered upload token"
 
 
-def check_no_garbage_is_acknowledged(history: History) -> Violations:
-    """Only a worker whose memory was overwritten may produce a result that the client rejects."""
-    overwritten = {
-        (fault["tenant"], fault["node"])
+def has_used_corrupt_memory(history: History, job: Job) -> bool:
+    """The cases use a key or constant right after they damage it, which starts the repair time."""
+    workers = {worker for record in job.records for worker in record.get("workers", [])}
+    return any(
+        fault.get("is_in_memory")
+        and fault["tenant"] == job.tenant
+        and fault["node"] in workers
+        and 0 < job.get_first_begin("submit") - fault["end"] < MEMORY_REPAIR_TIMEOUT_S
         for fault in history.list_events("fault")
-        if fault["kind"] == "substitute_worker_key"
-    }
+    )
+
+
+def check_no_garbage_is_acknowledged(history: History) -> Violations:
+    """The client may reject a result only until the worker's corrupt memory must be repaired."""
     for job in history.jobs:
-        workers = {worker for record in job.records for worker in record.get("workers", [])}
-        if any((job.tenant, worker) in overwritten for worker in workers):
-            continue
-        if any(result["code"] == "VERIFICATION_FAILED" for result in job.results):
-            yield f"{job} succeeded on {sorted(workers)}, but the client rejected its result"
+        is_rejected = any(result["code"] == "VERIFICATION_FAILED" for result in job.results)
+        if is_rejected and not has_used_corrupt_memory(history, job):
+            workers = job.outcomes[0].get("workers")
+            yield f"{job} succeeded on {workers}, but the client rejected its result"
+
+
+def check_decryptions_agree(history: History) -> Violations:
+    """Otherwise the mean of repeated decryptions would remove the added noise."""
+    for job in history.jobs:
+        if len({result["values_digest"] for result in job.results if result["code"] == "OK"}) > 1:
+            yield f"{job} was decrypted to different values"
 
 
 def check_every_job_ends(history: History) -> Violations:
@@ -86,8 +99,12 @@ def check_results_survive(history: History) -> Violations:
 
 
 def check_inputs_survive(history: History) -> Violations:
-    """A job may fail for lost data only if its tenant's keys were overwritten."""
-    damaged_tenants = {fault.get("tenant") for fault in history.list_events("fault")}
+    """A job may fail for lost data only if its tenant's stored keys were overwritten."""
+    damaged_tenants = {
+        fault["tenant"]
+        for fault in history.list_events("fault")
+        if fault["kind"] == "substitute_store_key"
+    }
     for job in history.accepted_jobs:
         is_lost = job.outcome_name in ("failed NOT_FOUND", "failed DATA_LOSS", "failed DELETED")
         if is_lost and job.tenant not in damaged_tenants:
@@ -102,12 +119,12 @@ def check_acknowledgments_need_two_stores(history: History) -> Violations:
                 yield f"{job} was acknowledged while only one store was up"
 
 
-def check_acceptances_need_two_stores(history: History) -> Violations:
-    """The jobs of such a window were first submitted while one store was up."""
+def check_acceptances_need_quorums(history: History) -> Violations:
+    """The jobs of such a window were first submitted without a store or metadata quorum."""
     for window in history.list_events("no_input_quorum"):
         for job in history.list_jobs_submitted_during(window):
             if get_first_end(job.records) < window["end"]:
-                yield f"{job} was accepted while only one store was up"
+                yield f"{job} was accepted without a quorum"
 
 
 def check_servers_hold_no_secret(history: History) -> Violations:
@@ -172,6 +189,18 @@ def check_regeneration_modes(history: History) -> Violations:
         names = Counter(job.outcome_name for job in history.list_jobs_submitted_during(case))
         if names[expected_name] != case["job_count"]:
             yield f"expected {case['job_count']} jobs {expected_name}, got {dict(names)}"
+
+
+def check_drains_fail_no_job(history: History) -> Violations:
+    regenerations = [e for e in history.list_events("generate_keys") if e["immediate"]]
+    for job in history.accepted_jobs:
+        if job.outcome_name == "failed STALE_GENERATION" and not any(
+            event["tenant"] == job.tenant
+            and event["begin"] < get_first_end(job.outcomes)
+            and event["end"] > job.get_first_begin("submit")
+            for event in regenerations
+        ):
+            yield f"{job} failed with STALE_GENERATION, but no regeneration was immediate"
 
 
 def check_key_budgets(history: History) -> Violations:
@@ -276,7 +305,7 @@ def check_result_quotas(history: History) -> Violations:
     for tenant, settings in history.tenant_settings.items():
         if (quota_bytes := settings["result_quota_bytes"]) == 0:
             continue
-        jobs = [job for job in history.jobs if job.tenant == tenant]
+        jobs = history.jobs_by_tenant[tenant]
         first_deletion = min((job.deletion_begin for job in jobs), default=math.inf)
         stored_bytes = 0
         for job in jobs:
@@ -340,6 +369,48 @@ def check_cluster_recovers(history: History) -> Violations:
             yield f"{event['node']} exited by itself with status {event['status']}"
 
 
+def check_healthy_nodes_take_over(history: History) -> Violations:
+    """Within a probe, its new jobs and all earlier results of its tenant are read and decrypted."""
+    for probe in history.list_events("service_probe"):
+        unread_jobs = [
+            job
+            for job in history.jobs_by_tenant[probe["tenant"]]
+            if job.get_first_begin("submit") < probe["end"]
+            and not any(
+                probe["begin"] < call["end"] < probe["end"] and call["result"]["code"] == "OK"
+                for call in job.records
+                if "result" in call
+            )
+        ]
+        if unread_jobs or not probe["is_complete"]:
+            detail = f"{unread_jobs[-1]} is unread" if unread_jobs else "other jobs stay open"
+            yield f"no service while {probe['situation']}: {detail}"
+
+
+def check_tolerated_faults_fail_nothing(history: History) -> Violations:
+    for window in history.list_events("no_failures"):
+        for job in history.list_jobs_submitted_during(window):
+            if job.outcome_name.startswith("failed") and "STALE" not in job.outcome_name:
+                yield f"{job} failed while {window['situation']}: {job.outcomes[0]}"
+    for window in history.list_events("no_unavailability"):
+        calls = [call for job in history.jobs_by_tenant[window["tenant"]] for call in job.calls]
+        for call in calls + history.list_events("generate_keys"):
+            is_inside = window["begin"] < call["begin"] < window["end"]
+            if (
+                is_inside
+                and call["tenant"] == window["tenant"]
+                and call["code"] in INDEFINITE_CODES
+            ):
+                yield f"a call had to be answered: {call}"
+
+
+def check_expectations(history: History) -> Violations:
+    """Covers repairs, and the reports of nodes that cannot do their job."""
+    for event in history.list_events("expectation"):
+        if not event["is_met"]:
+            yield f"waited {event['end'] - event['begin']:.0f} s for {event['description']}"
+
+
 def check_run_is_complete(history: History) -> Violations:
     for event in history.list_events("abort"):
         yield f"the run was aborted: {event['reason']}"
@@ -364,18 +435,25 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
         check_results_survive,
         check_inputs_survive,
         check_acknowledgments_need_two_stores,
-        check_acceptances_need_two_stores,
+        check_acceptances_need_quorums,
     ],
-    "P3": [check_servers_hold_no_secret],
+    "P3": [check_servers_hold_no_secret, check_decryptions_agree],
     "P4": [check_old_generations_end, check_mixed_generations_are_refused],
     "P5": [check_key_budgets, check_resident_sets],
     "G1": [check_retries_make_no_second_job],
     "G2": [check_outcomes_are_final],
     "G3": [check_deletions_are_permanent, check_deleted_answers_have_a_cause, check_job_lists],
-    "G4": [check_one_secret_per_generation, check_regeneration_modes],
+    "G4": [check_one_secret_per_generation, check_regeneration_modes, check_drains_fail_no_job],
     "G5": [check_tenants_are_isolated],
     "G6": [check_records_are_archived],
-    "G7": [check_refusals_have_a_cause, check_cluster_recovers, check_run_is_complete],
+    "G7": [
+        check_refusals_have_a_cause,
+        check_cluster_recovers,
+        check_healthy_nodes_take_over,
+        check_tolerated_faults_fail_nothing,
+        check_expectations,
+        check_run_is_complete,
+    ],
     "G8": [check_result_quotas, check_input_quotas],
 }
 

@@ -41,15 +41,6 @@ def pause_node(fault: Fault) -> None:
         time.sleep(fault.duration_s)
 
 
-def drop_packets(fault: Fault, *directions: tuple[list[str], list[str]]) -> None:
-    table = get_role(fault.node)
-    for sources, destinations in directions:
-        fault.cluster.network.drop_packets(table, sources, destinations)
-    time.sleep(fault.duration_s)
-    for _, destinations in directions:
-        fault.cluster.network.restore_packets(table, destinations)
-
-
 def draw_sides(fault: Fault) -> tuple[list[str], list[str]]:
     """Separates the node from all others or from half of them, or splits the cluster in two."""
     others = [name for name in [*list_nodes(), CLIENT] if name != fault.node]
@@ -65,13 +56,28 @@ def draw_sides(fault: Fault) -> tuple[list[str], list[str]]:
 
 
 def partition_both_ways(fault: Fault) -> None:
-    inside, outside = draw_sides(fault)
-    drop_packets(fault, (inside, outside), (outside, inside))
+    with fault.cluster.network.partition_nodes(*draw_sides(fault)):
+        time.sleep(fault.duration_s)
 
 
 def partition_one_way(fault: Fault) -> None:
     sources, destinations = fault.generator.sample(draw_sides(fault), 2)
-    drop_packets(fault, (sources, destinations))
+    with fault.cluster.network.drop_packets(sources, destinations):
+        time.sleep(fault.duration_s)
+
+
+def misdirect_address(fault: Fault) -> None:
+    """Restarts the node meanwhile, so that its peers connect again."""
+    cluster = fault.cluster
+    others = [name for name in list_nodes(get_role(fault.node)) if name != fault.node]
+    with cluster.network.misdirect_address(fault.node, fault.generator.choice(others)):
+        cluster.restart_nodes([fault.node])
+        time.sleep(fault.duration_s)
+
+
+def limit_bandwidth(fault: Fault) -> None:
+    with fault.cluster.network.limit_bandwidth(fault.node, fault.generator.choice((1, 3, 20))):
+        time.sleep(fault.duration_s)
 
 
 def skew_clock(fault: Fault) -> None:
@@ -102,15 +108,21 @@ def empty_disk(fault: Fault) -> None:
 
 
 def fill_disk(fault: Fault) -> None:
+    with fault.cluster.fill_disks([fault.node]):
+        time.sleep(fault.duration_s)
+
+
+def flip_disk_bits(fault: Fault) -> None:
+    """A store counts as damaged until it is emptied. A metadata node is repaired by a restart."""
     cluster = fault.cluster
-    is_damaged = fault.node in cluster.nodes_with_bad_disks
     cluster.nodes_with_bad_disks.add(fault.node)
-    cluster.disks[fault.node].remove_free_space()
+    with cluster.pause_nodes([fault.node]):
+        file_names = cluster.disks[fault.node].flip_bits(fault.generator)
+    cluster.log.append_event("corrupted_files", node=fault.node, file_names=file_names)
     time.sleep(fault.duration_s)
-    cluster.disks[fault.node].restore_free_space()
-    time.sleep(1)
-    if not is_damaged:
-        cluster.nodes_with_bad_disks.discard(fault.node)
+    if get_role(fault.node) == "metadata":
+        with cluster.kill_nodes([fault.node]):
+            cluster.nodes_with_bad_disks.discard(fault.node)
 
 
 def corrupt_disk(fault: Fault) -> None:
@@ -127,8 +139,9 @@ Injector = Callable[[Fault], None]
 PROCESS_INJECTORS: list[Injector] = [
     *(kill_node, kill_role, pause_node),
     *(partition_both_ways, partition_one_way, skew_clock),
+    *(misdirect_address, limit_bandwidth),
 ]
-DESTRUCTIVE_INJECTORS: list[Injector] = [roll_back_disk, empty_disk, corrupt_disk]
+DESTRUCTIVE_INJECTORS: list[Injector] = [roll_back_disk, empty_disk, corrupt_disk, flip_disk_bits]
 INJECTORS_BY_ROLE: dict[str, list[Injector]] = {
     "metadata": [*PROCESS_INJECTORS, *DESTRUCTIVE_INJECTORS, fill_disk],
     "store": [*PROCESS_INJECTORS, *DESTRUCTIVE_INJECTORS, fill_disk],

@@ -26,6 +26,15 @@ def print_coverage(histories: list[History]) -> None:
         peaks = sorted(item for h in histories for item in h.get_peak_bytes(operation).items())
         return ", ".join(f"{peak} (key budget {budget})" for budget, peak in dict(peaks).items())
 
+    def format_longest(operation: str, field: str) -> str:
+        events = [event for history in histories for event in history.list_events(operation)]
+        if not events:
+            return "0"
+        longest = max(events, key=lambda event: event["end"] - event["begin"])
+        return (
+            f"{len(events)} (longest {longest['end'] - longest['begin']:.1f} s: {longest[field]})"
+        )
+
     jobs = [job for history in histories for job in history.accepted_jobs]
     submissions = [c for h in histories for job in h.jobs for c in job.list_calls("submit")]
     results = [result for job in jobs for result in job.results]
@@ -53,6 +62,8 @@ def print_coverage(histories: list[History]) -> None:
         "largest error / bound": f"{max(ratios, default=0):.3f}",
         "key generations": format_counts(collect_values("generate_keys", "code")),
         "faults": format_counts(collect_values("fault", "kind")),
+        "service probes": format_longest("service_probe", "situation"),
+        "awaited repairs and reports": format_longest("expectation", "description"),
         "peak key bytes of a worker": format_peaks("reported_key_bytes"),
         "peak resident set of a worker": format_peaks("worker_memory"),
         "refused attempts of bursts": sum(map(int, collect_values("burst", "overloaded_count"))),

@@ -1,13 +1,15 @@
 """Runs the clusters of a profile in parallel and checks their histories."""
 
+import dataclasses
 import subprocess
 from pathlib import Path
 
+from fault_check.cases import LONG_CASES, SHORT_CASES
 from fault_check.report import check_runs
 from fault_check.single_cluster import Profile, build_command
 
 PROFILES = {
-    "short": Profile(random_fault_count=8),
+    "short": Profile(random_fault_count=8, case_names=list(SHORT_CASES)),
     "full": Profile(
         cluster_count=4,
         job_count=25_000,
@@ -15,6 +17,8 @@ PROFILES = {
         light_fault_count=15,
         jobs_per_second=160,
         progress_job_count=250,
+        case_names=list(SHORT_CASES),
+        divided_case_names=list(LONG_CASES),
     ),
 }
 
@@ -24,9 +28,11 @@ def run_profile(profile: Profile, programs: Path, output_directory: Path, seed: 
     seeds = range(seed, seed + profile.cluster_count)
     directories = [output_directory / f"seed-{cluster_seed}" for cluster_seed in seeds]
     processes = []
-    for cluster_seed, directory in zip(seeds, directories, strict=True):
+    for index, directory in enumerate(directories):
         directory.mkdir(parents=True)
-        command = build_command(profile, programs, directory, cluster_seed)
+        case_names = profile.case_names + profile.divided_case_names[index :: profile.cluster_count]
+        cluster_profile = dataclasses.replace(profile, case_names=case_names)
+        command = build_command(cluster_profile, programs, directory, seeds[index])
         processes.append(subprocess.Popen(command, cwd=Path(__file__).parents[1]))
     for process in processes:
         process.wait()

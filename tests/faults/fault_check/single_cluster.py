@@ -8,12 +8,14 @@ import traceback
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
+from fault_check.cases import CASES
+from fault_check.cases.keys import search_secrets
 from fault_check.cluster import Cluster
-from fault_check.directed_cases import CASES, LIGHT_PROGRESS_JOB_COUNT, Testbed, search_secrets
 from fault_check.events import INJECTOR_LOG_NAME, EventLog
 from fault_check.load_client import LoadClient
 from fault_check.network import ISOLATION_COMMAND
 from fault_check.random_faults import FaultSchedule
+from fault_check.testbed import LIGHT_PROGRESS_JOB_COUNT, PROBE_JOB_COUNT, Testbed
 
 MISMATCHES = ["step", "tenant", "generation"]
 
@@ -30,7 +32,9 @@ class Profile:
     jobs_per_second: int = 60
     # The accepted jobs between two faults.
     progress_job_count: int = 40
-    case_names: list[str] = field(default_factory=lambda: list(CASES))
+    # Every cluster runs `case_names`. Each of `divided_case_names` runs on one cluster.
+    case_names: list[str] = field(default_factory=list)
+    divided_case_names: list[str] = field(default_factory=list)
     is_sanitized: bool = False
 
 
@@ -42,11 +46,15 @@ def build_command(profile: Profile, programs: Path, output_directory: Path, seed
 def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) -> None:
     cluster, load = testbed.cluster, testbed.load
     load.wait_for_progress(profile.progress_job_count)
+    # Later cases need archived jobs of these tenants.
+    load.run_jobs("probe", "risk_score", PROBE_JOB_COUNT)
+    load.run_jobs("retained", "element_product", PROBE_JOB_COUNT)
     for name in profile.case_names:
         cluster.log.append_event("case", name=name)
         CASES[name](testbed)
         cluster.wait_until_serving()
         load.wait_for_progress(profile.progress_job_count)
+    cluster.log.append_event("case", name="random_faults")
     schedule = FaultSchedule(cluster, generator)
     while (
         schedule.fault_count < profile.random_fault_count
@@ -69,7 +77,9 @@ def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: 
         load = LoadClient(cluster, output_directory, seed, profile.jobs_per_second)
         # Consecutive seeds cover all mismatches.
         mismatch = MISMATCHES[seed % len(MISMATCHES)]
-        testbed = Testbed(cluster, load, mismatch, searches_memory=not profile.is_sanitized)
+        testbed = Testbed(
+            cluster, load, random.Random(seed), mismatch, searches_memory=not profile.is_sanitized
+        )
         inject_faults(profile, testbed, generator)
         log.append_event("audit")
         load.audit_jobs()

@@ -1,0 +1,73 @@
+"""Faults with an exact timing or target, in the order in which they run."""
+
+from collections.abc import Callable
+
+from fault_check.cases import (
+    bit_flips,
+    durability,
+    exhaustion,
+    generations,
+    keys,
+    limits,
+    outages,
+    partitions,
+)
+from fault_check.testbed import Testbed
+
+Case = Callable[[Testbed], None]
+
+
+def index_by_name(*cases: Case) -> dict[str, Case]:
+    return {case.__name__: case for case in cases}
+
+
+# Every cluster of every profile runs these.
+SHORT_CASES = index_by_name(
+    limits.exceed_key_budgets,
+    keys.regenerate_and_search,
+    keys.substitute_resident_keys,
+    keys.substitute_stored_keys,
+    generations.interrupt_regenerations,
+    durability.race_collection,
+    durability.lose_store_quorum,
+    durability.kill_cluster,
+    generations.interrupt_prefetch,
+    durability.run_light_traffic,
+    durability.submit_without_store_quorum,
+    limits.exhaust_result_quota,
+    durability.roll_back_merged_tombstones,
+    durability.replace_leader_across_checkpoints,
+    limits.exhaust_input_quota,
+    limits.interrupt_burst,
+    limits.fill_budget_with_expansions,
+    partitions.partition_leader_from_roles,
+    partitions.misdirect_stores_to_survivor,
+    partitions.upload_small_keys_slowly,
+    bit_flips.flip_cached_inputs,
+    bit_flips.flip_metadata_before_restart,
+    exhaustion.fill_store_group,
+)
+# The full profile assigns these to its four clusters in turn. The order balances their durations.
+LONG_CASES = index_by_name(
+    outages.lose_one_node_of_each_role,
+    outages.drain_during_long_outage,
+    partitions.partition_followers_from_roles,
+    partitions.limit_bandwidth_of_each_role,
+    exhaustion.exhaust_descriptors,
+    exhaustion.fill_one_disk_of_each_role,
+    outages.partition_all_stores,
+    outages.partition_all_coordinators,
+    bit_flips.flip_resident_key,
+    bit_flips.flip_worker_constants,
+    partitions.upload_large_keys_slowly,
+    bit_flips.flip_metadata_of_each_member,
+    bit_flips.flip_stored_result,
+    bit_flips.remove_segments,
+    partitions.misdirect_each_role,
+    partitions.partition_leader_one_way,
+    partitions.misdirect_metadata_to_old_disk,
+    exhaustion.fill_metadata_disks,
+    outages.advance_coordinator_clocks,
+    outages.restart_nodes_in_turn,
+)
+CASES = SHORT_CASES | LONG_CASES

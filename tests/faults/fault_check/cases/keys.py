@@ -1,0 +1,88 @@
+"""Wrong evaluation keys on disks and in memory, and the search for secret keys."""
+
+import time
+from functools import partial
+
+from fault_check.cluster import list_nodes
+from fault_check.testbed import STORES, WORKERS, Testbed, drain_workers, repeat_until_effective
+
+
+def substitute_keys(testbed: Testbed, node: str, locations: list[str]) -> None:
+    kind = f"substitute_{node.partition('-')[0]}_key"
+    testbed.record_fault(
+        kind, node, mismatch=testbed.mismatch, tenant="substituted", is_in_memory=node in WORKERS
+    )
+    if testbed.load.substitute_keys("substituted", testbed.mismatch, locations) == 0:
+        raise RuntimeError(f"no key of the tenant `substituted` was found in {locations}")
+
+
+def renew_substituted_keys(testbed: Testbed) -> None:
+    testbed.load.run_step("regenerate_keys", tenant="substituted", immediate=True)
+
+
+def substitute_stored_keys(testbed: Testbed) -> None:
+    """With one good replica the jobs must succeed. With none they must fail."""
+    cluster = testbed.cluster
+    for stores, job_timeout_s in ((STORES[1:], 0), (STORES, 2)):
+        renew_substituted_keys(testbed)
+        with cluster.kill_nodes(WORKERS):
+            time.sleep(0.3)  # The third replica is written in the background.
+            for name in stores:
+                segment_directory = cluster.disks[name].path / "segments"
+                substitute_keys(testbed, name, [str(segment_directory)])
+        begin = time.monotonic()
+        testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s=job_timeout_s)
+        if stores != STORES:
+            cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    renew_substituted_keys(testbed)
+
+
+def overwrite_worker_memory(testbed: Testbed) -> bool:
+    """Returns whether the worker computed with the wrong keys, and another one asked for them."""
+    cluster, load = testbed.cluster, testbed.load
+    target, *others = WORKERS
+    with drain_workers(cluster, others):
+        renew_substituted_keys(testbed)
+        load.run_jobs("substituted", "matrix_product", 2)
+        with cluster.pause_nodes([target]):
+            process_id = cluster.network.list_process_ids(target)[0]
+            substitute_keys(testbed, target, [f"pid:{process_id}"])
+        target_calls = load.run_jobs("substituted", "matrix_product", 4)
+    corruption_count = cluster.get_counter(target, "worker_corruptions_total")
+    begin = time.monotonic()
+    with drain_workers(cluster, [target]):
+        peer_calls = load.run_jobs("substituted", "matrix_product", 6)
+    cluster.log.append_event("required_success", begin=begin, tenant="substituted")
+    results = [call["result"] for call in target_calls if "result" in call]
+    is_used = any(result["code"] != "OK" or result["error"] > result["bound"] for result in results)
+    # The drained worker runs no task, so only a peer's request makes it verify a key.
+    is_refused = cluster.get_counter(target, "worker_corruptions_total") > corruption_count
+    return is_used and (is_refused or any("peer_key_bytes" in call for call in peer_calls))
+
+
+def substitute_resident_keys(testbed: Testbed) -> None:
+    """Suspends the background traffic, which would evict the overwritten keys before their use."""
+    if not testbed.searches_memory:
+        return
+    with testbed.load.reduce_traffic("none"):
+        repeat_until_effective(partial(overwrite_worker_memory, testbed))
+    renew_substituted_keys(testbed)
+
+
+def search_secrets(testbed: Testbed) -> None:
+    """Searches every node's disk, log and memory, etcd's included."""
+    cluster = testbed.cluster
+    locations = {str(cluster.log_directory): "logs", str(cluster.directory): "configuration"}
+    for name in list_nodes():
+        locations[str(cluster.disks[name].path)] = f"disk of {name}"
+        for process_id in cluster.network.list_process_ids(name) if testbed.searches_memory else []:
+            locations[f"pid:{process_id}"] = f"memory of {name}"
+    for report in testbed.load.search_secrets(list(locations)):
+        report["location"] = locations[report["location"]]
+        cluster.log.append_event("secret_search", **report)
+
+
+def regenerate_and_search(testbed: Testbed) -> None:
+    """Searches right after an upload, before the servers' buffers are reused."""
+    renew_substituted_keys(testbed)
+    search_secrets(testbed)

@@ -153,7 +153,7 @@ CLI::Option* AddByteSizeOption(CLI::App& app, const std::string& name,
 }
 
 CLI::Option* AddParametersOption(CLI::App& app, std::string& name) {
-  return app.add_option("--parameters", name, "small, medium, full, or the insecure model-N")
+  return app.add_option("--parameters", name, "auto, small, medium, full, or the insecure model-N")
       ->type_name("NAME");
 }
 

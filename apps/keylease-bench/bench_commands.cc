@@ -13,6 +13,7 @@
 #include "base/file_io.h"
 #include "base/status.h"
 #include "bench/driver/benchmark.h"
+#include "bench/driver/keyset.h"
 #include "bench/workload/scenario.h"
 
 namespace keylease::cli {
@@ -39,7 +40,8 @@ struct NoOptions {};
 
 // The limit is 10 s at `full` and shrinks with the ring degree, in tenths of a second, to no less
 // than 0.6 s.
-double GetDefaultLatencyLimit(const ckks::Parameters& parameters) {
+double GetDefaultLatencyLimit(const ckks::ParameterChoice& choice) {
+  const ckks::Parameters parameters = bench::GetReferenceParameters(choice);
   return std::max(0.6, std::floor(100.0 * parameters.GetRingDegree() / 32768) / 10);
 }
 
@@ -47,7 +49,7 @@ absl::StatusOr<v1::Scenario> ResolveScenario(const BenchOptions& options) {
   v1::Scenario overrides = options.overrides;
   if (options.key_budget_bytes > 0) overrides.set_key_budget_bytes(options.key_budget_bytes);
   if (!options.parameters.empty()) {
-    KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
+    KL_ASSIGN_OR_RETURN(const auto parameters, ckks::ParameterChoice::FromName(options.parameters));
     overrides.set_parameters(options.parameters);
     if (!overrides.has_p99_limit_s()) overrides.set_p99_limit_s(GetDefaultLatencyLimit(parameters));
   }

@@ -1,6 +1,8 @@
 // `keylease keys generate|extend|add-target|status`.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "apps/keylease/commands.h"
@@ -8,13 +10,14 @@
 #include "base/byte_size.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/key_generator.h"
 #include "plan/plan.h"
 
 namespace keylease::cli {
 namespace {
 
 constexpr int64_t kMaxRangeLength = 4096;
+// From this share of a secret's noise budget, `keys status` advises a new generation.
+constexpr double kAdvisedNoiseBudgetFraction = 0.5;
 
 struct KeyOptions : SessionOptions {
   std::string parameters;
@@ -46,25 +49,33 @@ absl::StatusOr<std::vector<int64_t>> ParseSteps(const std::string& list) {
 }
 
 absl::StatusOr<client::KeyOptions> MakeKeyOptions(const KeyOptions& options, const Session& session,
-                                                  const ckks::Parameters& parameters) {
+                                                  const ckks::ParameterChoice& parameters) {
   client::KeyOptions key_options{.immediate = options.immediate,
                                  .leave_seal = options.leave_seal,
                                  .progress = session.progress};
   if (options.steps) {
     KL_ASSIGN_OR_RETURN(const std::vector<int64_t> steps, ParseSteps(*options.steps));
-    key_options.slices = client::ListWholeKeys(parameters, steps);
+    KL_ASSIGN_OR_RETURN(key_options.slices, client::ListStepKeys(parameters, steps));
   }
   return key_options;
 }
 
 CommandResult DescribeManifest(const v1::Manifest& manifest) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(manifest.parameters()));
   const std::vector<v1::KeySlice> keys = plan::GetManifestKeys(manifest);
   const uint64_t key_bytes = plan::GetKeyBytes(parameters, keys);
   const uint64_t generation = manifest.identity().generation();
+  std::set<size_t> ring_degrees;
+  if (parameters.GetFixed() != nullptr) ring_degrees.insert(parameters.GetFixed()->GetRingDegree());
+  for (const v1::KeySlice& key : keys) {
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(key));
+    ring_degrees.insert(ring.GetRingDegree());
+  }
   return CommandOutput{
       .json = {{"generation", generation},
                {"parameters", parameters.GetName()},
+               {"ring_degrees", ring_degrees},
                {"key_count", keys.size()},
                {"key_bytes", key_bytes}},
       .text =
@@ -86,8 +97,11 @@ CommandResult DescribeUpload(const client::KeyReport& report) {
 }
 
 CommandResult RunGenerate(const KeyOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(options.parameters));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      options.parameters.empty()
+                          ? session.client->GetKeyService().GetDefaultParameters()
+                          : ckks::ParameterChoice::FromName(options.parameters));
   KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
   KL_ASSIGN_OR_RETURN(const auto report,
                       session.client->GetKeyService().Generate(parameters, key_options));
@@ -97,7 +111,8 @@ CommandResult RunGenerate(const KeyOptions& options) {
 CommandResult RunExtend(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(manifest.parameters()));
   KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
   KL_ASSIGN_OR_RETURN(const auto report, session.client->GetKeyService().Extend(key_options));
   return DescribeUpload(report);
@@ -116,7 +131,16 @@ CommandResult RunAddTarget(const KeyOptions& options) {
 CommandResult RunStatus(const SessionOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
-  return DescribeManifest(manifest);
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
+  KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeManifest(manifest));
+  const double used_fraction = tenant.noise_budget_used_fraction();
+  output.json["noise_budget_used_fraction"] = used_fraction;
+  output.text +=
+      fmt::format("Its results have used {:.3g}% of its noise budget.{}\n", 100 * used_fraction,
+                  used_fraction >= kAdvisedNoiseBudgetFraction
+                      ? " Replace the secret with `keylease keys generate`."
+                      : "");
+  return output;
 }
 
 void AddStepsOption(CLI::App& app, KeyOptions& options) {
@@ -134,7 +158,7 @@ void RegisterKeyCommands(CommandRegistry& registry) {
     auto [app, options] = registry.AddCommand(
         "keys", "generate", "Create the next generation, with the keys that the circuits need",
         RunGenerate);
-    AddParametersOption(app, options.parameters)->required();
+    AddParametersOption(app, options.parameters)->default_str("the current ones, or auto");
     AddStepsOption(app, options);
     app.add_flag(
         "--immediate", options.immediate,

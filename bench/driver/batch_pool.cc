@@ -34,7 +34,8 @@ absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Ci
   }
   KL_ASSIGN_OR_RETURN(const auto stream, client.Encrypt(bound, sources));
   KL_ASSIGN_OR_RETURN(client::MemoryBatch batch, client::MemoryBatch::Load(*stream));
-  PooledBatch pooled{std::move(batch), bound.plan};
+  KL_ASSIGN_OR_RETURN(const client::BoundPlan used, client.GetJobPlan(batch.GetHeader()));
+  PooledBatch pooled{std::move(batch), used.plan};
   KL_ASSIGN_OR_RETURN(pooled.expected_rows, client::EvaluateReferenceRows(circuit, inputs));
   for (const std::string& part : pooled.batch.GetParts()) pooled.byte_count += part.size();
   return pooled;

@@ -25,8 +25,9 @@ absl::StatusOr<Keyset> SelectKeyset(const TenantSpec& spec) {
     return SelectConventionalKeyset(spec.parameters, *spec.circuits);
   }
   KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(*spec.circuits, spec.parameters));
-  return spec.keyset_kind == KeysetKind::kSlices ? slices
-                                                 : MakeWholeKeyset(spec.parameters, slices);
+  return spec.keyset_kind == KeysetKind::kSlices
+             ? slices
+             : MakeWholeKeyset(*spec.parameters.GetFixed(), slices);
 }
 
 }  // namespace
@@ -108,9 +109,10 @@ absl::Status BenchTenant::EncryptBatches() {
     KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, client_->GetPlan(circuit.name, objective));
     KL_ASSIGN_OR_RETURN(
         pools.emplace_back(),
-        BatchPool::Create(*client_, circuit, plan, spec_.record_counts[index],
-                          GetFullRecordCount(circuit, spec_.parameters.GetSlotCount()),
-                          spec_.seed + index));
+        BatchPool::Create(
+            *client_, circuit, plan, spec_.record_counts[index],
+            GetFullRecordCount(circuit, GetReferenceParameters(spec_.parameters).GetSlotCount()),
+            spec_.seed + index));
   }
   const std::lock_guard lock(mutex_);
   pools_ = std::move(pools);

@@ -31,7 +31,7 @@ struct TenantSpec {
   const std::vector<compiler::Circuit>* circuits;
   // Per circuit, the `record_count` of its events.
   std::vector<std::set<uint32_t>> record_counts;
-  ckks::Parameters parameters;
+  ckks::ParameterChoice parameters;
   KeysetKind keyset_kind;
   uint64_t seed;
   v1::TenantSettings settings;

@@ -12,24 +12,25 @@
 namespace keylease::bench {
 namespace {
 
-size_t CountRotations(const Keyset& keys) {
-  return std::count_if(keys.begin(), keys.end(),
-                       [](const v1::KeySlice& key) { return key.role() == v1::KEY_ROLE_ROTATION; });
+bool IsWholeRotation(const v1::KeySlice& key) {
+  return key.role() == v1::KEY_ROLE_ROTATION && !key.has_shape();
 }
+
+size_t CountRotations(const Keyset& keys) { return std::ranges::count_if(keys, IsWholeRotation); }
 
 // Merges `candidates` into `keys` on all limbs, in order, until `keys` has `max_rotation_count`.
 void AddWholeKeys(const ckks::Parameters& parameters, const Keyset& candidates, Keyset& keys,
                   size_t max_rotation_count = SIZE_MAX) {
   for (v1::KeySlice key : candidates) {
-    if (key.role() == v1::KEY_ROLE_ROTATION && CountRotations(keys) >= max_rotation_count) continue;
-    key.set_limb_count(parameters.GetMaxLimbCount());
+    if (IsWholeRotation(key) && CountRotations(keys) >= max_rotation_count) continue;
+    if (!key.has_shape()) key.set_limb_count(parameters.GetMaxLimbCount());
     plan::MergeKey(key, keys);
   }
 }
 
 // Returns the bytes of all slices that the tenant's key-aware plans read, or with
 // `largest_plan_only` those of the plan that reads the most.
-absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::Parameters& parameters,
+absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::ParameterChoice& parameters,
                                            const std::vector<compiler::Circuit>& circuits,
                                            bool largest_plan_only) {
   KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
@@ -46,6 +47,11 @@ absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::Parameters& parameters,
 
 }  // namespace
 
+ckks::Parameters GetReferenceParameters(const ckks::ParameterChoice& parameters) {
+  return parameters.GetFixed() != nullptr ? *parameters.GetFixed()
+                                          : *ckks::Parameters::FromName("full");
+}
+
 Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices) {
   Keyset keys;
   AddWholeKeys(parameters, slices, keys);
@@ -55,8 +61,13 @@ Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices)
   return keys;
 }
 
-absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::Parameters& parameters,
+absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& choice,
                                                 std::span<const compiler::Circuit> circuits) {
+  if (choice.GetFixed() == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a policy that leases whole keys needs a fixed parameter set instead of auto");
+  }
+  const ckks::Parameters& parameters = *choice.GetFixed();
   constexpr auto kConventional = compiler::Objective::kConventional;
   Keyset keys;
   for (size_t conventional_count = circuits.size();; --conventional_count) {
@@ -78,13 +89,14 @@ absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::Parameters& paramete
 }
 
 absl::StatusOr<uint64_t> ComputeKeyBudget(
-    const v1::Scenario& scenario, const ckks::Parameters& parameters,
+    const v1::Scenario& scenario, const ckks::ParameterChoice& parameters,
     const std::vector<std::vector<compiler::Circuit>>& circuits) {
   if (scenario.has_key_budget_bytes()) return scenario.key_budget_bytes();
   if (scenario.has_key_budget_whole_keys()) {
-    return scenario.key_budget_whole_keys() *
-           ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount(),
-                                     ckks::KeyStorage::kWords);
+    const ckks::Parameters reference = GetReferenceParameters(parameters);
+    return scenario.key_budget_whole_keys() * ckks::GetResidentKeyBytes(reference,
+                                                                        reference.GetMaxLimbCount(),
+                                                                        ckks::KeyStorage::kWords);
   }
   std::vector<uint64_t> bytes(circuits.size());
   KL_RETURN_IF_ERROR(client::RunInParallel(circuits.size(), 0, [&](size_t tenant) -> absl::Status {

@@ -13,18 +13,22 @@ using Keyset = std::vector<v1::KeySlice>;
 
 inline constexpr size_t kKeysetRotationCount = 60;
 
-// Returns the keys of `slices` on all limbs, with relinearization and further rotations added up
-// to kKeysetRotationCount.
+// The set that gives a scenario its record counts, whole keys and latency limit: `full` for `auto`.
+ckks::Parameters GetReferenceParameters(const ckks::ParameterChoice& parameters);
+
+// Returns the keys of `slices`, the chain keys on all limbs, with relinearization and further
+// rotations added up to kKeysetRotationCount.
 Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices);
 
 // Returns a whole keyset for the plans with the least compute. If those need more than
-// kKeysetRotationCount rotations together, the earlier circuits get theirs first.
-absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::Parameters& parameters,
+// kKeysetRotationCount rotations together, the earlier circuits get theirs first. Fails under
+// `auto`, which has no whole keys.
+absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& choice,
                                                 std::span<const compiler::Circuit> circuits);
 
 // Resolves the scenario's `budget` to bytes per worker. `circuits` has one entry per tenant.
 absl::StatusOr<uint64_t> ComputeKeyBudget(
-    const v1::Scenario& scenario, const ckks::Parameters& parameters,
+    const v1::Scenario& scenario, const ckks::ParameterChoice& parameters,
     const std::vector<std::vector<compiler::Circuit>>& circuits);
 
 }  // namespace keylease::bench

@@ -47,7 +47,7 @@ void RenameTenants(const BenchTenants& tenants, const std::vector<WorkloadTenant
 
 }  // namespace
 
-Testbed::Testbed(v1::Scenario scenario, ckks::Parameters parameters, TestbedOptions options)
+Testbed::Testbed(v1::Scenario scenario, ckks::ParameterChoice parameters, TestbedOptions options)
     : scenario_(std::move(scenario)),
       parameters_(std::move(parameters)),
       options_(std::move(options)) {}
@@ -56,10 +56,12 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
                                                          std::vector<WorkloadTenant> tenants,
                                                          const std::vector<Event>& trace,
                                                          const TestbedOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(scenario.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromName(scenario.parameters()));
   auto testbed = std::make_unique<Testbed>(scenario, parameters, options);
-  if (trace.empty())
+  if (trace.empty() && parameters.GetFixed() != nullptr) {
     testbed->whole_keyset_count_ = std::min(tenants.size(), kWholeKeysetTenantCount);
+  }
   testbed->workload_ = std::move(tenants);
   KL_ASSIGN_OR_RETURN(testbed->circuits_, ParseCircuits(testbed->workload_));
   for (const std::vector<compiler::Circuit>& circuits : testbed->circuits_) {
@@ -84,8 +86,9 @@ absl::StatusOr<ClusterVariant> Testbed::ParseVariant(const std::string& label) c
     variant.policy = cluster_->IsOwned() ? "schedule" : cluster_->GetPolicy();
   } else if (variant.policy == "ceiling" && cluster_->IsOwned()) {
     variant.policy = "schedule";
+    const ckks::Parameters reference = GetReferenceParameters(parameters_);
     variant.key_budget_bytes =
-        workload_.size() * plan::GetKeyBytes(parameters_, MakeWholeKeyset(parameters_, {}));
+        workload_.size() * plan::GetKeyBytes(reference, MakeWholeKeyset(reference, {}));
   }
   KL_RETURN_IF_ERROR(
       scheduler::Scheduler::Create({.policy = variant.policy, .tuning = variant.tuning}).status());

@@ -26,7 +26,7 @@ class Testbed {
                                                          std::vector<WorkloadTenant> tenants,
                                                          const std::vector<Event>& trace,
                                                          const TestbedOptions& options);
-  Testbed(v1::Scenario scenario, ckks::Parameters parameters, TestbedOptions options);
+  Testbed(v1::Scenario scenario, ckks::ParameterChoice parameters, TestbedOptions options);
 
   // `label` is "POLICY[:SWITCH=VALUE]...". The policy "ceiling" is "schedule" with room for every
   // key, and an empty one is the cluster's default.
@@ -44,7 +44,7 @@ class Testbed {
   Json DescribeSetup() const;
 
   const v1::Scenario scenario_;
-  const ckks::Parameters parameters_;
+  const ckks::ParameterChoice parameters_;
   const TestbedOptions options_;
   std::vector<WorkloadTenant> workload_;
   // By tenant, then circuit.

@@ -40,7 +40,7 @@ absl::StatusOr<std::vector<Circuits>> ParseTenantCircuits(const v1::Scenario& sc
   return circuits;
 }
 
-absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::Parameters& parameters,
+absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::ParameterChoice& parameters,
                                                          const Circuits& circuits,
                                                          compiler::Objective objective) {
   scheduler::SimulatedTenant tenant;
@@ -63,7 +63,8 @@ absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::Parameters&
 absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
     const v1::Scenario& scenario, const Circuits& circuits,
     const std::vector<std::string>& policies, uint64_t seed) {
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromName(scenario.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromName(scenario.parameters()));
   std::vector<Circuits> tenant_circuits(scenario.tenant_count(), circuits);
   if (circuits.empty()) {
     KL_ASSIGN_OR_RETURN(tenant_circuits, ParseTenantCircuits(scenario, seed));
@@ -72,9 +73,10 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
   simulator.own_circuit_count_ = circuits.size();
   KL_ASSIGN_OR_RETURN(simulator.key_budget_bytes_,
                       ComputeKeyBudget(scenario, parameters, tenant_circuits));
-  simulator.whole_keyset_bytes_ = plan::GetKeyBytes(parameters, MakeWholeKeyset(parameters, {}));
-  simulator.wire_fraction_ = 1.0 * ckks::GetWireKeyBytes(parameters, parameters.GetMaxLimbCount()) /
-                             ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount());
+  const ckks::Parameters reference = GetReferenceParameters(parameters);
+  simulator.whole_keyset_bytes_ = plan::GetKeyBytes(reference, MakeWholeKeyset(reference, {}));
+  simulator.wire_fraction_ = 1.0 * ckks::GetWireKeyBytes(reference, reference.GetMaxLimbCount()) /
+                             ckks::GetResidentKeyBytes(reference, reference.GetMaxLimbCount());
   for (const std::string& policy : policies) {
     const compiler::Objective objective = GetObjective(policy);
     std::vector<scheduler::SimulatedTenant>& tenants = simulator.tenants_[objective];

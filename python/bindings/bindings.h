@@ -11,14 +11,18 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/unique_ptr.h>
+#include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
 
 #include <exception>
 #include <memory>
+#include <string>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "ckks/ring/parameter_choice.h"
 #include "client/fork_guard.h"
 #include "python/bindings/gil.h"
 
@@ -43,6 +47,15 @@ template <typename Value>
 Value Unwrap(absl::StatusOr<Value> result) {
   Unwrap(result.status());
   return *std::move(result);
+}
+
+// "auto", the name of a parameter set, or a set.
+using ParameterArgument = std::variant<std::string, ckks::Parameters>;
+
+inline ckks::ParameterChoice ResolveParameters(const ParameterArgument& argument) {
+  const auto* name = std::get_if<std::string>(&argument);
+  if (name == nullptr) return std::get<ckks::Parameters>(argument);
+  return Unwrap(ckks::ParameterChoice::FromName(*name));
 }
 
 // Returns a one-dimensional array that owns `elements`. Requires the GIL.

@@ -90,6 +90,8 @@ void BindParameters(nb::module_& module) {
 void BindPlan(nb::module_& module) {
   nb::class_<BoundPlan>(module, "Plan", "A circuit compiled for one parameter set and its keys.")
       .def_prop_ro("error_bound", [](const BoundPlan& self) { return self.plan->error_bound(); })
+      .def_prop_ro("ring_degree",
+                   [](const BoundPlan& self) { return self.context->GetRingDegree(); })
       .def_prop_ro("records_per_ciphertext",
                    [](const BoundPlan& self) { return self.plan->records_per_chunk(); })
       .def_prop_ro("circuit_digest",
@@ -144,8 +146,9 @@ void BindCircuits(nb::module_& module) {
       .def("evaluate", EvaluateCircuit)
       .def(
           "compile",
-          [](const Circuit& self, const ckks::Parameters& parameters) {
-            const v1::Plan plan = Unwrap(compiler::Compile(self, parameters));
+          [](const Circuit& self, const ParameterArgument& parameters, uint64_t record_count) {
+            const v1::Plan plan = Unwrap(compiler::Compile(self, ResolveParameters(parameters),
+                                                           {.record_count = record_count}));
             return Unwrap(BoundPlan::Parse(plan.SerializeAsString(), {}));
           },
           ReleaseGil());

@@ -2,7 +2,6 @@
 #include <future>
 
 #include "base/digest.h"
-#include "client/key_generator.h"
 #include "client/seal/seal_generation.h"
 #include "python/bindings/callbacks.h"
 
@@ -31,11 +30,14 @@ std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
       Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count})));
 }
 
-KeyReport GenerateKeys(Client& client, const ckks::Parameters& parameters,
+KeyReport GenerateKeys(Client& client, const std::optional<ParameterArgument>& argument,
                        const std::optional<std::vector<int64_t>>& steps, client::KeyOptions options,
                        Callbacks& callbacks) {
   options.progress = callbacks.MakeProgressCallback();
-  if (steps) options.slices = client::ListWholeKeys(parameters, *steps);
+  const ckks::ParameterChoice parameters =
+      argument ? ResolveParameters(*argument)
+               : Unwrap(client.GetKeyService().GetDefaultParameters());
+  if (steps) options.slices = Unwrap(client::ListStepKeys(parameters, *steps));
   return callbacks.Unwrap(client.GetKeyService().Generate(parameters, options));
 }
 
@@ -224,7 +226,8 @@ void BindClient(nb::module_& module) {
             return Unwrap(self.GetPlan(client::CircuitVersion{circuit.name, circuit.digest, json}));
           },
           ReleaseGil())
-      .def("generate_keys", GenerateKeys, ReleaseGil())
+      .def("generate_keys", GenerateKeys, nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg(),
+           ReleaseGil())
       .def("extend_keys", ExtendKeys, ReleaseGil())
       .def(
           "add_target",

@@ -70,9 +70,12 @@ class Circuit:
         """Write the JSON file that `keylease circuit register` takes."""
         Path(path).write_text(self.json_text, encoding="utf-8")
 
-    def compile(self, parameters: str | Parameters) -> Plan:
-        """Compile offline, to learn the error bound and the size of the keys."""
-        return self._parsed.compile(resolve_parameters(parameters))
+    def compile(self, parameters: str | Parameters = "auto", *, record_count: int = 0) -> Plan:
+        """Compile offline, to learn the error bound and the size of the keys.
+
+        A positive `record_count` selects the plan that a batch of that size would use.
+        """
+        return self._parsed.compile(parameters, record_count)
 
     def is_source_of(self, plan: Plan) -> bool:
         """Return whether `plan` was compiled from this circuit."""

@@ -97,7 +97,7 @@ class Client:
 
     def generate_keys(
         self,
-        parameters: str | Parameters,
+        parameters: str | Parameters | None = None,
         *,
         steps: Iterable[int] | None = None,
         immediate: bool = False,
@@ -107,7 +107,8 @@ class Client:
         """Create the next key generation, and return once it is acknowledged.
 
         Args:
-            parameters: "small", "medium", "full", or custom `Parameters`.
+            parameters: "auto", "small", "medium", "full", or custom `Parameters`. By default,
+                those of the current generation, or "auto" for the first.
             steps: Whole keys for these rotations, in slots, and for relinearization. By default,
                 the key slices that the registered circuits need.
             immediate: Fails the previous generation's jobs instead of letting them finish.
@@ -115,7 +116,7 @@ class Client:
             leave_seal: Creates the secret in the home although the current one is in SEAL.
         """
         return self._connection.generate_keys(
-            resolve_parameters(parameters),
+            parameters,
             None if steps is None else list(steps),
             _core.KeyOptions(immediate, allow_insecure_parameters, leave_seal),
             self._make_callbacks(),

@@ -188,12 +188,10 @@ class StreamingBatch final : public Batch {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
-                                                    std::shared_ptr<const SlotCipher> cipher,
-                                                    const InputSources& sources,
-                                                    EncryptOptions options) {
-  KL_ASSIGN_OR_RETURN(std::vector<Input> inputs,
-                      MatchInputs(*plan.plan, sources, options.allow_missing_inputs));
+absl::StatusOr<uint64_t> ValidateRecords(const v1::Plan& plan, const InputSources& sources,
+                                         const EncryptOptions& options) {
+  KL_ASSIGN_OR_RETURN(const std::vector<Input> inputs,
+                      MatchInputs(plan, sources, options.allow_missing_inputs));
   KL_ASSIGN_OR_RETURN(const uint64_t record_count, CountValidRecords(inputs.front()));
   for (const Input& input : std::span(inputs).subspan(1)) {
     KL_ASSIGN_OR_RETURN(const uint64_t other_count, CountValidRecords(input));
@@ -203,9 +201,28 @@ absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
                                    other_count, inputs.front().Describe(), record_count));
     }
   }
+  return record_count;
+}
+
+absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,
+                                                           std::shared_ptr<const SlotCipher> cipher,
+                                                           const InputSources& sources,
+                                                           uint64_t record_count,
+                                                           EncryptOptions options) {
+  KL_ASSIGN_OR_RETURN(std::vector<Input> inputs,
+                      MatchInputs(*plan.plan, sources, options.allow_missing_inputs));
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, record_count));
   return std::make_unique<StreamingBatch>(std::move(plan), std::move(cipher), std::move(inputs),
                                           record_count, std::move(options));
+}
+
+absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
+                                                    std::shared_ptr<const SlotCipher> cipher,
+                                                    const InputSources& sources,
+                                                    EncryptOptions options) {
+  KL_ASSIGN_OR_RETURN(const uint64_t record_count, ValidateRecords(*plan.plan, sources, options));
+  return EncryptValidRecords(std::move(plan), std::move(cipher), sources, record_count,
+                             std::move(options));
 }
 
 }  // namespace keylease::client

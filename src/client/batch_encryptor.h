@@ -21,11 +21,22 @@ struct EncryptOptions {
   ProgressCallback progress;
 };
 
-// Reads all records once, to count them and check their ranges, and returns a batch with a new job
-// identifier. Each VisitParts then reads the sources again and encrypts a few parts at a time, so
-// the batch is not thread-safe. `cipher` must hold the secret of `plan.identity`.
-//
-// Fails with INPUT_OUT_OF_RANGE or INVALID_INPUT, naming the value, before anything is encrypted.
+// Reads all records, checks their ranges and returns their count. Fails with INPUT_OUT_OF_RANGE or
+// INVALID_INPUT, naming the value.
+absl::StatusOr<uint64_t> ValidateRecords(const v1::Plan& plan, const InputSources& sources,
+                                         const EncryptOptions& options = {});
+
+// Returns a batch with a new job identifier, for the `record_count` that ValidateRecords returned
+// under any plan of the same circuit. Each VisitParts reads the sources again and encrypts a few
+// parts at a time, so the batch is not thread-safe. `cipher` must hold the secret of
+// `plan.identity` in the plan's ring.
+absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,
+                                                           std::shared_ptr<const SlotCipher> cipher,
+                                                           const InputSources& sources,
+                                                           uint64_t record_count,
+                                                           EncryptOptions options = {});
+
+// ValidateRecords, then EncryptValidRecords.
 absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
                                                     std::shared_ptr<const SlotCipher> cipher,
                                                     const InputSources& sources,

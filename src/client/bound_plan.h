@@ -21,6 +21,8 @@ struct BoundPlan {
   std::string digest;
   std::shared_ptr<const ckks::Context> context;
   v1::GenerationIdentity identity;
+  // As in the GetPlanRequest that selected it.
+  bool is_conventional = false;
 };
 
 }  // namespace keylease::client

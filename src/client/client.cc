@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
+#include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/fork_guard.h"
 #include "plan/noise_budget.h"
@@ -16,7 +17,7 @@ namespace {
 using Calls = GatewayPool::Calls;
 
 constexpr size_t kMaxCachedPlanCount = 64;
-constexpr size_t kMaxCachedSecretKeyCount = 4;
+constexpr size_t kMaxCachedSecretKeyCount = 16;
 
 absl::StatusOr<v1::ClientConfig> ReadClientConfig(const std::filesystem::path& home_directory) {
   const std::filesystem::path path = home_directory / "client.json";
@@ -165,6 +166,36 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
   return plan;
 }
 
+absl::StatusOr<BoundPlan> Client::GetBatchPlan(const BoundPlan& plan, uint64_t record_count) {
+  if (!plan.plan->depends_on_batch_class()) return plan;
+  const uint64_t batch_class = plan::GetBatchClass(record_count);
+  const std::tuple cache_key(plan.digest, plan.identity.generation(), batch_class);
+  std::unique_lock lock(mutex_);
+  const auto entry = batch_plan_digests_.find(cache_key);
+  const std::string digest = entry == batch_plan_digests_.end() ? "" : entry->second;
+  lock.unlock();
+  if (std::optional<BoundPlan> cached_plan = FindPlan(digest)) {
+    cached_plan->identity = plan.identity;
+    return *std::move(cached_plan);
+  }
+  v1::GetPlanRequest request;
+  request.set_circuit_name(plan.plan->circuit_name());
+  request.set_circuit_digest(plan.plan->circuit_digest());
+  request.set_conventional(plan.is_conventional);
+  request.set_record_count(batch_class);
+  absl::StatusOr<BoundPlan> batch_plan = FetchPlan(request, std::nullopt);
+  // The generation has changed since `plan` was fetched, which the submission will report.
+  if (HasErrorCode(batch_plan.status(), ErrorCode::kMissingKey) ||
+      (batch_plan.ok() && !IsSameGeneration(batch_plan->identity, plan.identity))) {
+    return plan;
+  }
+  KL_RETURN_IF_ERROR(batch_plan.status());
+  KL_RETURN_IF_ERROR(CheckCircuitDigest(request, batch_plan->plan->circuit_digest()));
+  lock.lock();
+  InsertBounded(batch_plan_digests_, cache_key, batch_plan->digest, kMaxCachedPlanCount);
+  return batch_plan;
+}
+
 absl::StatusOr<BoundPlan> Client::GetJobPlan(const v1::JobHeader& header) {
   std::optional<BoundPlan> plan = FindPlan(header.plan_digest());
   if (!plan) {
@@ -180,11 +211,14 @@ absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
                                                        const InputSources& sources,
                                                        EncryptOptions options,
                                                        std::shared_ptr<const SlotCipher> cipher) {
+  KL_ASSIGN_OR_RETURN(const uint64_t record_count, ValidateRecords(*plan.plan, sources, options));
+  KL_ASSIGN_OR_RETURN(BoundPlan batch_plan, GetBatchPlan(plan, record_count));
   if (!cipher) {
-    KL_ASSIGN_OR_RETURN(cipher, LoadSecretKey(plan));
+    KL_ASSIGN_OR_RETURN(cipher, LoadSecretKey(batch_plan));
   }
   if (options.thread_count == 0) options.thread_count = thread_count_;
-  return EncryptBatch(plan, std::move(cipher), sources, std::move(options));
+  return EncryptValidRecords(std::move(batch_plan), std::move(cipher), sources, record_count,
+                             std::move(options));
 }
 
 absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
@@ -237,6 +271,7 @@ absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
+  plan.is_conventional = request.conventional();
   lock.lock();
   InsertBounded(plan_digests_by_request_, cache_key, plan.digest, kMaxCachedPlanCount);
   return plan;
@@ -267,13 +302,15 @@ std::optional<BoundPlan> Client::FindPlan(const std::string& digest) {
 }
 
 absl::StatusOr<std::shared_ptr<const SecretKey>> Client::LoadSecretKey(const BoundPlan& plan) {
-  if (plan.identity.parameters_digest() != plan.context->GetParameters().GetDigest()) {
-    return MakeError(
-        ErrorCode::kPlanMismatch,
-        fmt::format("the plan has parameters {}, but generation {} has others",
-                    plan.context->GetParameters().GetName(), plan.identity.generation()));
+  // The secret file confirms the identity's digest, so a plan cannot select a weaker ring.
+  const ckks::Parameters& ring = plan.context->GetParameters();
+  const bool is_auto = plan.identity.parameters_digest() == ckks::ParameterChoice().GetDigest();
+  if (is_auto ? !ring.IsCatalogPool() : plan.identity.parameters_digest() != ring.GetDigest()) {
+    return MakeError(ErrorCode::kPlanMismatch,
+                     fmt::format("the plan has parameters {}, but generation {} has others",
+                                 ring.GetName(), plan.identity.generation()));
   }
-  const std::string cache_key = plan.identity.SerializeAsString();
+  const std::string cache_key = plan.identity.SerializeAsString() + ring.GetDigest();
   const std::lock_guard lock(mutex_);
   if (const auto entry = secret_keys_.find(cache_key); entry != secret_keys_.end()) {
     return entry->second;

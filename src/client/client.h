@@ -68,11 +68,15 @@ class Client {
   // The same for exactly this version, which is stored if it is new. Registers a free name, but
   // never changes what a registered name means.
   absl::StatusOr<BoundPlan> GetPlan(const CircuitVersion& circuit);
+  // The plan of the same circuit version and generation for a batch of `record_count` records.
+  // Makes no call if that plan was used recently.
+  absl::StatusOr<BoundPlan> GetBatchPlan(const BoundPlan& plan, uint64_t record_count);
   // The plan and generation of a batch or job. Makes no call if the plan was used recently.
   absl::StatusOr<BoundPlan> GetJobPlan(const v1::JobHeader& header);
 
-  // EncryptBatch with the generation's secret from the keyring, or with `cipher` if it is given.
-  // Pass the batch to WriteBatchFile, MemoryBatch::Load or GetJobService().Submit.
+  // EncryptBatch under GetBatchPlan, with the generation's secret from the keyring, or with
+  // `cipher` if it is given. Pass the batch to WriteBatchFile, MemoryBatch::Load or
+  // GetJobService().Submit.
   absl::StatusOr<std::unique_ptr<Batch>> Encrypt(const BoundPlan& plan, const InputSources& sources,
                                                  EncryptOptions options = {},
                                                  std::shared_ptr<const SlotCipher> cipher = {});
@@ -113,7 +117,9 @@ class Client {
   std::map<std::string, BoundPlan> plans_by_digest_;
   // By serialized v1::GetPlanRequest.
   std::map<std::string, std::string> plan_digests_by_request_;
-  // By serialized identity.
+  // By plan digest, generation and batch class.
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, std::string> batch_plan_digests_;
+  // By serialized identity and ring digest.
   std::map<std::string, std::shared_ptr<const SecretKey>> secret_keys_;
 };
 

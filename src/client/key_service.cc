@@ -53,15 +53,16 @@ std::vector<v1::KeySlice> RemoveCoveredSlices(const std::vector<v1::KeySlice>& s
 }
 
 // Whether the tenant's generation has other parameters, under which `circuit` compiles.
-bool NeedsCurrentParameters(const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
+bool NeedsCurrentParameters(const v1::GetTenantResponse& tenant,
+                            const ckks::ParameterChoice& parameters,
                             const compiler::Circuit& circuit) {
-  const auto current = ckks::Parameters::FromProto(tenant.manifest().parameters());
+  const auto current = ckks::ParameterChoice::FromProto(tenant.manifest().parameters());
   return current.ok() && !(*current == parameters) && compiler::Compile(circuit, *current).ok();
 }
 
 // Removes the circuits that do not compile under `parameters`, and returns their errors.
 absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
-    const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
+    const v1::GetTenantResponse& tenant, const ckks::ParameterChoice& parameters,
     std::vector<compiler::Circuit>& circuits) {
   std::vector<std::string> errors;
   for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
@@ -103,24 +104,32 @@ std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
   return errors;
 }
 
-absl::Status CheckSecurity(const v1::GetTenantResponse& tenant, const ckks::Parameters& parameters,
-                           const KeyOptions& options) {
+absl::Status CheckSecurity(const v1::GetTenantResponse& tenant,
+                           const ckks::ParameterChoice& parameters, const KeyOptions& options) {
   if (parameters.IsSecure()) return absl::OkStatus();
   const bool has_consent =
       options.allow_insecure_parameters || parameters.GetName().starts_with("model-");
   if (has_consent && tenant.allow_insecure_parameters()) return absl::OkStatus();
   return MakeError(
       ErrorCode::kInsecureParameters,
-      fmt::format("parameters {} at N = {} are below 128-bit security, and {}; use small, medium "
-                  "or full",
-                  parameters.GetName(), parameters.GetRingDegree(),
+      fmt::format("parameters {} at N = {} are below 128-bit security, and {}; use auto, small, "
+                  "medium or full",
+                  parameters.GetName(), parameters.GetFixed()->GetRingDegree(),
                   has_consent ? "this cluster does not allow that"
                               : "allow_insecure_parameters is not set"));
 }
 
 }  // namespace
 
-absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameters,
+absl::StatusOr<std::vector<v1::KeySlice>> ListStepKeys(const ckks::ParameterChoice& parameters,
+                                                       std::span<const int64_t> steps) {
+  if (const ckks::Parameters* fixed = parameters.GetFixed()) return ListWholeKeys(*fixed, steps);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "a list of rotation steps needs a fixed parameter set, such as full; under "
+                   "auto, the registered circuits determine the keys");
+}
+
+absl::StatusOr<KeyReport> KeyService::Generate(const ckks::ParameterChoice& parameters,
                                                const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters, options));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse previous, GetTenant());
@@ -164,7 +173,7 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::Parameters& parameter
 }
 
 absl::StatusOr<KeyReport> KeyService::InstallGeneration(const v1::GenerationIdentity& identity,
-                                                        const ckks::Parameters& parameters,
+                                                        const ckks::ParameterChoice& parameters,
                                                         const SecretSeed& seed,
                                                         const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(const KeySelection selection,
@@ -182,7 +191,8 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(manifest.identity(), newest_acknowledged));
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(manifest.parameters()));
   const std::vector<v1::KeySlice> existing_keys = plan::GetManifestKeys(manifest);
   KL_ASSIGN_OR_RETURN(const KeySelection selection,
                       options.slices
@@ -201,6 +211,12 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
   return report;
 }
 
+absl::StatusOr<ckks::ParameterChoice> KeyService::GetDefaultParameters() const {
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  if (!tenant.has_manifest()) return ckks::ParameterChoice();
+  return ckks::ParameterChoice::FromProto(tenant.manifest().parameters());
+}
+
 absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   if (tenant.has_manifest()) return tenant.manifest();
@@ -210,7 +226,7 @@ absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
 }
 
 absl::StatusOr<KeySelection> KeyService::SelectKeys(
-    const ckks::Parameters& parameters, std::span<const v1::KeySlice> existing_keys) const {
+    const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KL_ASSIGN_OR_RETURN(std::vector<compiler::Circuit> circuits, GetCircuits(tenant));
   KeySelection selection{.skipped_circuit_errors = RemoveWithdrawnCircuits(keyring_, circuits)};
@@ -226,7 +242,7 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
 }
 
 absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
-    const ckks::Parameters& parameters, const KeyOptions& options) const {
+    const ckks::ParameterChoice& parameters, const KeyOptions& options) const {
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KL_RETURN_IF_ERROR(CheckSecurity(tenant, parameters, options));
@@ -239,7 +255,7 @@ absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
 }
 
 absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& identity,
-                                              const ckks::Parameters& parameters,
+                                              const ckks::ParameterChoice& parameters,
                                               const std::vector<v1::KeySlice>& slices,
                                               const KeyFactory& make_key,
                                               const KeyOptions& options) const {
@@ -252,8 +268,10 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   const std::vector<v1::KeySlice> missing_slices = SkipStoredKeys(slices, upload, commit);
 
   Progress progress{Phase::kUploadingKeys};
+  std::vector<uint64_t> wire_sizes;
   for (const v1::KeySlice& slice : missing_slices) {
-    progress.total_count += ckks::GetWireKeyBytes(parameters, slice.limb_count());
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(slice));
+    progress.total_count += wire_sizes.emplace_back(ckks::GetWireKeyBytes(ring, slice));
   }
   KL_RETURN_IF_ERROR(ReportProgress(options.progress, progress));
   KeyReport report{.uploaded_key_count = missing_slices.size()};
@@ -273,8 +291,7 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
     key_digests[index] = key->entry.key_digest();
     const std::lock_guard lock(report_mutex);
     report.uploaded_byte_count += key->bytes.size();
-    progress.completed_count +=
-        ckks::GetWireKeyBytes(parameters, missing_slices[index].limb_count());
+    progress.completed_count += wire_sizes[index];
     return ReportProgress(options.progress, progress);
   }));
   commit.mutable_key_digests()->Add(key_digests.begin(), key_digests.end());
@@ -308,10 +325,12 @@ absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
 
 absl::Status KeyService::CheckSecretIsNotInSeal(const v1::Manifest& manifest) const {
   if (!manifest.has_identity()) return absl::OkStatus();
-  KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(manifest.parameters()));
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(manifest.parameters()));
+  if (parameters.GetFixed() == nullptr) return absl::OkStatus();
   // Only keys from SEAL are stored without a seed.
   const auto is_from_seal = [&](const v1::ManifestEntry& key) {
-    return ckks::GetKeyEncoding(parameters, key) == ckks::KeyEncoding::kBothHalves;
+    return ckks::GetKeyEncoding(*parameters.GetFixed(), key) == ckks::KeyEncoding::kBothHalves;
   };
   std::error_code ignored;
   if (!std::filesystem::exists(keyring_.GetSealFingerprintPath(manifest.identity()), ignored) &&
@@ -326,20 +345,27 @@ absl::Status KeyService::CheckSecretIsNotInSeal(const v1::Manifest& manifest) co
 }
 
 absl::StatusOr<KeyFactory> KeyService::MakeKeyFactory(
-    const v1::GenerationIdentity& identity, const ckks::Parameters& parameters,
+    const v1::GenerationIdentity& identity, const ckks::ParameterChoice& parameters,
     const SecretSeed& seed, const std::vector<v1::KeySlice>& slices) const {
-  const std::shared_ptr<const ckks::Context> context = ckks::Context::Get(parameters);
-  std::map<std::string, std::shared_ptr<const SecretKey>> targets;
+  // By ring digest and target name, which is empty for the generation's own secret.
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<const SecretKey>> secrets;
   for (const v1::KeySlice& slice : slices) {
-    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(parameters, slice));
-    if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
-    KL_ASSIGN_OR_RETURN(const SecretSeed target_seed, keyring_.LoadTarget(slice.target()));
-    targets[slice.target()] = std::make_shared<SecretKey>(context, target_seed);
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(slice));
+    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(ring, slice));
+    for (const std::string& target : {std::string(), slice.target()}) {
+      std::shared_ptr<const SecretKey>& secret = secrets[{ring.GetDigest(), target}];
+      if (secret) continue;
+      KL_ASSIGN_OR_RETURN(const SecretSeed secret_seed,
+                          target.empty() ? seed : keyring_.LoadTarget(target));
+      secret = std::make_shared<SecretKey>(ckks::Context::Get(ring), secret_seed);
+    }
   }
-  return [identity, targets, secret = std::make_shared<const SecretKey>(context, seed)](
-             const v1::KeySlice& slice) -> absl::StatusOr<ckks::SerializedKey> {
+  return [identity, parameters,
+          secrets](const v1::KeySlice& slice) -> absl::StatusOr<ckks::SerializedKey> {
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(slice));
+    const SecretKey* secret = secrets.at({ring.GetDigest(), ""}).get();
     const SecretKey* target =
-        slice.role() == v1::KEY_ROLE_SWITCH ? targets.at(slice.target()).get() : nullptr;
+        slice.target().empty() ? nullptr : secrets.at({ring.GetDigest(), slice.target()}).get();
     KL_ASSIGN_OR_RETURN(ckks::SerializedKey key, GenerateKey(*secret, identity, slice, target));
     KL_RETURN_IF_ERROR(CheckKey(*secret, identity, key, target));
     return key;

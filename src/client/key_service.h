@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ckks/keys/key_format.h"
+#include "ckks/ring/parameter_choice.h"
 #include "client/gateway_pool.h"
 #include "client/keyring.h"
 #include "client/progress.h"
@@ -46,6 +47,10 @@ struct KeySelection {
   std::vector<std::string> skipped_circuit_errors;
 };
 
+// ListWholeKeys for a generation. Fails under `auto`, where a rotation has no ring.
+absl::StatusOr<std::vector<v1::KeySlice>> ListStepKeys(const ckks::ParameterChoice& parameters,
+                                                       std::span<const int64_t> steps);
+
 // Returns a checked key. Called from several threads.
 using KeyFactory = std::function<absl::StatusOr<ckks::SerializedKey>(const v1::KeySlice&)>;
 
@@ -59,35 +64,37 @@ class KeyService {
   // uploads only the missing keys, unless `immediate` is set. If a concurrent call takes the
   // generation first, this one fails with GENERATION_CONFLICT, and both secrets stay in the
   // keyring.
-  absl::StatusOr<KeyReport> Generate(const ckks::Parameters& parameters,
+  absl::StatusOr<KeyReport> Generate(const ckks::ParameterChoice& parameters,
                                      const KeyOptions& options = {}) const;
   // Adds the keys that the current generation lacks.
   absl::StatusOr<KeyReport> Extend(const KeyOptions& options = {}) const;
   // Creates a named secret for switch_key outputs. Sends nothing.
   absl::Status AddTarget(std::string_view name) const { return keyring_.AddTarget(name).status(); }
 
+  // Those of the current generation, or `auto` before the first.
+  absl::StatusOr<ckks::ParameterChoice> GetDefaultParameters() const;
   // Fails with MISSING_KEY before the first generation.
   absl::StatusOr<v1::Manifest> GetManifest() const;
   // The keys that the registered circuits need besides `existing_keys`. Skips a circuit that does
   // not compile or that switches to a withdrawn target, so that it cannot block the others or a
   // key rotation. Fails with INVALID_CIRCUIT if a circuit compiles only under the current
   // parameters, or if a first generation would serve none.
-  absl::StatusOr<KeySelection> SelectKeys(const ckks::Parameters& parameters,
+  absl::StatusOr<KeySelection> SelectKeys(const ckks::ParameterChoice& parameters,
                                           std::span<const v1::KeySlice> existing_keys = {}) const;
 
   // The steps of Generate and Extend, for keys from another source. The identity lacks its
   // `secret_key_id`. Install extends the generation of `identity` if that is the current one.
-  absl::StatusOr<v1::GenerationIdentity> GetNextIdentity(const ckks::Parameters& parameters,
+  absl::StatusOr<v1::GenerationIdentity> GetNextIdentity(const ckks::ParameterChoice& parameters,
                                                          const KeyOptions& options = {}) const;
   absl::StatusOr<KeyReport> Install(const v1::GenerationIdentity& identity,
-                                    const ckks::Parameters& parameters,
+                                    const ckks::ParameterChoice& parameters,
                                     const std::vector<v1::KeySlice>& slices,
                                     const KeyFactory& make_key, const KeyOptions& options) const;
   const Keyring& GetKeyring() const { return keyring_; }
 
  private:
   absl::StatusOr<KeyReport> InstallGeneration(const v1::GenerationIdentity& identity,
-                                              const ckks::Parameters& parameters,
+                                              const ckks::ParameterChoice& parameters,
                                               const SecretSeed& seed,
                                               const KeyOptions& options) const;
   absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
@@ -95,7 +102,7 @@ class KeyService {
       const v1::GetTenantResponse& tenant) const;
   absl::Status CheckSecretIsNotInSeal(const v1::Manifest& manifest) const;
   absl::StatusOr<KeyFactory> MakeKeyFactory(const v1::GenerationIdentity& identity,
-                                            const ckks::Parameters& parameters,
+                                            const ckks::ParameterChoice& parameters,
                                             const SecretSeed& seed,
                                             const std::vector<v1::KeySlice>& slices) const;
   absl::Status UploadKey(const v1::CommitKeysRequest& commit, const ckks::SerializedKey& key) const;

@@ -7,7 +7,7 @@
 
 #include "base/process_tuning.h"
 #include "client/parallel.h"
-#include "net/frames/gcm_provider.h"
+#include "runtime/asio/gcm_provider.h"
 
 namespace keylease::cli {
 
@@ -17,7 +17,7 @@ void SetUpProcess() {
   // Each arena of malloc reserves 64 MiB of address space.
   if (client::GetAddressSpaceLimit()) mallopt(M_ARENA_MAX, 2);
   DisableDeadlockDetection();
-  net::InstallGcmProvider();
+  InstallGcmProvider();
 }
 
 }  // namespace keylease::cli

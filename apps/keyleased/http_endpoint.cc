@@ -7,11 +7,13 @@
 
 #include <ctime>
 #include <fstream>
-#include <mutex>
 
+#include "absl/synchronization/mutex.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/metrics.h"
 #include "base/status.h"
+#include "net/hosted_node.h"
 #include "net/pki.h"
 
 namespace keylease::daemon {
@@ -22,7 +24,7 @@ class HttpEndpoint::RequestHandler final : public CivetHandler {
       : identity_path_(config.tls().identity()), node_(&node) {}
 
   void ReleaseNode() {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     node_ = nullptr;
   }
 
@@ -42,12 +44,18 @@ class HttpEndpoint::RequestHandler final : public CivetHandler {
 
   std::string HandleRequest(std::string_view path) {
     constexpr std::string_view kUnavailable = "503 Service Unavailable";
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     if (node_ == nullptr) return FormatResponse(kUnavailable, "stopping\n");
     v1::NodeStatus status;
     node_->FillStatus(status);
+    const int64_t expiry_unix_seconds =
+        GetExpiryUnixSeconds(ReadFile(identity_path_).value_or("")).value_or(0);
+    if (expiry_unix_seconds * 1000 <= static_cast<int64_t>(GetUnixMilliseconds())) {
+      ReportProblem(status,
+                    "the certificate in " + identity_path_ + " has expired or is unreadable");
+    }
     if (path == "/metrics") {
-      UpdateProcessMetrics(status);
+      UpdateProcessMetrics(status, expiry_unix_seconds);
       return FormatResponse("200 OK",
                             prometheus::TextSerializer().Serialize(GetMetricRegistry()->Collect()));
     }
@@ -60,7 +68,7 @@ class HttpEndpoint::RequestHandler final : public CivetHandler {
                             : FormatResponse(kUnavailable, "recovering: " + status.detail() + "\n");
   }
 
-  void UpdateProcessMetrics(const v1::NodeStatus& status) const {
+  static void UpdateProcessMetrics(const v1::NodeStatus& status, int64_t expiry_unix_seconds) {
     GetGauge("node_serving", "1 while the node serves, 0 while it recovers.").Set(status.serving());
     GetGauge("node_degraded", "1 while the node serves but cannot do all of its job.")
         .Set(status.is_degraded());
@@ -74,14 +82,13 @@ class HttpEndpoint::RequestHandler final : public CivetHandler {
     GetGauge("process_resident_bytes", "Resident set size of the process.")
         .Set(resident_page_count * getpagesize());
     GetGauge("certificate_expiry_unix_seconds", "When the node's certificate expires.")
-        .Set(GetExpiryUnixSeconds(ReadFile(identity_path_).value_or("")).value_or(0));
+        .Set(expiry_unix_seconds);
   }
 
   const std::string identity_path_;
 
-  // Guards the member below.
-  std::mutex mutex_;
-  const Node* node_;
+  absl::Mutex mutex_;
+  const Node* node_ ABSL_GUARDED_BY(mutex_);
 };
 
 absl::StatusOr<std::unique_ptr<HttpEndpoint>> HttpEndpoint::Start(const v1::NodeConfig& config,

@@ -14,8 +14,8 @@
 #include "base/machine.h"
 #include "base/process_tuning.h"
 #include "base/status.h"
-#include "net/frames/gcm_provider.h"
 #include "net/identity.h"
+#include "runtime/asio/gcm_provider.h"
 
 namespace {
 
@@ -79,7 +79,7 @@ absl::StatusOr<std::function<void()>> Detach() {
 
 absl::Status PrepareProcess(const v1::NodeDescription& node) {
   DisableDeadlockDetection();
-  net::InstallGcmProvider();
+  InstallGcmProvider();
   // A worker has its own settings, which respect its budgets.
   if (node.role() != GetRoleName(Role::kWorker)) RetainFreedMemory();
   KL_RETURN_IF_ERROR(ApplyAffinity(node));

@@ -11,10 +11,10 @@
 #include <thread>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "bench/driver/bench_tenant.h"
 #include "bench/driver/run_clock.h"
 #include "bench/driver/run_record.h"
-#include "runtime/event_loop.h"
 
 namespace keylease::bench {
 

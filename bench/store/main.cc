@@ -4,7 +4,7 @@
 
 #include "base/process_tuning.h"
 #include "bench/store/benchmarks.h"
-#include "net/frames/gcm_provider.h"
+#include "runtime/asio/gcm_provider.h"
 
 int main(int argument_count, char** arguments) {
   using keylease::store::LoadOptions;
@@ -39,7 +39,7 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   if (!keeps_deadlock_detection) keylease::DisableDeadlockDetection();
   if (!keeps_malloc_defaults) keylease::RetainFreedMemory();
-  if (!keeps_openssl_gcm) keylease::net::InstallGcmProvider();
+  if (!keeps_openssl_gcm) keylease::InstallGcmProvider();
   try {
     std::cout << benchmarks.at(name)(name, options) << "\n";
   } catch (const std::exception& error) {

@@ -1,14 +1,15 @@
 #include "bench/store/benchmarks.h"
 #include "keylease/v1/gateway.grpc.pb.h"
-#include "net/frames/frame_channel.h"
-#include "net/frames/frame_server.h"
-#include "net/frames/socket.h"
+#include "net/frames/channel.h"
+#include "net/frames/server.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::store {
 namespace {
 
-// As many as a FrameChannel uses for one size class.
+// As many as a net::Channel uses for one size class.
 constexpr size_t kGrpcChannelCount = 4;
 
 class DiscardingService final : public v1::Gateway::CallbackService {
@@ -27,7 +28,8 @@ nlohmann::ordered_json MeasureGrpc(const v1::TlsFiles& files, const std::string&
   DiscardingService service;
   const auto server = tls.StartServer(address, {&service}).value();
   std::array<std::unique_ptr<v1::Gateway::Stub>, kGrpcChannelCount> stubs;
-  for (auto& stub : stubs) stub = v1::Gateway::NewStub(tls.CreateChannel(address, Role::kStore));
+  for (auto& stub : stubs)
+    stub = v1::Gateway::NewStub(tls.CreateChannel({address, Role::kStore, "store"}));
   v1::UploadJobPartRequest request;
   request.set_payload(GenerateRandomBytes(options.object_size));
   return MeasureLoad(options, stubs.size(), [&](uint64_t index, const OperationDone& done) {
@@ -39,21 +41,33 @@ nlohmann::ordered_json MeasureGrpc(const v1::TlsFiles& files, const std::string&
   });
 }
 
+Task<net::Message> DiscardRequest(const Identity& /*peer*/, net::Message /*request*/) {
+  co_return net::Message();
+}
+
 nlohmann::ordered_json MeasureFrames(const v1::TlsFiles& files, const std::string& address,
                                      const LoadOptions& options) {
-  const auto credentials = net::TlsCredentials::Load(files).value();
-  const net::FrameServer server(
-      net::ListenOnAddress(address).value(),
-      {credentials, {Role::kStore}, [](const auto& connection, const net::Frame& request) {
-         connection->Send(request.call_id, "", nullptr);
-       }});
-  net::FrameChannel channel(credentials, address, Role::kStore);
-  const auto payload = std::make_shared<std::string>(GenerateRandomBytes(options.object_size));
-  return MeasureLoad(options, 1, [&](uint64_t /*index*/, const OperationDone& done) {
-    const absl::Status status =
-        channel.Call("", payload, 0, [done](const auto& response) { done(response.status()); });
-    if (!status.ok()) done(status);
+  const auto credentials = TlsCredentials::Load(files).value();
+  const auto server_runtime = AsioRuntime::Create({credentials});
+  const auto client_runtime = AsioRuntime::Create({credentials});
+  std::optional<net::Server> server;
+  CallOnLoop(*server_runtime, [&] {
+    server.emplace(*server_runtime, server_runtime->Listen(address).value(),
+                   net::Server::Options{{Role::kStore}, DiscardRequest});
   });
+  std::optional<net::Channel> channel(std::in_place, *client_runtime,
+                                      Endpoint{address, Role::kStore, "store"});
+  TaskGroup calls;
+  const Buffer payload(GenerateRandomBytes(options.object_size));
+  auto report = MeasureLoad(options, 1, [&](uint64_t /*index*/, const OperationDone& done) {
+    client_runtime->Post([&, done] {
+      calls.Spawn(ForwardResult(channel->Call({"", payload}),
+                                [done](const auto& response) { done(response.status()); }));
+    });
+  });
+  CallOnLoop(*client_runtime, [&] { channel.reset(); });
+  CallOnLoop(*server_runtime, [&] { server.reset(); });
+  return report;
 }
 
 }  // namespace

@@ -11,9 +11,9 @@
 #include "absl/base/thread_annotations.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
+#include "base/event_loop.h"
 #include "client/gateway_probe.h"
 #include "net/grpc/rpc.h"
-#include "runtime/event_loop.h"
 
 namespace keylease::client {
 

@@ -13,13 +13,13 @@
 #include <string>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/status.h"
 #include "client/fork_guard.h"
 #include "client/gateway_connections.h"
 #include "client/submission_backoff.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/grpc/rpc.h"
-#include "runtime/event_loop.h"
 
 namespace keylease::client {
 

@@ -4,16 +4,17 @@
 
 #include <algorithm>
 #include <array>
-#include <list>
 #include <thread>
 
 #include "absl/algorithm/container.h"
 #include "deployment/pid_file.h"
 #include "keylease/v1/metadata.grpc.pb.h"
-#include "keylease/v1/node.grpc.pb.h"
 #include "metadata/restart_plan.h"
+#include "net/frames/server.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 
 namespace keylease::deployment {
 namespace {
@@ -37,12 +38,6 @@ absl::Status RetryUntilTimeout(std::chrono::seconds timeout, Attempt attempt) {
     std::this_thread::sleep_for(kPollInterval);
   }
 }
-
-struct StatusCall {
-  std::unique_ptr<v1::NodeService::Stub> stub;
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::ClientAsyncResponseReader<v1::NodeStatus>> reader;
-};
 
 std::string DescribeWaitingNodes(const std::vector<NodeReport>& reports) {
   std::vector<std::string> lines;
@@ -84,40 +79,31 @@ std::shared_ptr<grpc::Channel> ClusterClient::GetChannel(const v1::NodeDescripti
 std::vector<NodeReport> ClusterClient::GetNodeReports(
     const std::vector<v1::NodeDescription>& nodes) const {
   std::vector<NodeReport> reports(nodes.size());
-  std::vector<grpc::Status> results(nodes.size(), {grpc::StatusCode::UNAVAILABLE, ""});
-  // gRPC may start a handshake while another channel is still loading their shared certificates,
-  // and then fails it at once. A second attempt tells that apart from a node that is down.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    grpc::CompletionQueue queue;
-    std::list<StatusCall> calls;
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      if (results[index].error_code() != grpc::StatusCode::UNAVAILABLE) continue;
-      StatusCall& call = calls.emplace_back();
-      call.stub = v1::NodeService::NewStub(GetChannel(nodes[index]));
-      // Each new connection costs a handshake on this thread.
-      SetTimeout(call.context, kStatusTimeout + nodes.size() * std::chrono::milliseconds(10));
-      call.reader = call.stub->AsyncGetNodeStatus(&call.context, {}, &queue);
-      call.reader->Finish(&reports[index].status, &results[index], &call);
-    }
-    void* tag = nullptr;
-    bool ok = false;
-    for (size_t count = 0; count < calls.size(); ++count) queue.Next(&tag, &ok);
+  const auto runtime = AsioRuntime::Create({tls_.GetFrameCredentials()});
+  // Each call costs a handshake on the runtime's thread.
+  const Duration timeout = kStatusTimeout + nodes.size() * std::chrono::milliseconds(10);
+  std::vector<Task<absl::StatusOr<v1::NodeStatus>>> calls;
+  calls.reserve(nodes.size());
+  for (const v1::NodeDescription& node : nodes) {
+    calls.push_back(
+        WithTimeout(*runtime, timeout, net::FetchNodeStatus(*runtime, GetEndpoint(node))));
   }
+  const auto results = RunOnLoop(*runtime, WhenAll(*runtime, std::move(calls)));
 
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeReport& report = reports[index];
     report.description = nodes[index];
+    const std::string error(results[index].status().message());
     if (results[index].ok()) {
+      report.status = *results[index];
       report.state = report.status.serving() ? NodeState::kServing : NodeState::kRecovering;
       if (report.status.is_degraded()) report.state = NodeState::kDegraded;
     } else if (const auto pid = FindPidFileHolder(directory_.GetPidPath(nodes[index].name()))) {
       report.state = NodeState::kRecovering;
       report.status.set_pid(*pid);
-      report.status.set_detail("the process is running but does not respond: " +
-                               results[index].error_message());
+      report.status.set_detail("the process is running but does not respond: " + error);
     } else {
-      report.status.set_detail(directory_.IsLocal() ? "not running"
-                                                    : results[index].error_message());
+      report.status.set_detail(directory_.IsLocal() ? "not running" : error);
     }
   }
   return reports;

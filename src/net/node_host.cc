@@ -19,23 +19,27 @@ class NodeHost final : public Node {
     RunOnLoop(*runtime_, WhenAny(*runtime_, node_->PrepareToStop(), runtime_->Sleep(kStopTimeout)));
     CallOnLoop(*runtime_, [this] { runtime_->SetOtherProtocolHandler(nullptr); });
     // This waits for the handlers, which need the loop.
+    if (grpc_server_) StopServer(*grpc_server_);
     grpc_server_ = nullptr;
     CallOnLoop(*runtime_, [this] { node_ = nullptr; });
   }
 
   absl::Status Start(const v1::NodeConfig& config, ServerOptions grpc_options,
                      const NodeFactory& create_node) {
-    KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
     // Connections that arrive before the gRPC server exists wait for it.
     CallOnLoop(*runtime_, [this] {
       runtime_->SetOtherProtocolHandler(
           [this](FileDescriptor socket) { early_sockets_.push_back(std::move(socket)); });
     });
     KL_ASSIGN_OR_RETURN(node_, RunOnLoop(*runtime_, create_node(*runtime_)));
-    grpc_options.acceptor = &grpc_acceptor_;
     const auto services = CallOnLoop(*runtime_, [this] { return node_->GetGrpcServices(); });
-    KL_ASSIGN_OR_RETURN(grpc_server_,
-                        NodeServer::Start(config, tls, *this, services, grpc_options));
+    // A node without gRPC services never starts gRPC's threads.
+    if (!services.empty()) {
+      KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
+      grpc_options.acceptor = &grpc_acceptor_;
+      KL_ASSIGN_OR_RETURN(grpc_server_,
+                          tls.StartServer(config.node().address(), services, grpc_options));
+    }
     CallOnLoop(*runtime_, [this] {
       runtime_->SetOtherProtocolHandler(std::bind_front(&NodeHost::PassToGrpc, this));
       for (FileDescriptor& socket : std::exchange(early_sockets_, {}))
@@ -58,6 +62,7 @@ class NodeHost final : public Node {
 
  private:
   void PassToGrpc(FileDescriptor socket) {
+    if (!grpc_acceptor_) return;
     ConnectionAcceptor::NewConnectionParameters parameters{.fd = socket.Release()};
     grpc_acceptor_->HandleNewConnection(&parameters);
   }
@@ -66,7 +71,7 @@ class NodeHost final : public Node {
   const std::unique_ptr<AsioRuntime> runtime_;
   std::unique_ptr<HostedNode> node_;
   std::unique_ptr<ConnectionAcceptor> grpc_acceptor_;
-  std::unique_ptr<NodeServer> grpc_server_;
+  std::unique_ptr<grpc::Server> grpc_server_;
 };
 
 }  // namespace

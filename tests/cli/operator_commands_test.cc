@@ -4,7 +4,11 @@
 #include <array>
 #include <csignal>
 
-#include "keylease/v1/node.grpc.pb.h"
+#include "net/frames/connection.h"
+#include "net/node.h"
+#include "net/pki.h"
+#include "runtime/asio/asio_runtime.h"
+#include "runtime/blocking.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"
@@ -229,23 +233,35 @@ TEST_F(OperatorCommandTest, TenantsAreUpdatedAndTheirCertificatesRevoked) {
   EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"], json::array({serial}));
 }
 
+Task<absl::StatusOr<uint64_t>> GetPeerExpiry(Runtime& runtime, Endpoint node) {
+  KL_CO_ASSIGN_OR_RETURN(const net::Connection connection, co_await net::Connect(runtime, node));
+  co_return connection.peer_expiry_unix_ms;
+}
+
 TEST_F(OperatorCommandTest, RunningNodesPresentRenewedCertificates) {
   PrepareJobs();
   RunJson("cluster renew-certificates c --days 30");
   const TlsContext tls = TlsContext::Load(cluster_.GetDirectory().GetOperatorTlsFiles()).value();
+  const auto runtime = AsioRuntime::Create({tls.GetFrameCredentials()});
   for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes()) {
     const std::string identity = ReadText("c/nodes/" + node.name() + "/identity.pem");
+    const uint64_t expiry_unix_ms = GetExpiryUnixSeconds(identity).value() * 1000;
+    EXPECT_TRUE(test::WaitUntil([&] {
+      return RunOnLoop(*runtime, GetPeerExpiry(*runtime, GetEndpoint(node))).value_or(0) ==
+             expiry_unix_ms;
+    })) << node.name();
+    if (node.role() == "worker" || node.role() == "store") continue;
+    // Only the coordinator has this method, but every gRPC server presents its certificate.
     EXPECT_TRUE(test::WaitUntil([&] {
       grpc::ClientContext context;
-      v1::NodeStatus status;
-      if (!v1::NodeService::NewStub(tls.CreateChannel(node.address(), *ParseRole(node.role())))
-               ->GetNodeStatus(&context, {}, &status)
-               .ok()) {
-        return false;
-      }
-      const grpc::string_ref presented =
-          context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME).at(0);
-      return identity.ends_with(std::string_view(presented.data(), presented.size()));
+      v1::GetCellResponse cell;
+      v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node)))->GetCell(&context, {}, &cell);
+      const auto presented =
+          context.auth_context()
+              ? context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)
+              : std::vector<grpc::string_ref>();
+      return !presented.empty() &&
+             identity.ends_with(std::string_view(presented[0].data(), presented[0].size()));
     })) << node.name();
   }
   RunJob();

@@ -10,6 +10,7 @@
 #include "base/identifiers.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/grpc/unary_call.h"
+#include "net/node.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -30,8 +31,7 @@ class RequestLimitsTest : public testing::Test {
     files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
     cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value();
     return TlsContext::Load(files).value().CreateChannel(
-        cluster_.GetDirectory().GetNodes(Role::kGateway).at(gateway_index).address(),
-        Role::kGateway);
+        GetEndpoint(cluster_.GetDirectory().GetNodes(Role::kGateway).at(gateway_index)));
   }
 
   TestCluster cluster_;

@@ -5,72 +5,76 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <future>
 
 #include "base/status.h"
-#include "keylease/v1/node.grpc.pb.h"
-#include "net/node.h"
-#include "runtime/await.h"
+#include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/grpc/unary_call.h"
 #include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease {
 namespace {
 
-class ServingNode : public Node {
- public:
-  void FillStatus(v1::NodeStatus& status) const override { status.set_serving(true); }
+// Responds to operators with their own name.
+class NameService final : public v1::Operator::Service {
+  grpc::Status CreateTenant(grpc::ServerContext* context,
+                            const v1::CreateTenantRequest* /*request*/,
+                            v1::TenantRecord* response) override {
+    const absl::StatusOr<Identity> caller = Authorize(*context, {Role::kOperator});
+    if (caller.ok()) response->set_name(caller->name);
+    return ToGrpcStatus(caller.status());
+  }
 };
 
 class RpcTest : public testing::Test {
  protected:
-  RpcTest() {
-    config_.mutable_node()->set_name("store-1");
-    config_.mutable_node()->set_address(test::PickLoopbackAddress());
-    server_ =
-        NodeServer::Start(config_, authority_.IssueContext(Role::kStore, "store-1"), node_, {})
-            .value();
+  RpcTest() { StartServer({}); }
+
+  void StartServer(const ServerOptions& options) {
+    server_ = nullptr;
+    address_ = test::PickLoopbackAddress();
+    service_ = std::make_unique<NameService>();
+    server_ = authority_.IssueContext(Role::kStore, "store-1")
+                  .StartServer(address_, {service_.get()}, options)
+                  .value();
   }
 
-  absl::StatusOr<v1::NodeStatus> GetStatus(const TlsContext& tls, Role server_role) const {
-    return GetStatus(tls.CreateChannel({config_.node().address(), server_role, "store-1"}));
+  absl::StatusOr<v1::TenantRecord> Call(const TlsContext& tls, Role server_role) const {
+    return Call(tls.CreateChannel({address_, server_role, "store-1"}));
   }
 
-  static absl::StatusOr<v1::NodeStatus> GetStatus(const std::shared_ptr<grpc::Channel>& channel) {
-    grpc::ClientContext context;
-    SetTimeout(context, std::chrono::seconds(30));
-    v1::NodeStatus status;
-    KL_RETURN_IF_ERROR(
-        FromGrpcStatus(v1::NodeService::NewStub(channel)->GetNodeStatus(&context, {}, &status)));
-    return status;
+  static absl::StatusOr<v1::TenantRecord> Call(const std::shared_ptr<grpc::Channel>& channel,
+                                               const v1::CreateTenantRequest& request = {}) {
+    return CallUnary(*v1::Operator::NewStub(channel), &v1::Operator::Stub::CreateTenant, request,
+                     std::chrono::seconds(30));
   }
 
   test::TestAuthority authority_;
-  v1::NodeConfig config_;
-  ServingNode node_;
-  std::unique_ptr<NodeServer> server_;
+  std::string address_;
+  std::unique_ptr<NameService> service_;
+  std::unique_ptr<grpc::Server> server_;
 };
 
 TEST_F(RpcTest, AllowsTheExpectedRole) {
-  const auto status = GetStatus(authority_.IssueContext(Role::kOperator, "root"), Role::kStore);
+  const auto status = Call(authority_.IssueContext(Role::kOperator, "root"), Role::kStore);
   ASSERT_TRUE(status.ok()) << status.status();
-  EXPECT_EQ(status->name(), "store-1");
-  EXPECT_TRUE(status->serving());
+  EXPECT_EQ(status->name(), "root");
 }
 
 TEST_F(RpcTest, RefusesATenantNamedLikeARole) {
-  const auto status = GetStatus(authority_.IssueContext(Role::kTenant, "operator"), Role::kStore);
+  const auto status = Call(authority_.IssueContext(Role::kTenant, "operator"), Role::kStore);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kPermissionDenied)) << status.status();
 }
 
 TEST_F(RpcTest, RefusesAServerOfAnotherRole) {
-  const auto status = GetStatus(authority_.IssueContext(Role::kOperator, "root"), Role::kGateway);
+  const auto status = Call(authority_.IssueContext(Role::kOperator, "root"), Role::kGateway);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
 }
 
 TEST_F(RpcTest, RefusesAnotherNodeOfTheRole) {
-  const auto status =
-      GetStatus(authority_.IssueContext(Role::kOperator, "root")
-                    .CreateChannel({config_.node().address(), Role::kStore, "store-2"}));
+  const auto status = Call(authority_.IssueContext(Role::kOperator, "root")
+                               .CreateChannel({address_, Role::kStore, "store-2"}));
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
   EXPECT_THAT(status.status().ToString(), testing::HasSubstr("but reached store store-1"));
 }
@@ -78,11 +82,11 @@ TEST_F(RpcTest, RefusesAnotherNodeOfTheRole) {
 TEST_F(RpcTest, RefusesACertificateThatExpiresOnAnOpenConnection) {
   const v1::TlsFiles files =
       authority_.IssueFiles(Role::kOperator, "root", std::chrono::seconds(5));
-  const auto channel = TlsContext::Load(files).value().CreateChannel(
-      {config_.node().address(), Role::kStore, "store-1"});
-  absl::Status status = GetStatus(channel).status();
+  const auto channel =
+      TlsContext::Load(files).value().CreateChannel({address_, Role::kStore, "store-1"});
+  absl::Status status = Call(channel).status();
   ASSERT_EQ(status, absl::OkStatus());
-  ASSERT_TRUE(test::WaitUntil([&] { return !(status = GetStatus(channel).status()).ok(); }));
+  ASSERT_TRUE(test::WaitUntil([&] { return !(status = Call(channel).status()).ok(); }));
   EXPECT_TRUE(HasErrorCode(status, ErrorCode::kPermissionDenied)) << status;
   EXPECT_THAT(status.ToString(), testing::HasSubstr("expired"));
 }
@@ -102,21 +106,16 @@ TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
   const test::TestAuthority other_authority;
   v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
   files.set_identity(other_authority.IssueFiles(Role::kOperator, "root").identity());
-  const auto status = GetStatus(TlsContext::Load(files).value(), Role::kStore);
+  const auto status = Call(TlsContext::Load(files).value(), Role::kStore);
   EXPECT_TRUE(HasErrorCode(status.status(), ErrorCode::kUnavailable)) << status.status();
 }
 
 TEST_F(RpcTest, ClosesAnIdleConnectionAndServesTheNextCall) {
-  server_.reset();
-  server_ = NodeServer::Start(config_, authority_.IssueContext(Role::kStore, "store-1"), node_, {},
-                              {.idle_timeout = std::chrono::seconds(1)})
-                .value();
+  StartServer({.idle_timeout = std::chrono::seconds(1)});
   const auto channel = authority_.IssueContext(Role::kOperator, "root")
-                           .CreateChannel(config_.node().address(), Role::kStore);
+                           .CreateChannel({address_, Role::kStore, "store-1"});
   for (int round = 0; round < 2; ++round) {
-    grpc::ClientContext context;
-    v1::NodeStatus status;
-    ASSERT_TRUE(v1::NodeService::NewStub(channel)->GetNodeStatus(&context, {}, &status).ok());
+    ASSERT_TRUE(Call(channel).ok());
     EXPECT_TRUE(test::WaitUntil([&] { return channel->GetState(false) == GRPC_CHANNEL_IDLE; }));
   }
 }
@@ -136,14 +135,15 @@ TEST(CallbackQueueTest, OutlivesTheLastChannel) {
   const TlsContext tls = authority.IssueContext(Role::kOperator, "root");
   {
     const auto stub =
-        v1::NodeService::NewStub(tls.CreateChannel(test::PickLoopbackAddress(), Role::kStore));
+        v1::Operator::NewStub(tls.CreateChannel({test::PickLoopbackAddress(), Role::kStore, ""}));
     grpc::ClientContext context;
     SetTimeout(context, std::chrono::seconds(1));
-    const v1::GetNodeStatusRequest request;
-    v1::NodeStatus response;
-    AwaitResult<grpc::Status>([&](const auto& done) {
-      stub->async()->GetNodeStatus(&context, &request, &response, done);
-    });
+    const v1::GetCellRequest request;
+    v1::GetCellResponse response;
+    const auto finished = std::make_shared<std::promise<void>>();
+    stub->async()->GetCell(&context, &request, &response,
+                           [finished](const grpc::Status& /*status*/) { finished->set_value(); });
+    finished->get_future().wait();
   }
   EXPECT_TRUE(HasCallbackThread());
 }

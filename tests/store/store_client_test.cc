@@ -4,7 +4,6 @@
 
 #include <latch>
 
-#include "keylease/v1/node.grpc.pb.h"
 #include "tests/store_fakes/in_memory_store.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -152,17 +151,6 @@ TEST_F(StoreClientTest, RefusesCertificatesOfAnotherAuthority) {
   client->SetGroups(GetStoreGroups(group_.GetConfig(0)));
   EXPECT_EQ(GetOutcome(client->Put(0, "name", "content")), "UNAVAILABLE");
   EXPECT_EQ(GetOutcome(client_.Stat(0, "name")), "NOT_FOUND");
-}
-
-TEST_F(StoreClientTest, ServesGrpcOnTheSamePort) {
-  const TlsContext tls = group_.GetAuthority().IssueContext(Role::kOperator, "operator");
-  const auto stub = v1::NodeService::NewStub(
-      tls.CreateChannel(group_.GetConfig(1).node().address(), Role::kStore));
-  grpc::ClientContext context;
-  v1::NodeStatus status;
-  ASSERT_EQ(FromGrpcStatus(stub->GetNodeStatus(&context, {}, &status)), absl::OkStatus());
-  EXPECT_EQ(status.name(), "store-1");
-  EXPECT_TRUE(status.serving());
 }
 
 }  // namespace

@@ -51,10 +51,6 @@ class TlsContext {
   std::shared_ptr<grpc::Channel> CreateChannel(
       const Endpoint& server,
       std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout) const;
-  // Accepts every node of `server_role`.
-  std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, Role server_role) const {
-    return CreateChannel({address, server_role, ""});
-  }
 
   // Starts a server that requires a client certificate. Each handler must call Authorize.
   // `services` must outlive the server.

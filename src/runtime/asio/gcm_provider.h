@@ -4,7 +4,7 @@
 // the wire. journal/data-path.md has its gain.
 #pragma once
 
-namespace keylease::net {
+namespace keylease {
 
 // Makes the process's later TLS contexts prefer the provider, which is named "keylease". Returns
 // false and changes nothing without VAES and AVX-512, in FIPS mode, or with another OpenSSL than
@@ -12,4 +12,4 @@ namespace keylease::net {
 // OpenSSL.
 bool InstallGcmProvider();
 
-}  // namespace keylease::net
+}  // namespace keylease

@@ -1,4 +1,4 @@
-#include "net/frames/gcm_provider.h"
+#include "runtime/asio/gcm_provider.h"
 
 #ifdef __x86_64__
 
@@ -16,7 +16,7 @@
 #include <string_view>
 #include <vector>
 
-namespace keylease::net {
+namespace keylease {
 namespace {
 
 constexpr const char* kProviderName = "keylease";
@@ -309,10 +309,10 @@ bool InstallGcmProvider() {
   return kIsInstalled;
 }
 
-}  // namespace keylease::net
+}  // namespace keylease
 
 #else
 
-bool keylease::net::InstallGcmProvider() { return false; }
+bool keylease::InstallGcmProvider() { return false; }
 
 #endif  // __x86_64__

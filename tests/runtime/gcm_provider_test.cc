@@ -1,4 +1,4 @@
-#include "net/frames/gcm_provider.h"
+#include "runtime/asio/gcm_provider.h"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
@@ -10,7 +10,7 @@
 
 #include "tests/support/test_authority.h"
 
-namespace keylease::net {
+namespace keylease {
 namespace {
 
 constexpr int kTagSize = 16;
@@ -174,4 +174,4 @@ TEST_P(GcmProviderTest, InteroperatesWithOpenSslUnderBothTlsVersions) {
 INSTANTIATE_TEST_SUITE_P(KeySizes, GcmProviderTest, testing::Values("AES-128-GCM", "AES-256-GCM"));
 
 }  // namespace
-}  // namespace keylease::net
+}  // namespace keylease

@@ -1,4 +1,5 @@
-// A thread that runs posted functions and timers in order.
+// A thread that runs posted functions and timers in order, for the client library and tools, whose
+// headers use no coroutines. Servers use a Runtime.
 #pragma once
 
 #include <chrono>
@@ -17,36 +18,20 @@ class EventLoop {
   using Clock = std::chrono::steady_clock;
   using Task = std::function<void()>;
 
-  // Starts at once.
-  EventLoop() { Start(); }
-  // Runs nothing until Start. `after_batch` runs each time the functions that were due have run.
-  // Under load, batches start at least `loaded_batch_interval` apart, and so are fewer and larger.
-  explicit EventLoop(Task after_batch, Clock::duration loaded_batch_interval = {})
-      : after_batch_(std::move(after_batch)), loaded_batch_interval_(loaded_batch_interval) {}
+  EventLoop();
   ~EventLoop();
-
-  void Start();
 
   void Post(Task task);
   void PostAt(Clock::time_point time, Task task);
   void PostAfter(Clock::duration delay, Task task) {
     PostAt(Clock::now() + delay, std::move(task));
   }
-  // Runs `task` every `interval`, first after one interval. Missed runs are not made up.
-  void PostPeriodically(Clock::duration interval, Task task);
 
   // Waits for the running batch. Queued and later functions never run. Not for use on the loop.
   void Stop();
 
-  // The time spent running functions. Only for use on the loop.
-  Clock::duration GetBusyTime() const { return busy_time_; }
-
  private:
   void Run();
-
-  const Task after_batch_;
-  const Clock::duration loaded_batch_interval_{};
-  Clock::duration busy_time_{};
 
   // Guards the members below.
   std::mutex mutex_;

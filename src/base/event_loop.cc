@@ -1,20 +1,12 @@
-#include "runtime/event_loop.h"
+#include "base/event_loop.h"
 
 #include <utility>
 
 namespace keylease {
-namespace {
 
-// A lone request causes smaller batches, so it is never delayed.
-constexpr size_t kLoadedBatchSize = 3;
-
-}  // namespace
+EventLoop::EventLoop() : thread_([this] { Run(); }) {}
 
 EventLoop::~EventLoop() { Stop(); }
-
-void EventLoop::Start() {
-  thread_ = std::thread([this] { Run(); });
-}
 
 void EventLoop::Post(Task task) {
   const std::lock_guard lock(mutex_);
@@ -28,13 +20,6 @@ void EventLoop::PostAt(Clock::time_point time, Task task) {
   if (stopped_) return;
   const auto timer = timers_.emplace(time, std::move(task));
   if (timer == timers_.begin()) changed_.notify_one();
-}
-
-void EventLoop::PostPeriodically(Clock::duration interval, Task task) {
-  PostAfter(interval, [this, interval, task = std::move(task)]() mutable {
-    task();
-    PostPeriodically(interval, std::move(task));
-  });
 }
 
 void EventLoop::Stop() {
@@ -66,11 +51,7 @@ void EventLoop::Run() {
     }
     lock.unlock();
     for (const Task& task : batch) task();
-    const bool is_loaded = batch.size() >= kLoadedBatchSize;
     batch.clear();
-    if (after_batch_) after_batch_();
-    busy_time_ += Clock::now() - start;
-    if (is_loaded) std::this_thread::sleep_until(start + loaded_batch_interval_);
     lock.lock();
   }
 }

@@ -12,6 +12,10 @@ constexpr size_t kMaxConcurrentDedicatedWrites = 2;
 // A commit takes no further request once it has this size, which also bounds a log entry.
 constexpr size_t kMaxCommitBytes = size_t{32} << 20;
 constexpr size_t kBytesPerChange = size_t{8} << 10;
+// A commit costs about as much CPU time as ten small writes. So once concurrent writes have shared a
+// commit, the next one starts this much later, unless it is large already. A lone write never waits.
+constexpr std::chrono::milliseconds kBusyCommitInterval{8};
+constexpr size_t kMinEfficientCommitBytes = size_t{2} << 20;
 // A longer read is sent in pieces, so that a client's requests hold little memory.
 constexpr uint64_t kMaxUnstreamedSize = uint64_t{256} << 10;
 
@@ -78,8 +82,8 @@ Task<std::vector<absl::Status>> AsyncStore::Commit(std::vector<Change> changes, 
   Future<std::vector<absl::Status>> outcome(runtime_);
   pending_bytes_ += GetCommitBytes(changes);
   pending_commits_.push_back({std::move(changes), outcome.GetPromise()});
-  has_urgent_change_ |= urgency == Urgency::kUrgent || pending_bytes_ >= kMaxCommitBytes;
-  if (has_urgent_change_ || pending_commits_.size() == 1) changes_added_.NotifyAll();
+  if (urgency == Urgency::kUrgent || pending_bytes_ >= kMaxCommitBytes) ++urgent_request_count_;
+  if (urgent_request_count_ == 1 || pending_commits_.size() == 1) changes_added_.NotifyAll();
   co_return co_await outcome;
 }
 
@@ -93,12 +97,18 @@ Task<void> AsyncStore::RunCommits() {
   while (true) {
     while (pending_commits_.empty()) co_await changes_added_.Wait();
     co_await WhenAny(runtime_, WaitForUrgentChange(), runtime_.Sleep(kMaxDeferral));
+    const TimePoint next_start_time = runtime_.GetTime() + kBusyCommitInterval;
+    const bool is_busy = urgent_request_count_ > 1;
     co_await CommitPendingChanges();
+    const Duration delay = next_start_time - runtime_.GetTime();
+    if (is_busy && delay > Duration() && pending_bytes_ < kMinEfficientCommitBytes) {
+      co_await runtime_.Sleep(delay);
+    }
   }
 }
 
 Task<void> AsyncStore::WaitForUrgentChange() {
-  while (!has_urgent_change_) co_await changes_added_.Wait();
+  while (urgent_request_count_ == 0) co_await changes_added_.Wait();
 }
 
 Task<void> AsyncStore::CommitPendingChanges() {
@@ -118,7 +128,7 @@ Task<void> AsyncStore::CommitPendingChanges() {
     outcomes.emplace_back(std::move(pending.outcome), pending.changes.size());
     std::ranges::move(pending.changes, std::back_inserter(*changes));
   }
-  has_urgent_change_ = !pending_commits_.empty();
+  urgent_request_count_ = pending_commits_.empty() ? 0 : 1;
 
   commit_start_time_ = runtime_.GetTime();
   const std::vector<absl::Status> statuses = co_await RunOnPool(

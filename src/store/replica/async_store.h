@@ -80,7 +80,8 @@ class AsyncStore {
   PayloadCache payloads_;
   std::deque<PendingCommit> pending_commits_;
   size_t pending_bytes_ = 0;
-  bool has_urgent_change_ = false;
+  // Of `pending_commits_`.
+  size_t urgent_request_count_ = 0;
   Condition changes_added_;
   // TimePoint::max() while none is running.
   TimePoint commit_start_time_ = TimePoint::max();

@@ -10,38 +10,42 @@ constexpr size_t kRecordSize = 600;
 // The size of an input divided by that of its result.
 constexpr size_t kResultSizeDivisor = 4;
 constexpr size_t kKeySize = size_t{256} << 20;
-constexpr size_t kHashingThreadCount = 4;
 
-// Calls `done` once the object has been written and read.
-void PutAndGet(StoreClient& client, std::string name, std::string content,
-               const OperationDone& done) {
-  client.PutAsync(0, std::move(name), std::move(content),
-                  [&client, done](const absl::StatusOr<v1::ObjectReference>& reference) {
-                    if (!reference.ok()) return done(reference.status());
-                    client.GetAsync(*reference, [done](const auto& read) { done(read.status()); });
-                  });
+Task<absl::Status> PutAndGet(ObjectStore& store, std::string name, Buffer content) {
+  KL_CO_ASSIGN_OR_RETURN(const v1::ObjectReference reference,
+                         co_await store.Put(0, std::move(name), std::move(content)));
+  co_return (co_await store.Get(reference)).status();
+}
+
+Task<absl::Status> RunJob(ObjectStore& store, uint64_t index, Buffer input) {
+  KL_CO_RETURN_IF_ERROR(co_await PutAndGet(store, GetIndexedName("cells/", index), input));
+  co_return co_await PutAndGet(store, GetIndexedName("tenants/t/results/", index),
+                               input.GetSlice(0, input.GetSize() / kResultSizeDivisor));
 }
 
 // A job's latency covers its input and its result, but not its record and their deletion.
-nlohmann::ordered_json MeasureJobs(StoreClient& client, const LoadOptions& options) {
-  const std::string input = GenerateRandomBytes(options.object_size);
+nlohmann::ordered_json MeasureJobs(BlockingStore& client, const LoadOptions& options) {
+  const Buffer input(GenerateRandomBytes(options.object_size));
   const auto ignore = [](const auto& /*result*/) {};
   Collector collector([&](uint64_t begin, uint64_t end) {
     ThrowIfError(client.DeleteRange(0, "cells/", GetIndexedName("cells/", end)));
     for (uint64_t index = begin; index < end; ++index) {
-      client.DeleteAsync(0, GetIndexedName("tenants/t/results/", index), ignore);
-      client.DeleteAsync(0, GetIndexedName("tenants/jobs/", index), ignore);
+      for (const char* prefix : {"tenants/t/results/", "tenants/jobs/"}) {
+        client.Start([name = GetIndexedName(prefix, index)](
+                         ObjectStore& store) { return store.Delete(0, name); },
+                     ignore);
+      }
     }
   });
-  return MeasureLoad(options, kHashingThreadCount, [&](uint64_t index, const OperationDone& done) {
+  return MeasureLoad(options, 1, [&](uint64_t index, const OperationDone& done) {
     collector.RecordStart(index);
-    client.PutAsync(0, GetIndexedName("tenants/jobs/", index), input.substr(0, kRecordSize),
-                    ignore);
-    PutAndGet(client, GetIndexedName("cells/", index), input, [&, index, done](const auto& status) {
-      if (!status.ok()) return done(status);
-      PutAndGet(client, GetIndexedName("tenants/t/results/", index),
-                input.substr(0, input.size() / kResultSizeDivisor), done);
-    });
+    client.Start(
+        [=](ObjectStore& store) {
+          return store.Put(0, GetIndexedName("tenants/jobs/", index),
+                           input.GetSlice(0, kRecordSize));
+        },
+        ignore);
+    client.Start([=](ObjectStore& store) { return RunJob(store, index, input); }, done);
   });
 }
 
@@ -62,10 +66,12 @@ nlohmann::ordered_json MeasureKeyReads(TestGroup& group, bool is_verified,
   }
   return MeasureLoad(options, 1, [&](uint64_t index, const OperationDone& done) {
     const size_t range_index = index % digests.size();
-    group.GetClient().GetRangeAsync(
-        key, range_index * range_size, range_size,
-        [is_verified, digest = digests[range_index]](std::string_view range) {
-          return !is_verified || HashRange(range) == digest;
+    const auto verify = [is_verified, digest = digests[range_index]](std::string_view range) {
+      return !is_verified || HashRange(range) == digest;
+    };
+    group.GetClient().Start(
+        [=](ObjectStore& store) {
+          return store.GetRange(key, range_index * range_size, range_size, verify);
         },
         [done](const auto& read) { done(read.status()); });
   });

@@ -39,7 +39,7 @@ class JobLifecycleTest : public testing::Test {
 
   TestCluster cluster_;
   TestTenant tenant_{cluster_, "north"};
-  const std::unique_ptr<store::StoreClient> stores_ = OpenStores(cluster_);
+  const std::unique_ptr<BlockingStore> stores_ = OpenStores(cluster_);
   const TestBatch batch_ = tenant_.EncryptRecords(2);
 };
 

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "compiler/frontend/reference.h"
-#include "store/client/quorum_client.h"
 
 namespace keylease::test {
 
@@ -65,12 +64,12 @@ std::vector<std::string> ListNodeNames(const TestCluster& cluster, Role role) {
   return names;
 }
 
-std::unique_ptr<store::StoreClient> OpenStores(const TestCluster& cluster) {
+std::unique_ptr<BlockingStore> OpenStores(const TestCluster& cluster) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster.GetScratchDirectory() / "store-reader.pem");
   cluster.GetDirectory().IssueIdentity({Role::kOperator, "store-reader"}, files).value();
-  auto stores = store::CreateStoreClient(files).value();
+  auto stores = std::make_unique<BlockingStore>(files);
   const v1::CellRecord cell = cluster.GetClient().GetCell().value().cell();
   stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
   return stores;

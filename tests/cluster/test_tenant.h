@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/client.h"
-#include "store/client/store_client.h"
+#include "tests/support/blocking_store.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"
 
@@ -69,7 +69,7 @@ class TestTenant {
 std::vector<std::string> ListNodeNames(const TestCluster& cluster, Role role);
 
 // Reads the stores directly, with an operator's certificate.
-std::unique_ptr<store::StoreClient> OpenStores(const TestCluster& cluster);
+std::unique_ptr<BlockingStore> OpenStores(const TestCluster& cluster);
 
 // Returns once every finished job has left etcd.
 bool WaitUntilArchived(const TestCluster& cluster);

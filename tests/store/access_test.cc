@@ -78,12 +78,11 @@ TEST(AccessTest, OneStoreAtTwoAddressesIsNoQuorum) {
   group.StopNode(1);
   v1::StoreGroup description = GetStoreGroups(group.GetConfig(0)).front();
   description.set_addresses(1, description.addresses(2));
-  const auto client = CreateStoreClient(group.GetAuthority().IssueFiles(Role::kGateway, "node"),
-                                        {milliseconds(500)})
-                          .value();
-  client->SetGroups({description});
-  EXPECT_EQ(GetOutcome(client->Put(0, "name", "content")), "UNAVAILABLE");
-  EXPECT_EQ(GetOutcome(client->Stat(0, "other")), "UNAVAILABLE");
+  BlockingStore client(group.GetAuthority().IssueFiles(Role::kGateway, "node"),
+                       {milliseconds(500)});
+  client.SetGroups({description});
+  EXPECT_EQ(GetOutcome(client.Put(0, "name", "content")), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(client.Stat(0, "other")), "UNAVAILABLE");
 }
 
 }  // namespace

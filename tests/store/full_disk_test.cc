@@ -39,7 +39,7 @@ class FullDiskTest : public testing::Test {
 TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
   TestGroup group(kFastBackgroundRepair, disk_.GetPath());
   group.StartAllNodes();
-  StoreClient& client = group.GetClient();
+  BlockingStore& client = group.GetClient();
   const v1::ObjectReference reference = group.PutEverywhere("kept", content_);
   absl::Status status;
   for (int index = 0; status.ok(); ++index) {
@@ -57,7 +57,7 @@ TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
 TEST_F(FullDiskTest, FullStoresRestartAndServeWhatOneOfThemLacks) {
   TestGroup group(kFastBackgroundRepair, disk_.GetPath());
   group.StartAllNodes();
-  StoreClient& client = group.GetClient();
+  BlockingStore& client = group.GetClient();
   group.StopNode(2);
   const std::string prefix = GetResultPrefix("tenant", "job");
   const v1::ObjectReference reference = client.Put(0, prefix + "kept", content_).value();

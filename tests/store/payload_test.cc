@@ -16,7 +16,7 @@ class PayloadTest : public testing::Test {
   void SetUp() override { group_.StartAllNodes(); }
 
   TestGroup group_{kNoBackgroundRepair};
-  StoreClient& client_ = group_.GetClient();
+  BlockingStore& client_ = group_.GetClient();
   const std::string name_ = GetResultPrefix("tenant", "job") + "0";
   const std::string content_ = GenerateRandomBytes(50'000);
 };
@@ -36,10 +36,13 @@ TEST_F(PayloadTest, ConcurrentWritesOfEverySizeSurviveARestart) {
   const auto client = group_.CreateClient(std::chrono::minutes(2));
   for (size_t index = 0; index < kObjectCount; ++index) {
     const std::string name = fmt::format("{}{}", index % 3 == 0 ? name_ : kInputRoot, index);
-    references[index] = client->PutAsync(0, name, get_content(index), [&](const auto& reference) {
-      EXPECT_EQ(GetOutcome(reference), "OK");
-      remaining.count_down();
-    });
+    client->Start([name, content = Buffer(get_content(index))](
+                      ObjectStore& store) { return store.Put(0, name, content); },
+                  [&, index](const absl::StatusOr<v1::ObjectReference>& reference) {
+                    EXPECT_EQ(GetOutcome(reference), "OK");
+                    references[index] = reference.value_or(v1::ObjectReference());
+                    remaining.count_down();
+                  });
   }
   remaining.wait();
   for (size_t slot = 0; slot < kReplicaCount; ++slot) group_.StopNode(slot);
@@ -78,9 +81,8 @@ TEST_F(PayloadTest, DeletedAndRefusedContentIsNotReturned) {
 
 TEST_F(PayloadTest, DeferredWritesCommitWithoutAnUrgentOne) {
   const auto client =
-      CreateStoreClient(group_.GetAuthority().IssueFiles(Role::kCoordinator, "node"),
-                        {.is_background = true})
-          .value();
+      std::make_unique<BlockingStore>(group_.GetAuthority().IssueFiles(Role::kCoordinator, "node"),
+                                      QuorumOptions{.is_background = true});
   client->SetGroups(GetStoreGroups(group_.GetConfig(0)));
   ASSERT_EQ(GetOutcome(client->Put(0, name_, content_)), "OK");
   EXPECT_EQ(GetOutcome(client_.Stat(0, name_)), "OK");

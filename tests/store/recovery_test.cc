@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "runtime/asio/socket.h"
-#include "runtime/await.h"
 #include "store/client/quorum_operations.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -49,7 +48,7 @@ class RecoveryTest : public testing::Test {
   }
 
   TestGroup group_;
-  StoreClient& client_ = group_.GetClient();
+  BlockingStore& client_ = group_.GetClient();
   const std::string content_ = GenerateRandomBytes(50'000);
   // Empty until SaveDisk.
   const test::TemporaryDirectory saved_disk_;
@@ -160,17 +159,6 @@ TEST_F(RecoveryTest, PausedReplicaBlocksNoOperation) {
     }
     group_.StartAllNodes();
   }
-}
-
-TEST_F(RecoveryTest, DestroyingTheClientCancelsItsOperations) {
-  group_.StopNode(0);
-  group_.StopNode(1);
-  auto client = group_.CreateClient(milliseconds(60'000));
-  const auto status = AwaitResult<absl::Status>([&](auto done) {
-    client->DeleteAsync(0, "name", done);
-    client.reset();
-  });
-  EXPECT_EQ(GetOutcome(status), "CANCELLED");
 }
 
 TEST_F(RecoveryTest, ReadRepairsCorruptCopies) {

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "base/digest.h"
-#include "runtime/await.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -130,7 +129,7 @@ class ReleasedLayoutTest : public testing::Test {
   }
 
   TestGroup group_{kNoBackgroundRepair};
-  StoreClient& client_ = group_.GetClient();
+  BlockingStore& client_ = group_.GetClient();
   const std::string result_ = GenerateRandomBytes(50'000);
 };
 
@@ -138,10 +137,7 @@ TEST_F(ReleasedLayoutTest, OpensWholeAndMergesItsTombstones) {
   for (size_t slot = 0; slot < kReplicaCount; ++slot) WriteDirectory(slot, /*has_deletions=*/true);
   group_.StartAllNodes();
   ExpectOnlyKeptObjects();
-  const auto scan_jobs = [&] {
-    return AwaitResult<absl::StatusOr<ScanResult>>(
-        [&](auto done) { client_.ScanAsync(0, "jobs/", "jobs0", 10, done); });
-  };
+  const auto scan_jobs = [&] { return client_.Scan(0, "jobs/", "jobs0", 10); };
   // One page cannot hold all the tombstones until they are merged.
   EXPECT_LT(scan_jobs().value().end, "jobs/kept");
   ASSERT_EQ(client_.DeleteRange(0, "jobs/", "jobs/kept"), absl::OkStatus());

@@ -85,6 +85,13 @@ TEST_F(SimulatedGroupTest, AddingAGroupCuresAFullOne) {
   EXPECT_THAT(CountResultsInSecondGroup(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
 }
 
+TEST_F(SimulatedGroupTest, NamesAreSpreadOverAddedGroups) {
+  AddSecondGroup();
+  size_t count = 0;
+  for (int index = 0; index < 1000; ++index) count += client_->ChooseGroup(std::to_string(index));
+  EXPECT_NEAR(count, 500, 100);
+}
+
 TEST_F(SimulatedGroupTest, GroupWithoutAQuorumIsPassedOver) {
   AddSecondGroup();
   first_.CrashStore(0, SimulatedGroup::Crash::kProcess);

@@ -1,10 +1,10 @@
-// The contract of StoreClient, on a group without faults.
+// The contract of ObjectStore, on a group without faults.
 #include <fmt/format.h>
 #include <rapidcheck.h>
 
 #include <latch>
 
-#include "tests/store_fakes/in_memory_store.h"
+#include "tests/store_fakes/in_memory_object_store.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {
@@ -17,10 +17,10 @@ class StoreClientTest : public testing::Test {
   void SetUp() override { group_.StartAllNodes(); }
 
   TestGroup group_{kFastBackgroundRepair};
-  StoreClient& client_ = group_.GetClient();
+  BlockingStore& client_ = group_.GetClient();
 };
 
-std::vector<std::string> ListNames(StoreClient& client, const ListRequest& request) {
+std::vector<std::string> ListNames(BlockingStore& client, const ListRequest& request) {
   std::vector<std::string> names;
   const std::vector<Object> objects = client.List(0, request).value();
   names.reserve(objects.size());
@@ -68,10 +68,12 @@ TEST_F(StoreClientTest, ListsPastManyTombstones) {
   constexpr size_t kTombstoneCount = 10'000;
   std::latch remaining(kTombstoneCount);
   for (size_t index = 0; index < kTombstoneCount; ++index) {
-    client_.DeleteAsync(0, fmt::format("jobs/{:05}", index), [&](const absl::Status& status) {
-      EXPECT_EQ(status, absl::OkStatus());
-      remaining.count_down();
-    });
+    client_.Start(
+        [index](ObjectStore& store) { return store.Delete(0, fmt::format("jobs/{:05}", index)); },
+        [&](const absl::Status& status) {
+          EXPECT_EQ(status, absl::OkStatus());
+          remaining.count_down();
+        });
   }
   remaining.wait();
   ASSERT_EQ(GetOutcome(client_.Put(0, "jobs/last", "record")), "OK");
@@ -88,7 +90,8 @@ TEST_F(StoreClientTest, MatchesTheInMemoryStoreOnRandomOperations) {
     const auto draw_name = [&] {
       return fmt::format("{}{:02}", prefix, *rc::gen::resize(100, rc::gen::inRange(0, 12)));
     };
-    InMemoryStore model;
+    BlockingStore model(
+        [](Runtime& runtime) { return std::make_unique<InMemoryObjectStore>(runtime); });
     for (int step = 0; step < 16; ++step) {
       const std::string name = draw_name();
       switch (*rc::gen::element(0, 0, 0, 1, 2)) {
@@ -125,16 +128,6 @@ TEST_F(StoreClientTest, ReturnsTheSpaceOfDeletedObjects) {
   }
 }
 
-TEST_F(StoreClientTest, SpreadsNamesOverAddedGroups) {
-  v1::StoreGroup added = GetStoreGroups(group_.GetConfig(0)).front();
-  added.set_index(1);
-  client_.SetGroups({added});
-  size_t added_count = 0;
-  for (int index = 0; index < 1000; ++index)
-    added_count += client_.ChooseGroup(std::to_string(index));
-  EXPECT_NEAR(added_count, 500, 100);
-}
-
 TEST_F(StoreClientTest, RefusesTenantCertificates) {
   const v1::ObjectReference reference = client_.Put(0, "result", "content").value();
   const auto tenant = group_.CreateClient(milliseconds(300), Role::kTenant);
@@ -147,7 +140,7 @@ TEST_F(StoreClientTest, RefusesCertificatesOfAnotherAuthority) {
   const test::TestAuthority other_authority;
   v1::TlsFiles files = group_.GetConfig(0).tls();
   files.set_identity(other_authority.IssueFiles(Role::kGateway, "gateway").identity());
-  const auto client = CreateStoreClient(files, {milliseconds(300)}).value();
+  const auto client = std::make_unique<BlockingStore>(files, QuorumOptions{milliseconds(300)});
   client->SetGroups(GetStoreGroups(group_.GetConfig(0)));
   EXPECT_EQ(GetOutcome(client->Put(0, "name", "content")), "UNAVAILABLE");
   EXPECT_EQ(GetOutcome(client_.Stat(0, "name")), "NOT_FOUND");

@@ -88,9 +88,10 @@ std::filesystem::path TestGroup::GetDataDirectory(size_t slot) const {
   return configs_[slot].data_directory();
 }
 
-std::unique_ptr<StoreClient> TestGroup::CreateClient(std::chrono::milliseconds timeout,
-                                                     Role role) const {
-  auto client = CreateStoreClient(authority_.IssueFiles(role, "client"), {timeout}).value();
+std::unique_ptr<BlockingStore> TestGroup::CreateClient(std::chrono::milliseconds timeout,
+                                                       Role role) const {
+  auto client = std::make_unique<BlockingStore>(authority_.IssueFiles(role, "client"),
+                                                QuorumOptions{timeout});
   client->SetGroups(GetStoreGroups(configs_[0]));
   return client;
 }

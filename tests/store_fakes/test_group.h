@@ -12,13 +12,15 @@
 
 #include "runtime/asio/asio_runtime.h"
 #include "store/client/protocol.h"
-#include "store/client/quorum_client.h"
 #include "store/client/replica_channel.h"
 #include "store/replica/store_node.h"
+#include "tests/support/blocking_store.h"
 #include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::store {
+
+using test::BlockingStore;
 
 // Returns "OK" or the error code, such as "NOT_FOUND".
 std::string GetOutcome(const absl::Status& status);
@@ -68,9 +70,9 @@ class TestGroup {
   std::filesystem::path GetDataDirectory(size_t slot) const;
   const test::TestAuthority& GetAuthority() const { return authority_; }
 
-  StoreClient& GetClient() { return *client_; }
-  std::unique_ptr<StoreClient> CreateClient(std::chrono::milliseconds timeout,
-                                            Role role = Role::kGateway) const;
+  BlockingStore& GetClient() { return *client_; }
+  std::unique_ptr<BlockingStore> CreateClient(std::chrono::milliseconds timeout,
+                                              Role role = Role::kGateway) const;
 
   // These bypass the quorum. The default of `digest` is that of `content`.
   absl::Status PutAtReplica(size_t slot, const std::string& name, const std::string& content,
@@ -92,7 +94,7 @@ class TestGroup {
   std::array<v1::NodeConfig, kReplicaCount> configs_;
   std::array<std::unique_ptr<Node>, kReplicaCount> nodes_;
   std::unique_ptr<AsioRuntime> runtime_;
-  std::unique_ptr<StoreClient> client_;
+  std::unique_ptr<BlockingStore> client_;
 };
 
 }  // namespace keylease::store

@@ -12,8 +12,9 @@ constexpr size_t kMaxConcurrentDedicatedWrites = 2;
 // A commit takes no further request once it has this size, which also bounds a log entry.
 constexpr size_t kMaxCommitBytes = size_t{32} << 20;
 constexpr size_t kBytesPerChange = size_t{8} << 10;
-// A commit costs about as much CPU time as ten small writes. So once concurrent writes have shared a
-// commit, the next one starts this much later, unless it is large already. A lone write never waits.
+// A commit costs about as much CPU time as ten small writes. So once concurrent writes have shared
+// a commit, the next one starts this much later, unless it is large already. A lone write never
+// waits.
 constexpr std::chrono::milliseconds kBusyCommitInterval{8};
 constexpr size_t kMinEfficientCommitBytes = size_t{2} << 20;
 // A longer read is sent in pieces, so that a client's requests hold little memory.

@@ -11,7 +11,7 @@
 #include "client/key_generator.h"
 #include "deployment/cluster_client.h"
 #include "plan/executor.h"
-#include "store/client/quorum_client.h"
+#include "tests/support/blocking_store.h"
 
 namespace keylease::faults {
 namespace {
@@ -92,10 +92,10 @@ void AddSecretPatterns(const std::shared_ptr<const ckks::Context>& context,
   }
 }
 
-std::unique_ptr<store::StoreClient> OpenStores(const fs::path& cluster_directory) {
+std::unique_ptr<test::BlockingStore> OpenStores(const fs::path& cluster_directory) {
   const auto cluster = RequireValue(deployment::ClusterClient::Open(cluster_directory));
   auto stores =
-      RequireValue(store::CreateStoreClient(cluster->GetDirectory().GetOperatorTlsFiles()));
+      std::make_unique<test::BlockingStore>(cluster->GetDirectory().GetOperatorTlsFiles());
   const v1::CellRecord cell = RequireValue(cluster->GetCell()).cell();
   stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
   return stores;

@@ -81,6 +81,7 @@ class LimbSwitcher {
     const Rotation* rotation;
     Target* target;
     Factor weights;
+    bool is_key_packed = false;
     size_t key_tile_bytes = 0;
     // By term of the current group, and half. The second half of a seeded key is null.
     std::vector<std::array<const uint8_t*, 2>> key_limbs;
@@ -105,9 +106,8 @@ class LimbSwitcher {
     }
     if (key == nullptr) return;
     ++key_count_;
-    product.key_tile_bytes = key->GetStorage() == KeyStorage::kWords
-                                 ? tile_size_ * sizeof(uint64_t)
-                                 : kernels_.GetPackedBytes(tile_size_);
+    product.is_key_packed = key->GetStorage() != KeyStorage::kWords;
+    product.key_tile_bytes = product.is_key_packed ? kernels_.GetPackedBytes(tile_size_) : tile_size_ * sizeof(uint64_t);
     if (key->GetStorage() == KeyStorage::kSeeded) {
       product.expander.emplace(context_, key->GetHeader().seed());
     }
@@ -193,11 +193,13 @@ class LimbSwitcher {
   void ListProductOperands(const Product& product, size_t source_tile) {
     const size_t target_tile = product.rotation->target_tiles[source_tile];
     const size_t offset = target_tile * tile_size_;
+    const bool is_streamed = product.key_limbs.size() <= kMaxStreamedTermCount && product.is_key_packed;
+    const size_t key_bytes = is_streamed ? std::min(kKeyStreamBytes, product.key_tile_bytes) : product.key_tile_bytes;
     for (size_t half = 0; half < 2; ++half) {
       for (const auto& limbs : product.key_limbs) {
         if (limbs[half] == nullptr) continue;
         prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes,
-                           product.key_tile_bytes);
+  key_bytes);
       }
       if (product.target->limbs[0] + offset == last_listed_output_) continue;
       prefetch_list_.Add(product.target->limbs[half] + offset, tile_size_);
@@ -266,7 +268,7 @@ class LimbSwitcher {
     const KeyProduct arguments{
         .terms = digit_terms_.data(),
         .term_count = product.key_limbs.size(),
-        .is_key_packed = is_switched && rotation.key->GetStorage() != KeyStorage::kWords,
+        .is_key_packed = product.is_key_packed,
         .source_indices = rotation.source_indices.data() + offset,
         .addends = {GetAddendTile(task_.addends[0], source_tile),
                     GetAddendTile(is_switched ? task_.addends[1] : task_.switched, source_tile)},

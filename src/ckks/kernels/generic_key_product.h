@@ -60,7 +60,7 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
   using Permutation = typename Arithmetic::Permutation;
   constexpr size_t kLaneCount = Arithmetic::kLaneCount;
   constexpr size_t kStep = 2 * kLaneCount;
-  constexpr size_t kKeyPrefetchBytes = 256;
+  constexpr size_t kKeyPrefetchBytes = TermCount > 0 ? kKeyStreamBytes : 256;
   constexpr bool kIsShort = TermCount > 0;
 
   const KeyProduct& product = call.product;
@@ -156,6 +156,7 @@ void RunKeyProduct(const Arithmetic& arithmetic, const typename Arithmetic::Unpa
   };
   if (!product.is_key_packed) return run.template operator()<false, 0>();
   if (product.term_count == 1) return run.template operator()<true, 1>();
+  static_assert(kMaxStreamedTermCount == 2);
   if (product.term_count == 2) return run.template operator()<true, 2>();
   run.template operator()<true, 0>();
 }

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <new>
 #include <set>
+#include <thread>
 #include <vector>
 
 #include "ckks/kernels/prefetch.h"
@@ -19,6 +20,8 @@ namespace {
 
 constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kMinBlocksPerSlab = 32;
+// The most recently freed blocks that an allocation searches for one of its own thread.
+constexpr size_t kMaxSearchedBlockCount = 512;
 
 size_t RoundUp(size_t value, size_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
@@ -54,15 +57,20 @@ class SizeClass {
 
   void* Allocate() {
     if (idle_blocks_.empty()) AddIdleBlocks();
-    void* block = ToPointer(idle_blocks_.back());
-    idle_blocks_.pop_back();
+    // A block that another thread has freed is probably modified in another core's cache.
+    const auto oldest = idle_blocks_.end() - std::min(idle_blocks_.size(), kMaxSearchedBlockCount);
+    const std::thread::id thread = std::this_thread::get_id();
+    auto selected = idle_blocks_.end() - 1;
+    while (selected != oldest && selected->thread != thread) --selected;
+    void* block = ToPointer(selected->address);
+    idle_blocks_.erase(selected);
     ASAN_UNPOISON_MEMORY_REGION(block, stride_);
     return block;
   }
 
   void Free(void* block) {
     ASAN_POISON_MEMORY_REGION(block, stride_);
-    idle_blocks_.push_back(reinterpret_cast<uintptr_t>(block));
+    idle_blocks_.push_back({reinterpret_cast<uintptr_t>(block), std::this_thread::get_id()});
   }
 
   // Releases the least recently freed half of the idle blocks.
@@ -70,8 +78,8 @@ class SizeClass {
     const auto end = idle_blocks_.begin() + (idle_blocks_.size() + 1) / 2;
     std::set<uintptr_t> changed_slabs;
     for (auto block = idle_blocks_.begin(); block != end; ++block) {
-      const uintptr_t slab = *std::prev(slabs_.upper_bound(*block));
-      released_blocks_[slab].push_back(*block);
+      const uintptr_t slab = *std::prev(slabs_.upper_bound(block->address));
+      released_blocks_[slab].push_back(block->address);
       changed_slabs.insert(slab);
     }
     idle_blocks_.erase(idle_blocks_.begin(), end);
@@ -79,18 +87,24 @@ class SizeClass {
   }
 
  private:
+  struct IdleBlock {
+    uintptr_t address;
+    // The thread that freed the block, if any.
+    std::thread::id thread;
+  };
+
   // Reuses the released blocks of one slab, or else maps a slab.
   void AddIdleBlocks() {
     if (!released_blocks_.empty()) {
       auto slab = released_blocks_.extract(released_blocks_.begin());
       madvise(ToPointer(slab.key()), slab_bytes_, MADV_HUGEPAGE);
-      idle_blocks_ = std::move(slab.mapped());
+      for (const uintptr_t address : slab.mapped()) idle_blocks_.push_back({address});
       return;
     }
     const uintptr_t slab = *slabs_.insert(MapSlab(slab_bytes_)).first;
     if (is_secret_) madvise(ToPointer(slab), slab_bytes_, MADV_DONTDUMP);
-    for (size_t index = slab_bytes_ / stride_; index-- > 0;) {
-      idle_blocks_.push_back(slab + index * stride_);
+    for (size_t index = 0; index < slab_bytes_ / stride_; ++index) {
+      idle_blocks_.push_back({slab + index * stride_});
     }
   }
 
@@ -120,7 +134,7 @@ class SizeClass {
   const size_t slab_bytes_;
   std::set<uintptr_t> slabs_;
   // A stack, so that the next allocation is the block most likely to be cached.
-  std::vector<uintptr_t> idle_blocks_;
+  std::vector<IdleBlock> idle_blocks_;
   // By slab.
   std::map<uintptr_t, std::vector<uintptr_t>> released_blocks_;
 };

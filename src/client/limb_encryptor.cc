@@ -16,8 +16,7 @@ void LimbEncryptor::MaskTile(size_t digit_index, size_t prime_index, size_t tile
                              uint64_t* tile) {
   const size_t tile_size = ckks::GetTileSize(context_.GetRingDegree());
   auto* const mask = packed_mask_.GetData<uint8_t>();
-  ckks::PrefetchQueue no_prefetch;
-  expander_.ExpandTile(digit_index, prime_index, tile_index, mask, no_prefetch);
+  expander_.ExpandTile(digit_index, prime_index, tile_index, mask);
   const uint64_t* secret = negated_secret_.GetLimb(prime_index).data();
   context_.GetKernels(prime_index)
       .AddPackedProduct(tile, secret + tile_index * tile_size, mask, tile_size, tile);

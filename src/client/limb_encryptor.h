@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "ckks/kernels/prefetch.h"
 #include "ckks/keys/seed_expander.h"
 #include "ckks/ring/polynomial.h"
 #include "client/sampling.h"

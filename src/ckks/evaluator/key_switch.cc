@@ -107,7 +107,8 @@ class LimbSwitcher {
     if (key == nullptr) return;
     ++key_count_;
     product.is_key_packed = key->GetStorage() != KeyStorage::kWords;
-    product.key_tile_bytes = product.is_key_packed ? kernels_.GetPackedBytes(tile_size_) : tile_size_ * sizeof(uint64_t);
+    product.key_tile_bytes =
+        product.is_key_packed ? kernels_.GetPackedBytes(tile_size_) : tile_size_ * sizeof(uint64_t);
     if (key->GetStorage() == KeyStorage::kSeeded) {
       product.expander.emplace(context_, key->GetHeader().seed());
     }
@@ -193,13 +194,14 @@ class LimbSwitcher {
   void ListProductOperands(const Product& product, size_t source_tile) {
     const size_t target_tile = product.rotation->target_tiles[source_tile];
     const size_t offset = target_tile * tile_size_;
-    const bool is_streamed = product.key_limbs.size() <= kMaxStreamedTermCount && product.is_key_packed;
-    const size_t key_bytes = is_streamed ? std::min(kKeyStreamBytes, product.key_tile_bytes) : product.key_tile_bytes;
+    const bool is_streamed =
+        product.key_limbs.size() <= kMaxStreamedTermCount && product.is_key_packed;
+    const size_t key_bytes =
+        is_streamed ? std::min(kKeyStreamBytes, product.key_tile_bytes) : product.key_tile_bytes;
     for (size_t half = 0; half < 2; ++half) {
       for (const auto& limbs : product.key_limbs) {
         if (limbs[half] == nullptr) continue;
-        prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes,
-  key_bytes);
+        prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes, key_bytes);
       }
       if (product.target->limbs[0] + offset == last_listed_output_) continue;
       prefetch_list_.Add(product.target->limbs[half] + offset, tile_size_);
@@ -241,7 +243,7 @@ class LimbSwitcher {
   }
 
   // Points the terms to the key's tiles, and expands the uniform ones of a seeded key.
-  void LoadKeyTiles(Product& product, size_t target_tile, PrefetchQueue& queue) {
+  void LoadKeyTiles(Product& product, size_t target_tile) {
     for (size_t index = 0; index < product.key_limbs.size(); ++index) {
       const auto [b, a] = product.key_limbs[index];
       const size_t offset = target_tile * product.key_tile_bytes;
@@ -253,8 +255,7 @@ class LimbSwitcher {
       if (index == uniform_tiles_.size())
         uniform_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
       auto* packed = uniform_tiles_[index].GetData<uint8_t>();
-      product.expander->ExpandTile(key_digit_indices_[index], prime_index_, target_tile, packed,
-                                   queue);
+      product.expander->ExpandTile(key_digit_indices_[index], prime_index_, target_tile, packed);
       digit_terms_[index].key_halves[1] = packed;
     }
   }
@@ -278,10 +279,9 @@ class LimbSwitcher {
         .outputs = {target.limbs[0] + offset, target.limbs[1] + offset},
         .accumulates = target.written_tiles[target_tile]};
     target.written_tiles[target_tile] = true;
-    const size_t pass_count =
-        (product.expander ? 2 : 1) * std::max<size_t>(arguments.term_count, 1);
+    LoadKeyTiles(product, target_tile);
+    const size_t pass_count = std::max<size_t>(arguments.term_count, 1);
     prefetch_list_.LoadDuring(pass_count * tile_size_, [&](PrefetchQueue& queue) {
-      LoadKeyTiles(product, target_tile, queue);
       kernels_.MultiplyKey(arguments, tile_size_, queue);
     });
   }

@@ -15,8 +15,6 @@ constexpr uint8_t kLastPrimeIndex = 0xFF;
 
 // The seed is the cipher key, then the start of the counter block, whose last bytes start at zero.
 constexpr size_t kNonceBytes = 12;
-// The bytes generated between two bursts of prefetches.
-constexpr size_t kPieceBytes = 2048;
 
 }  // namespace
 
@@ -54,7 +52,7 @@ void SeedExpander::ReplaceRejectedValues(const LimbKernels& kernels, size_t tile
 }
 
 void SeedExpander::ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index,
-                              uint8_t* packed, PrefetchQueue& prefetch) {
+                              uint8_t* packed) {
   counter_block_ = nonce_;
   counter_block_[0] ^= digit_index;
   counter_block_[1] ^=
@@ -63,13 +61,7 @@ void SeedExpander::ExpandTile(size_t digit_index, size_t prime_index, size_t til
   const LimbKernels& kernels = context_.GetKernels(prime_index);
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
   const size_t byte_count = kernels.GetPackedBytes(tile_size);
-
-  const size_t burst_count = prefetch.GetBurstCount(tile_size * kPieceBytes / byte_count);
-  const size_t step = burst_count == 0 ? byte_count : kPieceBytes;
-  for (size_t begin = 0; begin < byte_count; begin += step) {
-    prefetch.Advance(burst_count);
-    ReadStream(begin, std::min(step, byte_count - begin), packed + begin);
-  }
+  ReadStream(0, byte_count, packed);
   // With a prime just below a power of two, as SEAL selects, a rejection is rare.
   if (!kernels.Unpack(packed, tile_size, nullptr))
     ReplaceRejectedValues(kernels, tile_size, packed);
@@ -78,9 +70,8 @@ void SeedExpander::ExpandTile(size_t digit_index, size_t prime_index, size_t til
 void SeedExpander::ExpandLimb(size_t digit_index, size_t prime_index, uint8_t* packed) {
   const size_t tile_size = GetTileSize(context_.GetRingDegree());
   const size_t tile_bytes = context_.GetKernels(prime_index).GetPackedBytes(tile_size);
-  PrefetchQueue no_prefetch;
   for (size_t tile_index = 0; tile_index < context_.GetRingDegree() / tile_size; ++tile_index) {
-    ExpandTile(digit_index, prime_index, tile_index, packed + tile_index * tile_bytes, no_prefetch);
+    ExpandTile(digit_index, prime_index, tile_index, packed + tile_index * tile_bytes);
   }
 }
 

@@ -5,7 +5,6 @@
 #include <memory>
 #include <string_view>
 
-#include "ckks/kernels/prefetch.h"
 #include "ckks/keys/key_stream.h"
 #include "ckks/ring/context.h"
 
@@ -19,9 +18,8 @@ class SeedExpander {
  public:
   SeedExpander(const Context& context, std::string_view seed);
 
-  // Writes one tile in bit-packed form. It counts as one pass over the tile for `prefetch`.
-  void ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index, uint8_t* packed,
-                  PrefetchQueue& prefetch);
+  // Writes one tile in bit-packed form.
+  void ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index, uint8_t* packed);
   // Writes every tile of a limb.
   void ExpandLimb(size_t digit_index, size_t prime_index, uint8_t* packed);
 

@@ -1,3 +1,4 @@
 add_subdirectory(simulator)
 add_subdirectory(etcd_model)
-keylease_add_test(simulation keylease_simulator)
+keylease_add_test(simulation keylease_client keylease_coordinator keylease_etcd_model keylease_gateway
+  keylease_store_fakes keylease_worker)

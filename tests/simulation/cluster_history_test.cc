@@ -1,0 +1,176 @@
+// Seeded histories of a whole cluster under load and random faults.
+//
+// KEYLEASE_SEEDS=FIRST,COUNT selects the seeds of the first test, such as one that has failed, and
+// KEYLEASE_LOG_LEVEL=info shows the nodes' logs.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <openssl/rand.h>
+
+#include <cstdio>
+#include <sstream>
+
+#include "base/logging.h"
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/simulated_tenant.h"
+
+namespace keylease::simulation {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kFaultCount = 20;
+constexpr int kJobLoopsPerTenant = 2;
+constexpr std::chrono::seconds kRecoveryTimeout{120};
+constexpr uint64_t kShardCount = 10;
+constexpr uint64_t kSeedsPerShard = 100;
+
+// Makes the tenants' secrets, keys and ciphertexts, which come from OpenSSL, depend on a seed.
+class SeededOpenSsl {
+ public:
+  explicit SeededOpenSsl(uint64_t seed) {
+    static const RAND_METHOD kMethod{.bytes = [](unsigned char* bytes, int count) {
+      std::generate_n(bytes, count, std::ref(random));
+      return 1;
+    }};
+    random.seed(seed);
+    RAND_set_rand_method(&kMethod);
+  }
+  ~SeededOpenSsl() { RAND_set_rand_method(RAND_OpenSSL()); }
+
+ private:
+  static inline std::mt19937_64 random;
+};
+
+class ClusterHistory {
+ public:
+  explicit ClusterHistory(uint64_t seed) : cluster_(seed, key_budget_bytes_), openssl_(seed) {
+    for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
+    if (!FinishTasks("the set-up")) return;
+    FaultInjector faults(cluster_);
+    RunLoadWithFaults(faults);
+    if (!FinishTasks("the load")) return;
+    tasks_.Spawn(tenants_[0].CheckAllJobs("south"));
+    tasks_.Spawn(tenants_[1].CheckAllJobs("north"));
+    if (!FinishTasks("the final reads")) return;
+    tasks_.Spawn(WaitUntilEtcdHasNoJob());
+    FinishTasks("archival (G6)");
+    if (cluster_.GetPeakKeyBytes() > key_budget_bytes_) {
+      report_.violations.push_back(fmt::format("P5: a worker held {} key bytes of {}",
+                                               cluster_.GetPeakKeyBytes(), key_budget_bytes_));
+    }
+  }
+
+  const HistoryReport& GetReport() const { return report_; }
+  uint64_t GetTraceDigest() const { return simulator_.GetTraceDigest(); }
+  uint64_t GetEventCount() const { return simulator_.GetEventCount(); }
+
+ private:
+  void RunLoadWithFaults(FaultInjector& faults) {
+    for (SimulatedTenant& tenant : tenants_) {
+      for (int loop = 0; loop < kJobLoopsPerTenant; ++loop)
+        tasks_.Spawn(tenant.RunJobs(is_stopping_));
+      tasks_.Spawn(tenant.RegenerateKeys(is_stopping_));
+    }
+    for (int count = 0; count < kFaultCount; ++count) {
+      faults.InjectFault();
+      // Short faults race with the calls in flight, and long ones outlast the failure detectors.
+      simulator_.RunFor(
+          milliseconds(simulator_.DrawInteger(simulator_.DrawInteger(8) == 0 ? 8000 : 600)));
+      if (simulator_.DrawInteger(2) == 0) faults.RepairFaults();
+    }
+    faults.CutPowerAndLoseDisk();
+    faults.RepairFaults();
+    is_stopping_ = true;
+  }
+
+  Task<void> WaitUntilEtcdHasNoJob() {
+    while (true) {
+      const auto cell =
+          co_await cluster_.CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
+      if (cell.ok() && cell->recent_job_count() == 0) co_return;
+      co_await cluster_.GetClientRuntime().Sleep(milliseconds(500));
+    }
+  }
+
+  // Returns whether the history has no violation so far.
+  bool FinishTasks(std::string_view phase) {
+    const auto is_done = [this] {
+      return tasks_.GetTaskCount() == 0 || !report_.violations.empty();
+    };
+    if (!simulator_.RunUntil(is_done, kRecoveryTimeout)) {
+      report_.violations.push_back(fmt::format("G7: {} did not finish within {} s without faults",
+                                               phase, kRecoveryTimeout.count()));
+    }
+    return report_.violations.empty();
+  }
+
+  // A worker cannot hold the keys of both tenants.
+  const uint64_t key_budget_bytes_ = SimulatedTenant::GetKeyBytesOfJob() * 3 / 4;
+  SimulatedCluster cluster_;
+  const SeededOpenSsl openssl_;
+  Simulator& simulator_ = cluster_.GetSimulator();
+  HistoryReport report_;
+  std::array<SimulatedTenant, 2> tenants_{
+      {{cluster_, "north", report_}, {cluster_, "south", report_}}};
+  bool is_stopping_ = false;
+  TaskGroup tasks_;
+};
+
+class ClusterHistoryTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
+  uint64_t first_seed = GetParam();
+  uint64_t seed_count = kSeedsPerShard;
+  if (const char* seeds = std::getenv("KEYLEASE_SEEDS")) {
+    if (GetParam() != 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
+    char comma = 0;
+    std::istringstream(seeds) >> first_seed >> comma >> seed_count;
+  }
+  if (const char* level = std::getenv("KEYLEASE_LOG_LEVEL")) {
+    ASSERT_EQ(InitializeLogging("simulation", level), absl::OkStatus());
+  }
+  HistoryReport total;
+  uint64_t event_count = 0;
+  uint64_t digest = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const ClusterHistory history(seed);
+    const HistoryReport& report = history.GetReport();
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+    total.verified_job_count += report.verified_job_count;
+    total.failed_job_count += report.failed_job_count;
+    total.generation_count += report.generation_count;
+    event_count += history.GetEventCount();
+    digest ^= history.GetTraceDigest();
+  }
+  fmt::print(
+      "{} histories: {} verified and {} failed or cancelled jobs, {} generations, {} events, "
+      "digest {:x}\n",
+      seed_count, total.verified_job_count, total.failed_job_count, total.generation_count,
+      event_count, digest);
+  // A cluster that failed every job would break no promise.
+  EXPECT_GT(total.verified_job_count, total.failed_job_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClusterHistoryTest,
+                         testing::Range(uint64_t{0}, kShardCount* kSeedsPerShard, kSeedsPerShard));
+
+// Addresses and the order of hash tables differ between processes.
+TEST(ClusterReplayTest, AnotherProcessReplaysTheSameHistories) {
+  constexpr uint64_t kSeedCount = 20;
+  uint64_t digest = 0;
+  // The other process runs the seeds in the opposite order, so no history may depend on an earlier
+  // one.
+  for (uint64_t seed = kSeedCount; seed-- > 0;) digest ^= ClusterHistory(seed).GetTraceDigest();
+
+  const std::string command =
+      fmt::format("KEYLEASE_SEEDS=0,{} /proc/{}/exe --gtest_filter='*KeepsEveryPromise/0'",
+                  kSeedCount, getpid());
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
+  std::string text;
+  for (int character = 0; (character = std::fgetc(output.get())) != EOF;)
+    text += static_cast<char>(character);
+  EXPECT_THAT(text, testing::HasSubstr(fmt::format("digest {:x}\n", digest)));
+}
+
+}  // namespace
+}  // namespace keylease::simulation

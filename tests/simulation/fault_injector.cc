@@ -1,0 +1,81 @@
+#include "tests/simulation/fault_injector.h"
+
+namespace keylease::simulation {
+
+using std::chrono::milliseconds;
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      simulator_(cluster.GetSimulator()),
+      bad_slot_(Draw(store::kReplicaCount)),
+      old_disk_(cluster.GetStores().GetDisk(bad_slot_).Clone()) {}
+
+void FaultInjector::InjectFault() {
+  const v1::NodeDescription& node = DrawNode();
+  const v1::NodeDescription& other = DrawNode();
+  const std::string& name = node.name();
+  const milliseconds delay(Draw(1500));
+  store::SimulatedGroup& stores = cluster_.GetStores();
+  const std::function<void()> faults[] = {
+      [&] { cluster_.CrashNode(node, Simulator::Crash::kProcess); },
+      [&] { cluster_.CrashNode(node, Simulator::Crash::kPowerLoss); },
+      [&] {
+        cluster_.CrashNode(node, Simulator::Crash::kPowerLoss);
+        cluster_.StartNode(node);
+      },
+      [&] { simulator_.PauseNode(name); }, [&] { IsolateNode(name); },
+      [&] { simulator_.SetLink(name, other.name(), {.is_blocked = true}); },
+      [&] {
+        simulator_.SetLink(name, other.name(),
+                           {.extra_latency = delay, .bytes_per_second = 50'000});
+      },
+      [&] { simulator_.RedirectAddress(node.address(), other.address()); },
+      // A greater offset may end a drain early, which the guarantees permit.
+      [&] { simulator_.SetClockOffset(name, milliseconds(Draw(40'000)) - milliseconds(20'000)); },
+      [&] { simulator_.SetPoolDelay(name, Pool::kDisk, delay); },
+      [&] { simulator_.SetPoolDelay(name, Pool::kCompute, delay); },
+      [&] { cluster_.GetEtcd().SetQuorum(false); },
+      [&] { cluster_.GetEtcd().SetReachable(name, false); },
+      [&] { cluster_.GetEtcd().SetFaultPercent(Draw(30)); },
+      [&] { stores.GetDisk(Draw(store::kReplicaCount)).FailWritesAfter(Draw(10)); },
+      [&] { stores.GetDisk(bad_slot_).FlipRandomBit(".segment"); },
+      [&] { RestartStoreOnDisk(Draw(2) == 0 ? nullptr : old_disk_->Clone()); }};
+  faults[Draw(std::size(faults))]();
+}
+
+void FaultInjector::RepairFaults() {
+  simulator_.RepairNetwork();
+  cluster_.GetEtcd().SetQuorum(true);
+  cluster_.GetEtcd().SetFaultPercent(0);
+  for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
+    cluster_.GetStores().GetDisk(slot).FailWritesAfter(std::nullopt);
+  }
+  for (const v1::NodeDescription& node : cluster_.GetNodes()) {
+    cluster_.GetEtcd().SetReachable(node.name(), true);
+    for (const Pool pool : {Pool::kDisk, Pool::kCompute})
+      simulator_.SetPoolDelay(node.name(), pool, {});
+    cluster_.StartNode(node);
+    simulator_.ResumeNode(node.name());
+  }
+}
+
+void FaultInjector::CutPowerAndLoseDisk() {
+  for (const v1::NodeDescription& node : cluster_.GetNodes()) {
+    cluster_.CrashNode(node, Simulator::Crash::kPowerLoss);
+  }
+  cluster_.GetStores().ReplaceDisk(bad_slot_);
+}
+
+void FaultInjector::IsolateNode(const std::string& name) {
+  for (const v1::NodeDescription& other : cluster_.GetNodes()) {
+    simulator_.SetLink(name, other.name(), {.is_blocked = true});
+    simulator_.SetLink(other.name(), name, {.is_blocked = true});
+  }
+}
+
+void FaultInjector::RestartStoreOnDisk(std::shared_ptr<store::SimulatedDisk> disk) {
+  cluster_.GetStores().ReplaceDisk(bad_slot_, std::move(disk));
+  cluster_.GetStores().StartStore(bad_slot_);
+}
+
+}  // namespace keylease::simulation

@@ -1,0 +1,115 @@
+#include "tests/simulation/simulated_cluster.h"
+
+#include <fmt/format.h>
+
+#include "store/client/quorum_store.h"
+#include "worker/worker_node.h"
+
+namespace keylease::simulation {
+namespace {
+
+constexpr uint64_t kWorkspaceBudgetBytes = uint64_t{256} << 20;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, uint64_t key_budget_bytes)
+    : key_budget_bytes_(key_budget_bytes), simulator_(seed) {
+  AddNodes(Role::kStore, store::kReplicaCount);
+  for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
+    nodes_[slot].set_address(stores_.GetDescription().addresses(static_cast<int>(slot)));
+  }
+  AddNodes(Role::kCoordinator, 2);
+  AddNodes(Role::kGateway, 2);
+  AddNodes(Role::kWorker, 3);
+  for (const v1::NodeDescription& node : nodes_) StartNode(node);
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (const v1::NodeDescription& node : nodes_) CrashNode(node, Simulator::Crash::kPowerLoss);
+}
+
+void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
+  if (simulator_.IsRunning(node.name())) return;
+  const Role role = ParseRole(node.role()).value();
+  if (role == Role::kStore) return stores_.StartStore(&node - nodes_.data());
+  const auto run = role == Role::kGateway       ? &SimulatedCluster::RunGateway
+                   : role == Role::kCoordinator ? &SimulatedCluster::RunCoordinator
+                                                : &SimulatedCluster::RunWorker;
+  simulator_.StartNode(node.name(), role, std::bind_front(run, this, MakeConfig(node)));
+}
+
+void SimulatedCluster::CrashNode(const v1::NodeDescription& node, Simulator::Crash crash) {
+  if (node.role() == GetRoleName(Role::kStore))
+    return stores_.CrashStore(&node - nodes_.data(), crash);
+  peak_key_bytes_ = GetPeakKeyBytes();
+  simulator_.CrashNode(node.name(), crash);
+}
+
+uint64_t SimulatedCluster::GetPeakKeyBytes() const {
+  uint64_t byte_count = peak_key_bytes_;
+  for (const auto& [name, worker] : workers_) {
+    byte_count = std::max(byte_count, worker->GetStatus().peak_key_bytes());
+  }
+  return byte_count;
+}
+
+// The short timeouts cancel handlers at every step.
+Duration SimulatedCluster::DrawCallTimeout() {
+  if (simulator_.DrawInteger(8) != 0) return std::chrono::seconds(8);
+  return std::chrono::microseconds(simulator_.DrawInteger(30'000));
+}
+
+void SimulatedCluster::AddNodes(Role role, int count) {
+  for (int index = 0; index < count; ++index) {
+    v1::NodeDescription& node = nodes_.emplace_back();
+    node.set_name(fmt::format("{}-{}", GetRoleName(role), index));
+    node.set_role(std::string(GetRoleName(role)));
+    node.set_address(node.name() + ":7400");
+    node.set_cell("main");
+    if (role == Role::kGateway) gateway_names_.push_back(node.name());
+    if (role != Role::kWorker) continue;
+    node.set_key_budget_bytes(key_budget_bytes_);
+    node.set_workspace_budget_bytes(kWorkspaceBudgetBytes);
+    node.set_thread_count(1);
+  }
+}
+
+v1::NodeConfig SimulatedCluster::MakeConfig(const v1::NodeDescription& node) const {
+  v1::NodeConfig config;
+  *config.mutable_node() = node;
+  config.mutable_peers()->Assign(nodes_.begin(), nodes_.end());
+  config.mutable_settings()->set_allow_insecure_parameters(true);
+  // A worker writes there only to spill values, which its workspace never requires here.
+  config.set_data_directory(directory_.GetPath() / node.name());
+  return config;
+}
+
+Task<void> SimulatedCluster::RunGateway(v1::NodeConfig config, Runtime& runtime) {
+  Gateway gateway{{runtime, config, store::CreateQuorumStore(runtime)}};
+  gateways_[config.node().name()] = &gateway;
+  const absl::Cleanup unregister = [&] { gateways_.erase(config.node().name()); };
+  co_await WaitUntilCancelled();
+}
+
+Task<void> SimulatedCluster::RunCoordinator(v1::NodeConfig config, Runtime& runtime) {
+  const std::string& name = config.node().name();
+  const auto create_store_client = [&runtime](bool is_background) {
+    return store::CreateQuorumStore(runtime, {.is_background = is_background});
+  };
+  const auto node = coordinator::Coordinator::Create(
+                        runtime, config, {etcd_.Connect(runtime, name), create_store_client})
+                        .value();
+  coordinators_[name] = node.get();
+  const absl::Cleanup unregister = [&] { coordinators_.erase(name); };
+  co_await WaitUntilCancelled();
+}
+
+Task<void> SimulatedCluster::RunWorker(v1::NodeConfig config, Runtime& runtime) {
+  const auto node =
+      (co_await worker::CreateWorker(runtime, config, store::CreateQuorumStore(runtime))).value();
+  workers_[config.node().name()] = node.get();
+  const absl::Cleanup unregister = [&] { workers_.erase(config.node().name()); };
+  co_await WaitUntilCancelled();
+}
+
+}  // namespace keylease::simulation

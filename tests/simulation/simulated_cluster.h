@@ -1,0 +1,124 @@
+// A whole cluster in one thread: real gateways, coordinators, workers and stores, on simulated
+// machines and disks and a model of etcd.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "gateway/call.h"
+#include "tests/simulation/etcd_model/etcd_model.h"
+#include "tests/store_fakes/simulated_group.h"
+#include "tests/support/test_authority.h"
+
+namespace keylease::simulation {
+
+// A gateway's response, with the payload that gRPC would have sent inside it.
+template <typename Response>
+struct GatewayResponse {
+  Response message;
+  Buffer attachment;
+};
+
+class SimulatedCluster {
+ public:
+  // Starts every node.
+  SimulatedCluster(uint64_t seed, uint64_t key_budget_bytes);
+  ~SimulatedCluster();
+
+  Simulator& GetSimulator() { return simulator_; }
+  EtcdModel& GetEtcd() { return etcd_; }
+  store::SimulatedGroup& GetStores() { return stores_; }
+  // The runtime of the tenants and the operator, on which no fault acts.
+  Runtime& GetClientRuntime() { return client_runtime_; }
+  const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
+
+  // Has no effect on a running node.
+  void StartNode(const v1::NodeDescription& node);
+  void CrashNode(const v1::NodeDescription& node, Simulator::Crash crash);
+
+  // The most resident key bytes that any worker has had.
+  uint64_t GetPeakKeyBytes() const;
+
+  // Runs `handle(call, arguments...)` on a random gateway. As over gRPC, the call fails if that
+  // gateway crashes, and the handler is cancelled at the call's timeout.
+  template <typename Response, typename... Arguments>
+  Task<absl::StatusOr<GatewayResponse<Response>>> CallGateway(
+      std::string tenant, Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
+      std::type_identity_t<Arguments>... arguments) {
+    using Result = absl::StatusOr<GatewayResponse<Response>>;
+    const std::string& name = gateway_names_[simulator_.DrawInteger(gateway_names_.size())];
+    const Duration timeout = DrawCallTimeout();
+    if (!gateways_.contains(name)) co_return MakeError(ErrorCode::kUnavailable, name + " is down");
+    Gateway& gateway = *gateways_.at(name);
+    Runtime& runtime = gateway.backend.GetRuntime();
+    Future<Result> result(client_runtime_);
+    gateway.calls.Spawn(SendResult(WithTimeout(runtime, timeout,
+                                               RunHandler(gateway.backend, std::move(tenant),
+                                                          handle, std::move(arguments)...)),
+                                   result.GetPromise()));
+    co_return co_await WithTimeout(client_runtime_, timeout, AwaitFuture(std::move(result)));
+  }
+
+  // Calls a random coordinator, which fails with UNAVAILABLE unless it is active.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallOperator(
+      Task<absl::StatusOr<Response>> (coordinator::Term::*method)(Request), Request request) {
+    if (coordinators_.empty()) co_return MakeError(ErrorCode::kUnavailable, "no coordinator runs");
+    const auto entry =
+        std::next(coordinators_.begin(), simulator_.DrawInteger(coordinators_.size()));
+    co_return co_await entry->second->CallTerm(method, std::move(request));
+  }
+
+ private:
+  struct Gateway {
+    gateway::Backend backend;
+    TaskGroup calls;
+  };
+
+  template <typename Response, typename... Arguments>
+  static Task<absl::StatusOr<GatewayResponse<Response>>> RunHandler(
+      gateway::Backend& backend, std::string tenant,
+      Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
+      Arguments... arguments) {
+    // A paused gateway gets no further than this.
+    co_await Yield(backend.GetRuntime());
+    gateway::Call call(backend, {Role::kTenant, std::move(tenant), "1"});
+    KL_CO_RETURN_IF_ERROR(backend.GetLimits().AdmitCall(call.caller));
+    KL_CO_ASSIGN_OR_RETURN(Response response, co_await handle(call, std::move(arguments)...));
+    co_return GatewayResponse<Response>{std::move(response), call.attachment.content};
+  }
+
+  template <typename Result>
+  static Task<void> SendResult(Task<Result> handler, Promise<Result> promise) {
+    Result result = MakeError(ErrorCode::kUnavailable, "the gateway has crashed");
+    const absl::Cleanup send = [&] { promise.SetValue(std::move(result)); };
+    result = co_await std::move(handler);
+  }
+
+  Duration DrawCallTimeout();
+  void AddNodes(Role role, int count);
+  v1::NodeConfig MakeConfig(const v1::NodeDescription& node) const;
+  Task<void> RunGateway(v1::NodeConfig config, Runtime& runtime);
+  Task<void> RunCoordinator(v1::NodeConfig config, Runtime& runtime);
+  Task<void> RunWorker(v1::NodeConfig config, Runtime& runtime);
+
+  const uint64_t key_budget_bytes_;
+  const test::TemporaryDirectory directory_;
+  Simulator simulator_;
+  EtcdModel etcd_{simulator_};
+  store::SimulatedGroup stores_{simulator_, 0};
+  Runtime& client_runtime_ = simulator_.AddNode("client", Role::kTenant);
+  // The stores come first, in the order of their slots.
+  std::vector<v1::NodeDescription> nodes_;
+  std::vector<std::string> gateway_names_;
+  // The running nodes, by name.
+  std::map<std::string, Gateway*> gateways_;
+  std::map<std::string, coordinator::Coordinator*> coordinators_;
+  std::map<std::string, const HostedNode*> workers_;
+  // Of the workers that have crashed.
+  uint64_t peak_key_bytes_ = 0;
+};
+
+}  // namespace keylease::simulation

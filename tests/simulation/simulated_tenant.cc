@@ -1,0 +1,329 @@
+#include "tests/simulation/simulated_tenant.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/identifiers.h"
+#include "client/batch_encryptor.h"
+#include "client/key_generator.h"
+#include "client/result_decryptor.h"
+#include "compiler/compiler.h"
+#include "gateway/circuit_handlers.h"
+#include "gateway/job_handlers.h"
+#include "gateway/key_handlers.h"
+#include "gateway/submission_handlers.h"
+#include "plan/plan.h"
+
+namespace keylease::simulation {
+namespace {
+
+using std::chrono::milliseconds;
+
+// y[i] = x[i] * x[i + 1], which needs a rotation key and the relinearization key.
+constexpr size_t kRecordLength = 4;
+constexpr char kCircuit[] = R"({
+  "name": "product", "max_error": 0.001,
+  "inputs": [{"name": "x", "length": 4, "min": -1, "max": 1}],
+  "nodes": [{"name": "next", "op": "rotate", "inputs": ["x"], "steps": 1},
+            {"name": "y", "op": "multiply", "inputs": ["x", "next"]}],
+  "outputs": ["y"]})";
+
+const ckks::Parameters& GetParameters() {
+  static const ckks::Parameters kParameters = ckks::Parameters::FromName("model-256").value();
+  return kParameters;
+}
+
+const std::vector<v1::KeySlice>& GetKeySlices() {
+  static const std::vector<v1::KeySlice> kSlices =
+      compiler::SelectKeys(std::array{compiler::ParseCircuit(kCircuit).value()}, GetParameters())
+          .value();
+  return kSlices;
+}
+
+bool IsOutcome(v1::JobState state) { return state > v1::JOB_STATE_RUNNING; }
+
+Task<absl::StatusOr<std::optional<v1::UploadKeyRequest>>> EndKeyStream() { co_return std::nullopt; }
+
+}  // namespace
+
+SimulatedTenant::SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report)
+    : cluster_(cluster),
+      runtime_(cluster.GetClientRuntime()),
+      name_(std::move(name)),
+      report_(report) {}
+
+uint64_t SimulatedTenant::GetKeyBytesOfJob() {
+  return plan::GetKeyBytes(GetParameters(), GetKeySlices());
+}
+
+Task<void> SimulatedTenant::SetUp() {
+  v1::CreateTenantRequest creation;
+  creation.set_name(name_);
+  creation.set_allow_existing(true);
+  absl::Status status = (co_await Retry([&] {
+                          return cluster_.CallOperator(&coordinator::Term::CreateTenant, creation);
+                        })).status();
+  v1::RegisterCircuitRequest registration;
+  registration.set_circuit_json(kCircuit);
+  status.Update((co_await Call(gateway::RegisterCircuit, registration)).status());
+  status.Update(co_await CommitGeneration(/*is_immediate=*/false));
+  if (!status.ok()) report_.violations.push_back("G7: the set-up failed: " + status.ToString());
+}
+
+Task<void> SimulatedTenant::RunJobs(const bool& is_stopping) {
+  while (!is_stopping) {
+    co_await runtime_.Sleep(milliseconds(Draw(600)));
+    Job& job = CreateJob();
+    co_await SubmitJob(job);
+    if (job.known.accepted_unix_ms == 0) continue;
+    if (Draw(10) == 0) co_await CancelJob(job);
+    // Some jobs are left open, so that regenerations and deletions meet them.
+    if (Draw(3) != 0) co_await ReadJob(job, 5000);
+
+    Job& earlier = jobs_[Draw(jobs_.size())];
+    if (earlier.known.accepted_unix_ms == 0) continue;
+    const uint64_t action = Draw(6);
+    if (action == 0) co_await SubmitJob(earlier);
+    if (action == 1) co_await DeleteJob(earlier);
+    if (action == 2) co_await ReadJob(earlier, 0);
+  }
+}
+
+Task<void> SimulatedTenant::RegenerateKeys(const bool& is_stopping) {
+  while (true) {
+    co_await runtime_.Sleep(milliseconds(Draw(12'000)));
+    if (is_stopping) co_return;
+    if (const absl::Status status = co_await CommitGeneration(Draw(3) == 0); !status.ok()) {
+      co_return report_.violations.push_back("G4: a regeneration failed: " + status.ToString());
+    }
+  }
+}
+
+Task<absl::Status> SimulatedTenant::CommitGeneration(bool is_immediate) {
+  const auto secret =
+      std::make_shared<const client::SecretKey>(ckks::Context::Get(GetParameters()));
+  v1::CommitKeysRequest commit;
+  *commit.mutable_identity() = secret->MakeIdentity(name_, generations_.size() + 1);
+  *commit.mutable_parameters() = GetParameters().ToProto();
+  commit.set_immediate(is_immediate);
+  for (const v1::KeySlice& slice : GetKeySlices()) {
+    KL_CO_ASSIGN_OR_RETURN(const ckks::SerializedKey key,
+                           client::GenerateKey(*secret, commit.identity(), slice));
+    v1::UploadKeyRequest upload;
+    *upload.mutable_identity() = commit.identity();
+    *upload.mutable_parameters() = commit.parameters();
+    *upload.mutable_entry() = key.entry;
+    upload.set_data(key.bytes);
+    KL_CO_RETURN_IF_ERROR((co_await Call(gateway::UploadKey, upload, EndKeyStream)).status());
+    commit.add_key_digests(key.entry.key_digest());
+  }
+  if (!generations_.empty()) {
+    generations_.back().is_being_replaced = true;
+    generations_.back().is_failed_at_once = is_immediate;
+  }
+  KL_CO_RETURN_IF_ERROR((co_await Call(gateway::CommitKeys, commit)).status());
+  ++report_.generation_count;
+  if (!generations_.empty()) generations_.back().is_retired = true;
+  for (size_t index = 0; index < jobs_.size(); ++index) {
+    Job& job = jobs_[index];
+    if (job.known.accepted_unix_ms == 0 || IsOutcome(job.known.outcome)) continue;
+    co_await ReadJob(job, 0);
+    if (!IsOutcome(job.known.outcome) && !job.may_be_deleted) {
+      ReportViolation("P4", job, "is open after the next generation was acknowledged");
+    }
+  }
+
+  v1::GetPlanRequest request;
+  request.set_circuit_name("product");
+  KL_CO_ASSIGN_OR_RETURN(const auto response, co_await Call(gateway::GetPlan, request));
+  KL_CO_ASSIGN_OR_RETURN(
+      client::BoundPlan plan,
+      client::BoundPlan::Parse(response.attachment.GetView(), commit.identity()));
+  generations_.push_back({secret, std::move(plan)});
+  co_return absl::OkStatus();
+}
+
+SimulatedTenant::Job& SimulatedTenant::CreateJob() {
+  Job& job = jobs_.emplace_back(Job{Draw(20) == 0 ? generations_.front() : generations_.back()});
+  job.records.resize(kRecordLength * (1 + Draw(4)));
+  for (double& value : job.records) value = static_cast<double>(Draw(2001)) / 1000 - 1;
+  return job;
+}
+
+std::string SimulatedTenant::EncryptPart(Job& job) {
+  const auto batch =
+      client::EncryptBatch(job.generation.plan, job.generation.secret,
+                           {{"x", client::MakeMatrixSource(job.records, kRecordLength)}},
+                           {.thread_count = 1})
+          .value();
+  if (job.header.job_id().empty()) {
+    job.header = batch->GetHeader();
+    job.header.set_job_id(FormatJobIdPrefix(runtime_.GetUnixMilliseconds()) +
+                          EncodeHex(runtime_.GenerateRandomBytes(10)));
+  }
+  return client::MemoryBatch::Load(*batch).value().GetParts().at(0);
+}
+
+// Sends the part with the submission, or uploads it first as the client does for a large job.
+Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
+  v1::SubmitJobRequest request;
+  request.set_payload(EncryptPart(job));
+  *request.mutable_header() = job.header;
+  request.set_wait_ms(Draw(2) * 2000);
+  request.set_include_result(true);
+  if (Draw(3) != 0) co_return co_await Call(gateway::SubmitJob, request);
+  v1::UploadJobPartRequest upload;
+  *upload.mutable_header() = job.header;
+  upload.mutable_payload()->swap(*request.mutable_payload());
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(const auto uploaded, co_await Call(gateway::UploadJobPart, upload));
+    request.clear_upload_tokens();
+    *request.add_upload_tokens() = uploaded.message.upload_token();
+    JobResult response = co_await Call(gateway::SubmitJob, request);
+    // An upload token expires with its coordinator's term.
+    if (!HasErrorCode(response.status(), ErrorCode::kFailedPrecondition)) co_return response;
+  }
+}
+
+Task<void> SimulatedTenant::SubmitJob(Job& job) {
+  const Knowledge before = job.known;
+  const bool must_be_refused = before.accepted_unix_ms == 0 && job.generation.is_retired;
+  const JobResult response = co_await SendJob(job);
+  if (must_be_refused && response.ok()) {
+    ReportViolation("P4", job, "was accepted under a retired generation");
+  }
+  const bool is_refused = before.accepted_unix_ms == 0 && job.generation.is_being_replaced &&
+                          HasErrorCode(response.status(), ErrorCode::kStaleGeneration);
+  if (!is_refused) CheckResponse(job, before, response);
+}
+
+Task<void> SimulatedTenant::ReadJob(Job& job, uint32_t wait_ms) {
+  v1::GetJobRequest request;
+  request.set_job_id(job.header.job_id());
+  request.set_wait_ms(wait_ms);
+  request.set_include_result(true);
+  const Knowledge before = job.known;
+  CheckResponse(job, before, co_await Call(gateway::GetJob, request));
+}
+
+Task<void> SimulatedTenant::CancelJob(Job& job) {
+  v1::CancelJobRequest request;
+  request.set_job_id(job.header.job_id());
+  job.may_be_cancelled = true;
+  const Knowledge before = job.known;
+  CheckResponse(job, before, co_await Call(gateway::CancelJob, request));
+}
+
+Task<void> SimulatedTenant::DeleteJob(Job& job) {
+  v1::DeleteJobsRequest request;
+  request.add_job_ids(job.header.job_id());
+  job.may_be_cancelled = job.may_be_deleted = true;
+  const absl::Status status = (co_await Call(gateway::DeleteJobs, request)).status();
+  if (!status.ok()) ReportViolation("G3", job, "cannot be deleted: " + status.ToString());
+  job.known.is_deleted = true;
+}
+
+Task<void> SimulatedTenant::CheckAllJobs(std::string other_tenant) {
+  for (Job& job : jobs_) {
+    if (job.known.accepted_unix_ms == 0) continue;
+    do {
+      co_await ReadJob(job, 5000);
+    } while (!IsOutcome(job.known.outcome) && !job.known.is_deleted && report_.violations.empty());
+  }
+  co_await CheckListing();
+  if (jobs_.empty()) co_return;
+  const Job& job = jobs_[Draw(jobs_.size())];
+  v1::GetJobRequest request;
+  request.set_job_id(job.header.job_id());
+  const absl::Status status = (co_await Retry([&] {
+                                return cluster_.CallGateway(other_tenant, gateway::GetJob, request);
+                              })).status();
+  if (!HasErrorCode(status, ErrorCode::kNotFound)) {
+    ReportViolation("G5", job, "gives another tenant " + status.ToString());
+  }
+}
+
+Task<void> SimulatedTenant::CheckListing() {
+  std::set<std::string> listed_ids;
+  v1::ListJobsRequest request;
+  do {
+    const auto page = co_await Call(gateway::ListJobs, request);
+    if (!page.ok()) co_return report_.violations.push_back("G3: " + page.status().ToString());
+    for (const v1::JobRecord& job : page->message.jobs()) listed_ids.insert(job.header().job_id());
+    request.set_start_after_job_id(page->message.next_start_after_job_id());
+  } while (!request.start_after_job_id().empty());
+  for (const Job& job : jobs_) {
+    const bool exists = job.known.accepted_unix_ms != 0 && !job.known.is_deleted;
+    if (listed_ids.contains(job.header.job_id()) == exists) continue;
+    ReportViolation("G3", job, exists ? "is not listed" : "is listed, but was refused or deleted");
+  }
+}
+
+void SimulatedTenant::CheckResponse(Job& job, const Knowledge& before, const JobResult& response) {
+  if (HasErrorCode(response.status(), ErrorCode::kDeleted) && job.may_be_deleted) return;
+  if (!response.ok()) {
+    const char* promise = before.outcome == v1::JOB_STATE_SUCCEEDED ? "P2" : "P1";
+    return ReportViolation(promise, job, "gives " + response.status().ToString());
+  }
+  const v1::JobRecord& record = response->message.job();
+  const std::string& state_name = v1::JobState_Name(record.state());
+  if (before.is_deleted) return ReportViolation("G3", job, "was deleted, but is " + state_name);
+  if (job.known.accepted_unix_ms != 0 && job.known.accepted_unix_ms != record.accepted_unix_ms()) {
+    ReportViolation("G1", job, "was accepted twice");
+  }
+  job.known.accepted_unix_ms = record.accepted_unix_ms();
+  const v1::JobState earlier_outcome =
+      IsOutcome(record.state()) ? job.known.outcome : before.outcome;
+  if (IsOutcome(earlier_outcome) && earlier_outcome != record.state()) {
+    ReportViolation(
+        "G2", job,
+        fmt::format("was {}, but is {}", v1::JobState_Name(earlier_outcome), state_name));
+  }
+  if (!IsOutcome(record.state())) return;
+  if (record.state() != v1::JOB_STATE_SUCCEEDED && !IsOutcome(job.known.outcome))
+    CheckFailure(job, record);
+  job.known.outcome = record.state();
+  if (!response->attachment.IsEmpty()) CheckResult(job, response->attachment);
+}
+
+// Faults within the assumptions fail a job only by using up its attempts.
+void SimulatedTenant::CheckFailure(const Job& job, const v1::JobRecord& record) {
+  ++report_.failed_job_count;
+  const absl::Status error = FromErrorProto(record.error());
+  if (HasErrorCode(error, ErrorCode::kAttemptsExhausted) ||
+      (HasErrorCode(error, ErrorCode::kCancelled) && job.may_be_cancelled) ||
+      (HasErrorCode(error, ErrorCode::kStaleGeneration) && job.generation.is_failed_at_once)) {
+    return;
+  }
+  ReportViolation("G4", job, "failed with " + error.ToString());
+}
+
+void SimulatedTenant::CheckResult(Job& job, const Buffer& result) {
+  const std::string digest = ComputeDigest(result.GetView());
+  if (digest == job.result_digest) return;
+  if (!job.result_digest.empty()) return ReportViolation("G2", job, "has two results");
+  job.result_digest = digest;
+  const auto rows = client::DecryptResultPart(job.generation.plan, {job.generation.secret},
+                                              job.header, 0, result.GetView(), 1);
+  if (!rows.ok())
+    return ReportViolation("P1", job, "does not decrypt: " + rows.status().ToString());
+  for (size_t index = 0; index < job.records.size(); ++index) {
+    const size_t next_index = index - index % kRecordLength + (index + 1) % kRecordLength;
+    const double expected = job.records[index] * job.records[next_index];
+    if (std::abs(rows->values.at(index) - expected) <= job.generation.plan.plan->error_bound())
+      continue;
+    return ReportViolation("P1", job,
+                           fmt::format("gives {} for {}", rows->values[index], expected));
+  }
+  ++report_.verified_job_count;
+}
+
+void SimulatedTenant::ReportViolation(std::string_view promise, const Job& job,
+                                      std::string_view description) {
+  report_.violations.push_back(fmt::format("{}: at {:.3f} s, job {} of {} {}", promise,
+                                           ToSeconds(cluster_.GetSimulator().GetElapsedTime()),
+                                           job.header.job_id(), name_, description));
+}
+
+}  // namespace keylease::simulation

@@ -1,0 +1,110 @@
+// A tenant that uses a simulated cluster, and checks each response against docs/guarantees.md.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/bound_plan.h"
+#include "client/secret_key.h"
+#include "keylease/v1/gateway.pb.h"
+#include "runtime/backoff.h"
+#include "tests/simulation/simulated_cluster.h"
+
+namespace keylease::simulation {
+
+// What the tenants of one history have seen.
+struct HistoryReport {
+  // Each starts with the promise that was broken.
+  std::vector<std::string> violations;
+  size_t verified_job_count = 0;
+  size_t failed_job_count = 0;
+  size_t generation_count = 0;
+};
+
+// Every call is repeated until it gets an error that is not retryable, so a cluster that stops
+// serving shows as a task that never finishes.
+class SimulatedTenant {
+ public:
+  SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report);
+
+  // The key bytes that one of its jobs needs on a worker.
+  static uint64_t GetKeyBytesOfJob();
+
+  // Creates the tenant, its circuit and its first generation.
+  Task<void> SetUp();
+  // These two run until `is_stopping`, and finish the step that they are in.
+  Task<void> RunJobs(const bool& is_stopping);
+  Task<void> RegenerateKeys(const bool& is_stopping);
+  // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
+  Task<void> CheckAllJobs(std::string other_tenant);
+
+ private:
+  struct Generation {
+    std::shared_ptr<const client::SecretKey> secret;
+    client::BoundPlan plan;
+    // Whether the commit of the next generation has started, and whether that was immediate.
+    bool is_being_replaced = false;
+    bool is_failed_at_once = false;
+    // Whether the next generation was acknowledged.
+    bool is_retired = false;
+  };
+  // What earlier responses have proved about a job.
+  struct Knowledge {
+    // Zero until the job is known to be accepted.
+    uint64_t accepted_unix_ms = 0;
+    // UNSPECIFIED until the job is known to have an outcome.
+    v1::JobState outcome = v1::JOB_STATE_UNSPECIFIED;
+    bool is_deleted = false;
+  };
+  struct Job {
+    const Generation& generation;
+    v1::JobHeader header;
+    std::vector<double> records;
+    Knowledge known;
+    bool may_be_cancelled = false;
+    bool may_be_deleted = false;
+    std::string result_digest;
+  };
+  using JobResult = absl::StatusOr<GatewayResponse<v1::JobResponse>>;
+
+  template <typename Response, typename... Arguments>
+  Task<absl::StatusOr<GatewayResponse<Response>>> Call(
+      Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
+      std::type_identity_t<Arguments>... arguments) {
+    return Retry([=, this] { return cluster_.CallGateway(name_, handle, arguments...); });
+  }
+  template <typename StartAttempt>
+  auto Retry(StartAttempt start_attempt) {
+    return RetryUntil(runtime_, TimePoint::max(), {}, std::move(start_attempt));
+  }
+
+  Task<absl::Status> CommitGeneration(bool is_immediate);
+  Job& CreateJob();
+  // Encrypts the job's records anew each time.
+  std::string EncryptPart(Job& job);
+  Task<JobResult> SendJob(Job& job);
+  Task<void> SubmitJob(Job& job);
+  Task<void> ReadJob(Job& job, uint32_t wait_ms);
+  Task<void> CancelJob(Job& job);
+  Task<void> DeleteJob(Job& job);
+  Task<void> CheckListing();
+
+  // `before` is what was known when the call started.
+  void CheckResponse(Job& job, const Knowledge& before, const JobResult& response);
+  void CheckFailure(const Job& job, const v1::JobRecord& record);
+  void CheckResult(Job& job, const Buffer& result);
+  void ReportViolation(std::string_view promise, const Job& job, std::string_view description);
+  uint64_t Draw(uint64_t limit) { return cluster_.GetSimulator().DrawInteger(limit); }
+
+  SimulatedCluster& cluster_;
+  Runtime& runtime_;
+  const std::string name_;
+  HistoryReport& report_;
+  // References into these stay valid while they grow.
+  std::deque<Generation> generations_;
+  std::deque<Job> jobs_;
+};
+
+}  // namespace keylease::simulation

@@ -114,6 +114,7 @@ class ScenarioRunner {
       v1::Scenario undisturbed = scenario_;
       undisturbed.clear_events();
       undisturbed.clear_noisy_tenant_factor();
+      undisturbed.clear_overload_factor();
       undisturbed.set_duration_s(std::min(scenario_.duration_s(), 2 * options_.probe_duration_s));
       KL_ASSIGN_OR_RETURN(const Json report, SearchRate(undisturbed));
       if (report["wrong_count"] > 0) reports.push_back(report);
@@ -183,7 +184,7 @@ class ScenarioRunner {
         .target = {.start_s = scenario.warmup_s(),
                    .end_s = scenario.warmup_s() + scenario.duration_s(),
                    .p99_limit_s = scenario.p99_limit_s(),
-                   .first_tenant_index = scenario.noisy_tenant_factor() > 1 ? 1U : 0U},
+                   .first_tenant_index = CountNoisyTenants(scenario)},
         .stop_early = run.stop_early,
         .drain_timeout_s = options_.drain_timeout_s,
         .shard = options_.shard,

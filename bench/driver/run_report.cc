@@ -140,17 +140,22 @@ Json DescribeEvents(const std::vector<EventRecord>& events, const Jobs& jobs) {
 // One entry per interval between cluster samples, with the jobs that arrived in it.
 Json DescribeTimeSeries(const std::vector<ClusterSample>& samples, const Jobs& jobs) {
   std::vector<Jobs> intervals(samples.size());
+  std::vector<size_t> completed_counts(samples.size());
+  const auto find_interval = [&](double time_s) {
+    return std::partition_point(samples.begin(), samples.end() - 1,
+                                [&](const ClusterSample& sample) { return sample.time_s <= time_s; }) -
+           samples.begin();
+  };
   for (const JobSample* job : jobs) {
-    const auto end = std::partition_point(
-        samples.begin(), samples.end() - 1,
-        [&](const ClusterSample& sample) { return sample.time_s <= job->arrival_s; });
-    intervals[end - samples.begin()].push_back(job);
+    intervals[find_interval(job->arrival_s)].push_back(job);
+    if (job->outcome == JobOutcome::kVerified) ++completed_counts[find_interval(job->finish_s)];
   }
   Json series = Json::array();
   for (size_t i = 1; i < samples.size(); ++i) {
     series.push_back(
         {{"time_s", samples[i].time_s},
          {"job_count", intervals[i].size()},
+{"completed_count", completed_counts[i]},
          {"p50_s", ComputeLatency(intervals[i], 0.5)},
          {"p99_s", ComputeLatency(intervals[i], 0.99)},
          {"fetched_key_bytes", samples[i].fetched_key_bytes - samples[i - 1].fetched_key_bytes},

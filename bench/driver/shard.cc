@@ -80,6 +80,9 @@ struct nlohmann::adl_serializer<Value> {
 namespace keylease::bench {
 namespace {
 
+// A tenant's jobs leave its own driver while that has this many more than another.
+constexpr size_t kMaxShardImbalance = 20;
+
 bool IsConsistent(const RunRecord& record) {
   const auto has_known_circuit = [&](const JobSample& job) {
     return job.tenant_index < record.circuit_names.size() &&
@@ -142,7 +145,11 @@ std::vector<Event> SelectShardEvents(const std::vector<Event>& events, const Sha
   for (const Event& event : events) {
     size_t index = 0;
     if (event.kind == EventKind::kJob && !rotating_tenants.contains(event.tenant_index)) {
-      index = std::min_element(event_counts.begin(), event_counts.end()) - event_counts.begin();
+      const auto least_loaded = std::ranges::min_element(event_counts);
+      index = event.tenant_index % shard.count;
+      if (event_counts[index] - *least_loaded > kMaxShardImbalance) {
+        index = least_loaded - event_counts.begin();
+      }
     }
     ++event_counts[index];
     if (index == shard.index) selected.push_back(event);

@@ -178,7 +178,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
     options.key_budget_bytes = scenario_.tenant_count() * whole_keyset_bytes_;
   }
   const LatencyTarget target{.start_s = scenario_.warmup_s(),
-                             .first_tenant_index = scenario_.noisy_tenant_factor() > 1 ? 1U : 0U};
+                             .first_tenant_index = CountNoisyTenants(scenario_)};
   if (stops_early && target.first_tenant_index == 0) {
     options.max_late_job_count = kTailFraction * events.size();
   }

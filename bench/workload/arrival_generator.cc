@@ -22,6 +22,7 @@ class TenantRanking {
       : interval_s_(scenario.shift_interval_s()),
         next_shift_s_(scenario.warmup_s() + interval_s_),
         first_movable_rank_(scenario.noisy_tenant_factor() > 1 ? 1 : 0),
+        fixed_cold_count_(scenario.overload_factor() > 1 ? 1 : 0),
         tenants_(scenario.tenant_count()),
         random_(seed) {
     std::iota(tenants_.begin(), tenants_.end(), 0);
@@ -35,17 +36,18 @@ class TenantRanking {
 
  private:
   void ShiftHotSet() {
-    if (tenants_.size() <= kHotTenantCount) return;
+    if (tenants_.size() <= kHotTenantCount + fixed_cold_count_) return;
     using Ranks = std::uniform_int_distribution<size_t>;
     const size_t hot_rank = Ranks(first_movable_rank_, kHotTenantCount - 1)(random_);
     const size_t cold_rank =
-        Ranks(std::max(kHotTenantCount, tenants_.size() / 2), tenants_.size() - 1)(random_);
+        Ranks(std::max(kHotTenantCount, tenants_.size() / 2), tenants_.size() - 1 - fixed_cold_count_)(random_);
     std::swap(tenants_[hot_rank], tenants_[cold_rank]);
   }
 
   const double interval_s_;
   double next_shift_s_;
   const size_t first_movable_rank_;
+  const size_t fixed_cold_count_;
   std::vector<uint32_t> tenants_;
   std::mt19937_64 random_;
 };
@@ -81,11 +83,14 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
   const std::vector<double> rates = GetRankRates(scenario);
   const double jobs_per_second = std::reduce(rates.begin(), rates.end());
   const double end_s = scenario.warmup_s() + scenario.duration_s();
-  if (jobs_per_second * end_s > kMaxJobCount) {
+  const double extra_factor = std::max(0.0, scenario.overload_factor() - 1);
+  const double overload_s = std::min(scenario.overload_s(), scenario.duration_s());
+  const double job_count = jobs_per_second * (end_s + extra_factor * overload_s);
+  if (job_count > kMaxJobCount) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("the run has {:.0f} jobs, but the limit is {:.0f}; lower the rate "
                                  "or the duration",
-                                 jobs_per_second * end_s, kMaxJobCount));
+                                 job_count, kMaxJobCount));
   }
   std::vector<double> shares;
   for (const double share : GetCircuitShares(scenario.mix())) {
@@ -95,7 +100,6 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
   std::mt19937_64 random(~seed);
   std::discrete_distribution<uint32_t> draw_circuit(shares.begin(), shares.end());
   std::discrete_distribution<size_t> draw_rank(rates.begin(), rates.end());
-  std::exponential_distribution draw_burst_gap(jobs_per_second / scenario.mean_burst_job_count());
   std::exponential_distribution draw_job_gap(1 / scenario.mean_burst_gap_s());
   std::bernoulli_distribution draw_burst_end(1 / scenario.mean_burst_job_count());
 
@@ -104,15 +108,26 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
     events.push_back(
         {.tenant_index = i % scenario.tenant_count(), .circuit_index = draw_circuit(random)});
   }
-  TenantRanking ranking(scenario, seed);
-  for (double burst_s = draw_burst_gap(random); burst_s < end_s;
-       burst_s += draw_burst_gap(random)) {
-    const uint32_t tenant = ranking.GetTenant(draw_rank(random), burst_s);
-    for (double job_s = burst_s; job_s < end_s; job_s += draw_job_gap(random)) {
-      events.push_back(
-          {.time_s = job_s, .tenant_index = tenant, .circuit_index = draw_circuit(random)});
-      if (draw_burst_end(random)) break;
+  // Adds bursts at `factor` times the rates of the first `rank_count` ranks.
+  const auto add_bursts = [&](double begin_s, double stop_s, double factor, size_t rank_count) {
+    std::exponential_distribution draw_burst_gap(factor * jobs_per_second /
+                                                 scenario.mean_burst_job_count());
+    TenantRanking ranking(scenario, seed);
+    for (double burst_s = begin_s + draw_burst_gap(random); burst_s < stop_s;
+         burst_s += draw_burst_gap(random)) {
+      const size_t rank = draw_rank(random);
+      if (rank >= rank_count) continue;
+      const uint32_t tenant = ranking.GetTenant(rank, burst_s);
+      for (double job_s = burst_s; job_s < stop_s; job_s += draw_job_gap(random)) {
+        events.push_back(
+            {.time_s = job_s, .tenant_index = tenant, .circuit_index = draw_circuit(random)});
+        if (draw_burst_end(random)) break;
+      }
     }
+  };
+  add_bursts(0, end_s, 1, rates.size());
+  if (extra_factor > 0) {
+    add_bursts(scenario.warmup_s(), scenario.warmup_s() + overload_s, extra_factor, rates.size() - 1);
   }
   SortEvents(events);
   return events;

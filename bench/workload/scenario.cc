@@ -64,6 +64,8 @@ absl::Status ValidateScenario(const v1::Scenario& scenario) {
   check_range("mean_burst_gap_s", scenario.mean_burst_gap_s(), 1e-6, 60);
   check_range("initial_job_count", scenario.initial_job_count(), 0, 1000);
   check_range("noisy_tenant_factor", scenario.noisy_tenant_factor(), 0, 1000);
+  check_range("overload_factor", scenario.overload_factor(), 0, 1000);
+  check_range("overload_s", scenario.overload_s(), 0, kDaySeconds);
   // At most one of these is set.
   check_range("key_budget_*",
               scenario.key_budget_bytes() + scenario.key_budget_whole_keys() +

@@ -40,6 +40,11 @@ void SortEvents(std::vector<Event>& events) {
   });
 }
 
+uint32_t CountNoisyTenants(const v1::Scenario& scenario) {
+  if (scenario.overload_factor() > 1) return scenario.tenant_count() - 1;
+  return scenario.noisy_tenant_factor() > 1 ? 1 : 0;
+}
+
 std::array<double, 4> GetCircuitShares(const v1::CircuitMix& mix) {
   return {mix.risk_score(), mix.matrix_product(), mix.rolling_sum(), mix.deep_network()};
 }

@@ -49,6 +49,9 @@ void SortEvents(std::vector<Event>& events);
 // The shares in the order of the fields of `mix`.
 std::array<double, 4> GetCircuitShares(const v1::CircuitMix& mix);
 
+// The number of leading tenants that offer more than their share, and are exempt from the limit.
+uint32_t CountNoisyTenants(const v1::Scenario& scenario);
+
 // Each tenant gets one circuit for each positive share of the mix, with its own shape and weights.
 std::vector<WorkloadTenant> GenerateTenants(const v1::Scenario& scenario, uint64_t seed);
 

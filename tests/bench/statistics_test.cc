@@ -167,13 +167,25 @@ TEST(ShardTest, RefusesMissingRepeatedAndForeignShards) {
   EXPECT_FALSE(MergeShardRecords(shards).ok());
 }
 
+TEST(ShardTest, ATenantStaysOnOneShardUnlessItExceedsThatShardsPart) {
+  std::vector<Event> even;
+  std::vector<Event> skewed(3000);
+  for (uint32_t i = 0; i < 3000; ++i) even.push_back({.tenant_index = i % 6});
+  for (uint32_t index = 0; index < 3; ++index) {
+    for (const Event& event : SelectShardEvents(even, {index, 3})) {
+      EXPECT_EQ(event.tenant_index % 3, index);
+    }
+    EXPECT_NEAR(SelectShardEvents(skewed, {index, 3}).size(), 1000, 20);
+  }
+}
+
 TEST(ShardTest, EachEventGoesToOneShardAndARotatingTenantToTheFirst) {
   std::vector<Event> events = {{.kind = EventKind::kRotateKeys, .tenant_index = 2}};
   for (uint32_t i = 1; i < 300; ++i) events.push_back({.time_s = 1.0 * i, .tenant_index = i % 5});
   std::set<double> times;
   for (uint32_t index = 0; index < 3; ++index) {
     const std::vector<Event> selected = SelectShardEvents(events, {index, 3});
-    EXPECT_NEAR(selected.size(), 100, 1);
+    EXPECT_NEAR(selected.size(), 100, 20);
     for (const Event& event : selected) {
       EXPECT_TRUE(times.insert(event.time_s).second);
       EXPECT_TRUE(index == 0 || event.tenant_index != 2);

@@ -122,6 +122,22 @@ TEST(KeysetTest, ConventionalKeysetHas61WholeKeysThatServeEveryCircuit) {
   }
 }
 
+TEST(WorkloadTest, OverloadMultipliesAllTenantsButTheLast) {
+  v1::Scenario scenario = LoadScenario("overload").value();
+  scenario.set_jobs_per_minute(100'000);
+  scenario.set_duration_s(2 * scenario.overload_s());
+  // By whether the tenant is the last, and whether the overload has ended.
+  double counts[2][2] = {};
+  const std::vector<Event> events = GenerateEvents(scenario, 1).value();
+  for (const Event& event : events) {
+    const double time_s = event.time_s - scenario.warmup_s();
+    if (time_s < 0) continue;
+    ++counts[event.tenant_index >= CountNoisyTenants(scenario)][time_s >= scenario.overload_s()];
+  }
+  EXPECT_NEAR(counts[0][0] / counts[0][1], 10, 0.5);
+  EXPECT_NEAR(counts[1][0] / counts[1][1], 1, 0.7);
+}
+
 TEST(BatchPoolTest, FullBatchesAreThoseOfOneCiphertextPerPaddedVector) {
   const ckks::Parameters full = ckks::Parameters::FromName("full").value();
   std::map<std::string, std::set<uint32_t>> counts;

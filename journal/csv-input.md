@@ -146,3 +146,11 @@ of 64 MiB. The client now starts one thread per 512 MiB of such a limit, and wor
 it fails with `LIMIT_EXCEEDED`. NFS lacks `O_TMPFILE` and `RENAME_NOREPLACE`, and locks only what is open
 for writing, so never a directory. A preloaded library imposes those three rules in a test; no real NFS
 server was used.
+
+## A second look at summary rows
+
+Seventy further files, written without reading the reader, found three summary rows that were scored:
+`All patients`, `Σ` and `Subtotal ward 1`. A word list cannot cover every language, so a last row is now
+also refused if it alone has another form of label and holds the sums or means of the rows above. The
+values alone are not enough: the records 1, 2 and 3 of a small test would be refused. A last line `""`,
+which is how pandas writes a missing value of one column, was skipped and is now refused.

@@ -180,17 +180,16 @@ class ScenarioRunner {
     if (!std::exchange(are_caches_empty_, false) && scenario.warmup_s() == 0) {
       KL_RETURN_IF_ERROR(testbed_.SelectVariant(policy_));
     }
-    const LoadOptions load{
-        .target = {.start_s = scenario.warmup_s(),
-                   .end_s = scenario.warmup_s() + scenario.duration_s(),
-                   .p99_limit_s = scenario.p99_limit_s(),
-                   .first_tenant_index = CountNoisyTenants(scenario)},
-        .stop_early = run.stop_early,
-        .drain_timeout_s = options_.drain_timeout_s,
-        .shard = options_.shard,
-        .start_unix_s = options_.start_unix_s,
-        .progress_label = fmt::format("Running {:.0f} jobs a minute", rate),
-        .progress = options_.testbed.progress};
+    const LoadOptions load{.target = {.start_s = scenario.warmup_s(),
+                                      .end_s = scenario.warmup_s() + scenario.duration_s(),
+                                      .p99_limit_s = scenario.p99_limit_s(),
+                                      .first_tenant_index = CountNoisyTenants(scenario)},
+                           .stop_early = run.stop_early,
+                           .drain_timeout_s = options_.drain_timeout_s,
+                           .shard = options_.shard,
+                           .start_unix_s = options_.start_unix_s,
+                           .progress_label = fmt::format("Running {:.0f} jobs a minute", rate),
+                           .progress = options_.testbed.progress};
     KL_ASSIGN_OR_RETURN(ShardRecord record, testbed_.Run(events, load));
     record.setup.update({{"offered_jobs_per_minute", rate},
                          {"seed", seed_},

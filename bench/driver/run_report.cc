@@ -142,8 +142,9 @@ Json DescribeTimeSeries(const std::vector<ClusterSample>& samples, const Jobs& j
   std::vector<Jobs> intervals(samples.size());
   std::vector<size_t> completed_counts(samples.size());
   const auto find_interval = [&](double time_s) {
-    return std::partition_point(samples.begin(), samples.end() - 1,
-                                [&](const ClusterSample& sample) { return sample.time_s <= time_s; }) -
+    return std::partition_point(
+               samples.begin(), samples.end() - 1,
+               [&](const ClusterSample& sample) { return sample.time_s <= time_s; }) -
            samples.begin();
   };
   for (const JobSample* job : jobs) {
@@ -155,7 +156,7 @@ Json DescribeTimeSeries(const std::vector<ClusterSample>& samples, const Jobs& j
     series.push_back(
         {{"time_s", samples[i].time_s},
          {"job_count", intervals[i].size()},
-{"completed_count", completed_counts[i]},
+         {"completed_count", completed_counts[i]},
          {"p50_s", ComputeLatency(intervals[i], 0.5)},
          {"p99_s", ComputeLatency(intervals[i], 0.99)},
          {"fetched_key_bytes", samples[i].fetched_key_bytes - samples[i - 1].fetched_key_bytes},

@@ -13,9 +13,9 @@ struct Shard {
   uint32_t count = 1;
 };
 
-// Returns the events of `shard`. A tenant's jobs go to one shard, as far as all shards still get equal parts at all times. Shard 0 gets
-// every other event, and all jobs of a tenant that rotates keys, because only it has the new
-// secret.
+// Returns the events of `shard`. A tenant's jobs go to one shard, as far as all shards still get
+// equal parts at all times. Shard 0 gets every other event, and all jobs of a tenant that rotates
+// keys, because only it has the new secret.
 std::vector<Event> SelectShardEvents(const std::vector<Event>& events, const Shard& shard);
 
 // What one driver measured.

@@ -39,8 +39,8 @@ class TenantRanking {
     if (tenants_.size() <= kHotTenantCount + fixed_cold_count_) return;
     using Ranks = std::uniform_int_distribution<size_t>;
     const size_t hot_rank = Ranks(first_movable_rank_, kHotTenantCount - 1)(random_);
-    const size_t cold_rank =
-        Ranks(std::max(kHotTenantCount, tenants_.size() / 2), tenants_.size() - 1 - fixed_cold_count_)(random_);
+    const size_t cold_rank = Ranks(std::max(kHotTenantCount, tenants_.size() / 2),
+                                   tenants_.size() - 1 - fixed_cold_count_)(random_);
     std::swap(tenants_[hot_rank], tenants_[cold_rank]);
   }
 
@@ -127,7 +127,8 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
   };
   add_bursts(0, end_s, 1, rates.size());
   if (extra_factor > 0) {
-    add_bursts(scenario.warmup_s(), scenario.warmup_s() + overload_s, extra_factor, rates.size() - 1);
+    add_bursts(scenario.warmup_s(), scenario.warmup_s() + overload_s, extra_factor,
+               rates.size() - 1);
   }
   SortEvents(events);
   return events;

@@ -59,7 +59,10 @@ bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count
 
 bool IsSummaryLabel(std::string_view cell) {
   // Identifiers such as "P0017" take this exit.
-  if (cell.size() < 3 || cell.size() > 64 || absl::ascii_isdigit(cell.back())) return false;
+  if (cell.size() < 3 || cell.size() > 64 ||
+      (absl::ascii_isdigit(cell.back()) && cell.find(' ') == std::string_view::npos)) {
+    return false;
+  }
   // Not split at '_' or '-': among a million base64url pseudonyms, some start with "sum_".
   const std::vector<std::string> words =
       absl::StrSplit(absl::AsciiStrToLower(std::string(cell.substr(0, cell.find('(')))),

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
+#include "absl/strings/ascii.h"
 #include "apps/common/csv/number_format.h"
 #include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
@@ -11,6 +13,23 @@
 
 namespace keylease::cli {
 namespace {
+
+// A summary is rounded, and comes from a spreadsheet of moderate size. Summing parses each value
+// again.
+constexpr double kSummaryTolerance = 0.005;
+constexpr uint64_t kMaxSummedRecordCount = 20'000;
+
+// The kinds of character in `label`, in order and without repetitions: "a0" for "P0017".
+std::string GetLabelForm(std::string_view label) {
+  std::string form;
+  for (const char character : label) {
+    const char kind = absl::ascii_isdigit(character)   ? '0'
+                      : absl::ascii_isalpha(character) ? 'a'
+                                                       : character;
+    if (!form.ends_with(kind)) form += kind;
+  }
+  return form;
+}
 
 absl::Status MakeSummaryError(const CsvRow& row, const std::string& label) {
   return MakeError(
@@ -78,7 +97,9 @@ absl::Status DecimalSeparatorCheck::Finish() const {
 }
 
 SummaryRowCheck::SummaryRowCheck(const TableLayout& layout)
-    : layout_(layout), unused_indexes_(layout.GetUnusedIndexes()) {}
+    : layout_(layout), unused_indexes_(layout.GetUnusedIndexes()) {
+  if (!unused_indexes_.empty()) sums_.resize(layout.column_indexes.size());
+}
 
 absl::Status SummaryRowCheck::AddRecord(const CsvRow& row) {
   ++record_count_;
@@ -90,6 +111,7 @@ absl::Status SummaryRowCheck::AddRecord(const CsvRow& row) {
   if (layout_.id_index && IsSummaryLabel(row.cells[*layout_.id_index])) {
     return MakeSummaryError(row, row.cells[*layout_.id_index]);
   }
+  if (AddValues(row)) last_record_status_ = MakeSummaryError(row, row.cells[unused_indexes_[0]]);
   // In other columns, "Average" may be a category. It is one if it occurs before the last record.
   if (has_marked_record_) return absl::OkStatus();
   for (const size_t index : unused_indexes_) {
@@ -100,6 +122,26 @@ absl::Status SummaryRowCheck::AddRecord(const CsvRow& row) {
     }
   }
   return absl::OkStatus();
+}
+
+bool SummaryRowCheck::AddValues(const CsvRow& row) {
+  if (sums_.empty()) return false;
+  const std::string form = GetLabelForm(row.cells[unused_indexes_[0]]);
+  if (record_count_ == 1) label_form_ = form;
+  bool is_summary = form != label_form_;
+  for (size_t column = 0; column < sums_.size(); ++column) {
+    const double value =
+        ParseNumber(row.cells[layout_.column_indexes[column]], layout_.decimal_separator)
+            .value_or(0);
+    const auto is_near = [&](double aggregate) {
+      return std::abs(value - aggregate) <= kSummaryTolerance * std::abs(aggregate);
+    };
+    is_summary =
+        is_summary && (is_near(sums_[column]) || is_near(sums_[column] / (record_count_ - 1)));
+    sums_[column] += value;
+  }
+  if (form != label_form_ || record_count_ == kMaxSummedRecordCount) sums_.clear();
+  return is_summary;
 }
 
 absl::Status SummaryRowCheck::Finish() const {

@@ -46,12 +46,19 @@ class SummaryRowCheck {
 
   // Fails if the row starts with a summary label, or has one as its identifier.
   absl::Status AddRecord(const CsvRow& row);
-  // Fails if only the last record has a summary label in another column, or an empty first cell.
+  // Fails if only the last record has a summary label in another column, or an empty first cell,
+  // or if it alone has another form of label and holds the other records' sums or means.
   absl::Status Finish() const;
 
  private:
+  // Adds `row` to `sums_`, and returns whether it summarizes the earlier records.
+  bool AddValues(const CsvRow& row);
+
   const TableLayout& layout_;
   const std::vector<size_t> unused_indexes_;
+  // Per value column. Empty once the records are too many, or their labels differ in form.
+  std::vector<double> sums_;
+  std::string label_form_;
   uint64_t record_count_ = 0;
   bool has_marked_record_ = false;
   // The error for the last record, if it is marked.

@@ -114,7 +114,9 @@ absl::Status TableReader::FindNextRow() {
       return CheckRow(*row);
     } else if (!HasIdColumn() && (row->cells.size() > 1 || layout_.cell_count == 1)) {
       if (empty_record_count_++ == 0) empty_record_.number = row->number - 1;
-      const bool is_kept = keeps_trailing_empty_records_ && !row->cells.empty();
+      // A single cell is quoted, which is how pandas writes a missing value of one column.
+      const bool is_kept =
+          keeps_trailing_empty_records_ ? !row->cells.empty() : row->cells.size() == 1;
       trailing_row_count = is_kept ? 0 : trailing_row_count + 1;
     } else {
       skipped_rows_.Add({row->number, "empty"});

@@ -10,6 +10,7 @@
 #include "client/parallel.h"
 #include "client/record_validation.h"
 #include "compiler/passes/packing.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -176,7 +177,8 @@ class StreamingBatch final : public Batch {
         const Slots slots,
         compiler::PackInput(*bound_.plan, *task.input, task.records, task.first_record_index));
     KL_ASSIGN_OR_RETURN(*task.ciphertext,
-                        cipher_->Encrypt(slots, task.input->limb_count(), task.input->scale()));
+                        cipher_->EncryptSlots(slots, {plan::GetPrimes(*bound_.plan, *task.input),
+                                                      task.input->scale()}));
     return absl::OkStatus();
   }
 

@@ -14,6 +14,7 @@
 #include "client/output_noise.h"
 #include "client/parallel.h"
 #include "compiler/passes/packing.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -76,14 +77,14 @@ absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
   return &*value;
 }
 
-absl::StatusOr<Slots> DecryptSlots(const ckks::Context& context, const ChunkTask& task) {
+absl::StatusOr<Slots> DecryptSlots(const BoundPlan& bound, const ChunkTask& task) {
   const v1::PlanOutput& output = *task.output;
   const absl::StatusOr<ckks::Ciphertext> ciphertext =
-      ckks::ParseCiphertext(context, task.ciphertext);
+      ckks::ParseCiphertext(*bound.context, task.ciphertext);
   if (!ciphertext.ok()) {
     return MakeOutputError(output, "is malformed: " + std::string(ciphertext.status().message()));
   }
-  if (ciphertext->GetBasis() != context.GetParameters().GetChainBasis(output.limb_count()) ||
+  if (ciphertext->GetBasis() != ckks::Basis{plan::GetPrimes(*bound.plan, output)} ||
       !(std::abs(ciphertext->scale / output.scale() - 1) <= ckks::kScaleTolerance)) {
     return MakeOutputError(
         output, fmt::format("has {} limbs and scale {}, but the plan has {} limbs and scale {}",
@@ -129,7 +130,7 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, uint64_
                           ResultRows& rows) {
   const v1::Plan& plan = *bound.plan;
   const v1::PlanOutput& output = *task.output;
-  KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(*bound.context, task));
+  KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(bound, task));
   std::vector<double> columns(output.minimum_size());
   const ckks::SecretArray<double> noise = SampleOutputNoise(
       *task.cipher, {bound.digest, task.ciphertext, task.output_index, output.added_noise_stddev()},

@@ -35,7 +35,19 @@ enum class TransformVariant {
   kSparse,
 };
 
+enum class KeyForm {
+  // Each key has the digits and special primes that suit its level.
+  kHybrid,
+  // One digit per prime, as in SEAL. A key serves every lower level by a prefix of its bytes.
+  kChain,
+};
+
 struct CompileOptions {
+  // Policies that lease whole keys need chain keys.
+  bool UsesHybridKeys() const {
+    return key_form == KeyForm::kHybrid && objective == Objective::kKeyAware;
+  }
+
   // The tenant's keys, as from plan::GetManifestKeys. Without a value, the compiler chooses freely.
   std::optional<std::vector<v1::KeySlice>> available_keys;
   // Slices that the tenant's other circuits read. The objective does not charge for them again.
@@ -44,6 +56,8 @@ struct CompileOptions {
   // The batch size for which to plan, or zero if it is unknown. Only its plan::GetBatchClass
   // matters, and every plan accepts any batch.
   uint64_t record_count = 0;
+  // Of the new keys of a fixed parameter set. The pools of the catalog have only hybrid keys.
+  KeyForm key_form = KeyForm::kChain;
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
@@ -58,8 +72,9 @@ absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterCh
                                  const CompileOptions& options = {});
 
 // Returns the slices to generate in addition to `existing_keys`, so that every circuit compiles
-// against the union. The circuits share keys where that pays. A returned slice may be a deeper
-// version of an existing key. The result is empty if the existing keys serve all circuits well.
+// against the union, for every batch size. The circuits share keys where that pays. A returned
+// slice may be a deeper version of an existing key. The result is empty if the existing keys serve
+// all circuits well.
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
     std::span<const Circuit> circuits, const ckks::ParameterChoice& choice,
     std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware);

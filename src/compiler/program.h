@@ -24,9 +24,9 @@ struct ProgramInstruction {
 
   std::vector<v1::KeySlice> keys;
   std::vector<uint32_t> constants;
-  // In the units of cost_model.h. See Stage.split_cost_us.
-  double cost = 0;
-  double split_cost = 0;
+  // See Stage.
+  double cost_us = 0;
+  double split_cost_us = 0;
   uint64_t scratch_bytes = 0;
 };
 
@@ -39,7 +39,7 @@ struct Program {
   std::vector<ProgramInstruction> instructions;
   // The last instructions yield these values, one each, and need no key.
   std::vector<uint32_t> outputs;
-  // The size of the largest slice. No instruction reads more.
+  // The size of the largest slice, or of a cubic's two. No instruction reads more.
   uint64_t max_key_bytes = 0;
 
   size_t GetFirstOutputInstruction() const { return instructions.size() - outputs.size(); }

@@ -21,6 +21,8 @@ std::string GetRoleName(v1::KeyRole role) {
       return "rotation";
     case v1::KEY_ROLE_CONJUGATION:
       return "conjugation";
+    case v1::KEY_ROLE_CUBIC_RELINEARIZATION:
+      return "cubic relinearization";
     default:
       return "switch";
   }
@@ -29,8 +31,12 @@ std::string GetRoleName(v1::KeyRole role) {
 std::string DescribeKey(const ckks::Parameters& parameters, const v1::KeySlice& key) {
   if (key.role() == v1::KEY_ROLE_SWITCH) return "switch to " + key.target();
   if (key.role() != v1::KEY_ROLE_ROTATION) return GetRoleName(key.role());
-  return fmt::format("rotation by {}",
-                     parameters.GetRotationSteps(key.galois_element()).value_or(0));
+  const absl::StatusOr<int64_t> steps = parameters.GetRotationSteps(key.galois_element());
+  return steps.ok() ? fmt::format("rotation by {}", *steps) : "conjugated rotation";
+}
+
+size_t GetKeyLimbCount(const ckks::Parameters& parameters, const v1::KeySlice& key) {
+  return ckks::GetKeyShape(parameters, key).GetBasis().data.GetCount();
 }
 
 uint64_t GetStageKeyBytes(const ckks::Parameters& parameters, const v1::Stage& stage) {
@@ -45,10 +51,13 @@ template <typename Keys>
 Json FormatKeysJson(const ckks::Parameters& parameters, const Keys& keys) {
   Json list = Json::array();
   for (const v1::KeySlice& key : keys) {
+    const ckks::KeySwitchShape shape = ckks::GetKeyShape(parameters, key);
     Json entry = {{"role", GetRoleName(key.role())},
                   {"galois_element", key.galois_element()},
-                  {"limb_count", key.limb_count()},
-                  {"bytes", ckks::GetResidentKeyBytes(parameters, key.limb_count())}};
+                  {"limb_count", GetKeyLimbCount(parameters, key)},
+                  {"special_prime_count", shape.special.GetCount()},
+                  {"digit_count", shape.digits.size()},
+                  {"bytes", ckks::GetResidentKeyBytes(parameters, key)}};
     if (key.role() == v1::KEY_ROLE_SWITCH) entry["target"] = key.target();
     if (key.role() == v1::KEY_ROLE_ROTATION) {
       entry["steps"] = parameters.GetRotationSteps(key.galois_element()).value_or(0);
@@ -80,11 +89,14 @@ std::string FormatKeysText(const ckks::Parameters& parameters, const v1::Plan& p
                                  FormatByteSize(plan::GetKeyBytes(parameters, keys)),
                                  FormatByteSize(GetWholeKeyBytes(parameters, keys.size())));
   if (keys.empty()) return text;
-  constexpr std::string_view kRow = "  {:<24}{:>15}{:>7}{:>12}\n";
-  text += fmt::format(kRow, "key", "Galois element", "limbs", "bytes");
+  constexpr std::string_view kRow = "  {:<24}{:>15}{:>7}{:>9}{:>8}{:>12}\n";
+  text += fmt::format(kRow, "key", "Galois element", "limbs", "special", "digits", "bytes");
   for (const v1::KeySlice& key : keys) {
-    text += fmt::format(kRow, DescribeKey(parameters, key), key.galois_element(), key.limb_count(),
-                        FormatByteSize(ckks::GetResidentKeyBytes(parameters, key.limb_count())));
+    const ckks::KeySwitchShape shape = ckks::GetKeyShape(parameters, key);
+    text +=
+        fmt::format(kRow, DescribeKey(parameters, key), key.galois_element(),
+                    GetKeyLimbCount(parameters, key), shape.special.GetCount(), shape.digits.size(),
+                    FormatByteSize(ckks::GetResidentKeyBytes(parameters, key)));
   }
   return text;
 }
@@ -191,7 +203,8 @@ std::string FormatPlanGraph(const ckks::Parameters& parameters, const v1::Plan& 
     const v1::Stage& stage = plan.stages(index);
     std::string label = fmt::format("{}: {}", index, EscapeLabel(stage.name()));
     for (const v1::KeySlice& key : stage.keys()) {
-      label += fmt::format("\\n{}, {} limbs", DescribeKey(parameters, key), key.limb_count());
+      label += fmt::format("\\n{}, {} limbs", DescribeKey(parameters, key),
+                           GetKeyLimbCount(parameters, key));
     }
     text +=
         fmt::format("  stage{} [shape=box, label=\"{}\\n{} of keys, {:.2f} ms\"];\n", index, label,

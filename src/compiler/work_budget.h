@@ -14,6 +14,7 @@ class WorkBudget {
   explicit WorkBudget(uint64_t max_work_units) : max_work_units_(max_work_units) {}
 
   void Charge(uint64_t work_units) { used_work_units_ += work_units; }
+  void Reset() { used_work_units_ = 0; }
   bool IsExhausted() const { return used_work_units_ > max_work_units_; }
   absl::Status Check() const {
     if (!IsExhausted()) return absl::OkStatus();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 
 namespace keylease::plan {
@@ -13,6 +14,7 @@ namespace {
 
 using ckks::Ciphertext;
 using ckks::Plaintext;
+using ckks::PrimeSet;
 using v1::Instruction;
 
 ckks::DigitWidth GetDigitWidth(const Instruction& instruction) {
@@ -126,8 +128,7 @@ class Execution {
     const v1::PlanValue& expected = plan_.values(index);
     const auto found = inputs_.find(index);
     if (found != inputs_.end() && found->second.polynomials.size() == expected.polynomial_count() &&
-        found->second.GetBasis() == evaluator_.GetContext().GetParameters().GetChainBasis(
-                                        expected.limb_count(), expected.has_special_prime()) &&
+        found->second.GetBasis() == GetBasis(GetParameters(), expected) &&
         found->second.scale == expected.scale()) {
       return absl::OkStatus();
     }
@@ -138,27 +139,33 @@ class Execution {
                     index, expected.polynomial_count(), expected.limb_count(), expected.scale()));
   }
 
+  const ckks::Parameters& GetParameters() const { return evaluator_.GetContext().GetParameters(); }
+
+  // The data primes of an instruction's results, on which it works unless it is a rescale.
+  PrimeSet GetResultPrimes(const Instruction& instruction) const {
+    return GetBasis(GetParameters(), plan_.values(instruction.results(0))).data;
+  }
+
   const Ciphertext& GetValue(uint32_t index) const {
     const auto found = values_.find(index);
     return found != values_.end() ? found->second : inputs_.at(index);
   }
 
-  // Returns a value on `limb_count` limbs to be modified: itself at its last use, or else a copy.
-  absl::StatusOr<Ciphertext> TakeValue(uint32_t index, size_t limb_count) {
+  // Returns a value on `primes` to be modified: itself at its last use, or else a copy.
+  absl::StatusOr<Ciphertext> TakeValue(uint32_t index, PrimeSet primes) {
     const auto found = values_.find(index);
     if (found == values_.end() || remaining_uses_[index] > 1) {
-      return GetValue(index).Clone(ckks::PrimeSet::MakePrefix(limb_count));
+      return GetValue(index).Clone(primes);
     }
-    KL_RETURN_IF_ERROR(
-        evaluator_.DropPrimesInPlace(found->second, ckks::PrimeSet::MakePrefix(limb_count)));
+    KL_RETURN_IF_ERROR(evaluator_.DropPrimesInPlace(found->second, primes));
     return std::move(found->second);
   }
 
-  // Returns a value on `limb_count` limbs to be read. Uses `storage` only if it must drop limbs.
-  const Ciphertext& ViewValue(uint32_t index, size_t limb_count, Ciphertext& storage) const {
+  // Returns a value on `primes` to be read. Uses `storage` only if it must drop limbs.
+  const Ciphertext& ViewValue(uint32_t index, PrimeSet primes, Ciphertext& storage) const {
     const Ciphertext& value = GetValue(index);
-    if (value.GetLimbCount() == limb_count) return value;
-    storage = value.Clone(ckks::PrimeSet::MakePrefix(limb_count));
+    if (value.GetBasis().data == primes) return value;
+    storage = value.Clone(primes);
     return storage;
   }
 
@@ -168,37 +175,31 @@ class Execution {
   }
 
   absl::Status Execute(const Instruction& instruction) {
-    KL_ASSIGN_OR_RETURN(Ciphertext result,
-                        Compute(instruction, plan_.values(instruction.results(0))));
+    KL_ASSIGN_OR_RETURN(Ciphertext result, Compute(instruction));
     StoreValue(instruction.results(0), std::move(result));
     return absl::OkStatus();
   }
 
-  absl::StatusOr<Ciphertext> Compute(const Instruction& instruction, const v1::PlanValue& shape) {
-    if (instruction.has_combine()) return Combine(instruction, shape);
-    if (instruction.has_key_switch()) return SwitchKey(instruction);
-    if (instruction.has_mask_records()) return MaskRecords(instruction, shape.limb_count());
+  absl::StatusOr<Ciphertext> Compute(const Instruction& instruction) {
+    const PrimeSet primes = GetResultPrimes(instruction);
+    if (instruction.has_combine()) return Combine(instruction, primes);
+    if (instruction.has_key_switch()) return SwitchKey(instruction, primes);
+    if (instruction.has_mask_records()) return MaskRecords(instruction, primes);
     if (!instruction.has_rescale() && !instruction.has_mod_down()) {
       return MakeError(ErrorCode::kFailedPrecondition, "the plan has an unknown instruction");
     }
-    KL_ASSIGN_OR_RETURN(
-        Ciphertext result,
-        TakeValue(instruction.operands(0), shape.limb_count() + instruction.has_rescale()));
-    if (instruction.has_rescale()) {
-      KL_RETURN_IF_ERROR(evaluator_.RescaleInPlace(result));
-    } else {
-      evaluator_.ModDownInPlace(result);
-    }
+    KL_ASSIGN_OR_RETURN(Ciphertext result,
+                        TakeValue(instruction.operands(0), GetDividedPrimes(instruction, primes)));
+    KL_RETURN_IF_ERROR(evaluator_.DivideInPlace(result, primes));
     return result;
   }
 
   absl::StatusOr<Ciphertext> ComputeTerm(const Instruction& instruction,
-                                         const Instruction::Combine::Term& term,
-                                         size_t limb_count) {
+                                         const Instruction::Combine::Term& term, PrimeSet primes) {
     const uint32_t left = instruction.operands(term.left());
-    if (!term.has_right()) return TakeValue(left, limb_count);
+    if (!term.has_right()) return TakeValue(left, primes);
     Ciphertext storage;
-    return evaluator_.Multiply(ViewValue(left, limb_count, storage),
+    return evaluator_.Multiply(ViewValue(left, primes, storage),
                                GetValue(instruction.operands(term.right())));
   }
 
@@ -206,7 +207,7 @@ class Execution {
                        Ciphertext& sum) {
     Ciphertext product;
     if (term.has_right()) {
-      KL_ASSIGN_OR_RETURN(product, ComputeTerm(instruction, term, sum.GetLimbCount()));
+      KL_ASSIGN_OR_RETURN(product, ComputeTerm(instruction, term, sum.GetBasis().data));
     }
     const Ciphertext& addend =
         term.has_right() ? product : GetValue(instruction.operands(term.left()));
@@ -215,17 +216,40 @@ class Execution {
     return evaluator_.AddMultipleInPlace(sum, addend, term.multiplier(), 1);
   }
 
-  absl::StatusOr<Ciphertext> Combine(const Instruction& instruction, const v1::PlanValue& shape) {
+  // Horner's rule, with the multipliers as integers.
+  absl::StatusOr<Ciphertext> ComputeCubic(const Instruction& instruction, PrimeSet primes) {
+    std::array<double, 4> multipliers{};
+    for (const auto& term : instruction.combine().terms()) {
+      multipliers[term.is_cube() ? 3 : term.has_right() ? 2 : 1] = term.multiplier();
+    }
+    const Ciphertext& operand = GetValue(instruction.operands(0));
+    Ciphertext sum = operand.Clone(primes);
+    KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(sum, multipliers[3], 1));
+    for (const double multiplier : {multipliers[2], multipliers[1]}) {
+      sum.scale = 1;
+      if (multiplier != 0) KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, multiplier));
+      KL_ASSIGN_OR_RETURN(sum, evaluator_.Multiply(sum, operand));
+    }
+    return sum;
+  }
+
+  absl::StatusOr<Ciphertext> SumProducts(const Instruction& instruction, PrimeSet primes) {
     const Instruction::Combine& combine = instruction.combine();
-    KL_ASSIGN_OR_RETURN(Ciphertext sum,
-                        ComputeTerm(instruction, combine.terms(0), shape.limb_count()));
+    if (combine.terms(0).is_cube()) return ComputeCubic(instruction, primes);
+    KL_ASSIGN_OR_RETURN(Ciphertext sum, ComputeTerm(instruction, combine.terms(0), primes));
     if (combine.terms(0).multiplier() != 1) {
       KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(sum, combine.terms(0).multiplier(), 1));
     }
     for (int index = 1; index < combine.terms_size(); ++index) {
       KL_RETURN_IF_ERROR(AddTerm(instruction, combine.terms(index), sum));
     }
-    sum.scale = shape.scale();
+    return sum;
+  }
+
+  absl::StatusOr<Ciphertext> Combine(const Instruction& instruction, PrimeSet primes) {
+    const Instruction::Combine& combine = instruction.combine();
+    KL_ASSIGN_OR_RETURN(Ciphertext sum, SumProducts(instruction, primes));
+    sum.scale = plan_.values(instruction.results(0)).scale();
     if (combine.scalar() != 0)
       KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, combine.scalar()));
     if (combine.has_constant()) {
@@ -245,14 +269,20 @@ class Execution {
                                                           ckks::DescribeKeySlice(key.GetSlice())));
   }
 
-  absl::StatusOr<Ciphertext> SwitchKey(const Instruction& instruction) {
+  absl::StatusOr<Ciphertext> SwitchKey(const Instruction& instruction, PrimeSet primes) {
     const v1::KeySlice& slice = instruction.key_switch();
     KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(slice));
     Ciphertext storage;
-    const Ciphertext& input = ViewValue(instruction.operands(0), slice.limb_count(), storage);
+    const Ciphertext& input = ViewValue(instruction.operands(0), primes, storage);
     switch (slice.role()) {
       case v1::KEY_ROLE_RELINEARIZATION:
         return evaluator_.Relinearize(input, key, GetDigitWidth(instruction));
+      case v1::KEY_ROLE_CUBIC_RELINEARIZATION: {
+        v1::KeySlice square_slice = slice;
+        square_slice.set_role(v1::KEY_ROLE_RELINEARIZATION);
+        KL_ASSIGN_OR_RETURN(const ckks::BoundKey square_key, GetKey(square_slice));
+        return evaluator_.RelinearizeCubic(input, square_key, key);
+      }
       case v1::KEY_ROLE_CONJUGATION:
         return evaluator_.Conjugate(input, key);
       default:
@@ -261,7 +291,7 @@ class Execution {
   }
 
   absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask,
-                                       size_t limb_count) const {
+                                       PrimeSet primes) const {
     const ckks::Context& context = evaluator_.GetContext();
     const size_t capacity = GetRecordCapacity(plan_);
     std::vector<std::complex<double>> slots(context.GetParameters().GetSlotCount());
@@ -269,27 +299,30 @@ class Execution {
       std::fill_n(slots.begin() + first, record_count_, 1.0);
       if (mask.keeps_known_answer()) slots[first + record_count_] = {0, 1};
     }
-    return ckks::Encode(context, slots, {mask.scale(), {ckks::PrimeSet::MakePrefix(limb_count)}});
+    return ckks::Encode(context, slots, {mask.scale(), {primes}});
   }
 
-  absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, size_t limb_count) const {
-    KL_ASSIGN_OR_RETURN(const Plaintext plaintext,
-                        EncodeMask(instruction.mask_records(), limb_count));
+  absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, PrimeSet primes) const {
+    KL_ASSIGN_OR_RETURN(const Plaintext plaintext, EncodeMask(instruction.mask_records(), primes));
     Ciphertext storage;
-    return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), limb_count, storage),
+    return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), primes, storage),
                                         plaintext);
   }
 
-  absl::Status AddRotationTerm(const Instruction::SumRotations::Term& term, size_t limb_count,
+  absl::Status AddRotationTerm(const Instruction::SumRotations& sums,
+                               const Instruction::SumRotations::Term& term, PrimeSet primes,
                                RotationOperands& operands) {
     const uint32_t element = term.galois_element();
     if (element != 0 && !operands.keys.contains(element)) {
       KL_ASSIGN_OR_RETURN(ckks::BoundKey key,
-                          GetKey(MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count)));
+                          GetKey(MakeHoistedKey(GetParameters(), sums, element, primes)));
       operands.keys.emplace(element, std::move(key));
     }
-    KL_ASSIGN_OR_RETURN(operands.plaintexts.emplace_back(),
-                        resources_.GetConstant(plan_.constants(term.constant())));
+    operands.plaintexts.emplace_back();
+    if (!sums.is_unweighted()) {
+      KL_ASSIGN_OR_RETURN(operands.plaintexts.back(),
+                          resources_.GetConstant(plan_.constants(term.constant())));
+    }
     const auto sum = operands.sum_indices.emplace(term.sum_index(), operands.sum_indices.size());
     operands.terms.push_back({element == 0 ? nullptr : &operands.keys.at(element),
                               operands.plaintexts.back().get(), sum.first->second});
@@ -298,12 +331,12 @@ class Execution {
 
   // Returns each chunk's sums of `terms` over the first operand of `instruction`.
   static absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumTerms(
-      std::span<Execution> chunks, const Instruction& instruction, size_t limb_count,
+      std::span<Execution> chunks, const Instruction& instruction, PrimeSet primes,
       std::span<const ckks::RotationTerm> terms) {
     std::vector<Ciphertext> storage(chunks.size());
     std::vector<const Ciphertext*> inputs(chunks.size());
     for (size_t index = 0; index < chunks.size(); ++index) {
-      inputs[index] = &chunks[index].ViewValue(instruction.operands(0), limb_count, storage[index]);
+      inputs[index] = &chunks[index].ViewValue(instruction.operands(0), primes, storage[index]);
     }
     return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms, GetDigitWidth(instruction));
   }
@@ -312,7 +345,9 @@ class Execution {
     const v1::KeySlice& slice = instruction.key_switch();
     KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, chunks.front().GetKey(slice));
     const ckks::RotationTerm term{.key = &key};
-    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, instruction, slice.limb_count(), {&term, 1}));
+    KL_ASSIGN_OR_RETURN(
+        auto sums,
+        SumTerms(chunks, instruction, chunks.front().GetResultPrimes(instruction), {&term, 1}));
     for (size_t index = 0; index < chunks.size(); ++index) {
       chunks[index].StoreValue(instruction.results(0), std::move(sums[index].front()));
     }
@@ -322,14 +357,15 @@ class Execution {
   // Runs the group on one decomposition per chunk.
   static absl::Status SumRotations(std::span<Execution> chunks, Group group) {
     Execution& first = chunks.front();
-    const size_t limb_count = first.plan_.values(group.back()->results(0)).limb_count();
+    const PrimeSet primes = first.GetResultPrimes(*group.back());
     RotationOperands operands;
     for (const Instruction* instruction : group) {
       for (const auto& term : instruction->sum_rotations().terms()) {
-        KL_RETURN_IF_ERROR(first.AddRotationTerm(term, limb_count, operands));
+        KL_RETURN_IF_ERROR(
+            first.AddRotationTerm(instruction->sum_rotations(), term, primes, operands));
       }
     }
-    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, *group.front(), limb_count, operands.terms));
+    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, *group.front(), primes, operands.terms));
     for (size_t index = 0; index < chunks.size(); ++index) {
       KL_RETURN_IF_ERROR(chunks[index].StoreSums(group, operands, std::move(sums[index])));
     }
@@ -340,11 +376,11 @@ class Execution {
                          std::vector<Ciphertext> sums) {
     const auto& addends = group.front()->operands();
     const auto& results = group.back()->results();
-    const size_t limb_count = plan_.values(results[0]).limb_count();
+    const PrimeSet primes = GetResultPrimes(*group.back());
     for (int index = 0; index < results.size(); ++index) {
       Ciphertext result;
       if (const auto sum = operands.sum_indices.find(index); sum == operands.sum_indices.end()) {
-        KL_ASSIGN_OR_RETURN(result, TakeValue(addends[index + 1], limb_count));
+        KL_ASSIGN_OR_RETURN(result, TakeValue(addends[index + 1], primes));
       } else {
         result = std::move(sums[sum->second]);
         result.scale = plan_.values(results[index]).scale();
@@ -368,16 +404,30 @@ class Execution {
 
 }  // namespace
 
+std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constant,
+                                                 size_t slot_count) {
+  std::vector<std::complex<double>> slots;
+  slots.reserve(slot_count);
+  for (int index = 0; slots.size() < slot_count; index = (index + 1) % constant.values_size()) {
+    const double imaginary =
+        constant.imaginary_values().empty() ? 0 : constant.imaginary_values(index);
+    slots.insert(slots.end(), constant.repeat_count(), {constant.values(index), imaginary});
+  }
+  return slots;
+}
+
 absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
                                          const v1::PlanConstant& constant) {
+  const ckks::Parameters& parameters = context.GetParameters();
+  const ckks::EncodingOptions options = {constant.scale(), GetBasis(parameters, constant)};
+  if (!constant.imaginary_values().empty()) {
+    return ckks::Encode(context, ExpandConstant(constant, parameters.GetSlotCount()), options);
+  }
   std::vector<double> period;
   for (const double value : constant.values()) {
     period.insert(period.end(), constant.repeat_count(), value);
   }
-  return ckks::EncodePeriodic(
-      context, period,
-      {constant.scale(),
-       context.GetParameters().GetChainBasis(constant.limb_count(), constant.has_special_prime())});
+  return ckks::EncodePeriodic(context, period, options);
 }
 
 absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v1::Plan& plan,

@@ -1,6 +1,7 @@
 // Runs the stages of a plan on ciphertexts.
 #pragma once
 
+#include <complex>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -29,6 +30,10 @@ class ExecutionResources {
   // Called before each operation.
   virtual absl::Status CheckCancellation() = 0;
 };
+
+// The first `slot_count` slots of a constant.
+std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constant,
+                                                 size_t slot_count);
 
 // The result takes `constant.memory_bytes()`.
 absl::StatusOr<ckks::Plaintext> EncodeConstant(const ckks::Context& context,

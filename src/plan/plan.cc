@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"
+#include "plan/basis.h"
 #include "plan/noise_budget.h"
 
 namespace keylease::plan {
@@ -27,19 +28,23 @@ bool HasValidLayout(const v1::Plan& plan) {
       plan.chunks_per_part() == 0) {
     return false;
   }
-  const auto fits = [&](const auto& port, uint64_t period) {
+  const auto fits = [&](const auto& port, uint64_t max_length, uint64_t period) {
     const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
-    return port.length() > 0 && port.length() <= period &&
+    return port.length() > 0 && port.length() <= max_length &&
            period * GetRecordCapacity(plan) <= slot_count && port.minimum_size() == column_count &&
            port.maximum_size() == column_count && port.known_answer_size() % column_count == 0 &&
            port.value_index() < static_cast<uint32_t>(plan.values_size());
   };
   const auto is_valid_input = [&](const v1::PlanInput& input) {
-    return fits(input, input.period()) && !input.known_answer().empty() &&
+    return fits(input, uint64_t{input.period()} * (input.has_paired_elements() ? 2 : 1),
+                input.period()) &&
+           !input.known_answer().empty() &&
            static_cast<uint32_t>(input.packing_factors_size()) == input.length();
   };
   const auto is_valid_output = [&](const v1::PlanOutput& output) {
-    return fits(output, output.length()) &&
+    const uint64_t lane_period =
+        output.lane_weights().empty() ? output.length() : output.lane_period();
+    return fits(output, lane_period, lane_period * std::max(1, output.lane_weights_size())) &&
            output.known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
   };
   return !plan.stages().empty() && !plan.inputs().empty() && !plan.outputs().empty() &&
@@ -64,8 +69,9 @@ absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedVa
                                EncodeHex(header.plan_digest().substr(0, 8))));
 }
 
-absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::PlanInput& input,
-                              const v1::EncryptedValue& value, int chunk_count) {
+absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan& plan,
+                              const v1::PlanInput& input, const v1::EncryptedValue& value,
+                              int chunk_count) {
   if (value.ciphertexts_size() != chunk_count) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("it has {} ciphertexts, but the job's record count needs {}",
@@ -73,7 +79,7 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
   }
   for (const std::string& bytes : value.ciphertexts()) {
     KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
-    if (header.shape.basis != parameters.GetChainBasis(input.limb_count()) ||
+    if (header.shape.basis != ckks::Basis{GetPrimes(plan, input)} ||
         header.scale != input.scale() || header.shape.polynomial_count != 2 ||
         header.shape.compaction) {
       return MakeError(
@@ -107,7 +113,12 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
-  return plan.max_published_outputs() > 0 || plan.reserves_known_answer() ? kPlanVersion : 1;
+  const absl::StatusOr<ckks::Parameters> parameters =
+      ckks::Parameters::FromProto(plan.parameters());
+  const bool is_in_catalog = parameters.ok() && parameters->IsCatalogPool();
+  return is_in_catalog || plan.max_published_outputs() > 0 || plan.reserves_known_answer()
+             ? kPlanVersion
+             : 1;
 }
 
 double GetCostMicroseconds(const v1::Plan& plan) {
@@ -135,6 +146,17 @@ v1::KeySlice MakeKeySlice(v1::KeyRole role, uint32_t galois_element, size_t limb
   slice.set_role(role);
   slice.set_galois_element(galois_element);
   slice.set_limb_count(limb_count);
+  return slice;
+}
+
+v1::KeySlice MakeHoistedKey(const ckks::Parameters& parameters,
+                            const v1::Instruction::SumRotations& sums, uint32_t galois_element,
+                            ckks::PrimeSet data) {
+  const bool is_conjugation = galois_element == parameters.GetConjugationElement();
+  v1::KeySlice slice =
+      MakeKeySlice(is_conjugation ? v1::KEY_ROLE_CONJUGATION : v1::KEY_ROLE_ROTATION,
+                   galois_element, sums.has_key_shape() ? 1 : data.GetCount());
+  if (sums.has_key_shape()) *slice.mutable_shape() = sums.key_shape();
   return slice;
 }
 
@@ -229,7 +251,7 @@ absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan&
     absl::Status status = value == part.values().end()
                               ? MakeError(ErrorCode::kInvalidInput, "it is missing from the job")
                               : CheckValueOrigin(header, *value);
-    if (status.ok()) status = CheckCiphertexts(parameters, input, *value, chunk_count);
+    if (status.ok()) status = CheckCiphertexts(parameters, plan, input, *value, chunk_count);
     if (!status.ok()) return AddContext(status, "input " + QuoteText(input.name()));
   }
   return absl::OkStatus();

@@ -26,7 +26,8 @@ uint64_t GetBatchClass(uint64_t record_count);
 // plan that does not state `max_error`, the noise fits within the error bound that it states.
 absl::StatusOr<v1::Plan> ParsePlan(std::string_view bytes);
 
-// The oldest format version whose readers interpret `plan` correctly.
+// The oldest format version whose clients interpret `plan` correctly. Servers that know no hybrid
+// key refuse the manifest of a plan that reads one.
 uint32_t GetOldestFormatVersion(const v1::Plan& plan);
 
 // The record indices of one ciphertext.
@@ -52,6 +53,10 @@ std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan);
 std::vector<v1::KeySlice> GetManifestKeys(const v1::Manifest& manifest);
 
 v1::KeySlice MakeKeySlice(v1::KeyRole role, uint32_t galois_element, size_t limb_count);
+// The key of one term of `sums`, whose results have the primes `data`.
+v1::KeySlice MakeHoistedKey(const ckks::Parameters& parameters,
+                            const v1::Instruction::SumRotations& sums, uint32_t galois_element,
+                            ckks::PrimeSet data);
 
 // Appends `slice` to `keys`, or deepens the entry for the same key.
 void MergeKey(const v1::KeySlice& slice, std::vector<v1::KeySlice>& keys);

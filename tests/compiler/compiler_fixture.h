@@ -64,13 +64,13 @@ struct VerifiedPlan {
 
 // Compiles, runs a batch of several chunks, and expects all results within bounds.
 inline VerifiedPlan VerifyCircuit(const Circuit& circuit,
-                                  const ckks::Parameters& parameters = GetParameters(),
+                                  const ckks::ParameterChoice& choice = GetParameters(),
                                   const CompileOptions& options = {}) {
-  const v1::Plan plan = Compile(circuit, parameters, options).value();
+  const v1::Plan plan = Compile(circuit, choice, options).value();
   std::mt19937_64 random(1);
   const size_t record_count =
       std::min<size_t>(plan.max_records(), plan.records_per_chunk() * 3 / 2 + 8);
-  const RunReport report = LocalRunner(parameters)
+  const RunReport report = LocalRunner(ckks::Parameters::FromProto(plan.parameters()).value())
                                .Run(circuit, plan, DrawInputs(circuit, record_count, random), {0.3})
                                .value();
   EXPECT_LE(plan.error_bound(), circuit.max_error);

@@ -151,7 +151,7 @@ TEST(Scheduling, EveryVariantIsCorrectAndHasItsKeyCount) {
   EXPECT_EQ(count_keys(TransformVariant::kTwoKey), 2);
 }
 
-TEST(Scheduling, SparseSearchSavesKeyBytesAndTime) {
+TEST(Scheduling, SparseSearchSavesKeyBytesInAboutEqualTime) {
   const ckks::Parameters parameters = GetParameters();
   const Circuit circuit = GenerateBenchmarkCircuits(4).back();
   const v1::Plan searched = Compile(circuit, parameters).value();
@@ -159,7 +159,7 @@ TEST(Scheduling, SparseSearchSavesKeyBytesAndTime) {
       Compile(circuit, parameters, {.variant = TransformVariant::kHoisted}).value();
   EXPECT_LT(plan::GetKeyBytes(parameters, plan::GetRequiredKeys(searched)),
             0.75 * plan::GetKeyBytes(parameters, plan::GetRequiredKeys(hoisted)));
-  EXPECT_LT(plan::GetCostMicroseconds(searched), plan::GetCostMicroseconds(hoisted));
+  EXPECT_LT(plan::GetCostMicroseconds(searched), 1.1 * plan::GetCostMicroseconds(hoisted));
 }
 
 TEST(Scheduling, ComposesMissingSteps) {

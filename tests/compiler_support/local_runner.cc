@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "client/key_generator.h"
 #include "compiler/passes/packing.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler::test {
@@ -93,8 +94,9 @@ absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Recor
     const auto records =
         std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
     KL_ASSIGN_OR_RETURN(const auto slots, PackInput(*plan_, input, records, first_record));
-    KL_ASSIGN_OR_RETURN(const std::string bytes,
-                        GetSecret("").Encrypt(slots, input.limb_count(), input.scale()));
+    KL_ASSIGN_OR_RETURN(
+        const std::string bytes,
+        GetSecret("").EncryptSlots(slots, {plan::GetPrimes(*plan_, input), input.scale()}));
     KL_ASSIGN_OR_RETURN(values[input.value_index()], ckks::ParseCiphertext(*context_, bytes));
   }
   return values;

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "compiler/compiler.h"
+#include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/compiler_support/random_circuit.h"
@@ -17,40 +18,53 @@ struct Contender {
   std::string label;
   Circuit circuit;
   v1::Plan plan;
+  // Zero for one full ciphertext.
+  uint64_t record_count = 0;
 };
 
-// Runs the plans in turn, on full ciphertexts, and prints one row for each.
-void PrintComparison(const ckks::Parameters& parameters, const std::vector<Contender>& contenders,
-                     size_t round_count) {
-  LocalRunner runner(parameters);
+ckks::Parameters GetRing(const v1::Plan& plan) {
+  return ckks::Parameters::FromProto(plan.parameters()).value();
+}
+
+// Runs the plans in turn, and prints one row for each.
+void PrintComparison(const std::vector<Contender>& contenders, size_t round_count) {
+  std::map<std::string, LocalRunner> runners;
   std::mt19937_64 random(1);
   std::vector<std::vector<double>> times_ms(contenders.size());
   std::vector<RunReport> worst(contenders.size());
   for (size_t run = 0; run < (round_count + 1) * contenders.size(); ++run) {
     const size_t index = run % contenders.size();
-    const auto& [label, circuit, plan] = contenders[index];
-    const RunReport report =
-        runner.Run(circuit, plan, DrawInputs(circuit, plan.records_per_chunk(), random)).value();
+    const auto& [label, circuit, plan, record_count] = contenders[index];
+    LocalRunner& runner =
+        runners.try_emplace(plan.parameters().name(), GetRing(plan)).first->second;
+    const std::vector<Records> inputs =
+        DrawInputs(circuit, record_count == 0 ? plan.records_per_chunk() : record_count, random);
+    const RunReport report = runner.Run(circuit, plan, inputs).value();
     if (run >= contenders.size()) times_ms[index].push_back(1000 * report.execution_s);
-    worst[index].error = std::max(worst[index].error, report.error);
     worst[index].unrounded_error = std::max(worst[index].unrounded_error, report.unrounded_error);
   }
   fmt::print(
-      "| Plan | Limbs | Stages | Keys | Key MB | Estimated ms | Best ms | Median ms | Worst ms | "
-      "Bound | Bound / error | Before rounding |\n|-|-|-|-|-|-|-|-|-|-|-|-|\n");
+      "| Plan | Ring | Limbs | Stages | Keys | Key MB | Estimated ms | Best ms | Median ms | Worst "
+      "ms | "
+      "Input KB | Result KB | log2 count | Decryption bound | Bound / error "
+      "|\n|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|\n");
   for (size_t index = 0; index < contenders.size(); ++index) {
     const v1::Plan& plan = contenders[index].plan;
     const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
     std::vector<double>& times = times_ms[index];
     std::sort(times.begin(), times.end());
+    const auto get_kilobytes = [&](const auto& port) {
+      return plan.values(port.value_index()).wire_bytes() / 1e3;
+    };
+    const double bound = plan.outputs(0).unrounded_error_bound();
     fmt::print(
-        "| {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.1e} | {:.1f} | "
-        "{:.1f} |\n",
-        contenders[index].label, plan.inputs(0).limb_count(), plan.stages_size(), keys.size(),
-        plan::GetKeyBytes(parameters, keys) / 1e6, plan::GetCostMicroseconds(plan) / 1000,
-        times.front(), times[times.size() / 2], times.back(), plan.error_bound(),
-        plan.error_bound() / worst[index].error,
-        plan.outputs(0).unrounded_error_bound() / worst[index].unrounded_error);
+        "| {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.0f} | {:.0f} | "
+        "{:.1f} | {:.1e} | {:.1f} |\n",
+        contenders[index].label, plan.parameters().ring_degree(), plan.inputs(0).limb_count(),
+        plan.stages_size(), keys.size(), plan::GetKeyBytes(GetRing(plan), keys) / 1e6,
+        plan::GetCostMicroseconds(plan) / 1000, times.front(), times[times.size() / 2],
+        times.back(), get_kilobytes(plan.inputs(0)), get_kilobytes(plan.outputs(0)),
+        std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
   }
 }
 
@@ -73,7 +87,22 @@ void CompareObjectives(const ckks::Parameters& parameters, uint64_t seed, size_t
                name, keys.size(), plan::GetKeyBytes(parameters, keys) / 1e6, unshared_keys.size(),
                plan::GetKeyBytes(parameters, unshared_keys) / 1e6);
   }
-  PrintComparison(parameters, contenders, round_count);
+  PrintComparison(contenders, round_count);
+}
+
+// On as many records as one ciphertext of the fixed set holds.
+void CompareKeyForms(const ckks::Parameters& parameters, uint64_t seed, size_t round_count) {
+  for (const Circuit& circuit : GenerateBenchmarkCircuits(seed)) {
+    const v1::Plan chain = Compile(circuit, parameters, {.key_form = KeyForm::kChain}).value();
+    const uint64_t count = chain.records_per_chunk();
+    const CompileOptions options{.record_count = count, .key_form = KeyForm::kHybrid};
+    PrintComparison(
+        {{circuit.name + ", chain keys", circuit, chain, count},
+         {circuit.name + ", hybrid keys", circuit, Compile(circuit, parameters, options).value(),
+          count},
+         {circuit.name + ", auto", circuit, Compile(circuit, {}, options).value(), count}},
+        round_count);
+  }
 }
 
 void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
@@ -90,7 +119,7 @@ void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
       contenders.push_back({fmt::format("{}, {}", size, variant.first), circuit,
                             Compile(circuit, parameters, {.variant = variant.second}).value()});
     }
-    PrintComparison(parameters, contenders, round_count);
+    PrintComparison(contenders, round_count);
   }
 }
 
@@ -109,11 +138,11 @@ void TimeCompilation(const ckks::Parameters& parameters, size_t round_count) {
 }
 
 bool CheckRandomCircuits(uint64_t first_seed, size_t count,
-                         const std::optional<ckks::Parameters>& fixed_parameters) {
+                         const std::optional<ckks::ParameterChoice>& fixed_choice) {
   std::map<std::string, size_t> counts;
   double bound_fraction = 0;
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, fixed_parameters);
+    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, fixed_choice);
     ++counts[!outcome.ok() ? "violations" : outcome->refusal.empty() ? "verified" : "refused"];
     if (!outcome.ok() || !outcome->refusal.empty()) {
       fmt::print(stderr, "seed {}: {}\n", seed,
@@ -121,7 +150,7 @@ bool CheckRandomCircuits(uint64_t first_seed, size_t count,
       continue;
     }
     counts["with random keysets"] += outcome->has_random_keys;
-    counts["with two-prime digits"] += outcome->has_two_prime_digits;
+    for (const std::string& feature : outcome->features) ++counts["with " + feature];
     counts["slices removed"] += outcome->removed_slice_count;
     bound_fraction = std::max(bound_fraction, outcome->bound_fraction);
   }
@@ -138,26 +167,28 @@ int RunMeasurement(int argument_count, char** arguments) {
   CLI::App application("Measures the compiler");
   application.add_option("measurement", measurement)
       ->required()
-      ->check(
-          CLI::IsMember({"objectives", "variants", "compile-time", "random", "print-circuits"}));
+      ->check(CLI::IsMember(
+          {"objectives", "key-forms", "variants", "compile-time", "random", "print-circuits"}));
   const CLI::Option* parameters_option = application.add_option(
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
+  if (measurement == "random") {
+    std::optional<ckks::ParameterChoice> choice;
+    if (*parameters_option) choice = ckks::ParameterChoice::FromName(parameter_name).value();
+    return CheckRandomCircuits(seed, count, choice) ? 0 : 1;
+  }
   const ckks::Parameters parameters = ckks::Parameters::FromName(parameter_name).value();
   if (measurement == "objectives") CompareObjectives(parameters, seed, count);
+  if (measurement == "key-forms") CompareKeyForms(parameters, seed, count);
   if (measurement == "variants") CompareVariants(parameters, count);
   if (measurement == "compile-time") TimeCompilation(parameters, count);
   for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {
     fmt::print("{}\n", GenerateRandomCircuit(seed + index, 4));
   }
-  if (measurement != "random") return 0;
-  return CheckRandomCircuits(seed, count,
-                             *parameters_option ? std::optional(parameters) : std::nullopt)
-             ? 0
-             : 1;
+  return 0;
 }
 
 }  // namespace

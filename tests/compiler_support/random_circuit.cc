@@ -233,17 +233,24 @@ absl::StatusOr<ckks::Parameters> DrawParameters(std::mt19937_64& random) {
   }
 }
 
-// The plan's keys for other roles, and rotations by powers of two or by random steps.
-std::vector<v1::KeySlice> DrawKeys(const ckks::Parameters& parameters, const v1::Plan& plan,
-                                   std::mt19937_64& random) {
+// The plan's keys for other roles, and rotations by powers of two or by random steps. Those are
+// chain keys, or have the shape of one of the plan's keys.
+std::vector<v1::KeySlice> DrawKeys(const v1::Plan& plan, std::mt19937_64& random) {
+  const ckks::Parameters parameters = ckks::Parameters::FromProto(plan.parameters()).value();
   std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
+  const v1::KeySlice model = keys.empty() ? v1::KeySlice() : keys[random() % keys.size()];
+  const bool adds_hybrid_keys =
+      model.has_shape() && (parameters.IsCatalogPool() || random() % 2 == 0);
   std::erase_if(keys, [&](const v1::KeySlice& key) {
     return key.role() == v1::KEY_ROLE_ROTATION && random() % 4 != 0;
   });
   const auto add_rotation = [&](size_t steps, size_t limb_count) {
     const uint32_t element = parameters.GetGaloisElement(static_cast<int64_t>(steps));
     if (element == ckks::kIdentityGaloisElement) return;
-    plan::MergeKey(plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, element, limb_count), keys);
+    v1::KeySlice key =
+        plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, element, adds_hybrid_keys ? 1 : limb_count);
+    if (adds_hybrid_keys) *key.mutable_shape() = model.shape();
+    plan::MergeKey(key, keys);
   };
   const size_t max_limb_count = parameters.GetMaxLimbCount();
   const bool has_powers = random() % 3 == 0;
@@ -274,17 +281,29 @@ absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& pla
   return absl::OkStatus();
 }
 
-bool HasTwoPrimeDigits(const v1::Plan& plan) {
+std::set<std::string> ListFeatures(const v1::Plan& plan) {
+  std::set<std::string> features = {fmt::format("ring degree {}", plan.parameters().ring_degree())};
+  const auto add_feature = [&](const char* name, bool is_present) {
+    if (is_present) features.insert(name);
+  };
+  add_feature("a reserved known answer", plan.reserves_known_answer());
+  for (const auto& input : plan.inputs()) add_feature("pairs", input.has_paired_elements());
+  for (const auto& output : plan.outputs()) add_feature("lanes", output.lane_period() > 0);
   for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::KeySlice& key : stage.keys()) {
+      add_feature(key.has_shape() ? "hybrid keys" : "chain keys", true);
+      add_feature("cubic keys", key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION);
+    }
     for (const v1::Instruction& instruction : stage.instructions()) {
-      if (instruction.allows_two_prime_digits()) return true;
+      add_feature("two-prime digits", instruction.allows_two_prime_digits());
+      add_feature("hoisted sums", instruction.sum_rotations().is_unweighted());
+      add_feature("fitted rescales", instruction.rescale().source_primes() != 0);
     }
   }
-  return false;
+  return features;
 }
 
-absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameters,
-                       const v1::Plan& plan, std::mt19937_64& random,
+absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt19937_64& random,
                        RandomCircuitOutcome& outcome) {
   KL_RETURN_IF_ERROR(plan::ParsePlan(plan.SerializeAsString()).status());
   const size_t record_count =
@@ -292,7 +311,7 @@ absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameter
               plan.max_records() <= 40 * plan.records_per_chunk()
           ? plan.max_records()
           : 1 + random() % std::min<size_t>(plan.max_records(), 3 * plan.records_per_chunk());
-  LocalRunner runner(parameters);
+  LocalRunner runner(ckks::Parameters::FromProto(plan.parameters()).value());
   const std::vector<Records> inputs = DrawInputs(circuit, record_count, random);
   KL_ASSIGN_OR_RETURN(const RunReport report,
                       runner.Run(circuit, plan, inputs, {0.5 * (random() % 3)}));
@@ -305,7 +324,7 @@ absl::Status CheckPlan(const Circuit& circuit, const ckks::Parameters& parameter
   if (plan::GetSafeOutputCount(plan) < plan::kMinSafeOutputCount) {
     return MakeViolation(fmt::format("safe output count {}", plan::GetSafeOutputCount(plan)));
   }
-  outcome.has_two_prime_digits = HasTwoPrimeDigits(plan);
+  outcome.features = ListFeatures(plan);
   outcome.removed_slice_count = plan::GetRequiredKeys(plan).size();
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
 }
@@ -317,18 +336,19 @@ std::string GenerateRandomCircuit(uint64_t seed, size_t max_length) {
 }
 
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
-    uint64_t seed, const std::optional<ckks::Parameters>& fixed_parameters) {
+    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice) {
   std::mt19937_64 random(~seed);
   KL_ASSIGN_OR_RETURN(const ckks::Parameters drawn_parameters, DrawParameters(random));
-  const ckks::Parameters parameters = fixed_parameters.value_or(drawn_parameters);
-  const std::string json =
-      GenerateRandomCircuit(seed, std::min<size_t>(256, parameters.GetSlotCount()));
+  const ckks::ParameterChoice choice = fixed_choice.value_or(drawn_parameters);
+  const std::string json = GenerateRandomCircuit(
+      seed, std::min<size_t>(256, choice.GetFixed() ? choice.GetFixed()->GetSlotCount() : 256));
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
   if (random() % 4 == 0) options.variant = static_cast<TransformVariant>(random() % 6);
+  options.key_form = random() % 3 == 0 ? KeyForm::kChain : KeyForm::kHybrid;
   if (random() % 2 == 0) options.record_count = uint64_t{1} << random() % 12;
-  absl::StatusOr<v1::Plan> plan = Compile(circuit, parameters, options);
+  absl::StatusOr<v1::Plan> plan = Compile(circuit, choice, options);
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
     return RandomCircuitOutcome{std::string(plan.status().message())};
   }
@@ -337,20 +357,20 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   RandomCircuitOutcome outcome{.has_random_keys = random() % 3 != 0};
   const std::vector<v1::KeySlice> selected_keys = plan::GetRequiredKeys(*plan);
   if (outcome.has_random_keys) {
-    options.available_keys = DrawKeys(parameters, *plan, random);
-    plan = Compile(circuit, parameters, options);
+    options.available_keys = DrawKeys(*plan, random);
+    plan = Compile(circuit, choice, options);
     outcome.has_random_keys = plan.ok();
   }
   if (!outcome.has_random_keys) {
     options.available_keys = selected_keys;
-    KL_ASSIGN_OR_RETURN(plan, Compile(circuit, parameters, options));
+    KL_ASSIGN_OR_RETURN(plan, Compile(circuit, choice, options));
   }
   for (const v1::KeySlice& key : plan::GetRequiredKeys(*plan)) {
     if (!plan::ContainsKey(*options.available_keys, key))
       return MakeViolation("an unavailable key");
   }
-  const absl::Status status = CheckPlan(circuit, parameters, *plan, random, outcome);
-  if (!status.ok()) return AddContext(status, fmt::format("{} at {}", json, parameters.GetName()));
+  const absl::Status status = CheckPlan(circuit, *plan, random, outcome);
+  if (!status.ok()) return AddContext(status, fmt::format("{} at {}", json, choice.GetName()));
   return outcome;
 }
 

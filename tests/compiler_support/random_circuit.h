@@ -3,10 +3,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "ckks/ring/parameters.h"
+#include "ckks/ring/parameter_choice.h"
 
 namespace keylease::compiler::test {
 
@@ -18,7 +19,8 @@ struct RandomCircuitOutcome {
   std::string refusal;
   // Whether it ran with a random keyset instead of the keys that the compiler selected.
   bool has_random_keys = false;
-  bool has_two_prime_digits = false;
+  // Such as "lanes" or "ring degree 8192".
+  std::set<std::string> features;
   size_t removed_slice_count = 0;
   // As in RunReport.
   double bound_fraction = 0;
@@ -26,9 +28,9 @@ struct RandomCircuitOutcome {
 
 // Draws parameters, a circuit, a keyset, inputs and stage cuts from `seed`, and runs them. Returns
 // an error if an output is outside its bound, a key is read outside the requirements, or a job
-// does not fail with MISSING_KEY when any one of its slices is a limb short. `fixed_parameters`
+// does not fail with MISSING_KEY when any one of its slices is a limb short. `fixed_choice`
 // replaces the drawn parameters.
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
-    uint64_t seed, const std::optional<ckks::Parameters>& fixed_parameters = {});
+    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice = {});
 
 }  // namespace keylease::compiler::test

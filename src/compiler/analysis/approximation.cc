@@ -165,4 +165,11 @@ const std::optional<Approximation>& ApproximationCache::GetApproximation(Operati
   return entry->second;
 }
 
+const std::optional<LanePolynomial>& ApproximationCache::GetLanes(const ChebyshevSeries& series,
+                                                                  double tolerance) {
+  const auto [entry, is_new] = lanes_.try_emplace({series, tolerance});
+  if (is_new) entry->second = FitLanes(series, tolerance, budget_);
+  return entry->second;
+}
+
 }  // namespace keylease::compiler

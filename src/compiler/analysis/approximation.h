@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/analysis/lane_fitting.h"
 #include "compiler/frontend/circuit.h"
 #include "compiler/work_budget.h"
 
@@ -23,18 +24,20 @@ struct Approximation {
 std::optional<Approximation> ApproximateFunction(Operation function, const Interval& domain,
                                                  double tolerance);
 
-// Keeps the results of ApproximateFunction, because one compilation may lower a circuit for several
-// layouts and parameter sets. Not thread-safe.
+// Keeps the results of ApproximateFunction and FitLanes, because one compilation may lower a
+// circuit for several layouts and parameter sets. Not thread-safe.
 class ApproximationCache {
  public:
   explicit ApproximationCache(WorkBudget& budget) : budget_(budget) {}
 
   const std::optional<Approximation>& GetApproximation(Operation function, const Interval& domain,
                                                        double tolerance);
+  const std::optional<LanePolynomial>& GetLanes(const ChebyshevSeries& series, double tolerance);
 
  private:
   WorkBudget& budget_;
   std::map<std::tuple<Operation, double, double, double>, std::optional<Approximation>> entries_;
+  std::map<std::pair<ChebyshevSeries, double>, std::optional<LanePolynomial>> lanes_;
 };
 
 }  // namespace keylease::compiler

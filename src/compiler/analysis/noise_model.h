@@ -34,19 +34,26 @@ class NoiseModel {
   // A division of a ciphertext, such as a rescale.
   Noise GetRoundingNoise() const { return MakeProductNoise(degree_ * (1 + 2 * degree_ / 3) / 12); }
 
-  // The key's errors times the digits, without the later division by the special prime.
-  Noise GetKeyNoise(size_t limb_count, ckks::DigitWidth digit_width) const {
+  // The key's errors times the digits of `shape`, without the later division by P. Outside the
+  // catalog, a digit's key may be the sum of those of its primes, with as many errors.
+  Noise GetKeyNoise(const v1::KeySlice& key, const ckks::KeySwitchShape& shape) const {
     double variance = 0;
-    for (const ckks::DigitPrimes primes : ckks::ListDigits(limb_count, digit_width)) {
-      double digit_modulus = 1;
-      for (size_t index = primes.begin; index < primes.end; ++index) {
-        digit_modulus *= static_cast<double>(parameters_.GetDataPrimes()[index]);
+    for (const ckks::PrimeSet digit : shape.digits) {
+      size_t error_count = digit.GetCount();
+      for (const uint64_t mask : key.shape().digits()) {
+        const ckks::PrimeSet key_digit = ckks::PrimeSet::FromMask(mask);
+        if (key_digit.Contains(digit)) error_count = key_digit.GetCount();
       }
-      const double ratio = digit_modulus / parameters_.GetSpecialPrime();
-      // The digit multiplies the key's error for each of its primes.
-      variance += (primes.end - primes.begin) * std::pow(degree_ * kErrorStddev * ratio, 2) / 12;
+      const double ratio =
+          std::exp2(parameters_.GetModulusBits(digit) - parameters_.GetModulusBits(shape.special));
+      variance += (parameters_.IsCatalogPool() ? 1 : error_count) *
+                  std::pow(degree_ * kErrorStddev * ratio, 2) / 12;
     }
     return MakeProductNoise(variance);
+  }
+
+  static Noise MakeProductNoise(double variance) {
+    return {kProductTailFactor * std::sqrt(variance), variance};
   }
 
  private:
@@ -58,10 +65,6 @@ class NoiseModel {
   static constexpr double kGaussianTailFactor = 11.1;
   // At least the deviation of the error samplers of Keylease and of SEAL.
   static constexpr double kErrorStddev = 3.3;
-
-  static Noise MakeProductNoise(double variance) {
-    return {kProductTailFactor * std::sqrt(variance), variance};
-  }
 
   const ckks::Parameters& parameters_;
   const double degree_;

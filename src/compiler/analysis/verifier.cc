@@ -1,11 +1,17 @@
 #include "compiler/analysis/verifier.h"
 
+#include <bit>
 #include <map>
+#include <utility>
 
 #include "ckks/evaluator/encoder.h"
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/analysis/encoding_error.h"
 #include "compiler/analysis/error_network.h"
 #include "compiler/analysis/noise_model.h"
+#include "compiler/passes/switch_method.h"
+#include "plan/basis.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -14,10 +20,6 @@ namespace {
 constexpr double kRelativeScaleError = 0x1p-49;
 // A larger difference between a stated and a recomputed scale is a defect of the compiler.
 constexpr double kMaxScaleMismatch = 0x1p-40;
-
-std::span<const double> GetValues(const v1::PlanConstant& constant) {
-  return {constant.values().data(), static_cast<size_t>(constant.values_size())};
-}
 
 // What is known of one value of the program.
 struct ValueState {
@@ -36,6 +38,7 @@ class Verifier {
         program_(program),
         parameters_(parameters),
         model_(parameters),
+        budget_(budget),
         network_(graph.GetMaxPeriod(), budget),
         values_(program.values.size()) {}
 
@@ -55,13 +58,17 @@ class Verifier {
   const GraphNode& GetNode() const { return graph_.nodes[node_id_]; }
   double GetScale(uint32_t value) const { return program_.values[value].scale(); }
 
+  ckks::Basis GetBasis(uint32_t value) const {
+    return plan::GetBasis(parameters_, program_.values[value]);
+  }
+
   void MarkUnbounded() {
     if (!result_.unbounded_node) result_.unbounded_node = node_id_;
   }
 
   // The decoder and the encoder need each coefficient below half of the modulus.
-  void CheckFitsModulus(double scaled_magnitude, size_t limb_count) {
-    if (!(std::log2(2 * scaled_magnitude) < parameters_.GetModulusBits(limb_count))) {
+  void CheckFitsModulus(double scaled_magnitude, uint32_t value) {
+    if (!(std::log2(2 * scaled_magnitude) < parameters_.GetModulusBits(GetBasis(value).data))) {
       MarkUnbounded();
     }
   }
@@ -109,8 +116,7 @@ class Verifier {
                        kFloatingPoint, ckks::kEncoderRelativeError * node.magnitude)};
     AddNoise(kEncryption, model_.GetEncryptionNoise(), GetScale(node_id_), site);
     values_[node_id_] = {network_.AddSite(std::move(site)), &node};
-    CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_),
-                     program_.values[node_id_].limb_count());
+    CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_), node_id_);
   }
 
   void AddInstruction(const ProgramInstruction& emitted) {
@@ -124,12 +130,13 @@ class Verifier {
         return AddRotationSums(instruction);
       case v1::Instruction::kKeySwitch:
         CheckScale(result, GetScale(operand));
-        values_[result] = AddKeySwitch(operand, instruction.key_switch(), instruction);
+        values_[result] =
+            AddKeySwitch(instruction, GetSwitchedInput(operand), instruction.key_switch());
         return;
       case v1::Instruction::kMaskRecords:
         return AddMask(operand, result, instruction.mask_records().scale());
       default:
-        return AddDivision(operand, result, instruction.has_rescale());
+        return AddDivision(instruction);
     }
   }
 
@@ -147,10 +154,10 @@ class Verifier {
     if (combine.has_constant()) {
       const v1::PlanConstant& constant = program_.constants[combine.constant()];
       CheckScale(result, constant.scale());
-      constant_magnitude += GetMaxMagnitude(GetValues(constant));
+      constant_magnitude += GetMaxMagnitude(ListConstantMagnitudes(constant));
       encoding_bound += model_.GetEncodingBound();
     }
-    CheckFitsModulus(GetScale(result) * constant_magnitude, program_.values[result].limb_count());
+    CheckFitsModulus(GetScale(result) * constant_magnitude, result);
     site.added_error.parts[kConstantEncoding] += encoding_bound / GetScale(result);
     site.added_error.parts[kFloatingPoint] += 2 * ckks::kEncoderRelativeError * constant_magnitude;
     if (program_.values[result].is_summed_over_batch()) {
@@ -165,7 +172,12 @@ class Verifier {
     const double result_scale = GetScale(instruction.results(0));
     double coefficient = term.multiplier() * (GetScale(left) / result_scale);
     double magnitude = GetNoisyMagnitude(left);
-    if (term.has_right()) {
+    if (term.is_cube()) {
+      coefficient *= GetScale(left) * GetScale(left);
+      site.edges.push_back(
+          {values_[left].site, {3 * std::abs(coefficient) * magnitude * magnitude}});
+      magnitude *= magnitude * magnitude;
+    } else if (term.has_right()) {
       const uint32_t right = instruction.operands(term.right());
       coefficient *= GetScale(right);
       magnitude *= GetNoisyMagnitude(right);
@@ -179,76 +191,98 @@ class Verifier {
     site.added_error.parts[kFloatingPoint] += kRelativeScaleError * std::abs(intended) * magnitude;
   }
 
-  // The positions by which a Galois element moves a value. A rotation across records keeps the
-  // position of the only record index that is read afterwards.
+  // The positions by which a Galois element moves a value, with or without a conjugation. A
+  // rotation across records keeps the position of the only record index that is read afterwards.
   size_t GetShift(uint32_t galois_element) {
     if (galois_element == 0 || GetNode().crosses_records) return 0;
     const auto [entry, is_new] = shifts_.try_emplace(galois_element);
-    if (is_new) {
-      entry->second =
-          parameters_.GetRotationSteps(galois_element).value_or(0) / graph_.record_capacity;
+    for (const size_t element :
+         {size_t{galois_element}, 2 * parameters_.GetRingDegree() - galois_element}) {
+      if (!is_new) break;
+      entry->second += parameters_.GetRotationSteps(element).value_or(0) / graph_.record_capacity;
     }
     return entry->second;
   }
 
-  ValueState AddKeySwitch(uint32_t operand, const v1::KeySlice& key,
-                          const v1::Instruction& instruction) {
-    const size_t shift = GetShift(key.galois_element());
-    ErrorSite site{{{values_[operand].site, {1}, shift}}};
-    const ckks::DigitWidth digit_width = instruction.allows_two_prime_digits()
-                                             ? ckks::DigitWidth::kTwoPrimes
-                                             : ckks::DigitWidth::kOnePrime;
-    AddNoise(kKeySwitching, model_.GetKeyNoise(key.limb_count(), digit_width), GetScale(operand),
-             site);
-    if (program_.values[operand].has_special_prime()) {
+  // A key switch first divides one polynomial of an operand over QP.
+  ValueState GetSwitchedInput(uint32_t operand) {
+    if (!program_.values[operand].has_special_prime()) return values_[operand];
+    const auto [entry, is_new] = hoisted_rotations_.try_emplace({operand, ""}, values_[operand]);
+    if (is_new) {
+      ErrorSite site{{{values_[operand].site}}};
       AddNoise(kKeySwitching, model_.GetRoundingNoise(), GetScale(operand), site);
+      entry->second.site = network_.AddSite(std::move(site));
     }
-    return {network_.AddSite(std::move(site)), values_[operand].node,
-            values_[operand].is_rotated || key.role() == v1::KEY_ROLE_ROTATION};
+    return entry->second;
   }
 
-  // Adds the product of `operand` and a plaintext with these values to `site`.
-  void AddPlaintextProduct(const ValueState& operand, std::span<const double> weights,
-                           double weight_scale, double relative_scale_error, ErrorSite& site) {
-    const double largest = GetMaxMagnitude(weights);
+  ValueState AddKeySwitch(const v1::Instruction& instruction, const ValueState& input,
+                          const v1::KeySlice& key) {
+    ErrorSite site{{{input.site, {1}, GetShift(key.galois_element())}}};
+    const Noise noise = model_.GetKeyNoise(
+        key, GetWorkingShape(parameters_, key, GetBasis(instruction.results(0)).data,
+                             instruction.allows_two_prime_digits() ? ckks::DigitWidth::kTwoPrimes
+                                                                   : ckks::DigitWidth::kOnePrime));
+    const int key_count = key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 2 : 1;
+    AddNoise(kKeySwitching, {key_count * noise.bound, key_count * noise.variance},
+             GetScale(instruction.operands(0)), site);
+    return {network_.AddSite(std::move(site)), input.node,
+            input.is_rotated || key.role() == v1::KEY_ROLE_ROTATION};
+  }
+
+  // Adds the product of `operand` and a plaintext to `site`, without the plaintext's rounding.
+  // Returns the operand's magnitude.
+  double AddPlaintextProduct(const ValueState& operand, std::vector<double> gains,
+                             double relative_scale_error, ErrorSite& site) {
     const double magnitude =
         operand.node ? operand.node->magnitude + network_.GetMaxError(operand.site) : INFINITY;
-    site.added_error.parts[kConstantEncoding] +=
-        magnitude * model_.GetEncodingBound() / weight_scale;
     site.added_error.parts[kFloatingPoint] +=
-        magnitude * largest * (ckks::kEncoderRelativeError + relative_scale_error);
-    ErrorEdge& edge = site.edges.emplace_back(ErrorEdge{operand.site, {}});
-    edge.gains.reserve(weights.size());
-    for (const double weight : weights) edge.gains.push_back(std::abs(weight));
+        magnitude * GetMaxMagnitude(gains) *
+        (2 * ckks::kEncoderRelativeError + relative_scale_error);
+    site.edges.push_back({operand.site, std::move(gains)});
+    return magnitude;
   }
 
   // Equal key switches of one value have equal noise, even in different instructions.
   ValueState GetHoistedRotation(const v1::Instruction& instruction, uint32_t galois_element) {
     const uint32_t operand = instruction.operands(0);
-    if (galois_element == 0) return values_[operand];
-    const auto [entry, is_new] = hoisted_rotations_.try_emplace({operand, galois_element});
-    if (is_new) {
-      v1::KeySlice key;
-      key.set_role(v1::KEY_ROLE_ROTATION);
-      key.set_galois_element(galois_element);
-      key.set_limb_count(program_.values[instruction.results(0)].limb_count());
-      entry->second = AddKeySwitch(operand, key, instruction);
-    }
+    if (galois_element == 0) return GetSwitchedInput(operand);
+    const v1::KeySlice key =
+        plan::MakeHoistedKey(parameters_, instruction.sum_rotations(), galois_element,
+                             GetBasis(instruction.results(0)).data);
+    const auto [entry, is_new] = hoisted_rotations_.try_emplace({operand, key.SerializeAsString()});
+    if (is_new) entry->second = AddKeySwitch(instruction, GetSwitchedInput(operand), key);
     return entry->second;
   }
 
-  void AddRotationSums(const v1::Instruction& instruction) {
+  void AddHoistedTerm(const v1::Instruction& instruction,
+                      const v1::Instruction::SumRotations::Term& term, ErrorSite& sum) {
+    const uint32_t result = instruction.results(term.sum_index());
     const double operand_scale = GetScale(instruction.operands(0));
+    const ValueState rotated = GetHoistedRotation(instruction, term.galois_element());
+    if (instruction.sum_rotations().is_unweighted()) {
+      CheckScale(result, operand_scale);
+      sum.edges.push_back({rotated.site});
+      return;
+    }
+    const v1::PlanConstant& constant = program_.constants[term.constant()];
+    std::vector<double> gains = ListConstantMagnitudes(constant);
+    CheckFitsModulus(constant.scale() * GetMaxMagnitude(gains), result);
+    const double magnitude = AddPlaintextProduct(
+        rotated, std::move(gains), CheckScale(result, operand_scale * constant.scale()), sum);
+    const std::vector<double> errors = BoundEncodingErrors(parameters_, constant, budget_);
+    std::vector<double>& sums = encoding_errors_.try_emplace(term.sum_index(), 1).first->second;
+    while (sums.size() < errors.size())
+      sums.push_back(sums[sums.size() - std::bit_floor(sums.size())]);
+    for (size_t slot = 0; slot < sums.size(); ++slot) {
+      sums[slot] += magnitude * errors[slot & (errors.size() - 1)];
+    }
+  }
+
+  void AddRotationSums(const v1::Instruction& instruction) {
     std::vector<ErrorSite> sums(instruction.results_size());
     for (const auto& term : instruction.sum_rotations().terms()) {
-      const v1::PlanConstant& constant = program_.constants[term.constant()];
-      CheckFitsModulus(constant.scale() * GetMaxMagnitude(GetValues(constant)),
-                       constant.limb_count());
-      AddPlaintextProduct(
-          GetHoistedRotation(instruction, term.galois_element()), GetValues(constant),
-          constant.scale(),
-          CheckScale(instruction.results(term.sum_index()), operand_scale * constant.scale()),
-          sums[term.sum_index()]);
+      AddHoistedTerm(instruction, term, sums[term.sum_index()]);
     }
     for (int index = 0; index < instruction.results_size(); ++index) {
       const uint32_t result = instruction.results(index);
@@ -266,38 +300,59 @@ class Verifier {
   }
 
   void AddMask(uint32_t operand, uint32_t result, double mask_scale) {
-    constexpr std::array<double, 1> kLargestWeight = {1};
-    CheckFitsModulus(mask_scale, program_.values[result].limb_count());
+    CheckFitsModulus(mask_scale, result);
     ErrorSite site;
-    AddPlaintextProduct(values_[operand], kLargestWeight, mask_scale,
-                        CheckScale(result, GetScale(operand) * mask_scale), site);
+    const double magnitude = AddPlaintextProduct(
+        values_[operand], {1}, CheckScale(result, GetScale(operand) * mask_scale), site);
+    site.added_error.parts[kConstantEncoding] = magnitude * model_.GetEncodingBound() / mask_scale;
     values_[result] = {network_.AddSite(std::move(site))};
   }
 
-  void AddDivision(uint32_t operand, uint32_t result, bool is_rescale) {
-    const double divisor =
-        is_rescale ? parameters_.GetDataPrimes()[program_.values[result].limb_count()] : 1;
-    CheckScale(result, GetScale(operand) / divisor);
+  void AddDivision(const v1::Instruction& instruction) {
+    const uint32_t operand = instruction.operands(0);
+    const uint32_t result = instruction.results(0);
+    const ckks::PrimeSet kept = GetBasis(result).data;
+    const ckks::PrimeSet source = plan::GetDividedPrimes(instruction, kept);
+    CheckScale(result, GetScale(operand) * ckks::GetScaleFactor(parameters_, source, kept));
     ErrorSite site{{{values_[operand].site}}};
-    AddNoise(is_rescale ? kRescaling : kKeySwitching, model_.GetRoundingNoise(), GetScale(result),
-             site);
+    AddNoise(instruction.has_rescale() ? kRescaling : kKeySwitching, model_.GetRoundingNoise(),
+             GetScale(result), site);
     values_[result] = values_[operand];
     values_[result].site = network_.AddSite(std::move(site));
+  }
+
+  // Returns the site of a region's result, given that of its value for an exact argument.
+  SiteId CloseRegion(const Region& region, SiteId site) {
+    ErrorSite argument;
+    for (const size_t shift : region.ListShifts(graph_.GetMaxPeriod())) {
+      argument.edges.push_back({region_starts_.at(region.start), {region.argument_gain}, shift});
+    }
+    const SiteId argument_site = network_.AddSite(std::move(argument));
+    const double error = network_.GetMaxError(argument_site);
+    if (!(error <= region.max_error)) MarkUnbounded();
+    return network_.AddSite({{{site}, {argument_site, {region.gain + region.curvature * error}}}});
   }
 
   void CompleteNode(uint32_t value) {
     const GraphNode& node = GetNode();
     SiteId site = values_[value].site;
-    if (node.GetMinRescaleCount() > 0) {
-      site = network_.AddSite(
-          {{{site}}, ErrorBound::FromSource(kFloatingPoint, kRelativeScaleError * node.magnitude)});
+    if (node.GetMinRescaleCount() > 0 || !encoding_errors_.empty()) {
+      ErrorBound error =
+          ErrorBound::FromSource(kFloatingPoint, kRelativeScaleError * node.magnitude);
+      for (const auto& [sum_index, errors] : std::exchange(encoding_errors_, {})) {
+        error.parts[kConstantEncoding] += GetMaxMagnitude(errors);
+      }
+      site = network_.AddSite({{{site}}, error});
     }
-    if (const std::optional<Region>& region = node.region) {
-      const SiteId start = region_starts_.at(region->start);
-      const double error = network_.GetMaxError(start);
-      if (!(error <= region->max_error)) MarkUnbounded();
-      site = network_.AddSite({{{site}, {start, {region->gain + region->curvature * error}}}});
+    if (node.kind == NodeKind::kLaneSum) {
+      const GraphNode& lanes = graph_.nodes[node.GetOperand()];
+      CheckFitsModulus(GetScale(value) * (lanes.magnitude + network_.GetMaxError(site)), value);
+      ErrorSite sum;
+      for (const Diagonal& lane : node.diagonals)
+        sum.edges.push_back({site, lane.ListGains(), lane.offset});
+      site = network_.AddSite(std::move(sum));
     }
+    if (node.region) site = CloseRegion(*node.region, site);
     if (node.starts_region) {
       // Within the region, the noisy value counts as exact.
       region_starts_[node_id_] = site;
@@ -310,9 +365,16 @@ class Verifier {
     node_id_ = graph_.outputs[index].node;
     const uint32_t value = program_.outputs[index];
     const SiteId site = values_[value].site;
-    const double total = network_.GetMaxError(site);
-    const double magnitude = GetNode().magnitude + total;
-    CheckFitsModulus(GetScale(value) * magnitude, program_.values[value].limb_count());
+    const GraphNode& node = GetNode();
+    const std::vector<double>& errors = network_.GetErrors(site);
+    const double total = GetMaxMagnitude(
+        std::span(errors).first(std::min(errors.size(), graph_.outputs[index].length)));
+    double magnitude = node.magnitude + network_.GetMaxError(site);
+    if (node.kind == NodeKind::kLaneSum) {
+      magnitude += node.GetLinearGain() * graph_.nodes[node.GetOperand()].magnitude;
+    } else {
+      CheckFitsModulus(GetScale(value) * magnitude, value);
+    }
     const double decoding_error =
         ckks::kEncoderRelativeError * std::max(magnitude, 1 / GetScale(value));
     const ErrorBound& sources = network_.GetSourceBounds(site);
@@ -320,7 +382,8 @@ class Verifier {
         sources.parts[kEncryption] + sources.parts[kKeySwitching] + sources.parts[kRescaling];
     OutputError& output = result_.outputs.emplace_back(
         OutputError{graph_.ideal_errors[node_id_], std::min(total, random_error) + decoding_error,
-                    std::sqrt(network_.ComputeVariance({site, graph_.outputs[index].length}) / 2)});
+                    std::sqrt(network_.ComputeVariance({site, graph_.outputs[index].length}) / 2) +
+                        kUnderflowError});
     if (std::isfinite(sources.GetTotal())) {
       output.error.AddScaled(sources, total == 0 ? 0 : total / sources.GetTotal());
     } else {
@@ -333,13 +396,17 @@ class Verifier {
   const Program& program_;
   const ckks::Parameters& parameters_;
   const NoiseModel model_;
+  WorkBudget& budget_;
   ErrorNetwork network_;
   std::vector<ValueState> values_;
   // The node whose instructions are being verified.
   NodeId node_id_ = 0;
   std::map<NodeId, SiteId> region_starts_;
   std::map<uint32_t, size_t> shifts_;
-  std::map<std::pair<uint32_t, uint32_t>, ValueState> hoisted_rotations_;
+  // By operand and serialized key. The empty key stands for the division that precedes them.
+  std::map<std::pair<uint32_t, std::string>, ValueState> hoisted_rotations_;
+  // Per sum of the current node and slot, the error from the rounding of its weights.
+  std::map<uint32_t, std::vector<double>> encoding_errors_;
   Verification result_;
   absl::Status status_;
 };

@@ -1,12 +1,9 @@
 #include "compiler/passes/emission.h"
 
 #include <map>
-#include <set>
 
-#include "ckks/evaluator/evaluator.h"
 #include "compiler/analysis/chebyshev.h"
-#include "compiler/analysis/cost_model.h"
-#include "compiler/analysis/noise_model.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -15,9 +12,12 @@ namespace {
 using ckks::Basis;
 using ckks::CiphertextShape;
 using ckks::DigitWidth;
+using ckks::PrimeSet;
 
 // The most noise of a key switch with digits of two primes, over that of the following rescale.
 constexpr double kMaxTwoPrimeNoiseRatio = 8;
+// Digits of two primes save half of the forward NTTs, but the others read twice the input.
+constexpr double kTwoPrimeSaving = 0.4;
 
 struct PendingTerm {
   // Zero for no rotation.
@@ -40,7 +40,11 @@ class Emitter {
         node_values_(graph.nodes.size()) {}
 
   Program Run() && {
-    program_.max_key_bytes = ckks::GetResidentKeyBytes(parameters_, GetMaxKeyLimbCount());
+    for (id_ = 0; id_ < graph_.nodes.size(); ++id_) {
+      if (!GetMethod()) continue;
+      program_.max_key_bytes = std::max(program_.max_key_bytes,
+                                        GetMethod()->GetKeyBytes() * (GetNode().HasCube() ? 2 : 1));
+    }
     for (const bool is_per_batch : {false, true}) {
       is_per_batch_ = is_per_batch;
       for (id_ = 0; id_ < graph_.nodes.size(); ++id_) {
@@ -55,28 +59,38 @@ class Emitter {
     for (size_t index = 0; index < graph_.outputs.size(); ++index) {
       id_ = graph_.outputs[index].node;
       uint32_t& result = program_.outputs[index];
-      result = EmitSum({result}, GetScale().limb_count, GetScale().scale);
+      result = EmitSum({result}, GetChain().GetPrimes(GetScale().level), GetScale().scale);
     }
     return std::move(program_);
   }
 
  private:
   const GraphNode& GetNode() const { return graph_.nodes[id_]; }
-  const NodeScale& GetScale() const { return schedule_.scales[id_]; }
-  size_t GetLimbCount() const { return GetScale().GetWorkingLimbCount(); }
-  Basis GetBasis(bool has_special_prime) const {
-    return parameters_.GetChainBasis(GetLimbCount(), has_special_prime);
+  const NodeScale& GetScale() const { return schedule_.scales.nodes[id_]; }
+  const ModulusChain& GetChain() const { return schedule_.scales.chain; }
+  PrimeSet GetPrimes() const { return schedule_.scales.GetWorkingPrimes(id_); }
+  const std::optional<SwitchMethod>& GetMethod() const { return schedule_.keys.nodes[id_].method; }
+  const RotationSchedule& GetRotations() const { return schedule_.keys.nodes[id_].rotations; }
+  Basis GetSwitchedBasis() const {
+    return GetMethod() ? GetMethod()->GetBasis() : Basis{GetPrimes()};
+  }
+  Basis GetBasis(uint32_t value) const {
+    return plan::GetBasis(parameters_, program_.values[value]);
   }
 
-  DigitWidth GetDigitWidth() const {
-    return schedule_.two_prime_nodes.contains(id_) ? DigitWidth::kTwoPrimes : DigitWidth::kOnePrime;
+  double GetPassCost(const Basis& basis, size_t polynomial_count = 2) const {
+    return ckks::EstimatePassMicroseconds(parameters_,
+                                          polynomial_count * basis.GetPrimes().GetCount());
   }
 
   // The last instruction yields `value`, unless the node is an input.
   void CompleteNode(uint32_t value) {
     node_values_[id_] = value;
     if (GetNode().kind == NodeKind::kInput) return;
-    if (GetNode().starts_region) node_values_[id_] = EmitModDown(value);
+    // The polynomial's products would divide it anyway, and that noise belongs to the argument.
+    if (GetNode().starts_region && GetNode().kind == NodeKind::kCombine) {
+      node_values_[id_] = EmitModDown(value);
+    }
     program_.instructions.back().completes_node = true;
   }
 
@@ -85,53 +99,38 @@ class Emitter {
     return GetNode().is_per_batch && GetNode().kind != NodeKind::kSumChunks;
   }
 
-  size_t GetMaxKeyLimbCount() const {
-    size_t limb_count = 0;
-    for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
-      const GraphNode& node = graph_.nodes[id];
-      const RotationSchedule& rotations = schedule_.rotations.nodes[id];
-      if (node.HasProduct() || node.kind == NodeKind::kConjugate ||
-          node.kind == NodeKind::kSwitchKey || !rotations.babies.empty() ||
-          !rotations.giants.empty()) {
-        limb_count = std::max(limb_count, schedule_.scales[id].GetWorkingLimbCount());
-      }
-    }
-    return limb_count;
-  }
-
   uint32_t AddValue(const CiphertextShape& shape, double scale) {
-    v1::PlanValue& value = program_.values.emplace_back();
-    value.set_limb_count(shape.basis.data.GetCount());
-    value.set_polynomial_count(shape.polynomial_count);
-    value.set_has_special_prime(!shape.basis.special.IsEmpty());
-    value.set_scale(scale);
-    value.set_memory_bytes(ckks::GetCiphertextBytes(parameters_, shape));
-    value.set_wire_bytes(ckks::GetSerializedCiphertextBytes(parameters_, shape));
+    program_.values.push_back(plan::MakeValue(parameters_, shape, scale));
     return program_.values.size() - 1;
   }
 
-  uint32_t AddConstant(const std::vector<double>& values, double scale, Basis basis) {
+  uint32_t AddConstant(const Diagonal& values, double scale, const Basis& basis) {
     v1::PlanConstant& constant = program_.constants.emplace_back();
-    constant.mutable_values()->Add(values.begin(), values.end());
+    constant.mutable_values()->Add(values.weights.begin(), values.weights.end());
+    constant.mutable_imaginary_values()->Add(values.imaginary_weights.begin(),
+                                             values.imaginary_weights.end());
     constant.set_repeat_count(graph_.record_capacity);
     constant.set_scale(scale);
-    constant.set_limb_count(GetLimbCount());
-    constant.set_has_special_prime(!basis.special.IsEmpty());
+    plan::SetBasis(parameters_, basis, constant);
     constant.set_memory_bytes(
-        ckks::GetPlaintextBytes(parameters_, values.size() * graph_.record_capacity, basis));
+        values.imaginary_weights.empty()
+            ? ckks::GetPlaintextBytes(parameters_, values.weights.size() * graph_.record_capacity,
+                                      basis)
+            : ckks::GetFullPlaintextBytes(parameters_, basis));
     return program_.constants.size() - 1;
   }
 
-  ProgramInstruction& AddInstruction(const std::vector<uint32_t>& operands, double cost) {
+  ProgramInstruction& AddInstruction(const std::vector<uint32_t>& operands, double cost_us) {
     ProgramInstruction& emitted = program_.instructions.emplace_back();
     emitted.instruction.mutable_operands()->Add(operands.begin(), operands.end());
     emitted.node = id_;
     emitted.is_per_batch = is_per_batch_;
-    emitted.cost = cost;
-    // Besides the evaluator's own memory: a tensor product, and a copy with fewer limbs.
-    emitted.scratch_bytes = ckks::GetWorkspaceBytes(parameters_, GetLimbCount()) +
-                            ckks::GetCiphertextBytes(parameters_, {GetBasis(true), 3}) +
-                            ckks::GetCiphertextBytes(parameters_, {GetBasis(true), 2});
+    emitted.cost_us = cost_us;
+    // A tensor product and its factor of three polynomials, or a copy with fewer limbs.
+    const Basis basis = {GetPrimes(),
+                         GetBasis(operands.front()).special | GetSwitchedBasis().special};
+    emitted.scratch_bytes = ckks::GetCiphertextBytes(parameters_, {basis, 3}) +
+                            ckks::GetCiphertextBytes(parameters_, {basis, 2});
     return emitted;
   }
 
@@ -141,72 +140,102 @@ class Emitter {
     return result;
   }
 
-  uint32_t EmitKeySwitch(uint32_t operand, const v1::KeySlice& key,
-                         DigitWidth digit_width = DigitWidth::kOnePrime) {
-    const bool has_two_primes = digit_width == DigitWidth::kTwoPrimes;
-    ProgramInstruction& emitted =
-        AddInstruction({operand}, GetKeySwitchCost(GetLimbCount()) -
-                                      (has_two_primes ? GetTwoPrimeSaving(GetLimbCount()) : 0));
+  uint64_t GetSwitchWorkspaceBytes(size_t key_count) const {
+    return GetMethod()->IsHybrid()
+               ? ckks::GetWorkspaceBytes(parameters_, GetMethod()->GetShape(), key_count)
+               : ckks::GetWorkspaceBytes(parameters_, GetPrimes().GetCount(), key_count);
+  }
+
+  // A key switch takes an operand over QP only with its own special primes.
+  uint32_t MatchSpecialPrimes(uint32_t operand, PrimeSet special) {
+    return GetBasis(operand).special == special ? operand : EmitModDown(operand);
+  }
+
+  uint32_t EmitKeySwitch(uint32_t operand, const v1::KeySlice& key, bool may_widen_digits = false) {
+    const SwitchMethod& method = *GetMethod();
+    operand = MatchSpecialPrimes(operand, method.GetBasis().special);
+    const bool has_two_primes = may_widen_digits && schedule_.two_prime_nodes.contains(id_);
+    const size_t key_count = key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 2 : 1;
+    ProgramInstruction& emitted = AddInstruction(
+        {operand},
+        key_count * ((has_two_primes ? 1 - kTwoPrimeSaving : 1) * method.GetDecompositionCost() +
+                     method.GetKeyProductCost()) +
+            (GetBasis(operand).special.IsEmpty() ? 0 : method.GetDivisionCost() / 2));
+    emitted.scratch_bytes += key_count * GetSwitchWorkspaceBytes(1);
     emitted.instruction.set_allows_two_prime_digits(has_two_primes);
     *emitted.instruction.mutable_key_switch() = key;
     emitted.keys = {key};
-    return AddResult(emitted, {GetBasis(true)}, program_.values[operand].scale());
+    if (key_count == 2) emitted.keys.push_back(method.MakeKey(v1::KEY_ROLE_RELINEARIZATION));
+    return AddResult(emitted, {method.GetBasis()}, program_.values[operand].scale());
   }
 
-  uint32_t EmitRotation(uint32_t operand, uint32_t galois_element,
-                        DigitWidth digit_width = DigitWidth::kOnePrime) {
-    return EmitKeySwitch(operand,
-                         plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, galois_element, GetLimbCount()),
-                         digit_width);
+  uint32_t EmitRotation(uint32_t operand, uint32_t galois_element, bool may_widen_digits = false) {
+    return EmitKeySwitch(operand, GetMethod()->MakeGaloisKey(galois_element), may_widen_digits);
+  }
+
+  ProgramInstruction& AddDivision(uint32_t operand, const Basis& basis, PrimeSet kept) {
+    ProgramInstruction& emitted =
+        AddInstruction({operand}, ckks::EstimateDivisionMicroseconds(parameters_, basis, kept, 2));
+    emitted.scratch_bytes += ckks::GetDivisionWorkspaceBytes(parameters_, basis, kept, 2);
+    return emitted;
   }
 
   uint32_t EmitModDown(uint32_t operand) {
-    const v1::PlanValue value = program_.values[operand];
-    if (!value.has_special_prime()) return operand;
+    const Basis basis = GetBasis(operand);
+    if (basis.special.IsEmpty()) return operand;
     const auto [entry, is_new] = divided_values_.try_emplace(operand);
     if (is_new) {
-      ProgramInstruction& emitted = AddInstruction({operand}, GetDivisionCost(value.limb_count()));
+      ProgramInstruction& emitted = AddDivision(operand, basis, basis.data);
       emitted.instruction.mutable_mod_down();
-      entry->second =
-          AddResult(emitted, {parameters_.GetChainBasis(value.limb_count())}, value.scale());
+      entry->second = AddResult(emitted, {{basis.data}}, program_.values[operand].scale());
     }
     return entry->second;
   }
 
   uint32_t EmitRescales(uint32_t value) {
     double scale = GetScale().unrescaled_scale;
-    for (size_t limb_count = GetLimbCount(); limb_count > GetScale().limb_count; --limb_count) {
-      ProgramInstruction& emitted = AddInstruction({value}, GetDivisionCost(limb_count));
-      emitted.instruction.mutable_rescale();
-      scale /= static_cast<double>(parameters_.GetDataPrimes()[limb_count - 1]);
-      value = AddResult(emitted, {parameters_.GetChainBasis(limb_count - 1)}, scale);
+    for (size_t level = GetScale().GetWorkingLevel(); level > GetScale().level; --level) {
+      const Basis basis = {GetChain().GetPrimes(level), GetBasis(value).special};
+      const PrimeSet kept = GetChain().GetPrimes(level - 1);
+      if (basis == Basis{kept}) continue;
+      ProgramInstruction& emitted = AddDivision(value, basis, kept);
+      v1::Instruction::Rescale& rescale = *emitted.instruction.mutable_rescale();
+      if (basis.data != PrimeSet::MakePrefix(kept.GetCount() + 1)) {
+        rescale.set_source_primes(basis.data.GetMask());
+      }
+      scale /= GetChain().GetDivisor(level - 1);
+      value = AddResult(emitted, {{kept}}, scale);
     }
     return value;
   }
 
-  Basis GetSumBasis(size_t limb_count, const std::vector<uint32_t>& operands) const {
-    const bool has_special_prime = std::any_of(operands.begin(), operands.end(), [&](uint32_t id) {
-      return program_.values[id].has_special_prime();
-    });
-    return parameters_.GetChainBasis(limb_count, has_special_prime);
+  // Divides the operands whose special primes differ from those of the first that has any.
+  PrimeSet UnifySpecialPrimes(std::vector<uint32_t>& operands) {
+    PrimeSet special;
+    for (uint32_t& operand : operands) {
+      if (special.IsEmpty()) special = GetBasis(operand).special;
+      operand = MatchSpecialPrimes(operand, special);
+    }
+    return special;
   }
 
-  uint32_t EmitSum(const std::vector<uint32_t>& operands, size_t limb_count, double scale) {
+  uint32_t EmitSum(std::vector<uint32_t> operands, PrimeSet primes, double scale) {
+    const Basis basis = {primes, UnifySpecialPrimes(operands)};
     ProgramInstruction& emitted =
-        AddInstruction(operands, (operands.size() - 1) * GetElementwiseCost(limb_count));
+        AddInstruction(operands, (operands.size() - 1) * GetPassCost(basis));
     for (uint32_t index = 0; index < operands.size(); ++index) {
       auto& term = *emitted.instruction.mutable_combine()->add_terms();
       term.set_left(index);
       term.set_multiplier(1);
       emitted.coefficients.push_back(1);
     }
-    return AddResult(emitted, {GetSumBasis(limb_count, operands)}, scale);
+    return AddResult(emitted, {basis}, scale);
   }
 
   uint32_t EmitNode() {
     const GraphNode& node = GetNode();
     if (node.kind == NodeKind::kInput) {
-      return AddValue({.basis = GetBasis(false), .is_seeded = true}, GetScale().scale);
+      return AddValue({.basis = {GetPrimes()}, .is_seeded = true}, GetScale().scale);
     }
     uint32_t value = node_values_[node.GetOperand()];
     switch (node.kind) {
@@ -214,70 +243,73 @@ class Emitter {
         return EmitCombine();
       case NodeKind::kTransform:
         return EmitTransform(EmitModDown(value));
+      case NodeKind::kRotationSum:
+        return EmitRotationSum(MatchSpecialPrimes(value, GetSwitchedBasis().special));
       case NodeKind::kRotate:
-        for (const ScheduledRotation& rotation : schedule_.rotations.nodes[id_].babies) {
+        for (const ScheduledRotation& rotation : GetRotations().babies) {
           value = EmitRotation(value, rotation.galois_element);
         }
         return value;
       case NodeKind::kConjugate:
-        return EmitKeySwitch(
-            value, plan::MakeKeySlice(v1::KEY_ROLE_CONJUGATION, parameters_.GetConjugationElement(),
-                                      GetLimbCount()));
+        return EmitRotation(value, parameters_.GetConjugationElement());
       case NodeKind::kSwitchKey: {
-        v1::KeySlice key = plan::MakeKeySlice(v1::KEY_ROLE_SWITCH, 0, GetLimbCount());
+        v1::KeySlice key = GetMethod()->MakeKey(v1::KEY_ROLE_SWITCH);
         key.set_target(node.target);
         return EmitKeySwitch(value, key);
       }
       case NodeKind::kMaskRecords:
         return EmitMask(EmitModDown(value));
+      case NodeKind::kLaneSum:
+        value = EmitSum({EmitModDown(value)}, GetPrimes(), GetScale().scale);
+        program_.instructions.back().is_alias = true;
+        return value;
       default:
-        return EmitBatchSum(value);
+        // The sum over the chunks happens between stages, on a copy that nothing else reads.
+        value = EmitSum({value}, GetPrimes(), GetScale().scale);
+        program_.values[value].set_is_summed_over_batch(true);
+        return value;
     }
   }
 
-  // The sum over the chunks happens between stages, on a copy that nothing else reads.
-  uint32_t EmitBatchSum(uint32_t operand) {
-    const uint32_t copy = EmitSum({operand}, GetLimbCount(), GetScale().scale);
-    program_.values[copy].set_is_summed_over_batch(true);
-    return copy;
-  }
-
   double GetPlaintextScale() const {
-    return GetScale().unrescaled_scale / schedule_.scales[GetNode().GetOperand()].scale;
+    return GetScale().unrescaled_scale / schedule_.scales.nodes[GetNode().GetOperand()].scale;
   }
 
   uint32_t EmitMask(uint32_t operand) {
-    ProgramInstruction& emitted = AddInstruction({operand}, GetDivisionCost(GetLimbCount()));
-    emitted.instruction.mutable_mask_records()->set_scale(GetPlaintextScale());
-    emitted.instruction.mutable_mask_records()->set_keeps_known_answer(
-        graph_.reserves_known_answer && !is_per_batch_);
-    return AddResult(emitted, {GetBasis(false)}, GetScale().unrescaled_scale);
+    // Encoding the mask takes about as long as a division.
+    const Basis basis = {GetPrimes()};
+    ProgramInstruction& emitted = AddInstruction({operand}, 8 * GetPassCost(basis));
+    v1::Instruction::MaskRecords& mask = *emitted.instruction.mutable_mask_records();
+    mask.set_scale(GetPlaintextScale());
+    mask.set_keeps_known_answer(graph_.reserves_known_answer && !is_per_batch_);
+    return AddResult(emitted, {basis}, GetScale().unrescaled_scale);
   }
 
   uint32_t EmitCombine() {
     const GraphNode& node = GetNode();
     const bool has_constant = !IsUniform(node.constants);
-    const double scalar = has_constant || node.constants.empty() ? 0 : node.constants[0];
     std::vector<uint32_t> operands;
     v1::Instruction::Combine combine = MakeTerms(operands);
-    combine.set_scalar(scalar);
+    if (!has_constant && !node.constants.empty()) combine.set_scalar(node.constants[0]);
+    const CiphertextShape shape = {{GetPrimes(), UnifySpecialPrimes(operands)},
+                                   2U + node.HasProduct() + node.HasCube()};
     ProgramInstruction& emitted = AddInstruction(
-        operands, (operands.size() + node.HasProduct()) * GetElementwiseCost(GetLimbCount()));
+        operands, operands.size() * GetPassCost(shape.basis, shape.polynomial_count));
     for (const Term& term : node.terms) emitted.coefficients.push_back(term.coefficient);
-    emitted.is_alias =
-        operands.size() == 1 && GetScale().multipliers[0] == 1 && !has_constant && scalar == 0;
+    emitted.is_alias = operands.size() == 1 && GetScale().multipliers[0] == 1 && !has_constant &&
+                       combine.scalar() == 0;
     if (has_constant) {
       combine.set_constant(
-          AddConstant(node.constants, GetScale().unrescaled_scale, GetBasis(false)));
+          AddConstant({.weights = node.constants}, GetScale().unrescaled_scale, {GetPrimes()}));
       emitted.constants = {combine.constant()};
     }
     *emitted.instruction.mutable_combine() = std::move(combine);
-    const uint32_t sum =
-        AddResult(emitted, {GetSumBasis(GetLimbCount(), operands), node.HasProduct() ? 3U : 2U},
-                  GetScale().unrescaled_scale);
+    const uint32_t sum = AddResult(emitted, shape, GetScale().unrescaled_scale);
     if (!node.HasProduct()) return sum;
-    return EmitKeySwitch(sum, plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetLimbCount()),
-                         GetDigitWidth());
+    return EmitKeySwitch(sum,
+                         GetMethod()->MakeKey(node.HasCube() ? v1::KEY_ROLE_CUBIC_RELINEARIZATION
+                                                             : v1::KEY_ROLE_RELINEARIZATION),
+                         true);
   }
 
   // Appends one operand per use.
@@ -294,6 +326,7 @@ class Emitter {
       term.set_left(add_operand(node.terms[index].left));
       if (!node.terms[index].right) continue;
       term.set_right(add_operand(*node.terms[index].right));
+      term.set_is_cube(node.terms[index].is_cube);
       // The executor copies the left factor if it has too many limbs.
       uint32_t& left = operands[term.left()];
       uint32_t& right = operands[term.right()];
@@ -304,13 +337,23 @@ class Emitter {
     return combine;
   }
 
+  uint32_t EmitRotationSum(uint32_t input) {
+    std::vector<PendingTerm> terms;
+    for (const uint32_t element : ListSumElements(graph_, GetNode(), parameters_)) {
+      terms.push_back({element});
+    }
+    GiantSums sums;
+    EmitHoistedTerms(input, terms, sums);
+    return sums.values.front();
+  }
+
   uint32_t EmitTransform(uint32_t input) {
     const GraphNode& node = GetNode();
-    const RotationSchedule& rotations = schedule_.rotations.nodes[id_];
+    const RotationSchedule& rotations = GetRotations();
     const size_t operand_period = graph_.nodes[node.GetOperand()].period;
     std::map<size_t, std::vector<PendingTerm>> baby_terms;
     for (size_t index = 0; index < node.diagonals.size(); ++index) {
-      const size_t step = node.diagonals[index].offset - rotations.giant_steps[index];
+      const size_t step = node.diagonals[index].offset - GetGiantStep(index);
       baby_terms[step & (operand_period - 1)].push_back({0, index});
     }
     // A leaf is hoisted: it becomes a rotated term of its parent.
@@ -332,69 +375,85 @@ class Emitter {
     return EmitGiantSteps(sums);
   }
 
+  size_t GetGiantStep(size_t diagonal_index) const {
+    return GetRotations().giant_steps.empty() ? 0 : GetRotations().giant_steps[diagonal_index];
+  }
+
   // Cuts the terms into instructions that each fit one stage.
   void EmitHoistedTerms(uint32_t input, const std::vector<PendingTerm>& terms, GiantSums& sums) {
-    const size_t max_key_count =
-        program_.max_key_bytes / ckks::GetResidentKeyBytes(parameters_, GetLimbCount());
+    const Basis basis = GetSwitchedBasis();
     std::set<uint32_t> all_keys;
     for (const PendingTerm& term : terms) all_keys.insert(term.galois_element);
     bool is_decomposed = false;
     for (size_t next = 0; next < terms.size();) {
       std::vector<uint32_t> operands = {input};
       operands.insert(operands.end(), sums.values.begin(), sums.values.end());
-      ProgramInstruction& emitted = AddInstruction(
-          operands, next == 0 ? sums.values.size() * GetAccumulationCost(GetLimbCount()) : 0);
+      ProgramInstruction& emitted =
+          AddInstruction(operands, next == 0 ? 3 * sums.values.size() * GetPassCost(basis) : 0);
       while (next < terms.size() && emitted.constants.size() < kMaxStageConstantCount &&
-             TryAddKey(terms[next].galois_element, max_key_count, emitted)) {
+             TryAddKey(terms[next].galois_element, emitted)) {
         AddHoistedTerm(terms[next++], sums, emitted);
       }
-      emitted.cost += emitted.keys.size() * GetKeyProductCost(GetLimbCount());
       if (!emitted.keys.empty()) {
-        (is_decomposed ? emitted.split_cost : emitted.cost) += GetDecompositionCost(GetLimbCount());
+        ChargeHoistedKeys(is_decomposed, emitted);
         is_decomposed = true;
       }
-      emitted.scratch_bytes +=
-          ckks::GetWorkspaceBytes(parameters_, GetLimbCount(), all_keys.size());
+      if (GetMethod()) emitted.scratch_bytes += GetSwitchWorkspaceBytes(all_keys.size());
       sums.values.resize(sums.indices.size());
       for (uint32_t& value : sums.values) {
-        value = AddResult(emitted, {GetBasis(true), 2}, GetScale().unrescaled_scale);
+        value = AddResult(emitted, {basis}, GetScale().unrescaled_scale);
       }
     }
   }
 
-  bool TryAddKey(uint32_t galois_element, size_t max_key_count, ProgramInstruction& emitted) const {
-    const v1::KeySlice key =
-        plan::MakeKeySlice(v1::KEY_ROLE_ROTATION, galois_element, GetLimbCount());
-    if (galois_element == 0 || plan::ContainsKey(emitted.keys, key)) return true;
-    if (emitted.keys.size() == max_key_count) return false;
+  void ChargeHoistedKeys(bool is_decomposed, ProgramInstruction& emitted) const {
+    const SwitchMethod& method = *GetMethod();
+    if (method.IsHybrid()) {
+      *emitted.instruction.mutable_sum_rotations()->mutable_key_shape() = emitted.keys[0].shape();
+    }
+    const bool divides_input = !GetBasis(emitted.instruction.operands(0)).special.IsEmpty();
+    emitted.cost_us += emitted.keys.size() * method.GetKeyProductCost();
+    (is_decomposed ? emitted.split_cost_us : emitted.cost_us) +=
+        method.GetDecompositionCost() + (divides_input ? method.GetDivisionCost() / 2 : 0);
+  }
+
+  bool TryAddKey(uint32_t galois_element, ProgramInstruction& emitted) const {
+    if (galois_element == 0) return true;
+    const v1::KeySlice key = GetMethod()->MakeGaloisKey(galois_element);
+    if (plan::ContainsKey(emitted.keys, key)) return true;
+    if ((emitted.keys.size() + 1) * GetMethod()->GetKeyBytes() > program_.max_key_bytes)
+      return false;
     emitted.keys.push_back(key);
     return true;
   }
 
   void AddHoistedTerm(const PendingTerm& pending, GiantSums& sums, ProgramInstruction& emitted) {
-    const size_t giant_step = schedule_.rotations.nodes[id_].giant_steps[pending.diagonal_index];
-    // The giant step will rotate the weights back.
-    std::vector<double> weights = GetNode().diagonals[pending.diagonal_index].weights;
-    std::rotate(weights.rbegin(), weights.rbegin() + giant_step, weights.rend());
-    auto& term = *emitted.instruction.mutable_sum_rotations()->add_terms();
+    const size_t giant_step = GetGiantStep(pending.diagonal_index);
+    v1::Instruction::SumRotations& operation = *emitted.instruction.mutable_sum_rotations();
+    auto& term = *operation.add_terms();
     term.set_galois_element(pending.galois_element);
-    term.set_constant(AddConstant(weights, GetPlaintextScale(), GetBasis(true)));
     term.set_sum_index(sums.indices.try_emplace(giant_step, sums.indices.size()).first->second);
+    operation.set_is_unweighted(GetNode().kind == NodeKind::kRotationSum);
+    if (operation.is_unweighted()) return;
+    // The giant step will rotate the weights back.
+    Diagonal diagonal = GetNode().diagonals[pending.diagonal_index];
+    for (std::vector<double>* part : {&diagonal.weights, &diagonal.imaginary_weights}) {
+      if (!part->empty()) std::rotate(part->rbegin(), part->rbegin() + giant_step, part->rend());
+    }
+    term.set_constant(AddConstant(diagonal, GetPlaintextScale(), GetSwitchedBasis()));
     emitted.constants.push_back(term.constant());
-    emitted.cost += GetElementwiseCost(GetLimbCount());
+    emitted.cost_us += GetPassCost(GetSwitchedBasis());
   }
 
   uint32_t EmitGiantSteps(const GiantSums& sums) {
     std::map<size_t, uint32_t> values;
     for (const auto& [step, index] : sums.indices) values[step] = sums.values[index];
-    const std::vector<ScheduledRotation>& giants = schedule_.rotations.nodes[id_].giants;
+    const std::vector<ScheduledRotation>& giants = GetRotations().giants;
     for (auto giant = giants.rbegin(); giant != giants.rend(); ++giant) {
-      const uint32_t rotated =
-          EmitRotation(values.at(giant->offset), giant->galois_element, GetDigitWidth());
+      const uint32_t rotated = EmitRotation(values.at(giant->offset), giant->galois_element, true);
       const auto [parent, is_new] = values.try_emplace(giant->parent, rotated);
       if (is_new) continue;
-      parent->second =
-          EmitSum({parent->second, rotated}, GetLimbCount(), GetScale().unrescaled_scale);
+      parent->second = EmitSum({parent->second, rotated}, GetPrimes(), GetScale().unrescaled_scale);
     }
     return values.at(0);
   }
@@ -413,20 +472,19 @@ class Emitter {
 
 }  // namespace
 
-std::set<NodeId> ListTwoPrimeNodes(const Graph& graph, std::span<const NodeScale> scales,
+std::set<NodeId> ListTwoPrimeNodes(const Graph& graph, const Schedule& schedule,
                                    const ckks::Parameters& parameters) {
   const NoiseModel model(parameters);
   std::set<NodeId> nodes;
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
-    const NodeScale& entry = scales[id];
-    const GraphNode& node = graph.nodes[id];
-    if (entry.rescale_count == 0 || (node.kind != NodeKind::kTransform && !node.HasProduct())) {
-      continue;
-    }
-    const double noise =
-        model.GetKeyNoise(entry.GetWorkingLimbCount(), DigitWidth::kTwoPrimes).bound /
-        entry.unrescaled_scale;
-    if (noise <= kMaxTwoPrimeNoiseRatio * model.GetRoundingNoise().bound / entry.scale) {
+    const NodeScale& entry = schedule.scales.nodes[id];
+    const std::optional<SwitchMethod>& method = schedule.keys.nodes[id].method;
+    if (!method || method->IsHybrid() || entry.rescale_count == 0) continue;
+    const v1::KeySlice key = method->MakeKey(v1::KEY_ROLE_RELINEARIZATION);
+    const Noise noise = model.GetKeyNoise(
+        key, GetWorkingShape(parameters, key, method->GetBasis().data, DigitWidth::kTwoPrimes));
+    if (noise.bound / entry.unrescaled_scale <=
+        kMaxTwoPrimeNoiseRatio * model.GetRoundingNoise().bound / entry.scale) {
       nodes.insert(id);
     }
   }

@@ -23,26 +23,60 @@ Range GetTermRange(const Graph& graph, const Term& term, size_t position) {
   return (term.left == term.right ? left.Square() : left * right) * term.coefficient;
 }
 
-// The largest factor by which a transform multiplies its operand's error.
-double GetTransformGain(const GraphNode& node) {
-  std::vector<double> sums(node.period);
-  for (const Diagonal& diagonal : node.diagonals) {
-    for (size_t position = 0; position < sums.size(); ++position) {
-      sums[position] += std::abs(diagonal.weights[position]);
-    }
-  }
-  return GetMaxMagnitude(sums);
+}  // namespace
+
+std::vector<NodeId> Term::ListFactors() const {
+  if (is_cube) return {left, left, left};
+  if (right) return {left, *right};
+  return {left};
 }
 
-}  // namespace
+Range Diagonal::GetWeight(size_t position) const {
+  const double real = weights[position & (weights.size() - 1)];
+  const double imaginary = imaginary_weights.empty() ? 0 : imaginary_weights[position];
+  return {{real, real}, {imaginary, imaginary}};
+}
+
+std::vector<double> Diagonal::ListGains() const {
+  std::vector<double> gains(weights.size());
+  for (size_t position = 0; position < gains.size(); ++position) {
+    gains[position] = GetWeight(position).GetMagnitude();
+  }
+  return gains;
+}
+
+std::vector<size_t> Region::ListShifts(size_t period) const {
+  std::vector<size_t> shifts = {0};
+  while (sum_stride > 0 && shifts.back() + sum_stride < period) {
+    shifts.push_back(shifts.back() + sum_stride);
+  }
+  return shifts;
+}
+
+bool GraphNode::MaySwitchKeys() const {
+  if (kind == NodeKind::kTransform) return diagonals.back().offset != 0;
+  return kind == NodeKind::kRotationSum || kind == NodeKind::kRotate ||
+         kind == NodeKind::kConjugate || kind == NodeKind::kSwitchKey || HasProduct();
+}
+
+double GraphNode::GetLinearGain() const {
+  if (diagonals.empty()) return 1;
+  std::vector<double> sums(diagonals.front().weights.size());
+  for (const Diagonal& diagonal : diagonals) {
+    for (size_t position = 0; position < sums.size(); ++position) {
+      sums[position] += diagonal.GetWeight(position).GetMagnitude();
+    }
+  }
+  return (adds_conjugate ? 2 : 1) * GetMaxMagnitude(sums);
+}
 
 bool GraphNode::HasProduct() const {
   return std::any_of(terms.begin(), terms.end(), [](const Term& term) { return term.right; });
 }
 
 size_t GraphNode::GetMinRescaleCount() const {
-  return kind == NodeKind::kTransform || kind == NodeKind::kMaskRecords || forces_rescale ||
-         HasProduct();
+  return (kind == NodeKind::kTransform && !defers_rescale) || kind == NodeKind::kMaskRecords ||
+         forces_rescale || HasProduct();
 }
 
 uint64_t GraphNode::EstimatePassWork() const {
@@ -61,12 +95,17 @@ std::vector<NodeId> GraphNode::GetOperands() const {
 std::vector<Range> Graph::DeriveRanges(const GraphNode& node) const {
   std::vector<Range> ranges(GetPeriod(*this, node));
   const GraphNode& operand = nodes[node.GetOperand()];
-  if (node.kind == NodeKind::kTransform) {
+  if (!node.diagonals.empty()) {
     for (const Diagonal& diagonal : node.diagonals) {
       for (size_t position = 0; position < ranges.size(); ++position) {
-        ranges[position] = ranges[position] + operand.GetRange(position + diagonal.offset) *
-                                                  diagonal.weights[position];
+        const Range& value = operand.GetRange(position + diagonal.offset);
+        const Range weight = diagonal.GetWeight(position);
+        ranges[position] =
+            ranges[position] + (weight.IsReal() ? value * weight.real.minimum : value * weight);
       }
+    }
+    if (node.adds_conjugate) {
+      for (Range& range : ranges) range = {range.real * 2};
     }
     return ranges;
   }
@@ -117,8 +156,7 @@ ErrorBound Graph::DeriveIdealError(const GraphNode& node) const {
   const auto get_error = [&](NodeId operand) {
     return nodes[operand].starts_region ? ErrorBound() : ideal_errors[operand];
   };
-  double gain = node.kind == NodeKind::kSumChunks ? max_chunk_count : 1;
-  if (node.kind == NodeKind::kTransform) gain = GetTransformGain(node);
+  const double gain = node.kind == NodeKind::kSumChunks ? max_chunk_count : node.GetLinearGain();
   ErrorBound result = node.added_error;
   double magnitude_sum = GetMaxMagnitude(node.constants);
   for (const Term& term : node.terms) {

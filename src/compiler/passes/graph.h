@@ -23,6 +23,8 @@ enum class NodeKind {
   kCombine,
   // The sum over the diagonals of weights * rotate(operand, offset).
   kTransform,
+  // The sum over the diagonals of rotate(operand, offset), with one decomposition.
+  kRotationSum,
   kRotate,
   kConjugate,
   kSwitchKey,
@@ -30,6 +32,8 @@ enum class NodeKind {
   kMaskRecords,
   // The sum over all chunks of the job.
   kSumChunks,
+  // A transform with one weight per diagonal that the client applies when it decodes an output.
+  kLaneSum,
 };
 
 // coefficient * left, or coefficient * left * right.
@@ -39,12 +43,23 @@ struct Term {
   std::optional<NodeId> right;
   // Bounds the floating-point error of `coefficient`.
   double coefficient_error = 0;
+  // The term is coefficient * left^3, and the node's other terms are lower powers of `left`.
+  bool is_cube = false;
+
+  // With repetitions.
+  std::vector<NodeId> ListFactors() const;
 };
 
 struct Diagonal {
   size_t offset = 0;
-  // One per position of the result.
-  std::vector<double> weights;
+  // One per position of the result, or one for all.
+  std::vector<double> weights = {1};
+  // Empty if the weights are real.
+  std::vector<double> imaginary_weights;
+
+  Range GetWeight(size_t position) const;
+  // The magnitudes of the weights.
+  std::vector<double> ListGains() const;
 };
 
 // The nodes from `start` to the node that has this record compute one function of `start`. Its
@@ -55,6 +70,13 @@ struct Region {
   double gain = 1;
   double curvature = 0;
   double max_error = INFINITY;
+  // If positive, the argument is instead `argument_gain` times the sum of all positions of `start`
+  // that are congruent modulo this stride, and e is the error of that.
+  size_t sum_stride = 0;
+  double argument_gain = 1;
+
+  // The offsets at which the argument reads `start`, among `period` positions.
+  std::vector<size_t> ListShifts(size_t period) const;
 };
 
 struct GraphNode {
@@ -62,8 +84,14 @@ struct GraphNode {
   std::vector<Term> terms;
   // kCombine: empty, one number, or one per position.
   std::vector<double> constants;
-  // kCombine: rescale even without a product, so that the result can have any scale.
+  // Rescale even without a product, so that the result can have any scale.
   bool forces_rescale = false;
+  // kTransform: leave the rescale to the rotation sums that follow.
+  bool defers_rescale = false;
+  // kRotationSum: also add the conjugate of each term.
+  bool adds_conjugate = false;
+  // kInput: the second half of the elements is in the imaginary parts of the first.
+  bool has_paired_elements = false;
   std::vector<Diagonal> diagonals;
   // kRotate: in positions, or in slots with `crosses_records`.
   int64_t steps = 0;
@@ -90,6 +118,10 @@ struct GraphNode {
   NodeId GetOperand() const { return terms.front().left; }
   const Range& GetRange(size_t position) const { return ranges[position % ranges.size()]; }
   bool HasProduct() const;
+  bool HasCube() const { return !terms.empty() && terms.front().is_cube; }
+  bool MaySwitchKeys() const;
+  // The largest factor by which the diagonals multiply their operand's error, or 1 without any.
+  double GetLinearGain() const;
   size_t GetMinRescaleCount() const;
   // The work units of a pass that reads the node's terms, constants and weights.
   uint64_t EstimatePassWork() const;
@@ -102,14 +134,28 @@ struct GraphOutput {
   size_t length = 0;
 };
 
-// How records lie in the slots.
+// The terms that one hoisted decomposition serves in a sum of rotations. See
+// journal/fitted-plans.md.
+inline constexpr size_t kHoistedSumRadix = 4;
+
+// How records lie in the slots, and which forms the lowering may use.
 struct Layout {
-  // The record indices of one ciphertext.
+  // The record indices of one ciphertext, and the slots of each.
   size_t record_capacity = 1;
+  size_t record_period = 0;
   // Whether one of them is kept for a known answer.
   bool reserves_known_answer = false;
+  // With 2, a sum over a period takes only steps that any keys can compose.
+  size_t sum_radix = 2;
+  // Whether an input that only matrices read has two elements in each slot.
+  bool pairs_elements = false;
+  // Whether the polynomial of an output is evaluated in idle slots.
+  bool uses_lanes = false;
+  // Whether the primes will be fitted to the graph, which lets a cubic take a single rescale.
+  bool has_fitted_scales = false;
 
   size_t GetRecordsPerChunk() const { return record_capacity - reserves_known_answer; }
+  auto operator<=>(const Layout&) const = default;
 };
 
 struct Graph : Layout {
@@ -121,6 +167,9 @@ struct Graph : Layout {
   std::vector<GraphOutput> outputs;
   // Per node, the distance between the ideal value and the exact function.
   std::vector<ErrorBound> ideal_errors;
+  // The `record_period` at which every output that could use lanes has enough, or zero if none
+  // could.
+  size_t lane_period = 0;
 
   NodeId AddNode(GraphNode node, size_t source);
   // The ranges that AddNode would derive.

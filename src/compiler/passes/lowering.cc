@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <map>
+#include <utility>
 
 #include "base/identifiers.h"
 #include "compiler/analysis/chebyshev.h"
@@ -67,6 +68,28 @@ std::vector<double> PadConstants(std::vector<double> values) {
   if (IsUniform(values) && values.front() == 0) return {};
   values.resize(std::bit_ceil(values.size()));
   return values;
+}
+
+// With paired elements, the product plus its conjugate is the result.
+std::vector<Diagonal> MakeDiagonals(const LinearMap& map, const DiagonalLayout& layout,
+                                    size_t operand_period, size_t period, bool is_paired) {
+  std::vector<Diagonal> diagonals(layout.offset_period, {.weights = {}});
+  for (const MatrixEntry& entry : map.entries) {
+    const size_t offset = (entry.column - entry.row) & (layout.offset_period - 1);
+    Diagonal& diagonal = diagonals[offset];
+    diagonal.offset = offset;
+    diagonal.weights.resize(period);
+    if (is_paired) diagonal.imaginary_weights.resize(period);
+    const size_t position =
+        layout.offset_period < operand_period ? (entry.column - offset) & (period - 1) : entry.row;
+    if (entry.column < operand_period) {
+      diagonal.weights[position] = is_paired ? entry.value / 2 : entry.value;
+    } else {
+      diagonal.imaginary_weights[position] = -entry.value / 2;
+    }
+  }
+  std::erase_if(diagonals, [](const Diagonal& diagonal) { return diagonal.weights.empty(); });
+  return diagonals;
 }
 
 class Lowering {
@@ -225,19 +248,35 @@ class Lowering {
       default:
         approximation_count_ += node.operation != Operation::kPolynomial;
         KL_RETURN_IF_ERROR(CheckLimits());
-        KL_ASSIGN_OR_RETURN(const NodeId result,
-                            LowerFunction(circuit_, source_, operand, tolerance_, approximations_,
-                                          budget_, graph_));
+        KL_ASSIGN_OR_RETURN(const NodeId result, LowerFunction(circuit_, MakeCall(node, operand),
+                                                               approximations_, budget_, graph_));
         return Expression::FromNode(result);
     }
   }
 
+  FunctionCall MakeCall(const CircuitNode& node, NodeId operand) const {
+    const auto& outputs = circuit_.outputs;
+    FunctionCall call{source_, operand, tolerance_,
+                      folded_.use_counts[source_] == 1 && !node.is_per_batch &&
+                          std::count(outputs.begin(), outputs.end(), source_) == 1};
+    const auto sum = matrix_sums_.find(node.operands[0]);
+    if (sum != matrix_sums_.end() && folded_.use_counts[node.operands[0]] == 1) {
+      call.argument_sum = sum->second;
+    }
+    return call;
+  }
+
   NodeId LowerInput(const CircuitNode& input) {
-    GraphNode node{.kind = NodeKind::kInput, .period = std::bit_ceil(input.length)};
+    const bool is_paired = graph_.pairs_elements && CanPairElements(folded_, source_);
+    GraphNode node{.kind = NodeKind::kInput,
+                   .has_paired_elements = is_paired,
+                   .period = std::bit_ceil(input.length) / (is_paired ? 2 : 1)};
     node.ranges.resize(node.period);
     for (size_t index = 0; index < input.length; ++index) {
       const Interval interval{input.minimum[index], input.maximum[index]};
-      node.ranges[index] = {interval, input.is_complex ? interval : Interval()};
+      Range& range = node.ranges[index % node.period];
+      if (index < node.period) range.real = interval;
+      if (index >= node.period || input.is_complex) range.imaginary = interval;
     }
     return AddNode(std::move(node));
   }
@@ -308,22 +347,16 @@ class Lowering {
     const size_t period = std::max(operand_period, std::bit_ceil(node.length));
     number_count_ += layout.diagonal_count * period;
     KL_RETURN_IF_ERROR(CheckLimits());
-    std::vector<Diagonal> diagonals(layout.offset_period);
-    for (const MatrixEntry& entry : map.entries) {
-      const size_t offset = (entry.column - entry.row) & (layout.offset_period - 1);
-      Diagonal& diagonal = diagonals[offset];
-      diagonal.offset = offset;
-      diagonal.weights.resize(period);
-      const bool is_extended = layout.offset_period < operand_period;
-      diagonal.weights[is_extended ? (entry.column - offset) & (period - 1) : entry.row] =
-          entry.value;
-    }
-    std::erase_if(diagonals, [](const Diagonal& diagonal) { return diagonal.weights.empty(); });
-    const NodeId product = AddNode(
-        {.kind = NodeKind::kTransform, .terms = {{1, operand}}, .diagonals = std::move(diagonals)});
-    result.terms = {{1, layout.offset_period < operand_period
-                            ? AddPeriodSum(product, layout.offset_period)
-                            : product}};
+    const bool is_paired = graph_.nodes[operand].has_paired_elements;
+    const bool has_sum = is_paired || layout.offset_period < operand_period;
+    const NodeId product =
+        AddNode({.kind = NodeKind::kTransform,
+                 .terms = {{1, operand}},
+                 .defers_rescale = has_sum && graph_.sum_radix > 2,
+                 .diagonals = MakeDiagonals(map, layout, operand_period, period, is_paired)});
+    if (has_sum) matrix_sums_[source_] = {product, is_paired ? 2.0 : 1.0};
+    result.terms = {
+        {1, has_sum ? AddPeriodSum(product, layout.offset_period, is_paired) : product}};
     return result;
   }
 
@@ -343,11 +376,24 @@ class Lowering {
   }
 
   // Sums the positions that are congruent modulo `period`, which becomes the result's period.
-  NodeId AddPeriodSum(NodeId sum, size_t period) {
-    for (size_t half = graph_.nodes[sum].period / 2; half >= period; half /= 2) {
-      sum = AddRotatedSum(sum, sum, half);
-      graph_.nodes[sum].period = half;
-      graph_.nodes[sum].ranges.resize(half);
+  // `adds_conjugate` requires a radix above 2.
+  NodeId AddPeriodSum(NodeId sum, size_t period, bool adds_conjugate = false) {
+    const bool owes_rescale = graph_.nodes[sum].defers_rescale;
+    while (graph_.nodes[sum].period > period || adds_conjugate) {
+      const size_t term_count = std::min(graph_.sum_radix, graph_.nodes[sum].period / period);
+      const size_t stride = graph_.nodes[sum].period / term_count;
+      if (graph_.sum_radix == 2) {
+        sum = AddRotatedSum(sum, sum, stride);
+      } else {
+        GraphNode node{.kind = NodeKind::kRotationSum, .terms = {{1, sum}}};
+        for (size_t index = 0; index < term_count; ++index)
+          node.diagonals.push_back({index * stride});
+        node.adds_conjugate = term_count < graph_.sum_radix && std::exchange(adds_conjugate, false);
+        node.forces_rescale = owes_rescale && stride == period && !adds_conjugate;
+        sum = AddNode(std::move(node));
+      }
+      graph_.nodes[sum].period = stride;
+      graph_.nodes[sum].ranges.resize(stride);
     }
     return sum;
   }
@@ -438,12 +484,28 @@ class Lowering {
   // Per circuit node.
   std::vector<Expression> expressions_;
   std::map<std::pair<NodeId, size_t>, NodeId> rotations_;
+  // By circuit node, the matrix products that end with a sum over their period.
+  std::map<size_t, ArgumentSum> matrix_sums_;
   size_t checked_node_count_ = 0;
   size_t number_count_ = 0;
   size_t approximation_count_ = 0;
 };
 
 }  // namespace
+
+bool CanPairElements(const FoldedCircuit& folded, size_t node_index) {
+  const std::vector<CircuitNode>& nodes = folded.circuit.nodes;
+  const CircuitNode& input = nodes[node_index];
+  if (input.operation != Operation::kInput || input.is_complex || input.length < 2) return false;
+  size_t reader_count = 0;
+  for (size_t index = node_index + 1; index < nodes.size(); ++index) {
+    const CircuitNode& node = nodes[index];
+    reader_count += folded.use_counts[index] > 0 && node.operation == Operation::kAffine &&
+                    node.operands[0] == node_index &&
+                    2 * node.length <= std::bit_ceil(input.length);
+  }
+  return reader_count == folded.use_counts[node_index];
+}
 
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, const Layout& layout,
                                    double approximation_budget, ApproximationCache& approximations,

@@ -53,7 +53,9 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan
       const std::complex<double> element =
           input.is_complex() ? std::complex(record[2 * index], record[2 * index + 1])
                              : record[index];
-      slots[index * capacity + record_index] = element * input.packing_factors(index);
+      slots[index % input.period() * capacity + record_index] +=
+          (index < input.period() ? element : std::complex(0.0, element.real())) *
+          input.packing_factors(index);
     }
   }
   const size_t period_slots = input.period() * capacity;
@@ -66,9 +68,15 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan
 std::vector<std::complex<double>> UnpackOutput(const v1::Plan& plan, const v1::PlanOutput& output,
                                                std::span<const std::complex<double>> slots,
                                                size_t record_index) {
+  const size_t capacity = plan::GetRecordCapacity(plan);
+  const size_t lane_slot_count = output.lane_period() * capacity;
   std::vector<std::complex<double>> elements(output.length());
   for (size_t index = 0; index < elements.size(); ++index) {
-    elements[index] = slots[index * plan::GetRecordCapacity(plan) + record_index];
+    const size_t slot = index * capacity + record_index;
+    if (output.lane_weights().empty()) elements[index] = slots[slot];
+    for (int lane = 0; lane < output.lane_weights_size(); ++lane) {
+      elements[index] += output.lane_weights(lane) * slots[slot + lane * lane_slot_count];
+    }
   }
   return elements;
 }

@@ -96,6 +96,7 @@ absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& fold
     DescribeValue(circuit.nodes[index], plan, index, input);
     DescribeInputColumns(circuit.nodes[index], input);
     input.set_period(graph.nodes[index].period);
+    input.set_has_paired_elements(graph.nodes[index].has_paired_elements);
     const std::vector<double>& factors = folded.packing_factors[index];
     input.mutable_packing_factors()->Add(factors.begin(), factors.end());
   }
@@ -105,6 +106,11 @@ absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& fold
     v1::PlanOutput& output = *plan.add_outputs();
     DescribeValue(node, plan, output_values[index], output);
     output.set_switch_target(node.target);
+    if (graph.nodes[id].kind == NodeKind::kLaneSum) {
+      output.set_lane_period(graph.nodes[id].diagonals[1].offset);
+      for (const Diagonal& lane : graph.nodes[id].diagonals)
+        output.add_lane_weights(lane.weights[0]);
+    }
     DescribeOutputColumns(graph.nodes[id], graph.ideal_errors[id].GetTotal(), output);
     DescribeOutputError(verification.outputs[index], output);
   }

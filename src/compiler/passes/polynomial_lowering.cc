@@ -55,11 +55,13 @@ class PolynomialBuilder {
       return {.terms = {{degree_ == 0 ? 0 : coefficients[1], basis_.at(1)}},
               .constants = {coefficients[0]}};
     }
+    const bool is_dominant = std::abs(coefficients.back()) >= kMinDominantShare * magnitude;
+    if (degree_ == 3 && is_dominant && graph_.has_fitted_scales) return BuildCubic();
     // A dominant leading term is one product of basis polynomials. That saves a rescale, and a limb
     // too if the degree is a power of two.
     GraphNode node;
     size_t depth = std::bit_width(degree_);
-    if (std::abs(coefficients.back()) >= kMinDominantShare * magnitude) {
+    if (is_dominant) {
       depth = std::bit_width(degree_ - 1);
       const size_t high = std::bit_floor(degree_ - 1);
       const double leading = coefficients.back();
@@ -73,6 +75,19 @@ class PolynomialBuilder {
   }
 
  private:
+  // A rescale inside a cubic would save no modulus, and add noise and a division.
+  GraphNode BuildCubic() const {
+    std::vector<double> powers = polynomial_.coefficients;
+    if (polynomial_.is_chebyshev) {
+      powers = {powers[0] - powers[2], powers[1] - 3 * powers[3], 2 * powers[2], 4 * powers[3]};
+    }
+    const NodeId variable = basis_.at(1);
+    GraphNode node{.terms = {{powers[3], variable, variable, 0, true}}, .constants = {powers[0]}};
+    if (powers[2] != 0) node.terms.push_back({powers[2], variable, variable});
+    if (powers[1] != 0) node.terms.push_back({powers[1], variable});
+    return node;
+  }
+
   NodeId GetBasisNode(size_t degree) {
     if (const auto found = basis_.find(degree); found != basis_.end()) return found->second;
     const size_t high = std::bit_floor(degree - 1);
@@ -198,6 +213,24 @@ absl::StatusOr<NormalizedPolynomial> SelectPolynomial(const CircuitNode& node,
   return result;
 }
 
+ChebyshevSeries GetSeries(const NormalizedPolynomial& polynomial) {
+  return polynomial.is_chebyshev ? polynomial.coefficients
+                                 : ConvertMonomials(polynomial.coefficients, 0, 1);
+}
+
+// Returns null if the layout has too few idle slots, or no lanes come close enough.
+const LanePolynomial* SelectLanes(const NormalizedPolynomial& polynomial, const FunctionCall& call,
+                                  ApproximationCache& approximations, Graph& graph) {
+  const size_t period =
+      graph.nodes[call.argument].period * GetLaneCount(polynomial.coefficients.size() - 1);
+  if (!call.is_only_output || period == 0) return nullptr;
+  graph.lane_period = std::max(graph.lane_period, period);
+  if (!graph.uses_lanes || period > graph.record_period) return nullptr;
+  const std::optional<LanePolynomial>& lanes = approximations.GetLanes(
+      GetSeries(polynomial), call.tolerance - polynomial.error.parts[kApproximation]);
+  return lanes ? &*lanes : nullptr;
+}
+
 // The node u. It centers each padding position that would leave the domain.
 GraphNode MakeVariable(const Graph& graph, NodeId argument, size_t length,
                        const NormalizedPolynomial& polynomial) {
@@ -227,8 +260,7 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
     ranges = {{bounds, bounds}};
     return;
   }
-  ChebyshevSeries series =
-      polynomial.is_chebyshev ? coefficients : ConvertMonomials(coefficients, 0, 1);
+  ChebyshevSeries series = GetSeries(polynomial);
   region.gain = BoundSeries(DifferentiateSeries(series));
   const SeriesRange series_range(std::move(series));
   std::map<std::pair<double, double>, Interval> cache;
@@ -241,9 +273,11 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
 
 }  // namespace
 
-absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
-                                     double tolerance, ApproximationCache& approximations,
-                                     WorkBudget& budget, Graph& graph) {
+absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall& call,
+                                     ApproximationCache& approximations, WorkBudget& budget,
+                                     Graph& graph) {
+  const size_t source = call.source;
+  const NodeId argument = call.argument;
   const CircuitNode& node = circuit.nodes[source];
   const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
   const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
@@ -251,7 +285,7 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, Node
   KL_ASSIGN_OR_RETURN(
       NormalizedPolynomial polynomial,
       SelectPolynomial(node, graph.nodes[argument], graph.ideal_errors[argument].GetTotal(),
-                       tolerance, is_real, approximations));
+                       call.tolerance, is_real, approximations));
   TrimZeros(polynomial.coefficients);
   if (!(SumMagnitudes(polynomial.coefficients) <= kMaxNumber)) {
     return MakeCircuitError("its terms exceed {} on [{:.6g}, {:.6g}]; narrow the inputs' ranges",
@@ -263,6 +297,13 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, Node
                 (kFixedSampleCount + graph.nodes[argument].period));
   std::vector<Range> ranges;
   AnalyzePolynomial(polynomial, graph.nodes[region.start], is_real, ranges, region);
+  if (const LanePolynomial* lanes =
+          is_real ? SelectLanes(polynomial, call, approximations, graph) : nullptr) {
+    graph.nodes[region.start].starts_region = false;
+    return AddLanes(
+        *lanes, region.start, call.argument_sum,
+        {.region = region, .added_error = polynomial.error, .ranges = std::move(ranges)}, graph);
+  }
   // Within the region, the noisy value of u counts as exact.
   graph.nodes[region.start].magnitude = 1 + std::min(region.max_error, kMaxArgumentError);
   GraphNode result = PolynomialBuilder(polynomial, region.start, source, graph)

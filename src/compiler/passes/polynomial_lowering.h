@@ -3,14 +3,25 @@
 
 #include "absl/status/statusor.h"
 #include "compiler/analysis/approximation.h"
-#include "compiler/passes/graph.h"
+#include "compiler/passes/lane_lowering.h"
 
 namespace keylease::compiler {
 
-// Adds the nodes that apply circuit node `source` to `argument`, and returns the last. The domain
-// covers every position of `argument`, padding too. `tolerance` bounds an approximation's error.
-absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, size_t source, NodeId argument,
-                                     double tolerance, ApproximationCache& approximations,
-                                     WorkBudget& budget, Graph& graph);
+struct FunctionCall {
+  // The index of the circuit node.
+  size_t source = 0;
+  NodeId argument = 0;
+  // Bounds an approximation's error.
+  double tolerance = 0;
+  // Whether no node reads the result.
+  bool is_only_output = false;
+  std::optional<ArgumentSum> argument_sum;
+};
+
+// Adds the nodes that apply the function, and returns the last. The domain covers every position of
+// the argument, padding too.
+absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall& call,
+                                     ApproximationCache& approximations, WorkBudget& budget,
+                                     Graph& graph);
 
 }  // namespace keylease::compiler

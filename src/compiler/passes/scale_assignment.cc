@@ -8,30 +8,24 @@ namespace {
 // The first prime exceeds a result's scaled magnitude by this many bits, at no extra bits.
 constexpr int kHeadroomBits = 5;
 constexpr int kFreeExtraBits = 3;
-// The modulus must exceed twice the scaled magnitude, with a margin for the error.
-constexpr double kModulusMargin = 2.5;
-// The rounding of multipliers may add this much error, times the scale. A rescale adds more.
-constexpr double kMultiplierTolerance = 0x1p12;
 // A value with several users stays within this factor of its natural scale.
 constexpr double kSharedScaleFactor = 4;
 constexpr int kMaxRequestRaises = 6;
 constexpr uint64_t kWorkPerMultiplier = 20;
 // Covers the change of primes between iterations.
 constexpr double kRequestMargin = 1.001;
+// A fitted rescale may remove few bits or none, so an excess is measured against this instead.
+constexpr double kMinExcessiveRatio = 0x1p40;
+// Lets the weights absorb the rounding of a fitted scale.
+constexpr double kWeightScaleMargin = 0.99;
 constexpr double kMinMagnitude = 0x1p-60;
 // Keeps the scale of a small result below the first prime.
 constexpr double kMinOutputMagnitude = 1.0 / 8;
 
-// Continues the chain with its last prime, so that a refusal can state the limbs that it needs.
-double GetPrime(const ckks::Parameters& parameters, size_t index) {
-  const std::span<const uint64_t> primes = parameters.GetDataPrimes();
-  return static_cast<double>(primes[std::min(index, primes.size() - 1)]);
-}
-
-double GetExtendedModulusBits(const ckks::Parameters& parameters, size_t limb_count) {
-  const size_t chain_limbs = std::min(limb_count, parameters.GetMaxLimbCount());
-  return parameters.GetModulusBits(chain_limbs) +
-         (limb_count - chain_limbs) * std::log2(GetPrime(parameters, limb_count));
+double GetTermScale(const Term& term, const std::vector<NodeScale>& scales) {
+  double scale = 1;
+  for (const NodeId factor : term.ListFactors()) scale *= scales[factor].scale;
+  return scale;
 }
 
 double RoundToMultiple(double value, double step) {
@@ -48,12 +42,13 @@ struct Matching {
 
 class ScaleAssigner {
  public:
-  ScaleAssigner(const Graph& graph, const ckks::Parameters& parameters, int extra_bits,
+  ScaleAssigner(const Graph& graph, const ModulusChain& chain, const ScaleTargets& targets,
                 WorkBudget& budget)
-      : nodes_(graph.nodes),
+      : graph_(graph),
+        nodes_(graph.nodes),
         outputs_(graph.outputs),
-        parameters_(parameters),
-        extra_bits_(extra_bits),
+        chain_(chain),
+        targets_(targets),
         budget_(budget),
         scales_(nodes_.size()),
         matchings_(nodes_.size()),
@@ -66,7 +61,8 @@ class ScaleAssigner {
       user_sources[output.node] = SIZE_MAX;
     }
     for (NodeId id = 0; id < nodes_.size(); ++id) {
-      scales_[id].rescale_count = nodes_[id].GetMinRescaleCount();
+      scales_[id].rescale_count =
+          IsFitted() ? targets.rescale_counts[id] : nodes_[id].GetMinRescaleCount();
       for (const NodeId operand : nodes_[id].GetOperands()) {
         if (user_sources[operand].value_or(nodes_[id].source) != nodes_[id].source) {
           is_shared_[operand] = true;
@@ -77,34 +73,24 @@ class ScaleAssigner {
     for (NodeId id = 0; id < nodes_.size(); ++id) is_flexible_[id] = ComputeFlexibility(id);
   }
 
-  // Scales depend on the primes, and so on the limb counts, which grow when a scale needs another
-  // rescale or limb. The counts never shrink and requests are raised a bounded number of times, so
+  // Scales depend on the primes, and so on the levels, which grow when a scale needs another
+  // rescale or limb. The levels never shrink and requests are raised a bounded number of times, so
   // the iteration ends.
   std::vector<NodeScale> Run() && {
-    AssignLimbCounts();
+    RaiseLevels(graph_, scales_);
     do {
       has_changed_ = false;
       for (NodeScale& entry : scales_) entry.scale = 0;
       for (const GraphOutput& output : outputs_) AssignScale(output.node);
       for (NodeId id = 0; id < nodes_.size(); ++id) AssignScale(id);
-      AssignLimbCounts();
+      RaiseLevels(graph_, scales_);
     } while (has_changed_ && !budget_.IsExhausted() &&
-             GetMaxLimbCount(scales_) <= parameters_.GetMaxLimbCount());
+             GetMaxLevel(scales_) <= chain_.GetLevelCount());
     return std::move(scales_);
   }
 
  private:
-  void AssignLimbCounts() {
-    for (NodeId id = nodes_.size(); id-- > 0;) {
-      NodeScale& entry = scales_[id];
-      entry.limb_count = std::max(entry.limb_count, entry.min_limb_count);
-
-      for (const NodeId operand : nodes_[id].GetOperands()) {
-        scales_[operand].limb_count =
-            std::max(scales_[operand].limb_count, entry.GetWorkingLimbCount());
-      }
-    }
-  }
+  bool IsFitted() const { return !targets_.scales.empty(); }
 
   bool IsFlexible(NodeId id) const { return is_flexible_[id] && scales_[id].scale == 0; }
 
@@ -116,26 +102,31 @@ class ScaleAssigner {
   bool ComputeFlexibility(NodeId id) const {
     const GraphNode& node = nodes_[id];
     if (is_shared_[id]) return false;
-    if (node.GetMinRescaleCount() > 0 && !node.HasProduct()) return true;
+    if (node.kind == NodeKind::kTransform ||
+        (node.GetMinRescaleCount() > 0 && !node.HasProduct())) {
+      return true;
+    }
     return std::all_of(node.terms.begin(), node.terms.end(), [&](const Term& term) {
       return IsFlexible(term) || (node.HasProduct() && !term.right);
     });
   }
 
   double GetTermMagnitude(const Term& term) const {
-    return std::abs(term.coefficient) * nodes_[term.left].magnitude *
-           (term.right ? nodes_[*term.right].magnitude : 1);
+    double magnitude = std::abs(term.coefficient);
+    for (const NodeId factor : term.ListFactors()) magnitude *= nodes_[factor].magnitude;
+    return magnitude;
   }
 
   // The scale of a value of magnitude 1.
   double GetUnitScale(NodeId id) const {
-    const size_t limb_count = scales_[id].limb_count;
-    const double prime = GetPrime(parameters_, std::max<size_t>(limb_count - 1, 1));
-    const double limit = std::ldexp(GetPrime(parameters_, 0), -kHeadroomBits);
-    return std::ldexp(limb_count == 1 ? std::min(prime, limit) : prime, extra_bits_);
+    const size_t level = scales_[id].level;
+    const double prime = chain_.GetDivisor(std::max<size_t>(level - 1, 1));
+    const double limit = std::ldexp(chain_.GetDivisor(0), -kHeadroomBits);
+    return std::ldexp(level == 1 ? std::min(prime, limit) : prime, targets_.extra_bits);
   }
 
   double GetNaturalScale(NodeId id) const {
+    if (IsFitted()) return targets_.scales[id];
     double magnitude =
         std::max(nodes_[id].magnitude, is_output_[id] ? kMinOutputMagnitude : kMinMagnitude);
     if (nodes_[id].kind == NodeKind::kCombine) {
@@ -149,8 +140,8 @@ class ScaleAssigner {
 
   double GetDivisor(const NodeScale& entry) const {
     double divisor = 1;
-    for (size_t index = entry.limb_count; index < entry.GetWorkingLimbCount(); ++index) {
-      divisor *= GetPrime(parameters_, index);
+    for (size_t index = entry.level; index < entry.GetWorkingLevel(); ++index) {
+      divisor *= chain_.GetDivisor(index);
     }
     return divisor;
   }
@@ -158,7 +149,7 @@ class ScaleAssigner {
   // Whether `unrescaled_scale` leaves so much above `desired` that another rescale is due.
   bool IsExcessive(const NodeScale& entry, double unrescaled_scale, double desired) const {
     return unrescaled_scale / GetDivisor(entry) / desired >=
-           GetPrime(parameters_, entry.GetWorkingLimbCount()) / 16;
+           (IsFitted() ? kMinExcessiveRatio : chain_.GetDivisor(entry.GetWorkingLevel()) / 16);
   }
 
   void AddRescale(NodeScale& entry) {
@@ -178,9 +169,9 @@ class ScaleAssigner {
     entry.unrescaled_scale = SelectUnrescaledScale(id, desired, std::min(desired, natural));
     entry.scale = entry.unrescaled_scale / GetDivisor(entry);
     const double bits = std::log2(entry.scale * GetLargestMagnitude(id) * kModulusMargin);
-    while (GetExtendedModulusBits(parameters_, entry.min_limb_count) < bits &&
-           entry.min_limb_count <= ckks::kMaxLimbCount) {
-      has_changed_ |= ++entry.min_limb_count > entry.limb_count;
+    while (chain_.GetModulusBits(entry.min_level) < bits &&
+           entry.min_level <= ckks::kMaxLimbCount) {
+      has_changed_ |= ++entry.min_level > entry.level;
     }
     return entry.scale;
   }
@@ -191,13 +182,12 @@ class ScaleAssigner {
     const GraphNode& node = nodes_[id];
     double magnitude = std::max(node.magnitude, GetMaxMagnitude(node.constants));
     // SEAL encodes and decodes only at a scale below the modulus.
-    if (node.kind == NodeKind::kInput || is_output_[id]) magnitude = std::max(magnitude, 1.0);
-    for (const Diagonal& diagonal : node.diagonals) {
-      magnitude =
-          std::max(magnitude, GetMaxMagnitude(diagonal.weights) / scales_[node.GetOperand()].scale);
+    if (!IsFitted() && (node.kind == NodeKind::kInput || is_output_[id])) {
+      magnitude = std::max(magnitude, 1.0);
     }
-    if (node.kind != NodeKind::kMaskRecords) return magnitude;
-    return std::max(magnitude, 1 / scales_[node.GetOperand()].scale);
+    if (node.kind != NodeKind::kTransform && node.kind != NodeKind::kMaskRecords) return magnitude;
+    const double operand_scale = scales_[node.GetOperand()].scale;
+    return std::max(magnitude, node.GetLinearGain() / operand_scale / GetDivisor(scales_[id]));
   }
 
   // `precision` is the scale whose noise the node may add.
@@ -211,16 +201,18 @@ class ScaleAssigner {
       case NodeKind::kMaskRecords:
         return SelectPlaintextProductScale(id, desired, precision);
       default:
-        return AssignScale(nodes_[id].GetOperand(), desired);
+        return AssignScale(nodes_[id].GetOperand(), desired * GetDivisor(scales_[id]));
     }
   }
 
   double SelectPlaintextProductScale(NodeId id, double desired, double precision) {
     const NodeId operand = nodes_[id].GetOperand();
-    const int slack_bits = extra_bits_ <= kFreeExtraBits ? 8 : kFreeExtraBits;
+    const int slack_bits = targets_.extra_bits <= kFreeExtraBits ? 8 : kFreeExtraBits;
     // Below this, the rounding of the plaintext would dominate the error.
     const double minimum =
-        std::ldexp(AssignScale(operand) * nodes_[operand].magnitude * precision, -slack_bits);
+        IsFitted()
+            ? AssignScale(operand) * targets_.weight_scales[id] * kWeightScaleMargin
+            : std::ldexp(AssignScale(operand) * nodes_[operand].magnitude * precision, -slack_bits);
     while (IsExcessive(scales_[id], minimum, desired)) AddRescale(scales_[id]);
     return std::max(minimum, desired * GetDivisor(scales_[id]));
   }
@@ -233,6 +225,8 @@ class ScaleAssigner {
       if (term.right) AssignScale(*term.right);
     } else if (!term.right) {
       AssignScale(term.left, *requested * factor);
+    } else if (term.is_cube) {
+      AssignScale(term.left, std::cbrt(*requested * factor));
     } else if (term.left == term.right) {
       AssignScale(term.left, std::sqrt(*requested * factor));
     } else {
@@ -301,7 +295,8 @@ class ScaleAssigner {
           return term.right && term.left != term.right && IsFlexible(term);
         });
     const double divisor =
-        uses_all_rescales ? GetDivisor(scales_[id]) : GetPrime(parameters_, scales_[id].limb_count);
+        uses_all_rescales ? GetDivisor(scales_[id]) : chain_.GetDivisor(scales_[id].level);
+    if (IsFitted()) return std::max(request, desired * divisor);
     return std::max(
         {request, desired * divisor, std::ldexp(precision * GetUnitScale(id), -kFreeExtraBits)});
   }
@@ -364,10 +359,11 @@ class ScaleAssigner {
     }
   }
 
+  const Graph& graph_;
   const std::vector<GraphNode>& nodes_;
   const std::vector<GraphOutput>& outputs_;
-  const ckks::Parameters& parameters_;
-  const int extra_bits_;
+  const ModulusChain& chain_;
+  const ScaleTargets& targets_;
   WorkBudget& budget_;
   std::vector<NodeScale> scales_;
   std::vector<Matching> matchings_;
@@ -380,19 +376,40 @@ class ScaleAssigner {
 
 }  // namespace
 
-std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
-                                    int extra_bits, WorkBudget& budget) {
-  return ScaleAssigner(graph, parameters, extra_bits, budget).Run();
+bool ScaleAssignment::IsFeasible(const Graph& graph) const {
+  if (GetMaxLevel(nodes) > chain.GetLevelCount()) return false;
+  for (NodeId id = 0; id < nodes.size(); ++id) {
+    for (const NodeId operand : graph.nodes[id].GetOperands()) {
+      if (!chain.GetPrimes(nodes[operand].level).Contains(GetWorkingPrimes(id))) return false;
+    }
+  }
+  return true;
 }
 
-size_t GetMaxLimbCount(const std::vector<NodeScale>& scales) {
+size_t ScaleAssignment::CountWorkingLimbs() const {
   size_t limb_count = 0;
-  for (const NodeScale& entry : scales) limb_count = std::max(limb_count, entry.limb_count);
+  for (NodeId id = 0; id < nodes.size(); ++id) limb_count += GetWorkingPrimes(id).GetCount();
   return limb_count;
 }
 
-double GetTermScale(const Term& term, const std::vector<NodeScale>& scales) {
-  return scales[term.left].scale * (term.right ? scales[*term.right].scale : 1);
+std::vector<NodeScale> AssignScales(const Graph& graph, const ModulusChain& chain,
+                                    const ScaleTargets& targets, WorkBudget& budget) {
+  return ScaleAssigner(graph, chain, targets, budget).Run();
+}
+
+void RaiseLevels(const Graph& graph, std::vector<NodeScale>& scales) {
+  for (NodeId id = scales.size(); id-- > 0;) {
+    scales[id].level = std::max(scales[id].level, scales[id].min_level);
+    for (const NodeId operand : graph.nodes[id].GetOperands()) {
+      scales[operand].level = std::max(scales[operand].level, scales[id].GetWorkingLevel());
+    }
+  }
+}
+
+size_t GetMaxLevel(const std::vector<NodeScale>& scales) {
+  size_t level = 0;
+  for (const NodeScale& entry : scales) level = std::max(level, entry.level);
+  return level;
 }
 
 }  // namespace keylease::compiler

@@ -1,41 +1,67 @@
-// Pass 3: gives each node its limb count and its exact scale.
+// Gives each node its level and its exact scale.
 //
-// Limb counts are assigned from the outputs backward, so that each operation runs on the fewest
-// limbs. A value's scale is about one prime divided by its magnitude. Where two values must match,
-// the pass requests the scale from the one that is still free: an input, a matrix product or a
-// product with such a factor. Scalar factors change only the scale, and cost nothing.
+// Levels are assigned from the outputs backward, so that each operation runs on the fewest limbs.
+// Each value has a natural scale. Where two values must match, the pass requests the scale from the
+// one that is still free: an input, a matrix product or a product with such a factor. Scalar
+// factors change only the scale, and cost nothing.
 #pragma once
 
 #include <vector>
 
-#include "ckks/ring/parameters.h"
 #include "compiler/passes/graph.h"
+#include "compiler/passes/modulus_chain.h"
 #include "compiler/work_budget.h"
 
 namespace keylease::compiler {
 
+// The modulus must exceed twice the scaled magnitude, with a margin for the error.
+inline constexpr double kModulusMargin = 2.2;
+// The rounding of multipliers may add this much error, times the scale. A rescale adds more.
+inline constexpr double kMultiplierTolerance = 0x1p12;
+
 struct NodeScale {
-  // Of the result. The node works on `limb_count` + `rescale_count` limbs.
-  size_t limb_count = 1;
+  // Of the result. The node works on `level` + `rescale_count`.
+  size_t level = 1;
   size_t rescale_count = 0;
   double scale = 0;
   double unrescaled_scale = 0;
-  // The fewest limbs that hold the result.
-  size_t min_limb_count = 1;
+  // The lowest level whose modulus holds the result.
+  size_t min_level = 1;
   // kCombine: the integer by which each term is multiplied.
   std::vector<double> multipliers;
 
-  size_t GetWorkingLimbCount() const { return limb_count + rescale_count; }
+  size_t GetWorkingLevel() const { return level + rescale_count; }
 };
 
-// `extra_bits` raises all scales. Up to 3 usually cost no limb. The limb counts may exceed the
-// chain, in which case the scales are estimates.
-std::vector<NodeScale> AssignScales(const Graph& graph, const ckks::Parameters& parameters,
-                                    int extra_bits, WorkBudget& budget);
+// The natural scales. Without the vectors, which are per node, a value's natural scale is about one
+// prime divided by its magnitude.
+struct ScaleTargets {
+  // Raises those scales. Up to 3 usually cost no level.
+  int extra_bits = 0;
+  std::vector<double> scales;
+  std::vector<double> weight_scales;
+  std::vector<size_t> rescale_counts;
+};
 
-size_t GetMaxLimbCount(const std::vector<NodeScale>& scales);
+struct ScaleAssignment {
+  ModulusChain chain;
+  std::vector<NodeScale> nodes;
 
-// The product of the operands' scales.
-double GetTermScale(const Term& term, const std::vector<NodeScale>& scales);
+  ckks::PrimeSet GetWorkingPrimes(NodeId id) const {
+    return chain.GetPrimes(nodes[id].GetWorkingLevel());
+  }
+  // Whether the chain has all levels, and each operand has the primes on which its user works.
+  bool IsFeasible(const Graph& graph) const;
+  // The sum over the nodes of the limbs on which they work. Requires IsFeasible.
+  size_t CountWorkingLimbs() const;
+};
+
+// The levels may exceed the chain, in which case the scales are estimates.
+std::vector<NodeScale> AssignScales(const Graph& graph, const ModulusChain& chain,
+                                    const ScaleTargets& targets, WorkBudget& budget);
+
+// Raises each node's level to its `min_level` and to those on which its users work.
+void RaiseLevels(const Graph& graph, std::vector<NodeScale>& scales);
+size_t GetMaxLevel(const std::vector<NodeScale>& scales);
 
 }  // namespace keylease::compiler

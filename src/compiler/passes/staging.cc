@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/digest.h"
-#include "compiler/analysis/cost_model.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -33,7 +32,7 @@ void RenumberConstants(const std::vector<uint32_t>& indices, ProgramInstruction&
   if (instruction.combine().has_constant()) {
     instruction.mutable_combine()->set_constant(indices[instruction.combine().constant()]);
   }
-  if (!instruction.has_sum_rotations()) return;
+  if (!instruction.has_sum_rotations() || instruction.sum_rotations().is_unweighted()) return;
   for (auto& term : *instruction.mutable_sum_rotations()->mutable_terms()) {
     term.set_constant(indices[term.constant()]);
   }
@@ -153,16 +152,12 @@ class StageWriter {
       stage.set_constant_bytes(stage.constant_bytes() + plan_.constants(constant).memory_bytes());
     }
     AddDataFlow(draft, stage);
-    double cost = 0;
     for (size_t index = draft.begin; index < draft.end; ++index) {
       stage.set_workspace_bytes(std::max(stage.workspace_bytes(), TrackMemory(index)));
-      cost += program_.instructions[index].cost;
+      stage.set_cost_us(stage.cost_us() + program_.instructions[index].cost_us);
       *stage.add_instructions() = std::move(program_.instructions[index].instruction);
     }
-    const size_t ring_degree = parameters_.GetRingDegree();
-    stage.set_cost_us(ConvertCostToMicroseconds(cost, ring_degree));
-    stage.set_split_cost_us(
-        ConvertCostToMicroseconds(program_.instructions[draft.begin].split_cost, ring_degree));
+    stage.set_split_cost_us(program_.instructions[draft.begin].split_cost_us);
   }
 
   void AddDataFlow(const StageDraft& draft, v1::Stage& stage) {

@@ -1,0 +1,191 @@
+#include "compiler/circuit_compiler.h"
+
+#include <utility>
+
+#include "base/identifiers.h"
+#include "ckks/ring/catalog.h"
+#include "compiler/frontend/json_fields.h"
+#include "compiler/passes/key_scheduling.h"
+#include "plan/plan.h"
+
+namespace keylease::compiler {
+namespace {
+
+// What the gateway, the stores and the worker spend on a byte of input or result.
+constexpr double kPayloadByteMicroseconds = 0.012;
+// The batch size that a plan for an unknown one should suit.
+constexpr uint64_t kDefaultRecordCount = 256;
+
+bool LacksKey(const absl::StatusOr<v1::Plan>& plan) {
+  return HasErrorCode(plan.status(), ErrorCode::kMissingKey);
+}
+
+// A plan beats any failure. A missing key beats a refusal, because `keys extend` would fix it.
+void KeepBetter(absl::StatusOr<v1::Plan> candidate, uint64_t record_count,
+                absl::StatusOr<v1::Plan>& best) {
+  const bool is_better = best.ok()
+                             ? candidate.ok() && EstimateJobMicroseconds(*candidate, record_count) <
+                                                     EstimateJobMicroseconds(*best, record_count)
+                             : candidate.ok() || !LacksKey(best);
+  if (is_better) best = std::move(candidate);
+}
+
+absl::Status DescribeMissingKey(const v1::Plan& plan, std::span<const v1::KeySlice> keys) {
+  for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::KeySlice& key : stage.keys()) {
+      if (!plan::ContainsKey(keys, key)) return MakeMissingKeyError(stage.name(), key);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count) {
+  const double chunk_count =
+      plan::GetChunkCount(plan, record_count == 0 ? kDefaultRecordCount : record_count);
+  double microseconds = 0;
+  for (const v1::Stage& stage : plan.stages()) {
+    microseconds += stage.cost_us() * (stage.is_per_batch() ? 1 : chunk_count);
+  }
+  for (const v1::PlanInput& input : plan.inputs()) {
+    microseconds +=
+        kPayloadByteMicroseconds * chunk_count * plan.values(input.value_index()).wire_bytes();
+  }
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    microseconds += kPayloadByteMicroseconds * (plan.is_per_batch() ? 1 : chunk_count) *
+                    plan.values(output.value_index()).wire_bytes();
+  }
+  return microseconds;
+}
+
+// With available keys, a layout may be searched twice.
+CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice choice,
+                                 CompileOptions options)
+    : choice_(std::move(choice)),
+      options_(std::move(options)),
+      prepared_(circuit, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
+  if (options_.available_keys &&
+      std::none_of(options_.available_keys->begin(), options_.available_keys->end(),
+                   std::mem_fn(&v1::KeySlice::has_shape))) {
+    options_.key_form = KeyForm::kChain;
+  }
+}
+
+const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Parameters& parameters,
+                                                            const Layout& layout,
+                                                            bool is_restricted) {
+  const auto [entry, is_new] =
+      attempts_.try_emplace({parameters.GetDigest(), layout, is_restricted});
+  if (is_new) {
+    CompileOptions options = options_;
+    if (!is_restricted) options.available_keys.reset();
+    entry->second = PlanSlots(prepared_, parameters, layout, options, depends_on_parameters_);
+  }
+  return entry->second;
+}
+
+// The free choice comes first, because the search over the available keys is greedy and may end
+// worse, even with the very keys that the free choice led to.
+CircuitCompiler::Attempt CircuitCompiler::PlanWithAvailableKeys(const ckks::Parameters& parameters,
+                                                                const Layout& layout) {
+  const Attempt& free = PlanLayout(parameters, layout, false);
+  if (!free.ok() || !options_.available_keys) return free;
+  const absl::Status missing_key = DescribeMissingKey(*free, *options_.available_keys);
+  if (missing_key.ok()) return free;
+  const Attempt& restricted = PlanLayout(parameters, layout, true);
+  const bool is_final = restricted.ok() || prepared_.budget.IsExhausted() ||
+                        (LacksKey(restricted) && !parameters.IsCatalogPool());
+  return is_final ? restricted : missing_key;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Parameters& parameters,
+                                                             uint64_t record_count) {
+  absl::StatusOr<Layout> plain = GetPlainLayout(prepared_, parameters, record_count);
+  if (!plain.ok()) {
+    depends_on_parameters_ = true;
+    return plain.status();
+  }
+  Layout layout = *plain;
+  Attempt plan;
+  if (options_.UsesHybridKeys()) {
+    layout.sum_radix = kHoistedSumRadix;
+    plan = PlanWithAvailableKeys(parameters, layout);
+    if (plan.ok() || prepared_.budget.IsExhausted()) return plan;
+    layout = *plain;
+  }
+  KeepBetter(PlanWithAvailableKeys(parameters, layout), record_count, plan);
+  // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
+  while (LacksKey(plan) && layout.record_capacity > 1 && !prepared_.budget.IsExhausted()) {
+    layout =
+        ResizeLayout(prepared_.circuit, parameters, layout, 2 * layout.record_period, record_count);
+    KeepBetter(PlanLayout(parameters, layout, true), record_count, plan);
+  }
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters& pool,
+                                                         uint64_t record_count) {
+  Attempt best;
+  for (const Layout& layout : ListFittedLayouts(prepared_, pool, record_count)) {
+    KeepBetter(PlanWithAvailableKeys(pool, layout), record_count, best);
+  }
+  if (best.ok() || prepared_.budget.IsExhausted()) return best;
+  // Scales of one prime each take more limbs, but suit any graph.
+  absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, pool, record_count);
+  if (layout.ok()) layout->sum_radix = kHoistedSumRadix;
+  KeepBetter(layout.ok() ? PlanWithAvailableKeys(pool, *layout) : layout.status(), record_count,
+             best);
+  return best;
+}
+
+// A larger ring never costs less per record, so the first pool that works is the best.
+CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_count) {
+  Attempt best;
+  for (const ckks::Parameters& pool : ckks::GetCatalog()) {
+    KeepBetter(CompileForPool(pool, record_count), record_count, best);
+    if (best.ok() || prepared_.budget.IsExhausted()) break;
+  }
+  return best;
+}
+
+std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
+  constexpr std::string_view kRemedy = "shorten the circuit, narrow its ranges or raise max_error";
+  if (!choice_.GetFixed()) return fmt::format("that is the largest ring, so {}", kRemedy);
+  for (const std::string_view name : {"small", "medium", "full", "auto"}) {
+    const ckks::ParameterChoice other = *ckks::ParameterChoice::FromName(name);
+    if (other == choice_) continue;
+    const Attempt plan = other.GetFixed() ? CompileForFixedSet(*other.GetFixed(), record_count)
+                                          : CompileForCatalog(record_count);
+    if (plan.ok()) return fmt::format("parameter set {} would do", name);
+    if (prepared_.budget.IsExhausted()) return "other parameter sets were not all tried";
+  }
+  return fmt::format("no other built-in secure parameter set would do, so {}", kRemedy);
+}
+
+absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
+  prepared_.budget.Reset();
+  const uint64_t batch_class = plan::GetBatchClass(record_count);
+  const ckks::Parameters* fixed = choice_.GetFixed();
+  Attempt plan = !fixed                   ? CompileForCatalog(batch_class)
+                 : fixed->IsCatalogPool() ? CompileForPool(*fixed, batch_class)
+                                          : CompileForFixedSet(*fixed, batch_class);
+  if (plan.ok()) return plan;
+  absl::Status status = plan.status();
+  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && depends_on_parameters_ &&
+      !prepared_.budget.IsExhausted()) {
+    // Another parameter set would come with keys of its own.
+    auto available_keys = std::exchange(options_.available_keys, std::nullopt);
+    status =
+        MakeCircuitError("{}; {}", std::string(status.message()), SuggestParameters(batch_class));
+    options_.available_keys = std::move(available_keys);
+  }
+  return AddContext(status, "circuit " + QuoteText(prepared_.circuit.name));
+}
+
+absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
+                                 const CompileOptions& options) {
+  return CircuitCompiler(circuit, choice, options).CompilePlan(options.record_count);
+}
+
+}  // namespace keylease::compiler

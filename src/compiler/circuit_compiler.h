@@ -1,0 +1,44 @@
+// Chooses among the plans of one circuit, for any number of batch sizes.
+#pragma once
+
+#include <map>
+#include <string>
+#include <tuple>
+
+#include "compiler/slot_planner.h"
+
+namespace keylease::compiler {
+
+// The time that all servers spend on a batch of `record_count` under `plan`.
+double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count);
+
+// Keeps the plans that it has tried, so that another batch size costs little. Not thread-safe.
+class CircuitCompiler {
+ public:
+  // Ignores `options.record_count`. `circuit` must outlive the compiler.
+  CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice choice, CompileOptions options);
+
+  // See Compile.
+  absl::StatusOr<v1::Plan> CompilePlan(uint64_t record_count);
+
+ private:
+  using Attempt = absl::StatusOr<v1::Plan>;
+
+  // With any keys, or with only the available ones.
+  const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
+                            bool is_restricted);
+  // The free choice if the available keys cover it, and otherwise a plan that they do.
+  Attempt PlanWithAvailableKeys(const ckks::Parameters& parameters, const Layout& layout);
+  Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);
+  Attempt CompileForPool(const ckks::Parameters& pool, uint64_t record_count);
+  Attempt CompileForCatalog(uint64_t record_count);
+  std::string SuggestParameters(uint64_t record_count);
+
+  const ckks::ParameterChoice choice_;
+  CompileOptions options_;
+  PreparedCircuit prepared_;
+  std::map<std::tuple<std::string, Layout, bool>, Attempt> attempts_;
+  bool depends_on_parameters_ = false;
+};
+
+}  // namespace keylease::compiler

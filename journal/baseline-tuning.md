@@ -60,3 +60,32 @@ In full-length searches of `starved` at its own size, keys only from the stores 
 `bounded-hash-slices`: 35,250 against 30,450, and 31,972 against 27,619. The ratio of `schedule` to it is
 therefore 1.5 to 1.6, not 1.7 to 1.8. The quarter-size figures, taken without that switch, may flatter
 `schedule` by a similar amount.
+
+## The missing baseline, and equal key storage
+
+No baseline looked at resident keys, and all held keys packed while `schedule` held them seeded, so every ratio between
+defaults included a factor of two in memory. All policies now share the storage. An earlier study in the simulator, on
+`scarce` with seeds 51 to 53, gave the other defaults:
+
+| Change | Gain for the baseline |
+|---|---|
+| The hash policies' bound counts compute time only, not transfers | 6 to 9% |
+| `bounded-hash-slices` at a load factor of 1.25 instead of 1.6 | 6 to 13% |
+| `bounded-hash` at 2.5, with keys from the stores | 9 to 13% |
+| `pinned` with three workers per tenant instead of one | 2.3 to 3.5 times |
+
+`least-loaded-holder` takes the least loaded worker with the slices, and adds a copy when that one's backlog exceeds the
+pool's least by a multiple of the transfer time. Highest simulated rate in thousands of jobs a minute, with
+`--compute-factor 3 --key-cost 2` and seed 51 only:
+
+| Policy | `scarce` | `starved-seeded` |
+|---|---|---|
+| `least-loaded-holder`, multiple 0.5 | 65.2 | 38.3 |
+| **Multiple 2, the default** | 75.6 | 44.4 |
+| Multiple 6 | 77.9 | 32.1 |
+| `bounded-hash-slices` at 1.25; at 1.6 | 65.2; 61.5 | 23.7; 23.9 |
+| `schedule` | 77.9 | 56.3 |
+
+**Against this baseline `schedule` gains nothing in `scarce` and 1.27 times in `starved-seeded`**, where it is 2.4 times
+`bounded-hash-slices`. Most of the earlier ratios came from seeing resident keys and leasing slices, not from the cost
+model. With the workers 90% busy in `scarce`, no policy could be much higher. Neither figure is confirmed on a cluster.

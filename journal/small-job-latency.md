@@ -63,3 +63,19 @@ Storing the result before acceptance would leave one write and one transaction i
 12 ms on this machine. A coordinator that fails between the two then leaves results that no record names.
 Collecting them needs result names in admission order, so that the next leader can delete a range, and
 tombstone merging needs them in order of tenant and job. It would still miss the goal here.
+
+## Small payloads with the task
+
+An input or result of up to 32 KiB now also travels through the coordinator while fewer than 256 jobs are open, which
+saves the worker's and the gateway's reads. Each change below was a build of its own. The builds ran at the same time on
+a contended machine: `thousand` with 8 tenants and 2 workers, at 6,000 jobs a minute once and 12,000 twice.
+
+| CPU time per job, relative to the row above | Worker | Gateway | Store | Coordinator |
+|---|---|---|---|---|
+| Inline payloads | 0.98, 1.04, 0.98 | 0.95, 0.94, 0.97 | 0.99, 0.98, 0.99 | 1.06, 0.97, 0.99 |
+| "Computed" waits up to 5 ms to share the result's message | 1.01, 0.94, 1.01 | | | 0.96, 0.98, 1.02 |
+| Resident keys in a hash table, and no copies of digests (the last two runs) | 0.99, 0.97 | | | |
+
+The gains are small: over half of the worker's time is arithmetic, and its loop still sends three copies of the result.
+The delayed report was dropped. A write took longer than 5 ms there, so it only added a timer, and a longer delay would
+idle the compute threads. The machine was too noisy to show a change in latency.

@@ -12,6 +12,7 @@ namespace {
 constexpr double kConstantBudgetFraction = 0.5;
 // Transfers are counted in packed sizes, whatever the workers' storage.
 constexpr uint64_t kPackedBytesPerWireByte = 2;
+constexpr double kReplicaCount = 3;
 // After this time the stores deliver what a crashed or paused peer has not.
 constexpr double kPeerTimeoutSeconds = 5;
 
@@ -187,9 +188,11 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
       Continue(waiter);
     }
   };
-  auto receive = [this, finish, rank = operation.task.rank(),
-                  duration_s = bytes * costs.key_receive_s_per_resident_byte] {
-    cpu_.AddWork(SimulatedCpu::kTransfer, rank, duration_s, finish);
+  auto receive = [this, finish, rank = operation.task.rank(), bytes] {
+    environment_.events.AddAfter(UseLink(1.0 * bytes / kPackedBytesPerWireByte), [=, this] {
+      cpu_.AddWork(SimulatedCpu::kTransfer, rank,
+                   bytes * environment_.costs.key_receive_s_per_resident_byte, finish);
+    });
   };
   EventQueue& events = environment_.events;
   if (SimulatedWorker* peer = FindPeer(operation.task, digest, limb_count)) {
@@ -235,6 +238,14 @@ bool SimulatedWorker::HasKey(const std::string& digest, uint32_t limb_count) con
   return found != keys_.end() && found->second.limb_count >= limb_count;
 }
 
+double SimulatedWorker::UseLink(double byte_count) {
+  if (speed_.link_bytes_per_s == 0) return 0;
+  const TimePoint now = environment_.events.GetTime();
+  link_idle_time_ =
+      std::max(link_idle_time_, now) + FromSeconds(byte_count / speed_.link_bytes_per_s);
+  return ToSeconds(link_idle_time_ - now);
+}
+
 void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
   const v1::Task& task = operation->task;
   const v1::Plan& plan = *operation->program->plan;
@@ -259,7 +270,8 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
     peer->second->cpu_.AddWork(SimulatedCpu::kTransfer, 0,
                                source_bytes * costs.ciphertext_s_per_wire_byte, [] {});
   }
-  environment_.events.AddAfter(costs.read_delay_s, [=, this]() mutable {
+  operation->fetch_s = costs.read_delay_s + UseLink(read_bytes);
+  environment_.events.AddAfter(operation->fetch_s, [=, this]() mutable {
     if (!IsOpen(*operation)) return;
     operation->ready_time = environment_.events.GetTime();
     if (!failure.missing_task_ids().empty()) {
@@ -307,7 +319,7 @@ void SimulatedWorker::Continue(const OperationPointer& operation) {
   double duration_s = EncodeConstants(*operation, stage);
   if (!operation->is_prefetch) {
     duration_s += plan.stages(stage).cost_us() / 1e6 * environment_.costs.compute_factor *
-                  GetChunkCount(task, plan);
+                  speed_.slowdown * GetChunkCount(task, plan);
   }
   operation->compute_s += duration_s;
   operation->is_computing = true;
@@ -328,8 +340,9 @@ double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t sta
   const uint64_t bytes = operation.program->plan->stages(stage_index).constant_bytes();
   if (bytes == 0) return 0;
   const std::string& plan_digest = operation.task.plan().digest();
-  const LeaseCache::Request request{std::to_string(stage_index) + "/" + plan_digest, {&bytes, 1}};
-  const bool is_cached = constant_cache_.GetDepth(request.id) > 0;
+  const std::string id = std::to_string(stage_index) + "/" + plan_digest;
+  const LeaseCache::Request request{id, {&bytes, 1}};
+  const bool is_cached = constant_cache_.GetDepth(id) > 0;
   if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
                                                        environment_.events.GetTime())) {
     constant_cache_.Release(reservation->lease_id);
@@ -342,7 +355,7 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   v1::TaskResult result;
   result.set_task_id(task.task_id());
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
-  result.mutable_trace()->set_fetch_us(environment_.costs.read_delay_s * 1e6);
+  result.mutable_trace()->set_fetch_us(operation->fetch_s * 1e6);
   result.mutable_trace()->set_queue_us(
       std::max(0.0, ToSeconds(environment_.events.GetTime() - operation->ready_time) -
                         operation->compute_s) *
@@ -354,9 +367,17 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
     *GetReport().add_results() = result;
   } else {
     result.mutable_result()->set_name(task.result_name());
+    const v1::Plan& plan = *operation->program->plan;
+    uint64_t chunk_bytes = 0;
+    for (const v1::PlanOutput& output : plan.outputs()) {
+      chunk_bytes += plan.values(output.value_index()).wire_bytes();
+    }
+    result.mutable_result()->set_size(chunk_bytes * GetChunkCount(task, plan));
+    const double store_s =
+        environment_.costs.write_delay_s + UseLink(kReplicaCount * result.result().size());
+    result.mutable_trace()->set_store_us(store_s * 1e6);
     GetReport().add_computed_task_ids(task.task_id());
-    environment_.events.AddAfter(environment_.costs.write_delay_s,
-                                 [this, result] { *GetReport().add_results() = result; });
+    environment_.events.AddAfter(store_s, [this, result] { *GetReport().add_results() = result; });
   }
   EndOperation(task.task_id());
   AdmitOperations();

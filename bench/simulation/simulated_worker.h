@@ -49,6 +49,13 @@ class SimulatedWorker {
  public:
   using ReportSink = std::function<void(const v1::WorkerReport&)>;
 
+  struct Speed {
+    // Multiplies the time of arithmetic.
+    double slowdown = 1;
+    // Of inputs, results and keys together. Zero for no limit.
+    double link_bytes_per_s = 0;
+  };
+
   // `hello` gives the name, address, budgets and thread count.
   SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHello hello, ReportSink sink);
 
@@ -60,6 +67,7 @@ class SimulatedWorker {
   // A paused worker computes and reports nothing.
   void SetPaused(bool is_paused);
 
+  Speed& GetSpeed() { return speed_; }
   const SimulatedCpu& GetCpu() const { return cpu_; }
   const LeaseCache& GetKeyCache() const { return key_cache_; }
   // Tasks and prefetches in progress, and finished tasks whose values are kept.
@@ -84,6 +92,7 @@ class SimulatedWorker {
     bool has_inputs = false;
     bool is_computing = false;
     int next_stage = 0;
+    double fetch_s = 0;
     double compute_s = 0;
     // From the arrival of its inputs.
     TimePoint ready_time;
@@ -102,6 +111,8 @@ class SimulatedWorker {
   SimulatedWorker* FindPeer(const v1::Task& task, const std::string& digest, uint32_t limb_count);
   void SetLimbCount(const std::string& digest, uint32_t limb_count);
   bool HasKey(const std::string& digest, uint32_t limb_count) const;
+  // Queues the bytes on the link, and returns the time until they have passed it.
+  double UseLink(double byte_count);
   void ReadInputs(const OperationPointer& operation);
   bool HasAllKeys(const Operation& operation) const;
   bool AreKeysReady(const Operation& operation) const;
@@ -127,6 +138,8 @@ class SimulatedWorker {
   std::map<std::pair<uint64_t, uint64_t>, OperationPointer> waiting_;
   std::map<uint64_t, std::set<uint32_t>> kept_values_;
   bool is_paused_ = false;
+  Speed speed_;
+  TimePoint link_idle_time_;
   std::optional<v1::WorkerReport> report_;
 };
 

@@ -15,6 +15,8 @@ namespace keylease::scheduler {
 namespace {
 
 constexpr double kFaultSeconds = 10;
+constexpr double kSlowLinkBytesPerSecond = 2.5e6;
+constexpr double kSlowCoreFactor = 20;
 // The workers attach at time zero, and event times count from here.
 constexpr double kStartSeconds = 1;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -53,6 +55,8 @@ class Simulation {
     KL_RETURN_IF_ERROR(ApplyTuningOverrides(options_.scheduler.tuning, tuning_));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
       StartWorker(fmt::format("worker-{}", index));
+      workers_.back().GetSpeed().slowdown =
+          options_.worker_slowdowns[index % options_.worker_slowdowns.size()];
     }
     for (size_t index = 0; index < tenants_.size(); ++index) {
       scheduler_.SetTenant(tenants_[index].name, tenants_[index].options);
@@ -109,9 +113,8 @@ class Simulation {
         break;
       case SimulatedEvent::Kind::kNewGeneration:
         return AddGeneration(event.tenant_index);
-      case SimulatedEvent::Kind::kKillWorker:
-      case SimulatedEvent::Kind::kPauseWorker:
-        InjectFault(event.kind == SimulatedEvent::Kind::kKillWorker);
+      default:
+        InjectFault(event.kind);
         break;
     }
     return absl::OkStatus();
@@ -142,7 +145,7 @@ class Simulation {
     RequestAdvance();
   }
 
-  void InjectFault(bool is_crash) {
+  void InjectFault(SimulatedEvent::Kind kind) {
     const v1::PoolSnapshot pool = scheduler_.GetSnapshot();
     const v1::WorkerSnapshot* busiest = nullptr;
     for (const v1::WorkerSnapshot& worker : pool.workers()) {
@@ -153,6 +156,18 @@ class Simulation {
     }
     if (busiest == nullptr) return;
     const std::string name = busiest->name();
+    if (kind == SimulatedEvent::Kind::kSlowWorkerLink ||
+        kind == SimulatedEvent::Kind::kSlowWorkerCores) {
+      SimulatedWorker::Speed& speed = environment_.workers.at(name)->GetSpeed();
+      clock_.AddAfter(kFaultSeconds, [&speed, normal = speed] { speed = normal; });
+      if (kind == SimulatedEvent::Kind::kSlowWorkerLink) {
+        speed.link_bytes_per_s = kSlowLinkBytesPerSecond;
+      } else {
+        speed.slowdown *= kSlowCoreFactor;
+      }
+      return;
+    }
+    const bool is_crash = kind == SimulatedEvent::Kind::kKillWorker;
     SimulatedWorker* worker = environment_.workers.extract(name).mapped();
     worker->SetPaused(true);
     const CostModel& costs = options_.costs;

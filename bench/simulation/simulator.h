@@ -21,9 +21,17 @@ struct SimulatedTenant {
 };
 
 struct SimulatedEvent {
-  // A fault hits the worker with the most tasks, and ends after 10 s. A new generation is
+  // A fault hits the worker with the most tasks, and ends after 10 s. A slow link has 20 Mbit/s,
+  // and slow cores take 20 times as long. A new generation is
   // prefetched and then admitted, and the old one is dropped when its jobs have finished.
-  enum class Kind { kJob, kNewGeneration, kKillWorker, kPauseWorker };
+  enum class Kind {
+    kJob,
+    kNewGeneration,
+    kKillWorker,
+    kPauseWorker,
+    kSlowWorkerLink,
+    kSlowWorkerCores
+  };
 
   double time_s = 0;
   Kind kind = Kind::kJob;
@@ -38,6 +46,8 @@ struct SimulationOptions {
   uint32_t thread_count = 1;
   uint64_t key_budget_bytes = 0;
   CostModel costs;
+  // Worker i computes this many times longer than `costs` says, for i modulo the size.
+  std::vector<double> worker_slowdowns = {1};
   // Totals are counted from this time.
   double warmup_s = 0;
   // How long the simulation continues after the last event while jobs are open.

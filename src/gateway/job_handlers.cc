@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
 #include "base/identifiers.h"
 
 namespace keylease::gateway {
@@ -54,7 +55,13 @@ Task<absl::StatusOr<v1::JobResponse>> RequestJob(Call& call, v1::TenantRequest r
                          co_await call.CallCoordinator(std::move(request)));
   v1::JobResponse response;
   response.mutable_job()->Swap(reply.mutable_job());
-  if (include_result && response.job().state() == v1::JOB_STATE_SUCCEEDED) {
+  if (!include_result || response.job().state() != v1::JOB_STATE_SUCCEEDED) co_return response;
+  const std::string& content = reply.result_content();
+  if (!content.empty() && ComputeDigest(content) == response.job().results(0).digest()) {
+    KL_CO_RETURN_IF_ERROR(call.ChargeBytes(content.size()));
+    call.attachment = {v1::JobResponse::kResultFieldNumber,
+                       Buffer(std::move(*reply.mutable_result_content()))};
+  } else {
     KL_CO_RETURN_IF_ERROR(
         co_await AttachResultPart(call, response.job(), 0, v1::JobResponse::kResultFieldNumber));
   }

@@ -23,6 +23,7 @@ struct Admission {
   // Set if the job's identifier is known. The other members are then empty.
   std::optional<v1::JobRecord> known_job;
   std::string input_prefix;
+  size_t max_inline_bytes = 0;
   std::shared_ptr<const LoadedPlan> loaded;
   // Null for a request without a payload.
   WeightedQueue::Permit permit;
@@ -74,6 +75,7 @@ Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader
                          co_await call.CallCoordinator(std::move(request)));
   if (reply.has_job()) co_return Admission{.known_job = std::move(*reply.mutable_job())};
   admission.input_prefix = reply.admission().input_prefix();
+  admission.max_inline_bytes = reply.admission().max_inline_bytes();
   KL_CO_ASSIGN_OR_RETURN(
       admission.loaded, co_await call.backend.LoadPlan(call.caller.name, reply.admission().plan()));
   co_return admission;
@@ -195,6 +197,8 @@ Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest
   job.mutable_inputs()->Swap(request.mutable_upload_tokens());
   for (v1::ObjectReference& input : *job.mutable_inputs()) input.clear_signature();
   if (!request.payload().empty()) {
+    if (request.payload().size() <= admission.max_inline_bytes)
+      job.set_input_content(request.payload());
     KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(), co_await StorePart(call, std::move(admission), header,
                                                                  TakePayload(request)));
   }

@@ -59,11 +59,6 @@ uint64_t SumResidentBytes(const std::vector<KeyRequirement>& requirements) {
   return byte_count;
 }
 
-ckks::KeyStorage GetDefaultKeyStorage(std::string_view policy) {
-  return policy.empty() || policy == "schedule" ? ckks::KeyStorage::kAuto
-                                                : ckks::KeyStorage::kPacked;
-}
-
 absl::StatusOr<Keyset> Keyset::Create(const v1::Manifest& manifest, ckks::KeyStorage storage) {
   Keyset keyset;
   keyset.identity_ = manifest.identity();

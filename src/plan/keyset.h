@@ -51,10 +51,6 @@ void MergeRequirement(const KeyRequirement& requirement, std::vector<KeyRequirem
 
 uint64_t SumResidentBytes(const std::vector<KeyRequirement>& requirements);
 
-// The form in which workers hold keys unless the tuning selects one. The baseline placement
-// policies hold them packed, as a conventional system does.
-ckks::KeyStorage GetDefaultKeyStorage(std::string_view policy);
-
 // Immutable.
 class Keyset {
  public:

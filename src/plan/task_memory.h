@@ -13,6 +13,9 @@ namespace keylease::plan {
 // A payload briefly exists twice: while it is parsed or assembled, or read from a second replica.
 inline constexpr uint64_t kTransferCopyCount = 2;
 
+// An input or a result up to this size may travel through the coordinator as well as the stores.
+inline constexpr size_t kMaxInlinePayloadBytes = size_t{32} << 10;
+
 struct TaskMemory {
   // What the task holds until it has computed, if its largest step takes `step_bytes`. The second
   // copy of the input part is freed before the first step.

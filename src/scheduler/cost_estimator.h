@@ -10,6 +10,22 @@
 
 namespace keylease::scheduler {
 
+// Measured over planned compute time, in a moving average that weights tasks by their size.
+class ComputeFactor {
+ public:
+  void RecordTask(double planned_s, double measured_s) {
+    planned_s_ += kSampleWeight * (planned_s - planned_s_);
+    measured_s_ += kSampleWeight * (measured_s - measured_s_);
+  }
+  double GetFactor() const { return planned_s_ > 0 ? measured_s_ / planned_s_ : 1; }
+
+ private:
+  static constexpr double kSampleWeight = 0.02;
+
+  double planned_s_ = 0;
+  double measured_s_ = 0;
+};
+
 // Machines and networks differ by a factor of five or more, and so does one machine between its
 // first use of a page and later ones. Each estimate starts at a prior and is shared by the pool.
 class CostEstimator {
@@ -18,10 +34,9 @@ class CostEstimator {
 
   // A task with resident keys took `measured_s` for what its plan estimates as `planned_s`.
   void RecordCompute(double planned_s, double measured_s) {
-    planned_s_ += kSampleWeight * (planned_s - planned_s_);
-    measured_s_ += kSampleWeight * (measured_s - measured_s_);
+    compute_factor_.RecordTask(planned_s, measured_s);
   }
-  double GetComputeFactor() const { return planned_s_ > 0 ? measured_s_ / planned_s_ : 1; }
+  double GetComputeFactor() const { return compute_factor_.GetFactor(); }
 
   // A task with resident keys spent `delay_s` in messages and input reads.
   void RecordDispatchDelay(double delay_s) {
@@ -51,8 +66,7 @@ class CostEstimator {
   static constexpr double kPriorTransferSeconds = 0.5;
 
   const Tuning& tuning_;
-  double planned_s_ = 0;
-  double measured_s_ = 0;
+  ComputeFactor compute_factor_;
   double delay_s_ = 0;
   DecayingSum transfer_s_{kTransferDecaySeconds};
   DecayingSum transferred_bytes_{kTransferDecaySeconds};

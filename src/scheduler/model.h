@@ -11,6 +11,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "keylease/v1/worker.pb.h"
+#include "scheduler/cost_estimator.h"
 #include "scheduler/demand_estimate.h"
 #include "scheduler/stage_groups.h"
 
@@ -74,7 +75,8 @@ struct WorkingSet {
   // ReadyTask::workspace_bytes by chunk count, computed at first use.
   absl::flat_hash_map<uint32_t, uint64_t> workspace_bytes;
 
-  // Compute time for one chunk: the corrected estimate at first, then a moving average.
+  // Compute time for one chunk on an average worker: the corrected estimate at first, then a moving
+  // average.
   double chunk_s = 0;
   uint32_t sample_count = 0;
   DemandEstimate demand;
@@ -140,6 +142,7 @@ struct Worker {
   }
   // Estimated time until a new task would start.
   double GetBacklogSeconds() const { return (open_s + loading_s) / thread_count; }
+  double GetComputeBacklogSeconds() const { return open_s / thread_count; }
 
   // Increases with the time of attachment.
   uint64_t id = 0;
@@ -155,7 +158,7 @@ struct Worker {
   bool is_draining = false;
   // It has announced an orderly stop, and has no tasks.
   bool is_stopping = false;
-  // Set while it is suspected of being paused, hung or cut off from the stores.
+  // Set while it is suspected of being paused, hung, very slow or cut off from the stores.
   bool is_stalled = false;
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
@@ -179,6 +182,14 @@ struct Worker {
   double open_s = 0;
   // The same, plus the tasks that store a result or keep values.
   uint32_t attempt_count = 0;
+
+  // Its compute time over the plans' estimates, and that factor relative to the pool's. Every time
+  // above includes `slowdown`.
+  ComputeFactor compute_factor;
+  double slowdown = 1;
+  // A moving average of the time that its tasks spend on inputs and results, beyond what their
+  // sizes explain.
+  double transfer_delay_s = 0;
 
   v1::WorkerUsage usage;
   uint64_t finished_task_count = 0;

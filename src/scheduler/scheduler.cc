@@ -37,12 +37,13 @@ struct PolicyDescription {
   v1::LeaseMode lease_mode;
 };
 
-constexpr std::array<PolicyDescription, 5> kPolicies = {{
+constexpr std::array<PolicyDescription, 6> kPolicies = {{
     {"schedule", CreateSchedulePolicy, v1::LEASE_MODE_SLICES},
     {"bounded-hash", CreateBoundedHashPolicy, v1::LEASE_MODE_WHOLE_KEYS},
     {"bounded-hash-slices", CreateBoundedHashPolicy, v1::LEASE_MODE_SLICES},
     {"pinned", CreatePinnedPolicy, v1::LEASE_MODE_WHOLE_KEYS},
     {"least-loaded", CreateLeastLoadedPolicy, v1::LEASE_MODE_WHOLE_KEYSET},
+    {"least-loaded-holder", CreateLeastLoadedHolderPolicy, v1::LEASE_MODE_SLICES},
 }};
 
 const PolicyDescription* FindPolicy(std::string_view name) {
@@ -131,8 +132,10 @@ class CellScheduler final : public Scheduler {
   }
 
   void AddJob(JobSubmission submission) override {
-    const Job* job = runner_.OpenJob(submission.record, *submission.plan);
-    if (job != nullptr) new_jobs_.emplace(job->number, std::move(submission));
+    Job* job = runner_.OpenJob(submission.record, *submission.plan);
+    if (job == nullptr) return;
+    job->input_content = std::move(submission.input_content);
+    new_jobs_.emplace(job->number, std::move(submission));
   }
 
   std::optional<JobCompletion> RemoveJob(const std::string& tenant,

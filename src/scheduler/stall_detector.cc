@@ -14,7 +14,13 @@ constexpr double kStoreDelayFactor = 4;
 // A task this many times later than a stall would need is hedged even on a worker that progresses.
 constexpr double kHungTaskFactor = 40;
 constexpr uint32_t kMaxConsecutiveErrorCount = 3;
-constexpr auto kProbation = std::chrono::seconds(3);
+// A worker is slow if it computes this many times longer than the pool, or if its transfer delay
+// exceeds the hedge delay plus this multiple of the pool's median.
+constexpr double kSlowFactor = 5;
+constexpr auto kFirstProbation = std::chrono::seconds(3);
+constexpr uint32_t kMaxProbationDoublingCount = 3;
+// A stall this soon after the end of a probation counts as a repetition.
+constexpr auto kRelapsePeriod = std::chrono::seconds(5);
 constexpr size_t kWorkersPerStalledWorker = 8;
 
 }  // namespace
@@ -71,23 +77,46 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
 
 void StallDetector::UpdateHistories(TimePoint now) {
   stalled_worker_count_ = 0;
-  std::vector<Worker*> failing_workers;
+  const double max_transfer_delay_s =
+      tuning_.hedge_delay_s + kSlowFactor * GetMedianTransferDelay();
+  std::vector<Worker*> unhealthy_workers;
   for (Worker* worker : pool_.GetWorkers()) {
     History& history = histories_[worker->id];
     const bool has_progress = std::exchange(history.has_new_progress, false);
-    const bool is_failing = history.consecutive_error_count >= kMaxConsecutiveErrorCount;
+    const bool is_slow =
+        worker->slowdown > kSlowFactor || worker->transfer_delay_s > max_transfer_delay_s;
+    const bool is_unhealthy = history.consecutive_error_count >= kMaxConsecutiveErrorCount ||
+                              (is_slow && tuning_.hedging);
     if (has_progress) history.progress_time = now;
     if (worker->is_stalled &&
-        ((has_progress && !is_failing) || now - history.stall_time > kProbation)) {
+        ((has_progress && !is_unhealthy) || now > history.probation_end_time)) {
       worker->is_stalled = false;
-      history = {.has_new_progress = false, .progress_time = now};
+      history.probation_end_time = now;
+      history.progress_time = now;
+      history.consecutive_error_count = 0;
+      if (is_slow) {
+        // Its next tasks show whether it has recovered.
+        worker->compute_factor = {};
+        worker->slowdown = std::min(worker->slowdown, kSlowFactor);
+        worker->transfer_delay_s = 0;
+      }
       pool_.NotifyWorkerFreed(*worker);
-    } else if (is_failing) {
-      failing_workers.push_back(worker);
+    } else if (is_unhealthy) {
+      unhealthy_workers.push_back(worker);
     }
     stalled_worker_count_ += worker->is_stalled ? 1 : 0;
   }
-  for (Worker* worker : failing_workers) TryStall(*worker, now);
+  for (Worker* worker : unhealthy_workers) TryStall(*worker, now);
+}
+
+// The lower median, so that of two workers one can be slow.
+double StallDetector::GetMedianTransferDelay() const {
+  std::vector<double> delays_s;
+  delays_s.reserve(pool_.GetWorkers().size());
+  for (const Worker* worker : pool_.GetWorkers()) delays_s.push_back(worker->transfer_delay_s);
+  const auto median = delays_s.begin() + (delays_s.size() - 1) / 2;
+  std::nth_element(delays_s.begin(), median, delays_s.end());
+  return *median;
 }
 
 void StallDetector::TryStall(Worker& worker, TimePoint now) {
@@ -99,7 +128,10 @@ void StallDetector::TryStall(Worker& worker, TimePoint now) {
   });
   if (!has_substitute) return;
   worker.is_stalled = true;
-  histories_[worker.id].stall_time = now;
+  History& history = histories_[worker.id];
+  if (now > history.probation_end_time + kRelapsePeriod) history.probation_count = 0;
+  history.probation_end_time = now + kFirstProbation * (1 << std::min(history.probation_count++,
+                                                                      kMaxProbationDoublingCount));
   ++stalled_worker_count_;
 }
 

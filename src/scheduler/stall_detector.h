@@ -11,9 +11,10 @@
 namespace keylease::scheduler {
 
 // A worker stalls if it has work but reports no progress for several times as long as that work
-// should take, or if its tasks keep failing. It then gets no new work until it makes progress or a
-// probation ends. Only a small part of the pool can be stalled at once: if more workers stop, the
-// cause is shared, such as a slow store, and moving their keys would add to it.
+// should take, if its tasks keep failing, or if its cores or its link are far slower than the
+// pool's. It then gets no new work until it makes normal progress or a probation ends, which
+// doubles while it keeps stalling. Only a small part of the pool can be stalled at once: if more
+// workers stop, the cause is shared, such as a slow store, and moving their keys would add to it.
 class StallDetector {
  public:
   StallDetector(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
@@ -28,11 +29,14 @@ class StallDetector {
   struct History {
     bool has_new_progress = true;
     TimePoint progress_time;
-    TimePoint stall_time;
+    TimePoint probation_end_time;
+    // The probations that it has served in a row.
+    uint32_t probation_count = 0;
     uint32_t consecutive_error_count = 0;
   };
 
   void UpdateHistories(TimePoint now);
+  double GetMedianTransferDelay() const;
   void TryStall(Worker& worker, TimePoint now);
 
   Pool& pool_;

@@ -9,7 +9,6 @@
 #include "absl/strings/numbers.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "plan/keyset.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -79,6 +78,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"max_backlog_s", MakeSetter(tuning.max_backlog_s)},
       {"hash_load_factor", MakeSetter(tuning.hash_load_factor)},
       {"hash_min_backlog_s", MakeSetter(tuning.hash_min_backlog_s)},
+      {"holder_overflow_factor", MakeSetter(tuning.holder_overflow_factor)},
       {"pinned_worker_factor", MakeSetter(tuning.pinned_worker_factor)},
   };
 }
@@ -87,11 +87,15 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
 
 Tuning GetDefaultTuning(std::string_view policy) {
   if (policy.empty() || policy == "schedule") return {};
-  return {.late_binding = false,
-          .prefetch = false,
-          .stage_splitting = false,
-          .oversized = OversizedJobMode::kStream,
-          .key_storage = plan::GetDefaultKeyStorage(policy)};
+  Tuning tuning{.late_binding = false,
+                .prefetch = false,
+                .stage_splitting = false,
+                .oversized = OversizedJobMode::kStream};
+  if (policy == "bounded-hash") {
+    tuning.key_source = KeySourceChoice::kStore;
+    tuning.hash_load_factor = 2.5;
+  }
+  return tuning;
 }
 
 absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& overrides,

@@ -73,16 +73,19 @@ struct Tuning {
   double max_backlog_s = 60;
 
   // `bounded-hash`: a worker is full at this multiple of the mean backlog...
-  double hash_load_factor = 1.6;
+  double hash_load_factor = 1.25;
   // ...but never below this backlog.
   double hash_min_backlog_s = 0.15;
+  // `least-loaded-holder`: a copy is added once the best holder's backlog exceeds the least in the
+  // pool by this multiple of the transfer time.
+  double holder_overflow_factor = 2;
   // `pinned`: workers per tenant, as a multiple of the worker count over the tenant count. A tenant
   // has at least this many.
-  double pinned_worker_factor = 1;
+  double pinned_worker_factor = 3;
 };
 
 // An empty `policy` means "schedule". The other policies are baselines, which know nothing of
-// schedules and hold keys in a fixed form, but share fair queueing, hedging and peer transfers.
+// schedules, but share the key storage, fair queueing, hedging and peer transfers.
 Tuning GetDefaultTuning(std::string_view policy);
 
 // Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with

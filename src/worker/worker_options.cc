@@ -7,7 +7,6 @@
 #include "absl/strings/numbers.h"
 #include "base/machine.h"
 #include "base/status.h"
-#include "plan/keyset.h"
 
 namespace keylease::worker {
 namespace {
@@ -76,7 +75,6 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.max_task_workspace_bytes =
       std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
 
-  options.key_storage = plan::GetDefaultKeyStorage(config.settings().policy());
   for (const auto& [name, value] : config.settings().tuning()) {
     if (name.starts_with("worker.")) KL_RETURN_IF_ERROR(ApplyTuning(name, value, options));
   }

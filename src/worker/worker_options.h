@@ -36,8 +36,8 @@ struct WorkerOptions {
   // are equal if the operator has set the workspace budget.
   uint64_t max_task_workspace_bytes = 0;
 
-  // "worker.key_storage". The default depends on the placement policy.
-  ckks::KeyStorage key_storage = ckks::kDefaultKeyStorage;
+  // "worker.key_storage".
+  ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
   // work; see journal/worker-execution.md.
   size_t min_parallel_ring_degree = 32768;

@@ -216,6 +216,7 @@ TEST_F(SchedulerTest, RemovingAJobCancelsItsTasks) {
 TEST_F(SchedulerTest, BaselinesUseTheirLeaseModes) {
   for (const auto& [policy, mode] : {std::pair("bounded-hash", v1::LEASE_MODE_WHOLE_KEYS),
                                      {"bounded-hash-slices", v1::LEASE_MODE_SLICES},
+                                     {"least-loaded-holder", v1::LEASE_MODE_SLICES},
                                      {"pinned", v1::LEASE_MODE_WHOLE_KEYS},
                                      {"least-loaded", v1::LEASE_MODE_WHOLE_KEYSET}}) {
     CreateScheduler({.policy = policy});

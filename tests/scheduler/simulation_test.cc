@@ -207,17 +207,18 @@ TEST(SimulationTest, SeededStorageKeepsTwiceTheKeysResident) {
   EXPECT_GT(count_key_bytes("packed"), GetWholeKeyBytes(100));
 }
 
-TEST(SimulationTest, ByDefaultOnlyScheduleAdaptsItsStorageToTheBudget) {
+TEST(SimulationTest, EveryPolicyAdaptsItsStorageToTheBudget) {
   const auto tenants = MakeTenants(1, std::vector<TestStage>(4));
-  const auto simulate = [&](const std::string& policy, double budget_key_count) {
-    SimulationOptions options = MakeOptions(1, budget_key_count);
-    options.scheduler = {.policy = policy};
-    return Simulate(tenants, MakeZipfJobs(1, 10, 2), options).value();
-  };
-  EXPECT_EQ(simulate("schedule", 4).peak_key_bytes, GetWholeKeyBytes(4));
-  EXPECT_EQ(simulate("schedule", 3).peak_key_bytes, GetWholeKeyBytes(2));
-  EXPECT_EQ(GetKeyBytes(simulate("schedule", 2)), GetWholeKeyBytes(4));
-  EXPECT_GT(GetKeyBytes(simulate("bounded-hash-slices", 2)), GetWholeKeyBytes(20));
+  for (const std::string& policy : ListPolicyNames()) {
+    const auto simulate = [&](double budget_key_count) {
+      SimulationOptions options = MakeOptions(1, budget_key_count);
+      options.scheduler = {.policy = policy};
+      return Simulate(tenants, MakeZipfJobs(1, 10, 2), options).value();
+    };
+    EXPECT_EQ(simulate(4).peak_key_bytes, GetWholeKeyBytes(4)) << policy;
+    EXPECT_EQ(simulate(3).peak_key_bytes, GetWholeKeyBytes(2)) << policy;
+    EXPECT_EQ(GetKeyBytes(simulate(2)), GetWholeKeyBytes(4)) << policy;
+  }
 }
 
 TEST(SimulationTest, AShortJobOvertakesALongOne) {
@@ -234,6 +235,35 @@ TEST(SimulationTest, HedgingHidesAPausedWorker) {
   EXPECT_LT(GetMaxLatency(Simulate(tenants, events, MakeOptions(8, 100)).value()), 0.6);
   const SimulationOptions unhedged = MakeOptions(8, 100, WithTuning("hedging", "off"));
   EXPECT_GT(GetMaxLatency(Simulate(tenants, events, unhedged).value()), 2);
+}
+
+// Inputs of 1 MB and results of 0.4 MB, on eight workers of four threads at 60% of their capacity.
+SimulationResult SimulateFault(Kind kind) {
+  const auto plan = std::make_shared<v1::Plan>(*MakeTestPlan({{.cost_s = 0.1}}));
+  plan->mutable_values(0)->set_wire_bytes(1'000'000);
+  plan->mutable_values(1)->set_wire_bytes(400'000);
+  plan->add_outputs()->set_value_index(1);
+  Events events = MakeZipfJobs(1, 190, 20);
+  InsertEvent({.time_s = 5, .kind = kind}, events);
+  SimulationOptions options = MakeOptions(8, 100);
+  options.thread_count = 4;
+  return Simulate({MakeTestTenant("north", {plan})}, events, options).value();
+}
+
+TEST(SimulationTest, RoutesAroundAWorkerWithASlowLinkOrSlowCores) {
+  for (const Kind kind : {Kind::kSlowWorkerLink, Kind::kSlowWorkerCores}) {
+    EXPECT_LT(GetMaxLatency(SimulateFault(kind), 900), 2);
+  }
+}
+
+TEST(SimulationTest, PrefersFastWorkersWhileTheyAreIdle) {
+  const auto tenants = MakeTenants(1, {{.cost_s = 0.1}});
+  // The burst gives every worker the keys.
+  Events events(200);
+  for (size_t index = 0; index < 100; ++index) events.push_back({.time_s = 20 + index * 0.08});
+  SimulationOptions options = MakeOptions(4, 100);
+  options.worker_slowdowns = {3, 1};
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value(), 200), 0.15);
 }
 
 size_t GenerateBelow(size_t end) { return *rc::gen::resize(100, rc::gen::inRange<size_t>(0, end)); }
@@ -264,11 +294,12 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
   }
   Events events = MakeZipfJobs(tenants.size(), 40, 1);
   for (SimulatedEvent& event : events) event.record_count = GenerateBelow(3) + 1;
-  for (const Kind kind : {Kind::kKillWorker, Kind::kPauseWorker, Kind::kNewGeneration}) {
+  for (const Kind kind : {Kind::kKillWorker, Kind::kPauseWorker, Kind::kSlowWorkerLink,
+                          Kind::kSlowWorkerCores, Kind::kNewGeneration}) {
     InsertEvent({.time_s = GenerateBelow(100) / 100.0, .kind = kind}, events);
   }
   SimulationOptions options = MakeOptions(GenerateBelow(6) + 1, GenerateBelow(20) + 2,
-                                          {.policy = ListPolicyNames()[GenerateBelow(8) % 5]});
+                                          {.policy = ListPolicyNames()[GenerateBelow(9) % 6]});
   options.thread_count = GenerateBelow(2) + 1;
   options.drain_s = 600;
   if (GenerateBelow(2) == 0) {

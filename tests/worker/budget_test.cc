@@ -218,9 +218,6 @@ TEST(WorkerOptionsTest, AppliesDefaultsAndRefusesUnknownTuning) {
   EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().workspace_budget_bytes,
             4'000'000'000);
   EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().key_storage, ckks::KeyStorage::kAuto);
-  config.mutable_settings()->set_policy("bounded-hash");
-  EXPECT_EQ(worker::WorkerOptions::FromConfig(config).value().key_storage,
-            ckks::KeyStorage::kPacked);
   (*config.mutable_settings()->mutable_tuning())["worker.unknown"] = "on";
   EXPECT_FALSE(worker::WorkerOptions::FromConfig(config).ok());
 }

@@ -129,7 +129,7 @@ TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
     return EncodeAsHex<uint64_t>(plaintext.polynomial.GetLimb(0).first(4));
   }();
   for (const auto& [record_count, idle_s] :
-       {std::pair<size_t, uint32_t>(kFullRecordCount, 0), {1, 30}}) {
+       {std::pair<size_t, uint32_t>(kFullRecordCount, 0), {1, 45}}) {
     TestWorker& worker = StartWorker();
     RunJob(worker, tenant_);
     EXPECT_GT(FlipBitInEveryCopy(pattern_hex, 0), 0);

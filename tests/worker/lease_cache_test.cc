@@ -14,7 +14,7 @@ using TimePoint = LeaseCache::TimePoint;
 
 constexpr std::array<uint64_t, 4> kPrefixBytes = {2, 6, 12, 20};
 
-LeaseCache::Request MakeRequest(const std::string& id, size_t depth) {
+LeaseCache::Request MakeRequest(absl::string_view id, size_t depth) {
   return {id, std::span(kPrefixBytes).first(depth)};
 }
 
@@ -141,7 +141,8 @@ RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
   for (int step = 0; step < 200; ++step) {
     now += std::chrono::seconds(generate_below(20));
     const size_t index = generate_below(generate_below(8) + 1);
-    LeaseCache::Request request = MakeRequest(std::to_string(index), generate_below(4) + 1);
+    LeaseCache::Request request =
+        MakeRequest(absl::string_view("01234567").substr(index, 1), generate_below(4) + 1);
     request.is_expandable = index % 3 != 2;
     const size_t depth = request.prefix_bytes.size();
     const uint64_t scratch_bytes = generate_below(4);
@@ -150,11 +151,13 @@ RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
     } else if (const auto reservation =
                    cache.Reserve({&request, 1}, scratch_bytes, LeaseCache::Purpose::kUse, now)) {
       apply_evictions(reservation->evictions);
-      depths[request.id] = std::max(depths[request.id], depth);
+      depths[std::string(request.id)] = std::max(depths[std::string(request.id)], depth);
       const auto evictions = cache.ExpandLease(reservation->lease_id, now);
       if (evictions) apply_evictions(*evictions);
       const bool is_expanded = evictions && request.is_expandable;
-      if (is_expanded) expansion_depths[request.id] = std::max(expansion_depths[request.id], depth);
+      if (is_expanded)
+        expansion_depths[std::string(request.id)] =
+            std::max(expansion_depths[std::string(request.id)], depth);
       leases[reservation->lease_id] = {request, scratch_bytes, is_expanded};
     }
     uint64_t held_bytes = 0;
@@ -165,8 +168,9 @@ RC_GTEST_PROP(LeaseCacheTest, StaysWithinBudgetAndKeepsLeasedSegments, ()) {
     }
     for (const auto& [id, lease] : leases) {
       const size_t leased_depth = lease.request.prefix_bytes.size();
-      RC_ASSERT(depths[lease.request.id] >= leased_depth);
-      RC_ASSERT(!lease.is_expanded || expansion_depths[lease.request.id] >= leased_depth);
+      RC_ASSERT(depths[std::string(lease.request.id)] >= leased_depth);
+      RC_ASSERT(!lease.is_expanded ||
+                expansion_depths[std::string(lease.request.id)] >= leased_depth);
       held_bytes += lease.scratch_bytes;
     }
     RC_ASSERT(held_bytes == cache.GetChargedBytes());

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/object_names.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {
@@ -97,8 +98,13 @@ std::string GetJobInputPrefix(const v1::JobRecord& job) {
   return GetInputPrefix(GetTenantName(job), job.admission_number(), job.header().job_id());
 }
 
-v1::TenantResponse DescribeAdmission(const v1::JobRecord& job) {
+v1::TenantResponse DescribeAdmission(const v1::JobRecord& job, size_t open_job_count) {
+  // Beyond this, payloads would take the time and memory of the coordinator's one loop.
+  constexpr size_t kMaxOpenJobCountForInlining = 256;
   v1::TenantResponse response;
+  if (open_job_count < kMaxOpenJobCountForInlining) {
+    response.mutable_admission()->set_max_inline_bytes(plan::kMaxInlinePayloadBytes);
+  }
   response.mutable_admission()->set_input_prefix(GetJobInputPrefix(job));
   *response.mutable_admission()->mutable_plan() = job.plan();
   return response;
@@ -186,7 +192,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::GrantAdmission(
                                                  .uploaded_bytes = request.payload_bytes(),
                                                  .expiry = now + kAdmissionLifetime,
                                                  .last_expiry = now + kMaxAdmissionLifetime};
-  return DescribeAdmission(*job);
+  return DescribeAdmission(*job, jobs_.CountOpenJobs());
 }
 
 absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
@@ -217,7 +223,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
   parts_.inputs.SetCharge(tenant.name(), admission.job->admission_number(), charge);
   admission.expiry =
       std::min(context_.runtime.GetTime() + kAdmissionLifetime, admission.last_expiry);
-  return DescribeAdmission(*admission.job);
+  return DescribeAdmission(*admission.job, jobs_.CountOpenJobs());
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,
@@ -291,7 +297,8 @@ absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& t
   const uint64_t timeout_s =
       job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;
   job->set_deadline_unix_ms(job->accepted_unix_ms() + timeout_s * 1000);
-  jobs_.StartJob(job, std::move(admission.noise_charges));
+  jobs_.StartJob(job, std::move(admission.noise_charges),
+                 std::move(*request.mutable_input_content()));
   return job;
 }
 

@@ -123,13 +123,16 @@ void JobManager::ResumeJob(const JobPointer& job) {
   }
 }
 
-void JobManager::StartJob(const JobPointer& job, NoiseCharges noise_charges) {
+void JobManager::StartJob(const JobPointer& job, NoiseCharges noise_charges,
+                          std::string input_content) {
   v1::TenantRecord* changed_tenant = nullptr;
   if (HasPublishedOutputs(noise_charges)) {
     changed_tenant = &parts_.registry.GetTenants().at(GetTenantName(*job));
     ReservePublishedOutputs(noise_charges, *changed_tenant);
   }
-  AddOpenJob(job).noise_charges = std::move(noise_charges);
+  OpenJob& open_job = AddOpenJob(job);
+  open_job.noise_charges = std::move(noise_charges);
+  open_job.input_content = std::move(input_content);
   parts_.table.Save(job, changed_tenant);
   tasks_.Spawn(ScheduleAcceptedJob(job));
 }
@@ -163,7 +166,8 @@ Task<void> JobManager::ScheduleJob(JobPointer job, bool has_noise_charges) {
     co_await parts_.backup.WaitUntilCopied(parts_.registry.GetTenants().at(GetTenantName(*job)));
     if (HasOutcome(*job)) co_return;
   }
-  context_.scheduler.AddJob({job, definition.plan.message, definition.manifest.message});
+  context_.scheduler.AddJob({job, definition.plan.message, definition.manifest.message,
+                             std::move(GetOpenJob(*job).input_content)});
 }
 
 Task<void> JobManager::ReceiveCompletions() {
@@ -203,12 +207,14 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   parts_.table.Save(job, &tenant);
   parts_.inputs.ReleaseJob(*job);
   parts_.archiver.ArchiveAfterDelay(job);
-  tasks_.Spawn(AnnounceOutcome(job, std::move(entry.mapped().waiters)));
+  tasks_.Spawn(AnnounceOutcome(job, std::move(entry.mapped().waiters),
+                               std::move(completion.result_content)));
 }
 
-Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Promise<>> waiters) {
+Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Promise<std::string>> waiters,
+                                       std::string result_content) {
   co_await context_.session.WaitUntilDurable();
-  for (const Promise<>& waiter : waiters) waiter.SetValue();
+  for (const auto& waiter : waiters) waiter.SetValue(result_content);
   reporter_.AddOutcome(*job);
 }
 
@@ -272,18 +278,22 @@ size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation)
 
 Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(JobPointer job, Duration timeout) {
   if (!HasOutcome(*job) && timeout > Duration::zero()) {
-    Future<> announced(context_.runtime);
-    const Promise<> promise = announced.GetPromise();
-    std::vector<Promise<>>& waiters = GetOpenJob(*job).waiters;
-    std::erase_if(waiters, [](const Promise<>& waiter) { return !waiter.IsOpen(); });
-    waiters.push_back(promise);
-    bool is_announced = false;
-    co_await WhenAny(context_.runtime,
-                     ForwardResult(AwaitFuture(std::move(announced)),
-                                   [&](std::monostate) { is_announced = true; }),
-                     context_.runtime.Sleep(timeout));
+    Future<std::string> announced(context_.runtime);
+    auto& waiters = GetOpenJob(*job).waiters;
+    std::erase_if(waiters, [](const auto& waiter) { return !waiter.IsOpen(); });
+    waiters.push_back(announced.GetPromise());
+    std::optional<std::string> result_content;
+    co_await WhenAny(
+        context_.runtime,
+        ForwardResult(AwaitFuture(std::move(announced)),
+                      [&](std::string content) { result_content = std::move(content); }),
+        context_.runtime.Sleep(timeout));
     // The outcome's commit followed this request, so it has also confirmed the leadership.
-    if (is_announced && !job->deleted()) co_return DescribeJob(*job);
+    if (result_content && !job->deleted()) {
+      v1::TenantResponse response = DescribeJob(*job);
+      response.set_result_content(*std::move(result_content));
+      co_return response;
+    }
   }
   JobProgress progress;
   if (!HasOutcome(*job)) progress = co_await context_.scheduler.GetJobProgress(job->header());

@@ -32,7 +32,8 @@ class JobManager {
   explicit JobManager(const ShardParts& parts);
 
   // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
-  void StartJob(const JobPointer& job, NoiseCharges noise_charges);
+  // `input_content` is empty, or a copy of its only input.
+  void StartJob(const JobPointer& job, NoiseCharges noise_charges, std::string input_content);
 
   // Returns the job once it has a durable outcome, or as it is after `timeout`.
   Task<absl::StatusOr<v1::TenantResponse>> WaitForJob(JobPointer job, Duration timeout);
@@ -54,8 +55,10 @@ class JobManager {
   struct OpenJob {
     Deadlines::iterator deadline;
     NoiseCharges noise_charges;
-    // Each is resumed once the outcome is durable.
-    std::vector<Promise<>> waiters;
+    // Until the scheduler takes it.
+    std::string input_content;
+    // Each is resumed once the outcome is durable, with JobCompletion::result_content.
+    std::vector<Promise<std::string>> waiters;
   };
   struct Tenant {
     // By job identifier.
@@ -73,7 +76,8 @@ class JobManager {
   Task<void> FailJob(JobPointer job, absl::Status error);
   // Commits the outcome, unless the job already has one.
   void CompleteJob(scheduler::JobCompletion completion);
-  Task<void> AnnounceOutcome(JobPointer job, std::vector<Promise<>> waiters);
+  Task<void> AnnounceOutcome(JobPointer job, std::vector<Promise<std::string>> waiters,
+                             std::string result_content);
   Task<void> ReceiveCompletions();
   void ExpireDeadlines();
 

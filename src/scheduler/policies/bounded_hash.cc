@@ -1,7 +1,8 @@
 // Baseline: consistent hashing by tenant with bounded load (Mirrokni, Thorup and Zadimoghaddam,
 // 2018). Each tenant orders the workers by rendezvous hashing, which unlike a ring does not send
 // every overflow to the same neighbour, and takes the first that is below the bound. Load is
-// estimated time, because task counts would hide a hundredfold range of costs.
+// estimated time, because task counts would hide a hundredfold range of costs. It omits
+// transfers, or one miss would make a worker look full and the rest of a burst would miss too.
 #include <algorithm>
 #include <functional>
 
@@ -16,13 +17,13 @@ class BoundedHashPolicy final : public Policy {
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint /*now*/) override {
     double backlog_s = 0;
-    for (const Worker* worker : pool_.GetWorkers()) backlog_s += worker->GetBacklogSeconds();
+    for (const Worker* worker : pool_.GetWorkers()) backlog_s += worker->GetComputeBacklogSeconds();
     const double bound_s =
         std::max(tuning_.hash_min_backlog_s,
                  tuning_.hash_load_factor * backlog_s / pool_.GetWorkers().size());
     const std::vector<Worker*>& workers = GetWorkerOrder(working_set.plan->identity.tenant());
     for (Worker* worker : workers) {
-      if (pool_.CanRun(*worker, working_set) && worker->GetBacklogSeconds() < bound_s &&
+      if (pool_.CanRun(*worker, working_set) && worker->GetComputeBacklogSeconds() < bound_s &&
           HasQueueSpace(*worker)) {
         return worker;
       }

@@ -33,6 +33,7 @@ std::unique_ptr<Policy> CreateSchedulePolicy(Pool& pool, const Tuning& tuning);
 std::unique_ptr<Policy> CreateBoundedHashPolicy(Pool& pool, const Tuning& tuning);
 std::unique_ptr<Policy> CreatePinnedPolicy(Pool& pool, const Tuning& tuning);
 std::unique_ptr<Policy> CreateLeastLoadedPolicy(Pool& pool, const Tuning& tuning);
+std::unique_ptr<Policy> CreateLeastLoadedHolderPolicy(Pool& pool, const Tuning& tuning);
 
 // Bounds a worker's own queue under the policies that bind a task to a worker when it arrives.
 inline bool HasQueueSpace(const Worker& worker) {

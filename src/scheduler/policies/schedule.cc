@@ -173,6 +173,7 @@ class SchedulePolicy final : public Policy {
       if (!NeedsWork(*worker, work)) continue;
       double cost_s =
           work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
+      cost_s += worker->slowdown * working_set.chunk_s;
       if (cost_s >= best.cost_s) continue;
       if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
         cost_s += kHandoverFraction * working_set.chunk_s;

@@ -252,11 +252,10 @@ Task<void> KeyCache::ScrubKeys() {
   while (true) {
     co_await environment_.runtime.Sleep(kScrubCheckInterval);
     const TimePoint now = environment_.runtime.GetTime();
-    std::vector<std::string> due_digests;
-    for (const auto& [digest, entry] : entries_) {
-      if (entry.is_used_since_scrub && entry.scrub_due_time <= now) due_digests.push_back(digest);
-    }
-    for (std::string& digest : due_digests) co_await ScrubKey(std::move(digest));
+    const auto is_due = [now](const Entry& entry) {
+      return entry.is_used_since_scrub && entry.scrub_due_time <= now;
+    };
+    for (std::string& digest : ListDigests(is_due)) co_await ScrubKey(std::move(digest));
   }
 }
 
@@ -304,11 +303,19 @@ void KeyCache::RaiseMinimumGeneration(const std::string& tenant, uint64_t genera
 }
 
 void KeyCache::DropRetiredKeys() {
+  for (const std::string& digest : ListDigests(std::bind_front(&KeyCache::IsObsolete, this))) {
+    ApplyEviction(digest, lease_cache_.Trim(digest, 0));
+  }
+}
+
+std::vector<std::string> KeyCache::ListDigests(
+    absl::FunctionRef<bool(const Entry&)> predicate) const {
   std::vector<std::string> digests;
   for (const auto& [digest, entry] : entries_) {
-    if (IsObsolete(entry)) digests.push_back(digest);
+    if (predicate(entry)) digests.push_back(digest);
   }
-  for (const std::string& digest : digests) ApplyEviction(digest, lease_cache_.Trim(digest, 0));
+  std::ranges::sort(digests);
+  return digests;
 }
 
 bool KeyCache::IsRetired(const v1::GenerationIdentity& identity) const {
@@ -337,8 +344,9 @@ void KeyCache::DescribeResidency(const Entry& entry, v1::KeyResidency& residency
 }
 
 void KeyCache::ListResidentKeys(v1::WorkerHello& hello) const {
-  for (const auto& [digest, entry] : entries_) {
-    if (entry.limb_count > 0) DescribeResidency(entry, *hello.add_keys());
+  for (const std::string& digest :
+       ListDigests([](const Entry& entry) { return entry.limb_count > 0; })) {
+    DescribeResidency(entries_.at(digest), *hello.add_keys());
   }
 }
 

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "worker/keys/key_transfer.h"
 #include "worker/memory/lease.h"
 #include "worker/memory/lease_cache.h"
@@ -128,6 +130,8 @@ class KeyCache {
   void Release(const KeyLease& lease);
   void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
+  // In ascending order, so that a simulation replays.
+  std::vector<std::string> ListDigests(absl::FunctionRef<bool(const Entry&)> predicate) const;
   bool IsRetired(const v1::GenerationIdentity& identity) const;
   bool IsObsolete(const Entry& entry) const;
   static void DescribeResidency(const Entry& entry, v1::KeyResidency& residency);
@@ -144,8 +148,8 @@ class KeyCache {
   const Environment& environment_;
   LeaseQueue& queue_;
   LeaseCache lease_cache_;
-  // By key digest.
-  std::map<std::string, Entry> entries_;
+  // By key digest. Iterate with ListDigests where the order has an effect.
+  absl::node_hash_map<std::string, Entry> entries_;
   std::map<LeaseCache::LeaseId, KeyLease*> leases_;
   // Includes the digest of every entry with a waiter.
   std::set<std::string> requested_digests_;

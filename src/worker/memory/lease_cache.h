@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "absl/strings/string_view.h"
 
 namespace keylease::worker {
 
@@ -42,9 +43,9 @@ class LeaseCache {
   static constexpr std::chrono::seconds kPressureDuration{10};
 
   // Asks for an entry to depth `prefix_bytes.size()`. `prefix_bytes[i]` is the size at depth i + 1
-  // and must be the same in every request for `id`.
+  // and must be the same in every request for `id`. The request refers to the caller's memory.
   struct Request {
-    std::string id;
+    absl::string_view id;
     std::span<const uint64_t> prefix_bytes;
     bool is_expandable = false;
   };

@@ -55,7 +55,7 @@ class LoadedPlan {
 };
 
 // The least time between two verifications of a cached key or constant. Each reads it once.
-inline constexpr std::chrono::seconds kScrubInterval{30};
+inline constexpr std::chrono::seconds kScrubInterval{45};
 
 // The error of a task that has found `subject` changed in memory.
 absl::Status MakeCorruptionError(std::string_view subject);

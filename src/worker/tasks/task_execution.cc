@@ -196,7 +196,9 @@ absl::Status TaskExecution::VerifyOperands() const {
   // A corrupt plaintext turns every slot into noise, which the client sees in a known answer. So
   // the constants, which are large, are read again only now and then if each chunk has one.
   const uint64_t record_count = task_.header().record_count();
-  const bool has_known_answers = !plan_.is_per_batch() && record_count < plan_.records_per_chunk();
+  const bool has_known_answers =
+      plan_.reserves_known_answer() ||
+      (!plan_.is_per_batch() && record_count < plan_.records_per_chunk());
   for (const auto& [stage, constants] : *inputs_.constants) {
     if (constants.is_scrub_due || !has_known_answers) constants.set->DropCorruptPlaintexts();
     if (constants.set->GetCorruptionCount() != constants.corruption_count) {

@@ -1,5 +1,8 @@
 #include "worker/tasks/task_runner.h"
 
+#include "base/digest.h"
+#include "plan/task_memory.h"
+
 namespace keylease::worker {
 
 using Phase = TaskTracer::Phase;
@@ -59,11 +62,14 @@ Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
   }
   environment_.reports.GetReport().add_computed_task_ids(request->task_id());
   tracer.EnterPhase(Phase::kStore);
-  KL_CO_ASSIGN_OR_RETURN(
-      v1::ObjectReference stored,
-      co_await environment_.stores.PutInAnyGroup(
-          request->result_name(), std::move(outputs.result.bytes), outputs.result.digest));
+  const Buffer& content = outputs.result.bytes;
+  KL_CO_ASSIGN_OR_RETURN(v1::ObjectReference stored,
+                         co_await environment_.stores.PutInAnyGroup(request->result_name(), content,
+                                                                    outputs.result.digest));
   *result.mutable_result() = std::move(stored);
+  if (!request->input_content().empty() && content.GetSize() <= plan::kMaxInlinePayloadBytes) {
+    result.set_result_content(std::string(content.GetView()));
+  }
   co_return absl::OkStatus();
 }
 
@@ -112,7 +118,10 @@ Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tra
 
 Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::TaskResult& result) {
   const v1::Task& request = *computation->request;
-  if (request.has_input()) {
+  const std::string& content = request.input_content();
+  if (!content.empty() && ComputeDigest(content) == request.input().digest()) {
+    computation->inputs.part = Buffer(computation->request, content);
+  } else if (request.has_input()) {
     KL_CO_ASSIGN_OR_RETURN(computation->inputs.part,
                            co_await environment_.stores.Get(request.input()));
   }

@@ -1,5 +1,7 @@
 #include <thread>
 
+#include "ckks/evaluator/slot_transform.h"
+#include "ckks/kernels/limb_kernels.h"
 #include "tests/ckks/test_scheme.h"
 
 namespace keylease::ckks::test {
@@ -20,6 +22,26 @@ TEST(ContextTest, FreesACustomContextWithItsLastPointer) {
 TEST(ContextTest, KeepsABuiltInContext) {
   const std::weak_ptr<const Context> context = Context::FromName("model-256").value();
   EXPECT_FALSE(context.expired());
+}
+
+TEST(ContextTest, RepairsAFlippedBitInAnyTable) {
+  const Parameters parameters = Parameters::FromBitSizes(512, {45, 50, 60}).value();
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    const Context context(parameters, instruction_set);
+    std::vector<const Block*> blocks = context.GetSlotTransform().ListBlocks();
+    for (const size_t index : parameters.GetPool()) {
+      for (const Block* block : context.GetKernels(index).ListBlocks()) blocks.push_back(block);
+    }
+    for (const Block* block : blocks) {
+      if (block->GetByteCount() == 0) continue;
+      const uint64_t count = context.GetRepairCount();
+      EXPECT_EQ(context.VerifyTables(parameters.GetPool()), count);
+      uint8_t& byte = block->GetData<uint8_t>()[block->GetByteCount() - 3];
+      const uint8_t original = std::exchange(byte, byte ^ 1);
+      EXPECT_GT(context.VerifyTables(parameters.GetPool()), count);
+      EXPECT_EQ(byte, original);
+    }
+  }
 }
 
 TEST(ContextTest, ConcurrentCallersShareOneContext) {

@@ -50,13 +50,14 @@ inline void RunButterflies(double* __restrict real, double* __restrict imaginary
 }  // namespace
 
 SlotTransform::SlotTransform(size_t ring_degree)
-    : root_real_parts_(ring_degree / 2), root_imaginary_parts_(ring_degree / 2) {
-  for (size_t index = 1; index < ring_degree / 2; ++index) {
+    : root_real_parts_(ring_degree / 2 * sizeof(double)),
+      root_imaginary_parts_(ring_degree / 2 * sizeof(double)) {
+  for (size_t index = 0; index < ring_degree / 2; ++index) {
     const size_t node = index + std::bit_floor(index);
     const long double angle = std::numbers::pi_v<long double> *
                               ReverseBits(node, std::countr_zero(ring_degree)) / ring_degree;
-    root_real_parts_[index] = std::cos(angle);
-    root_imaginary_parts_[index] = std::sin(angle);
+    root_real_parts_.GetData<double>()[index] = std::cos(angle);
+    root_imaginary_parts_.GetData<double>()[index] = std::sin(angle);
   }
 }
 
@@ -67,8 +68,8 @@ void SlotTransform::RunStage(std::vector<double>& data, size_t block_count) cons
   const auto run_blocks = [&](auto half) {
     for (size_t block = 0; block < block_count; ++block) {
       RunButterflies<IsForward>(real + 2 * half * block, imaginary + 2 * half * block, half,
-                                root_real_parts_[block_count + block],
-                                root_imaginary_parts_[block_count + block]);
+                                root_real_parts_.GetData<double>()[block_count + block],
+                                root_imaginary_parts_.GetData<double>()[block_count + block]);
     }
   };
   // A constant trip count removes the loop overhead from the stages with the most blocks.

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "ckks/ring/memory_pool.h"
+
 namespace keylease::ckks {
 
 // A real polynomial m of degree below 2p is folded to z_k = m_k + i m_(k+p), which has the same
@@ -22,13 +24,18 @@ class SlotTransform {
   // The inverse, at scale 1. It wipes `coefficients`, which may be a decryption.
   std::vector<std::complex<double>> ComputeSlots(std::vector<double> coefficients) const;
 
+  // The memory of the roots.
+  std::vector<const Block*> ListBlocks() const {
+    return {&root_real_parts_, &root_imaginary_parts_};
+  }
+
  private:
   template <bool IsForward>
   void RunStage(std::vector<double>& data, size_t block_count) const;
 
   // The factors of the NTT's binary tree, below the node of X^(N/2) - i.
-  std::vector<double> root_real_parts_;
-  std::vector<double> root_imaginary_parts_;
+  Block root_real_parts_;
+  Block root_imaginary_parts_;
 };
 
 }  // namespace keylease::ckks

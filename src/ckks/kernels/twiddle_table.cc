@@ -66,4 +66,8 @@ TwiddleTable::TwiddleTable(const Modulus& modulus, size_t ring_degree, uint64_t 
   twiddles_.leaf_twists = leaf_twists_.GetData<LeafTwist>();
 }
 
+std::vector<const Block*> TwiddleTable::ListBlocks() const {
+  return {&values_, &quotients_, &lane_factors_, &leaf_twists_};
+}
+
 }  // namespace keylease::ckks

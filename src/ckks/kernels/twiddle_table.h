@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "ckks/ring/memory_pool.h"
 #include "ckks/ring/modulus.h"
@@ -55,6 +56,8 @@ class TwiddleTable {
                const TwiddleFormat& format);
 
   const Twiddles& GetTwiddles() const { return twiddles_; }
+  // All of the table's memory. Some blocks may be empty.
+  std::vector<const Block*> ListBlocks() const;
 
  private:
   Block values_;

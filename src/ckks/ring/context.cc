@@ -47,6 +47,24 @@ const LimbKernels* CreateKernels([[maybe_unused]] InstructionSet instruction_set
   return CreatePortableKernels(prime, ring_degree);
 }
 
+Checksum ComputeChecksum(const std::vector<const Block*>& blocks) {
+  Checksum checksum;
+  for (const Block* block : blocks) checksum.Update(*block);
+  return checksum;
+}
+
+// Other threads may be reading `targets`, so only the words that differ are written.
+void CopyDifferences(const std::vector<const Block*>& sources,
+                     const std::vector<const Block*>& targets) {
+  for (size_t block = 0; block < sources.size(); ++block) {
+    const uint64_t* const source = sources[block]->GetData();
+    uint64_t* const target = targets[block]->GetData();
+    for (size_t index = 0; index < sources[block]->GetByteCount() / sizeof(uint64_t); ++index) {
+      if (target[index] != source[index]) target[index] = source[index];
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view GetInstructionSetName(InstructionSet instruction_set) {
@@ -108,10 +126,33 @@ Context::Context(Parameters parameters, InstructionSet instruction_set)
   CheckPrecondition(IsSupported(instruction_set), "the processor supports the instruction set");
   for (const uint64_t prime : parameters_.GetPrimes()) {
     kernels_.emplace_back(CreateKernels(instruction_set, prime, GetRingDegree()));
+    kernel_checksums_.push_back(ComputeChecksum(kernels_.back()->ListBlocks()));
   }
+  slot_transform_checksum_ = ComputeChecksum(slot_transform_->ListBlocks());
   live_context_bytes += GetContextBytes(parameters_);
 }
 
 Context::~Context() { live_context_bytes -= GetContextBytes(parameters_); }
+
+uint64_t Context::VerifyTables(PrimeSet primes) const {
+  // The count rises both before and after the words change. Work that overlaps a repair then sees
+  // either a wrong checksum or another count.
+  const auto repair = [this](const auto& rebuilt, const auto& corrupt) {
+    const std::lock_guard lock(repair_mutex_);
+    ++repair_count_;
+    CopyDifferences(rebuilt.ListBlocks(), corrupt.ListBlocks());
+    ++repair_count_;
+  };
+  if (ComputeChecksum(slot_transform_->ListBlocks()) != slot_transform_checksum_) {
+    repair(SlotTransform(GetRingDegree()), *slot_transform_);
+  }
+  for (const size_t index : primes) {
+    if (ComputeChecksum(kernels_[index]->ListBlocks()) == kernel_checksums_[index]) continue;
+    const std::unique_ptr<const LimbKernels> rebuilt(
+        CreateKernels(instruction_set_, parameters_.GetPrime(index), GetRingDegree()));
+    repair(*rebuilt, *kernels_[index]);
+  }
+  return repair_count_;
+}
 
 }  // namespace keylease::ckks

@@ -1,10 +1,13 @@
 // The precomputed tables of one parameter set.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <string_view>
 #include <vector>
 
+#include "ckks/ring/checksum.h"
 #include "ckks/ring/parameters.h"
 
 namespace keylease::ckks {
@@ -47,6 +50,13 @@ class Context {
   size_t GetRingDegree() const { return parameters_.GetRingDegree(); }
   InstructionSet GetInstructionSet() const { return instruction_set_; }
 
+  // Verifies the checksums of the encoder's table and of the NTT tables of `primes`, with one read
+  // of each, and rebuilds in place any that memory errors have changed. Returns GetRepairCount(),
+  // which rises with each repair. If it differs from the count before some work began, the results
+  // of that work may be wrong.
+  uint64_t VerifyTables(PrimeSet primes) const;
+  uint64_t GetRepairCount() const { return repair_count_; }
+
   // The rest is for src/ckks and the client's encryption.
   const LimbKernels& GetKernels(size_t prime_index) const { return *kernels_[prime_index]; }
   const SlotTransform& GetSlotTransform() const { return *slot_transform_; }
@@ -56,6 +66,12 @@ class Context {
   const InstructionSet instruction_set_;
   std::vector<std::unique_ptr<const LimbKernels>> kernels_;
   std::unique_ptr<const SlotTransform> slot_transform_;
+  // By prime.
+  std::vector<Checksum> kernel_checksums_;
+  Checksum slot_transform_checksum_;
+  // Serializes repairs.
+  mutable std::mutex repair_mutex_;
+  mutable std::atomic<uint64_t> repair_count_ = 0;
 };
 
 }  // namespace keylease::ckks

@@ -23,6 +23,14 @@ struct PendingJob {
   std::future<absl::StatusOr<JobResult>> outcome;
 };
 
+// A context manager, which must be left on the thread that entered it.
+struct DeadlineScope {
+  explicit DeadlineScope(std::chrono::duration<double> duration) : timeout(duration) {}
+
+  std::chrono::duration<double> timeout;
+  std::optional<client::ScopedDeadline> scope;
+};
+
 std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds unavailable_timeout,
                                    milliseconds overloaded_timeout, size_t thread_count) {
@@ -124,6 +132,7 @@ PendingJob StartJob(Client& client, const MemoryBatch& batch) {
 JobResult TakeResult(PendingJob& job, Callbacks& callbacks) {
   while (job.outcome.wait_for(kSignalCheckInterval) != std::future_status::ready) {
     callbacks.Unwrap(callbacks.MakeProgressCallback()({client::Phase::kWaiting}));
+    Unwrap(client::CheckDeadline());
   }
   return Unwrap(job.outcome.get());
 }
@@ -206,6 +215,15 @@ void BindClient(nb::module_& module) {
   nb::class_<Callbacks>(module, "Callbacks")
       .def(nb::init<nb::object, nb::object>(), nb::arg().none(), nb::arg().none());
   BindRecords(module);
+  nb::class_<DeadlineScope>(module, "DeadlineScope")
+      .def(nb::init<std::chrono::duration<double>>())
+      .def("__enter__",
+           [](DeadlineScope& self) {
+             using Clock = client::Deadline::clock;
+             self.scope.emplace(Clock::now() + std::chrono::ceil<Clock::duration>(self.timeout));
+           })
+      .def("__exit__",
+           [](DeadlineScope& self, const nb::args& /*exception*/) { self.scope.reset(); });
   using Text = const std::string&;
   nb::class_<Client>(module, "Client")
       .def_static("open", OpenClient, ReleaseGil())

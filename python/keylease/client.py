@@ -12,6 +12,7 @@ from typing import Self, TypeAlias
 
 from keylease import _core
 from keylease._core import JobStatus, KeyReport, Parameters, Plan
+from keylease._deadline import Deadline, limit_time
 from keylease._records import ConvertedInputs, Inputs, convert_inputs
 from keylease._row_labels import LabelTexts, convert_index, encode_index, is_row_numbering
 from keylease._tables import RowIndex
@@ -30,7 +31,8 @@ class Client:
 
     A `circuit` argument is the name of a registered circuit, or a `Circuit`, which runs as that
     version and is registered only if its name is free. `inputs` is an array or table with one row
-    per record, or a mapping of input names to those.
+    per record, or a mapping of input names to those. `timeout` limits the whole of a call, retries
+    included, in seconds.
     """
 
     def __init__(
@@ -81,19 +83,22 @@ class Client:
     def __exit__(self, *_exception: object) -> None:
         self.close()
 
-    def register_circuit(self, circuit: Circuit) -> None:
+    def register_circuit(self, circuit: Circuit, *, timeout: float | None = None) -> None:
         """Register `circuit`, replacing one of the same name."""
-        self._connection.register_circuit(circuit.json_text)
+        with limit_time(timeout):
+            self._connection.register_circuit(circuit.json_text)
 
-    def get_circuit(self, name: str) -> Circuit:
+    def get_circuit(self, name: str, *, timeout: float | None = None) -> Circuit:
         """Return a registered circuit."""
-        return Circuit(self._connection.get_circuit(name))
+        with limit_time(timeout):
+            return Circuit(self._connection.get_circuit(name))
 
-    def get_plan(self, circuit: Circuit | str) -> Plan:
+    def get_plan(self, circuit: Circuit | str, *, timeout: float | None = None) -> Plan:
         """Return the plan that a job would run with the current keys."""
-        if isinstance(circuit, str):
-            return self._connection.get_plan(circuit)
-        return self._connection.get_version_plan(circuit._parsed, circuit.json_text)
+        with limit_time(timeout):
+            if isinstance(circuit, str):
+                return self._connection.get_plan(circuit)
+            return self._connection.get_version_plan(circuit._parsed, circuit.json_text)
 
     def generate_keys(
         self,
@@ -103,6 +108,7 @@ class Client:
         immediate: bool = False,
         allow_insecure_parameters: bool = False,
         leave_seal: bool = False,
+        timeout: float | None = None,
     ) -> KeyReport:
         """Create the next key generation, and return once it is acknowledged.
 
@@ -115,27 +121,32 @@ class Client:
             allow_insecure_parameters: Accepts custom parameters below 128-bit security.
             leave_seal: Creates the secret in the home although the current one is in SEAL.
         """
-        return self._connection.generate_keys(
-            parameters,
-            None if steps is None else list(steps),
-            _core.KeyOptions(immediate, allow_insecure_parameters, leave_seal),
-            self._make_callbacks(),
-        )
+        with limit_time(timeout):
+            return self._connection.generate_keys(
+                parameters,
+                None if steps is None else list(steps),
+                _core.KeyOptions(immediate, allow_insecure_parameters, leave_seal),
+                self._make_callbacks(),
+            )
 
-    def extend_keys(self) -> KeyReport:
+    def extend_keys(self, *, timeout: float | None = None) -> KeyReport:
         """Add the keys that newly registered circuits lack to the current generation."""
-        return self._connection.extend_keys(self._make_callbacks())
+        with limit_time(timeout):
+            return self._connection.extend_keys(self._make_callbacks())
 
     def add_target(self, name: str) -> None:
         """Create a named secret for `switch_key` outputs."""
         self._connection.add_target(name)
 
-    def list_seal_steps(self, parameters: str | Parameters, *, extend: bool = False) -> list[int]:
+    def list_seal_steps(
+        self, parameters: str | Parameters, *, extend: bool = False, timeout: float | None = None
+    ) -> list[int]:
         """Return the steps to pass to SEAL's `create_galois_keys` for the registered circuits.
 
         As in SEAL, step 0 means conjugation. With `extend`, only what the current keys lack.
         """
-        return self._connection.list_seal_steps(resolve_parameters(parameters), extend)
+        with limit_time(timeout):
+            return self._connection.list_seal_steps(resolve_parameters(parameters), extend)
 
     def import_seal_keys(
         self,
@@ -145,6 +156,7 @@ class Client:
         extend: bool = False,
         immediate: bool = False,
         allow_insecure_parameters: bool = False,
+        timeout: float | None = None,
     ) -> KeyReport:
         """Check SEAL's keys through `seal_secret`, and make them the next generation.
 
@@ -155,27 +167,36 @@ class Client:
             immediate: Fails the previous generation's jobs instead of letting them finish.
             allow_insecure_parameters: Accepts custom parameters below 128-bit security.
         """
-        if self.seal_secret is None:
-            raise InvalidArgumentError("set seal_secret first: the keys are checked through it")
-        return self._connection.import_seal_keys(
-            resolve_parameters(parameters),
-            list(saved_keys),
-            extend,
-            _core.KeyOptions(immediate, allow_insecure_parameters),
-            self._make_callbacks(),
-        )
+        with limit_time(timeout):
+            if self.seal_secret is None:
+                raise InvalidArgumentError("set seal_secret first: the keys are checked through it")
+            return self._connection.import_seal_keys(
+                resolve_parameters(parameters),
+                list(saved_keys),
+                extend,
+                _core.KeyOptions(immediate, allow_insecure_parameters),
+                self._make_callbacks(),
+            )
 
-    def run(self, circuit: Circuit | str, inputs: Inputs) -> Result:
+    def run(
+        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+    ) -> Result:
         """Encrypt, submit, wait, and return the decrypted and verified result."""
-        callbacks = self._make_callbacks()
-        plan = self.get_plan(circuit)
-        records = convert_inputs(inputs, plan.inputs)
-        batch = self._prepare_batch(plan, records, callbacks)
-        encrypted_result = self._connection.submit_and_wait(batch, callbacks)
-        return self._decrypt(encrypted_result, records.row_index, callbacks)
+        with limit_time(timeout):
+            callbacks = self._make_callbacks()
+            plan = self.get_plan(circuit)
+            records = convert_inputs(inputs, plan.inputs)
+            batch = self._prepare_batch(plan, records, callbacks)
+            encrypted_result = self._connection.submit_and_wait(batch, callbacks)
+            return self._decrypt(encrypted_result, records.row_index, callbacks)
 
     def run_many(
-        self, circuit: Circuit | str, batches: Iterable[Inputs], *, max_in_flight: int = 64
+        self,
+        circuit: Circuit | str,
+        batches: Iterable[Inputs],
+        *,
+        max_in_flight: int = 64,
+        timeout: float | None = None,
     ) -> Iterator[Result]:
         """Run one job per element of `batches`, several at a time, and yield results in order.
 
@@ -183,7 +204,8 @@ class Client:
         """
         if max_in_flight < 1:
             raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
-        plan = self.get_plan(circuit)
+        deadline = Deadline(timeout)
+        plan = self.get_plan(circuit, timeout=timeout)
         is_stopped = threading.Event()
 
         def check_stopped(*_progress: object) -> None:
@@ -192,12 +214,14 @@ class Client:
 
         def start_job(records: ConvertedInputs) -> _core.PendingJob:
             callbacks = self._make_callbacks(check_stopped)
-            batch = self._prepare_batch(plan, records, callbacks)
-            return self._connection.start_job(batch.load_parts(callbacks))
+            with deadline.enforce():
+                batch = self._prepare_batch(plan, records, callbacks)
+                return self._connection.start_job(batch.load_parts(callbacks))
 
         def finish_job(job: Future[_core.PendingJob], row_index: "RowIndex | None") -> Result:
             callbacks = self._make_callbacks(check_stopped)
-            return self._decrypt(job.result().take_result(callbacks), row_index, callbacks)
+            with deadline.enforce():
+                return self._decrypt(job.result().take_result(callbacks), row_index, callbacks)
 
         # Separate pools, so that threads that wait for results never delay encryption.
         starters, finishers = (ThreadPoolExecutor(self._thread_count or None) for _ in range(2))
@@ -217,42 +241,53 @@ class Client:
             starters.shutdown(cancel_futures=True)
             finishers.shutdown(cancel_futures=True)
 
-    def submit(self, circuit: Circuit | str, inputs: Inputs) -> "Job":
+    def submit(
+        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+    ) -> "Job":
         """Encrypt and submit, and return once the job is accepted."""
-        callbacks = self._make_callbacks()
-        plan = self.get_plan(circuit)
-        records = convert_inputs(inputs, plan.inputs)
-        batch = self._prepare_batch(plan, records, callbacks)
-        self._connection.save_labels(batch)
-        return Job(self, self._connection.submit(batch, callbacks, False).job_id, records.row_index)
+        with limit_time(timeout):
+            callbacks = self._make_callbacks()
+            plan = self.get_plan(circuit)
+            records = convert_inputs(inputs, plan.inputs)
+            batch = self._prepare_batch(plan, records, callbacks)
+            self._connection.save_labels(batch)
+            return Job(
+                self, self._connection.submit(batch, callbacks, False).job_id, records.row_index
+            )
 
-    def encrypt(self, circuit: Circuit | str, inputs: Inputs) -> EncryptedBatch:
+    def encrypt(
+        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+    ) -> EncryptedBatch:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
-        callbacks = self._make_callbacks()
-        plan = self.get_plan(circuit)
-        records = convert_inputs(inputs, plan.inputs)
-        batch = self._prepare_batch(plan, records, callbacks, allow_missing_inputs=True)
-        loaded_batch = batch.load_parts(callbacks)
-        self._connection.save_labels(loaded_batch)
-        return EncryptedBatch(loaded_batch, records.row_index)
+        with limit_time(timeout):
+            callbacks = self._make_callbacks()
+            plan = self.get_plan(circuit)
+            records = convert_inputs(inputs, plan.inputs)
+            batch = self._prepare_batch(plan, records, callbacks, allow_missing_inputs=True)
+            loaded_batch = batch.load_parts(callbacks)
+            self._connection.save_labels(loaded_batch)
+            return EncryptedBatch(loaded_batch, records.row_index)
 
-    def submit_batch(self, batch: EncryptedBatch) -> "Job":
+    def submit_batch(self, batch: EncryptedBatch, *, timeout: float | None = None) -> "Job":
         """Submit `batch`. Submitting it again returns the same job."""
-        self._connection.save_labels(batch._batch)
-        status = self._connection.submit(batch._batch, self._make_callbacks(), True)
-        return Job(self, status.job_id, batch._row_index)
+        with limit_time(timeout):
+            self._connection.save_labels(batch._batch)
+            status = self._connection.submit(batch._batch, self._make_callbacks(), True)
+            return Job(self, status.job_id, batch._row_index)
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for a job that any process of this tenant submitted."""
         return Job(self, job_id)
 
-    def list_jobs(self) -> list[JobStatus]:
+    def list_jobs(self, *, timeout: float | None = None) -> list[JobStatus]:
         """Return the tenant's jobs in order of creation."""
-        return self._connection.list_jobs()
+        with limit_time(timeout):
+            return self._connection.list_jobs()
 
-    def delete_jobs(self, job_ids: Iterable[str]) -> None:
+    def delete_jobs(self, job_ids: Iterable[str], *, timeout: float | None = None) -> None:
         """Delete jobs, their results and their saved row labels, cancelling unfinished ones."""
-        self._connection.delete_jobs(list(job_ids))
+        with limit_time(timeout):
+            self._connection.delete_jobs(list(job_ids))
 
     @property
     def _connection(self) -> _core.Client:
@@ -325,28 +360,33 @@ class Job:
         it equals the index of the encrypted records.
         """
         callbacks = self._client._make_callbacks()
-        encrypted_result = self._client._connection.wait(
-            self.job_id,
-            None if timeout is None else timedelta(seconds=timeout),
-            callbacks,
-        )
-        row_index = self._row_index
-        if index is not None:
-            row_index = convert_index(index)
-            self._client._connection.check_labels(encrypted_result, encode_index(row_index))
-        return self._client._decrypt(encrypted_result, row_index, callbacks)
+        # A timeout of zero asks for a finished result, whose download then has no limit.
+        with limit_time(timeout or None):
+            encrypted_result = self._client._connection.wait(
+                self.job_id,
+                None if timeout is None else timedelta(seconds=timeout),
+                callbacks,
+            )
+            row_index = self._row_index
+            if index is not None:
+                row_index = convert_index(index)
+                self._client._connection.check_labels(encrypted_result, encode_index(row_index))
+            return self._client._decrypt(encrypted_result, row_index, callbacks)
 
-    def get_status(self) -> JobStatus:
+    def get_status(self, *, timeout: float | None = None) -> JobStatus:
         """Return the job's current state."""
-        return self._client._connection.get_job_status(self.job_id)
+        with limit_time(timeout):
+            return self._client._connection.get_job_status(self.job_id)
 
-    def cancel(self) -> JobStatus:
+    def cancel(self, *, timeout: float | None = None) -> JobStatus:
         """Cancel the job, and return its outcome: the earlier one if it had finished."""
-        return self._client._connection.cancel_job(self.job_id)
+        with limit_time(timeout):
+            return self._client._connection.cancel_job(self.job_id)
 
-    def delete(self) -> None:
+    def delete(self, *, timeout: float | None = None) -> None:
         """Delete the job and its result."""
-        self._client.delete_jobs([self.job_id])
+        with limit_time(timeout):
+            self._client.delete_jobs([self.job_id])
 
     def __repr__(self) -> str:
         return f"<keylease.Job {self.job_id}>"

@@ -8,6 +8,7 @@
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/fork_guard.h"
+#include "client/proxy.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 
@@ -83,12 +84,15 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path
   std::error_code ignored;
   const std::filesystem::path absolute_home = std::filesystem::absolute(home_directory, ignored);
   KL_ASSIGN_OR_RETURN(const v1::ClientConfig config, ReadClientConfig(absolute_home));
-  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
-  const std::vector<std::string> addresses(config.gateway_addresses().begin(),
-                                           config.gateway_addresses().end());
+  std::vector<GatewayRoute> routes;
+  for (const std::string& address : config.gateway_addresses()) {
+    KL_ASSIGN_OR_RETURN(std::string proxy, SelectProxy(address, config.proxy()));
+    routes.push_back({address, std::move(proxy)});
+  }
+  KL_ASSIGN_OR_RETURN(auto gateways,
+                      GatewayPool::Create(config.tls(), std::move(routes), options.retry));
   return std::unique_ptr<Client>(
-      new Client(absolute_home, std::make_unique<GatewayPool>(tls, addresses, options.retry),
-                 options.thread_count));
+      new Client(absolute_home, std::move(gateways), options.thread_count));
 }
 
 Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,

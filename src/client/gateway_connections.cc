@@ -34,13 +34,15 @@ constexpr Duration kLinkDelayLifetime = 5min;
 
 }  // namespace
 
-GatewayConnections::GatewayConnections(const TlsContext& tls,
-                                       const std::vector<std::string>& addresses)
-    : addresses_(addresses), preferred_index_(std::random_device()() % addresses.size()) {
-  for (const std::string& address : addresses) {
-    const StubFactory create_stub = [tls, address] {
-      return v1::Gateway::NewStub(
-          tls.CreateChannel({address, Role::kGateway, ""}, kTenantKeepaliveTimeout));
+GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes)
+    : routes_(std::move(routes)),
+      tls_(std::move(tls)),
+      preferred_index_(std::random_device()() % routes_.size()) {
+  for (const GatewayRoute& route : routes_) {
+    const StubFactory create_stub = [this, &route] {
+      mutex_.AssertHeld();
+      return v1::Gateway::NewStub(tls_.CreateChannel({route.address, Role::kGateway, ""},
+                                                     {kTenantKeepaliveTimeout, route.proxy}));
     };
     Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
     while (gateway.connections.size() < kConnectionsPerGateway) {
@@ -49,8 +51,13 @@ GatewayConnections::GatewayConnections(const TlsContext& tls,
   }
 }
 
+std::string GatewayConnections::DescribeGateway(size_t gateway_index) const {
+  const GatewayRoute& route = routes_[gateway_index];
+  return "gateway " + route.address + (route.proxy.empty() ? "" : " through a proxy");
+}
+
 void GatewayConnections::OpenConnections() {
-  for (size_t index = 0; index < addresses_.size(); ++index) {
+  for (size_t index = 0; index < routes_.size(); ++index) {
     absl::ReleasableMutexLock lock(&mutex_);
     GatewayStub& first_stub = gateways_[index].connections.front()->stub;
     if (!first_stub) first_stub = gateways_[index].create_stub();
@@ -113,11 +120,23 @@ bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
   return connection.has_stalled;
 }
 
+void GatewayConnections::ReplaceCredentials(TlsContext tls) {
+  const absl::MutexLock lock(&mutex_);
+  tls_ = std::move(tls);
+  for (Gateway& gateway : gateways_) {
+    for (std::shared_ptr<Connection>& connection : gateway.connections)
+      RetireConnection(connection);
+  }
+}
+
 void GatewayConnections::Shutdown() {
   Contexts cancelled;
   {
     const absl::MutexLock lock(&mutex_);
     is_shut_down_ = true;
+    for (const auto& connection : retired_connections_) {
+      std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
+    }
     for (const Gateway& gateway : gateways_) {
       for (const auto& connection : gateway.connections) {
         std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
@@ -154,7 +173,7 @@ void GatewayConnections::CheckGateways() {
     is_check_scheduled_ = false;
     if (is_shut_down_) return;
     retired_connections_.remove_if([](const auto& retired) {
-      return retired->contexts.empty() && retired->ping->IsFinished();
+      return retired->contexts.empty() && (!retired->ping || retired->ping->IsFinished());
     });
     const Clock::time_point now = Clock::now();
     for (size_t index = 0; index < gateways_.size(); ++index) CheckGateway(index, now, cancelled);
@@ -168,7 +187,7 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
   Gateway& gateway = gateways_[gateway_index];
   if (gateway.failure_time) {
     gateway.probe.Update(now);
-    if (gateway.probe.HasRespondedSince(*gateway.failure_time)) gateway.failure_time.reset();
+    if (gateway.probe.IsServingSince(*gateway.failure_time)) gateway.failure_time.reset();
   }
   gateway.is_suspected = false;
   for (std::shared_ptr<Connection>& connection : gateway.connections) {
@@ -178,8 +197,7 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
     if (health == Health::kFailedGateway) gateway.failure_time = now;
     connection->has_stalled = health == Health::kStalledConnection;
     std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
-    connection->ping->Cancel();
-    retired_connections_.push_back(std::exchange(connection, std::make_shared<Connection>()));
+    RetireConnection(connection);
   }
 }
 
@@ -192,10 +210,26 @@ GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_in
       connection.progress_time =
           std::max(connection.progress_time, ping->GetStartTime() + ping->GetLatency());
       RecordLinkDelay(ping->GetLatency(), now);
+      connection.unserved_since =
+          ping->IsServing()
+              ? std::nullopt
+              : std::optional(connection.unserved_since.value_or(ping->GetStartTime()));
     }
     ping.reset();
   }
-  if (connection.contexts.empty()) return Health::kResponsive;
+  if (connection.contexts.empty()) {
+    connection.unserved_since.reset();
+    return Health::kResponsive;
+  }
+  // The delay keeps calls in place while all gateways attach to a new leader, one after another.
+  if (connection.unserved_since && now - *connection.unserved_since > kMinFailureTimeout) {
+    GatewayProbe& own_probe = gateways_[gateway_index].probe;
+    own_probe.Update(now);
+    if (IsAnotherGatewayServing(gateway_index, *connection.unserved_since, now) &&
+        !own_probe.IsServingSince(*connection.unserved_since)) {
+      return Health::kFailedGateway;
+    }
+  }
   if (!ping) {
     if (now - connection.progress_time < kPingDelay) return Health::kResponsive;
     ping = std::make_unique<Ping>(connection.stub);
@@ -230,6 +264,21 @@ GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_in
   // A payload in either direction may be that slow, so the next attempt gets twice the time.
   if (connection.bytes_ahead_of_ping > 0) RecordLinkDelay(wait_time, now);
   return Health::kStalledConnection;
+}
+
+bool GatewayConnections::IsAnotherGatewayServing(size_t gateway_index, Clock::time_point since,
+                                                 Clock::time_point now) {
+  for (size_t offset = 1; offset < gateways_.size(); ++offset) {
+    GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
+    other.Update(now);
+    if (other.IsServingSince(since)) return true;
+  }
+  return false;
+}
+
+void GatewayConnections::RetireConnection(std::shared_ptr<Connection>& connection) {
+  if (connection->ping) connection->ping->Cancel();
+  retired_connections_.push_back(std::exchange(connection, std::make_shared<Connection>()));
 }
 
 Duration GatewayConnections::GetLinkDelay(Clock::time_point now) const {

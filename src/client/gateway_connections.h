@@ -17,6 +17,12 @@
 
 namespace keylease::client {
 
+struct GatewayRoute {
+  std::string address;
+  // As in ChannelOptions.
+  std::string proxy;
+};
+
 // A call takes the responsive gateway with the fewest outstanding bytes, so a light client stays on
 // one connection and a busy one spreads over all gateways.
 //
@@ -28,6 +34,8 @@ namespace keylease::client {
 //   The gateway responds      The connection is slow or was dropped. It is replaced after a timeout
 //                             that grows with the bytes ahead of the ping and with each expiry.
 //   Neither responds          The calls are cancelled after 10 s.
+//
+// Calls also leave a gateway whose ping reports that it cannot serve, if another can.
 //
 // Thread-safe.
 class GatewayConnections {
@@ -48,10 +56,11 @@ class GatewayConnections {
   };
 
   // Requires at least one address. Each connection opens at its first use.
-  GatewayConnections(const TlsContext& tls, const std::vector<std::string>& addresses);
+  GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes);
   ~GatewayConnections() { Shutdown(); }
 
-  const std::string& GetAddress(size_t gateway_index) const { return addresses_[gateway_index]; }
+  // As in "gateway HOST:PORT through a proxy".
+  std::string DescribeGateway(size_t gateway_index) const;
 
   // Opens one connection to each gateway that responds within a second.
   void OpenConnections();
@@ -63,6 +72,9 @@ class GatewayConnections {
   // `has_failed` makes later calls avoid the gateway until it responds to a probe. Returns whether
   // the attempt was cancelled with a stalled connection to a responsive gateway.
   bool EndAttempt(Attempt attempt, bool has_failed);
+
+  // Makes later attempts use new connections with the credentials of `tls`.
+  void ReplaceCredentials(TlsContext tls);
 
   // Cancels all attempts.
   void Shutdown();
@@ -79,6 +91,8 @@ class GatewayConnections {
     Clock::time_point progress_time;
     std::unique_ptr<Ping> ping;
     size_t bytes_ahead_of_ping = 0;
+    // The start of the first of the consecutive pings that the gateway could not serve.
+    std::optional<Clock::time_point> unserved_since;
     bool has_stalled = false;
   };
 
@@ -100,14 +114,19 @@ class GatewayConnections {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Health CheckConnection(size_t gateway_index, Connection& connection, Clock::time_point now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsAnotherGatewayServing(size_t gateway_index, Clock::time_point since, Clock::time_point now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RetireConnection(std::shared_ptr<Connection>& connection)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The longest recent wait for a ping behind payloads.
   Clock::duration GetLinkDelay(Clock::time_point now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordLinkDelay(Clock::duration delay, Clock::time_point now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const std::vector<std::string> addresses_;
+  const std::vector<GatewayRoute> routes_;
 
   mutable absl::Mutex mutex_;
+  TlsContext tls_ ABSL_GUARDED_BY(mutex_);
   std::vector<Gateway> gateways_ ABSL_GUARDED_BY(mutex_);
   // Replaced connections, until their attempts have ended. gRPC's threads must not destroy one.
   std::list<std::shared_ptr<Connection>> retired_connections_ ABSL_GUARDED_BY(mutex_);

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <random>
 
+#include "base/digest.h"
+#include "base/file_io.h"
+
 namespace keylease::client {
 namespace {
 
@@ -35,15 +38,38 @@ void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
       [messages, done = std::move(done)](const grpc::Status& status) { done(status); });
 }
 
+// Rounded up, so that a call which ends at its timeout finds its deadline passed.
+std::chrono::milliseconds GetRemainingTime(Deadline deadline) {
+  if (deadline == kNoDeadline) return std::chrono::milliseconds::max();
+  return std::chrono::ceil<std::chrono::milliseconds>(deadline - Deadline::clock::now()) + 1ms;
+}
+
+std::string ReadDigest(const std::string& path) {
+  return ComputeDigest(ReadFile(path).value_or(""));
+}
+
 absl::Status MakeShutdownError() {
   return MakeError(ErrorCode::kCancelled, "the client is closed");
 }
 
 }  // namespace
 
-GatewayPool::GatewayPool(const TlsContext& tls, const std::vector<std::string>& addresses,
-                         RetryOptions retry_options)
-    : retry_options_(retry_options), connections_(tls, addresses) {}
+absl::StatusOr<std::unique_ptr<GatewayPool>> GatewayPool::Create(const v1::TlsFiles& tls_files,
+                                                                 std::vector<GatewayRoute> routes,
+                                                                 RetryOptions retry_options) {
+  // Read first, so that a renewal in between causes at most a needless reload.
+  std::string identity_digest = ReadDigest(tls_files.identity());
+  KL_ASSIGN_OR_RETURN(TlsContext tls, TlsContext::Load(tls_files));
+  return std::unique_ptr<GatewayPool>(new GatewayPool(
+      tls_files, std::move(identity_digest), std::move(tls), std::move(routes), retry_options));
+}
+
+GatewayPool::GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
+                         std::vector<GatewayRoute> routes, RetryOptions retry_options)
+    : tls_files_(std::move(tls_files)),
+      retry_options_(retry_options),
+      connections_(std::move(tls), std::move(routes)),
+      identity_digest_(std::move(identity_digest)) {}
 
 GatewayPool::~GatewayPool() { Shutdown(); }
 
@@ -64,7 +90,9 @@ void GatewayPool::Shutdown() {
 absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
   KL_RETURN_IF_ERROR(ClaimNetwork());
   for (RetryState retry;;) {
-    KL_ASSIGN_OR_RETURN(Attempt attempt, connections_.BeginAttempt(kBufferedStreamBytes));
+    KL_ASSIGN_OR_RETURN(Attempt attempt, BeginAttempt(kBufferedStreamBytes, retry));
+    if (retry.deadline != kNoDeadline)
+      SetTimeout(*attempt.context, GetRemainingTime(retry.deadline));
     const grpc::Status status =
         call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); });
     const RetryDecision decision = EndAttempt(std::move(attempt), status, retry);
@@ -79,6 +107,25 @@ uint64_t GatewayPool::GetOverloadedCount() const {
   return overloaded_count_;
 }
 
+absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes,
+                                                               RetryState& retry) {
+  KL_RETURN_IF_ERROR(CheckDeadline(retry.deadline));
+  retry.renewal_count = renewal_count_;
+  return connections_.BeginAttempt(request_bytes);
+}
+
+bool GatewayPool::ReloadCertificate(const RetryState& retry) {
+  const std::lock_guard lock(mutex_);
+  if (std::string digest = ReadDigest(tls_files_.identity()); digest != identity_digest_) {
+    absl::StatusOr<TlsContext> tls = TlsContext::Load(tls_files_);
+    if (!tls.ok()) return false;
+    connections_.ReplaceCredentials(*std::move(tls));
+    identity_digest_ = std::move(digest);
+    ++renewal_count_;
+  }
+  return retry.renewal_count != renewal_count_;
+}
+
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   if (request->job_header == nullptr || request->is_admitted) {
     return SendAttempt(request, /*requests_admission=*/false);
@@ -91,11 +138,12 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
 void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
                               bool requests_admission) {
   absl::StatusOr<Attempt> attempt =
-      connections_.BeginAttempt(requests_admission ? 0 : request->request_bytes);
+      BeginAttempt(requests_admission ? 0 : request->request_bytes, request->retry);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
   Stub& stub = *attempt->stub;
   grpc::ClientContext& context = *attempt->context;
-  SetTimeout(context, kAttemptTimeout);
+  SetTimeout(context, std::min<std::chrono::milliseconds>(
+                          kAttemptTimeout, GetRemainingTime(request->retry.deadline)));
   auto finish_attempt =
       [this, request, requests_admission,
        running = std::make_shared<Attempt>(*std::move(attempt))](const grpc::Status& status) {
@@ -145,11 +193,17 @@ GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, const grpc::
                                                    RetryState& retry) {
   absl::Status status = FromGrpcStatus(grpc_status);
   const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
+  const absl::Status expiry =
+      IsRetryable(status) ? CheckDeadline(retry.deadline) : absl::OkStatus();
   const bool has_failed = IsRetryable(status) && !is_overloaded;
   if (has_failed) {
-    status = AddContext(status, "gateway " + connections_.GetAddress(attempt.gateway_index));
+    status = AddContext(status, connections_.DescribeGateway(attempt.gateway_index));
   }
   const bool has_stalled = connections_.EndAttempt(std::move(attempt), has_failed);
+  if (!expiry.ok()) return {expiry};
+  if (HasErrorCode(status, ErrorCode::kPermissionDenied) && ReloadCertificate(retry)) {
+    return {status, Clock::duration::zero()};
+  }
   if (has_stalled && ++retry.stall_count <= kMaxStallCount) retry.unavailable_since.reset();
   const std::lock_guard lock(mutex_);
   if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
@@ -177,7 +231,8 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   const auto hint = GetRetryAfter(status);
   // The random extra keeps refused clients from returning together.
   const auto delay = (hint > 0ms ? hint : backoff) * (1 + DrawFraction() / 2);
-  return {status, std::chrono::duration_cast<Clock::duration>(delay)};
+  return {status,
+          std::min(std::chrono::duration_cast<Clock::duration>(delay), retry.deadline - now)};
 }
 
 }  // namespace keylease::client

@@ -15,6 +15,7 @@
 
 #include "base/event_loop.h"
 #include "base/status.h"
+#include "client/deadline.h"
 #include "client/fork_guard.h"
 #include "client/gateway_connections.h"
 #include "client/submission_backoff.h"
@@ -31,7 +32,8 @@ struct RetryOptions {
   std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
 };
 
-// GatewayConnections chooses the gateway of each attempt.
+// GatewayConnections chooses the gateway of each attempt. A request ends at the deadline of the
+// thread that made it.
 //
 // SubmitJob normally sends its payload with the header, and backs off after a refusal as
 // SubmissionBackoff says. Thread-safe.
@@ -46,9 +48,11 @@ class GatewayPool {
   template <typename Response>
   using Callback = std::function<void(absl::StatusOr<Response>)>;
 
-  // Requires at least one address.
-  GatewayPool(const TlsContext& tls, const std::vector<std::string>& addresses,
-              RetryOptions retry_options);
+  // Requires at least one route. If a call is refused and the certificate in `tls_files` has been
+  // renewed meanwhile, the call is repeated with the new one.
+  static absl::StatusOr<std::unique_ptr<GatewayPool>> Create(const v1::TlsFiles& tls_files,
+                                                             std::vector<GatewayRoute> routes,
+                                                             RetryOptions retry_options);
   ~GatewayPool();
 
   // Opens the connections that light traffic uses, instead of at their first use.
@@ -104,6 +108,9 @@ class GatewayPool {
   using Attempt = GatewayConnections::Attempt;
 
   struct RetryState {
+    Deadline deadline = GetDeadline();
+    // The value of `renewal_count_` when the last attempt began.
+    uint64_t renewal_count = 0;
     int failure_count = 0;
     int stall_count = 0;
     std::optional<Clock::time_point> unavailable_since;
@@ -149,6 +156,12 @@ class GatewayPool {
         messages->first.ByteSizeLong(), FindPayloadHeader(messages->first)});
   }
 
+  GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
+              std::vector<GatewayRoute> routes, RetryOptions retry_options);
+
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, RetryState& retry);
+  // Returns whether the certificate is now another than that of the last attempt of `retry`.
+  bool ReloadCertificate(const RetryState& retry);
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool requests_admission);
   void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
@@ -158,6 +171,7 @@ class GatewayPool {
   RetryDecision EndAttempt(Attempt attempt, const grpc::Status& grpc_status, RetryState& retry);
   RetryDecision DecideRetry(const absl::Status& status, RetryState& retry) const;
 
+  const v1::TlsFiles tls_files_;
   const RetryOptions retry_options_;
   SubmissionBackoff backoff_;
   GatewayConnections connections_;
@@ -170,6 +184,10 @@ class GatewayPool {
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
   uint64_t overloaded_count_ = 0;
+  // Of the file from which the connections have their certificate.
+  std::string identity_digest_;
+  // Incremented only under the lock.
+  std::atomic<uint64_t> renewal_count_ = 0;
   bool is_shut_down_ = false;
 
   EventLoop attempt_loop_;

@@ -20,6 +20,7 @@ Ping::Ping(GatewayStub stub, std::optional<std::chrono::seconds> timeout) : stub
     // A gateway's own errors have details, and no transport error is UNIMPLEMENTED.
     has_response_ = status.ok() || !status.error_details().empty() ||
                     status.error_code() == grpc::StatusCode::UNIMPLEMENTED;
+    is_serving_ = has_response_ && status.error_code() != grpc::StatusCode::UNAVAILABLE;
     latency_ = Clock::now() - start_time_;
     finished_.Notify();
   });
@@ -37,6 +38,7 @@ void GatewayProbe::Update(Clock::time_point now) {
     if (!ping.IsFinished()) return false;
     if (ping.HasResponse()) {
       latency_ = ping.GetLatency();
+      is_serving_ = ping.IsServing();
       response_time_ = std::max(response_time_, ping.GetStartTime() + latency_);
       unresponsive_since_.reset();
       idle_stub_ = ping.GetStub();

@@ -33,6 +33,8 @@ class Ping {
 
   // These require IsFinished(). A gateway's own error is a response too.
   bool HasResponse() const { return has_response_; }
+  // Whether the gateway has responded that it reaches the coordinator and the stores.
+  bool IsServing() const { return is_serving_; }
   Clock::duration GetLatency() const { return latency_; }
 
  private:
@@ -42,6 +44,7 @@ class Ping {
   v1::PingRequest request_;
   v1::PingResponse response_;
   bool has_response_ = false;
+  bool is_serving_ = false;
   Clock::duration latency_{};
   absl::Notification finished_;
 };
@@ -59,6 +62,9 @@ class GatewayProbe {
   void Update(Clock::time_point now);
 
   bool HasRespondedSince(Clock::time_point time) const { return response_time_ >= time; }
+  bool IsServingSince(Clock::time_point time) const {
+    return is_serving_ && HasRespondedSince(time);
+  }
   // Of the last response.
   Clock::duration GetLatency() const { return latency_; }
   // The time since the first ping that no response has followed, or zero.
@@ -73,6 +79,7 @@ class GatewayProbe {
   std::list<Ping> pings_;
   Clock::time_point last_start_time_;
   Clock::time_point response_time_;
+  bool is_serving_ = false;
   Clock::duration latency_{};
   std::optional<Clock::time_point> unresponsive_since_;
 };

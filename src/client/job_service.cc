@@ -6,6 +6,7 @@
 #include <deque>
 #include <set>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/ascii.h"
 #include "base/identifiers.h"
 
@@ -22,6 +23,9 @@ constexpr int kMaxUploadCount = 5;
 constexpr std::chrono::milliseconds kPollInterval = 10s;
 // Lets a progress callback redraw and interrupt.
 constexpr std::chrono::milliseconds kInteractivePollInterval = 250ms;
+
+// After a wait's timeout, its last poll gets this long to report the job's state.
+constexpr std::chrono::milliseconds kLastPollTimeout = 1s;
 
 bool IsFinished(const v1::JobRecord& job) {
   return job.state() != v1::JOB_STATE_QUEUED && job.state() != v1::JOB_STATE_RUNNING;
@@ -89,12 +93,17 @@ absl::StatusOr<v1::JobRecord> JobService::Submit(const Batch& batch,
 
 absl::StatusOr<JobResult> JobService::Wait(const std::string& job_id,
                                            const WaitOptions& options) const {
+  const ScopedDeadline deadline(options.timeout ? Clock::now() + *options.timeout + kLastPollTimeout
+                                                : kNoDeadline);
   KL_ASSIGN_OR_RETURN(v1::JobResponse response, FetchJob(MakePollRequest(job_id, 0ms)));
   return PollUntilFinished(std::move(response), options);
 }
 
 absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
                                                     const WaitOptions& options) const {
+  const absl::Cleanup cancel_at_deadline = [&] {
+    if (!CheckDeadline().ok()) CancelAsync(batch.GetHeader().job_id());
+  };
   // The timeout starts at acceptance, which a waiting submission would not reveal.
   const auto wait = options.timeout ? 0ms : GetPollInterval(options);
   KL_ASSIGN_OR_RETURN(
@@ -157,6 +166,13 @@ absl::StatusOr<v1::JobRecord> JobService::Cancel(const std::string& job_id) cons
   request.set_job_id(job_id);
   KL_ASSIGN_OR_RETURN(const v1::JobResponse response, gateways_.Call(&Calls::CancelJob, request));
   return response.job();
+}
+
+void JobService::CancelAsync(const std::string& job_id) const {
+  v1::CancelJobRequest request;
+  request.set_job_id(job_id);
+  const ScopedDeadline no_deadline = ScopedDeadline::Suspend();
+  gateways_.CallAsync(&Calls::CancelJob, std::move(request), [](const auto& /*response*/) {});
 }
 
 absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {

@@ -50,7 +50,8 @@ class JobService {
   // Returns the job once it has succeeded, with its first result part. Returns the job's error if
   // it failed or was cancelled.
   absl::StatusOr<JobResult> Wait(const std::string& job_id, const WaitOptions& options = {}) const;
-  // Submit and Wait, in one round trip for a short job of one part.
+  // Submit and Wait, in one round trip for a short job of one part. At the deadline of the
+  // calling thread, the job is cancelled in the background.
   absl::StatusOr<JobResult> SubmitAndWait(const Batch& batch,
                                           const WaitOptions& options = {}) const;
 
@@ -75,6 +76,7 @@ class JobService {
   absl::Status RemoveExpiredLabels(const std::vector<std::string>& job_ids) const;
 
  private:
+  void CancelAsync(const std::string& job_id) const;
   absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "base/machine.h"
+#include "base/status.h"
+#include "client/deadline.h"
 
 namespace keylease::client {
 
@@ -28,16 +30,19 @@ size_t GetAvailableCpuCount() {
 
 absl::Status RunInParallel(size_t index_count, size_t thread_count,
                            const std::function<absl::Status(size_t index)>& body) {
+  KL_RETURN_IF_ERROR(CheckDeadline());
   if (index_count == 1) return body(0);
   std::mutex mutex;
   size_t next_index = 0;
   absl::Status first_error;
-  const auto run_bodies = [&] {
+  const auto run_bodies = [&, deadline = GetDeadline()] {
+    const ScopedDeadline scope(deadline);
     std::unique_lock lock(mutex);
     while (first_error.ok() && next_index < index_count) {
       const size_t index = next_index++;
       lock.unlock();
-      const absl::Status status = body(index);
+      absl::Status status = CheckDeadline();
+      if (status.ok()) status = body(index);
       lock.lock();
       first_error.Update(status);
     }

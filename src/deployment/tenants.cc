@@ -52,7 +52,10 @@ absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const s
   KL_RETURN_IF_ERROR(WriteFileAtomically(
       directory.GetTenantDirectory(name) / (credential.serial + ".pem"), credential.certificate));
 
+  // A renewal keeps the tenant's own settings.
   v1::ClientConfig config;
+  ReadProtoJson(home / kClientConfigFile, config).IgnoreError();
+  config.clear_gateway_addresses();
   config.set_format_version(kClientConfigVersion);
   config.set_tenant(name);
   for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {

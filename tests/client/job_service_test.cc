@@ -31,6 +31,8 @@ struct Backend {
   std::vector<std::string> uploaded_payloads;
   // The gateway that gets the next submission stops answering.
   bool pause_on_submission = false;
+  // Whether it still responds to a ping, with UNAVAILABLE.
+  bool paused_gateway_reports = false;
   v1::JobState final_state = v1::JOB_STATE_SUCCEEDED;
 };
 
@@ -53,6 +55,12 @@ class ScriptedGateway final : public v1::Gateway::Service {
 
   grpc::Status Ping(grpc::ServerContext* context, const v1::PingRequest* /*request*/,
                     v1::PingResponse* /*response*/) override {
+    {
+      const std::lock_guard lock(backend_.mutex);
+      if (is_paused_ && backend_.paused_gateway_reports) {
+        return ToGrpcStatus(MakeError(ErrorCode::kUnavailable, "no store is reachable"));
+      }
+    }
     Enter(*context);
     return grpc::Status::OK;
   }
@@ -125,7 +133,11 @@ class ScriptedGateway final : public v1::Gateway::Service {
 class JobServiceTest : public testing::Test {
  protected:
   JobService& Connect(const std::vector<std::string>& addresses, RetryOptions options = {}) {
-    pool_.emplace(authority_.IssueContext(Role::kTenant, "tenant"), addresses, options);
+    std::vector<GatewayRoute> routes;
+    routes.reserve(addresses.size());
+    for (const std::string& address : addresses) routes.push_back({address});
+    pool_ = GatewayPool::Create(authority_.IssueFiles(Role::kTenant, "tenant"), routes, options)
+                .value();
     return jobs_.emplace(*pool_);
   }
 
@@ -143,7 +155,7 @@ class JobServiceTest : public testing::Test {
   Backend backend_;
   ScriptedGateway first_{gateway_tls_, backend_};
   ScriptedGateway second_{gateway_tls_, backend_};
-  std::optional<GatewayPool> pool_;
+  std::unique_ptr<GatewayPool> pool_;
   std::optional<JobService> jobs_;
   const MemoryBatch batch_ = MemoryBatch({}, {"part"}).CopyWithNewJobId();
   const std::string job_id_ = batch_.GetHeader().job_id();
@@ -213,6 +225,21 @@ TEST_F(JobServiceTest, LeavesAPausedGateway) {
   EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
 }
 
+TEST_F(JobServiceTest, LeavesAGatewayThatCannotServe) {
+  backend_.pause_on_submission = backend_.paused_gateway_reports = true;
+  EXPECT_THAT(Connect().Submit(batch_), IsOk());
+  EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+TEST_F(JobServiceTest, ADeadlineEndsACallAndItsRetries) {
+  backend_.pause_on_submission = true;
+  for (const std::string& address : {first_.GetAddress(), test::PickLoopbackAddress()}) {
+    JobService& jobs = Connect({address}, {.unavailable_timeout = 1h});
+    const ScopedDeadline deadline(Deadline::clock::now() + 200ms);
+    EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kDeadlineExceeded, "timeout"));
+  }
+}
+
 TEST_F(JobServiceTest, ReplacesAConnectionThatAFirewallHasDropped) {
   test::TcpRelay firewall(first_.GetAddress());
   JobService& jobs = Connect({firewall.GetAddress()}, {.unavailable_timeout = 1ms});
@@ -236,7 +263,7 @@ TEST_F(JobServiceTest, SendsAPayloadOnceOverASlowLink) {
 
 TEST_F(JobServiceTest, SpreadsLargeRequestsOverTheGateways) {
   GatewayConnections connections(authority_.IssueContext(Role::kTenant, "tenant"),
-                                 {first_.GetAddress(), second_.GetAddress()});
+                                 {{first_.GetAddress()}, {second_.GetAddress()}});
   const auto small = connections.BeginAttempt(1000).value();
   const auto large = connections.BeginAttempt(4 << 20).value();
   const auto next = connections.BeginAttempt(4 << 20).value();

@@ -130,7 +130,7 @@ absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
 }
 
 std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
-    const Endpoint& server, std::chrono::milliseconds keepalive_timeout) const {
+    const Endpoint& server, const ChannelOptions& channel_options) const {
   grpc::experimental::TlsChannelCredentialsOptions options;
   UseProvider(options, provider_);
   options.set_certificate_verifier(ServerVerifier::Create<ServerVerifier>(server));
@@ -141,7 +141,9 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   arguments.SetSslTargetNameOverride(GetRoleHostName(server.role));
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, channel_options.proxy.empty() ? 0 : 1);
+  if (!channel_options.proxy.empty())
+    arguments.SetString(GRPC_ARG_HTTP_PROXY, channel_options.proxy);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
@@ -152,7 +154,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   // Despite its name, this is the timeout of one connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(keepalive_timeout.count()));
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS,
+                   static_cast<int>(channel_options.keepalive_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   return grpc::CreateCustomChannel(server.address, grpc::experimental::TlsCredentials(options),
                                    arguments);

@@ -28,6 +28,12 @@ inline constexpr std::chrono::milliseconds kTenantKeepaliveTimeout = std::chrono
 
 using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
 
+struct ChannelOptions {
+  std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout;
+  // The URL of an HTTP CONNECT proxy. The environment's proxy is never used by itself.
+  std::string proxy;
+};
+
 struct ServerOptions {
   // If set, the server does not listen, and serves the sockets that are passed to `*acceptor`.
   std::unique_ptr<ConnectionAcceptor>* acceptor = nullptr;
@@ -48,9 +54,8 @@ class TlsContext {
 
   // Returns a channel with its own TCP connection, made at first use. Calls fail with UNAVAILABLE
   // while the address reaches another node than `server` names.
-  std::shared_ptr<grpc::Channel> CreateChannel(
-      const Endpoint& server,
-      std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout) const;
+  std::shared_ptr<grpc::Channel> CreateChannel(const Endpoint& server,
+                                               const ChannelOptions& channel_options = {}) const;
 
   // Starts a server that requires a client certificate. Each handler must call Authorize.
   // `services` must outlive the server.

@@ -1,0 +1,45 @@
+#include "client/proxy.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "tests/client/test_support.h"
+
+namespace keylease::client {
+namespace {
+
+class ProxyTest : public testing::Test {
+ protected:
+  ProxyTest() { ClearVariables(); }
+  ~ProxyTest() override { ClearVariables(); }
+
+  static void ClearVariables() {
+    for (const char* name : {"https_proxy", "HTTPS_PROXY", "no_proxy", "NO_PROXY"}) unsetenv(name);
+  }
+};
+
+TEST_F(ProxyTest, TheEnvironmentAppliesToAllButLoopbackAndExcludedHosts) {
+  EXPECT_EQ(SelectProxy("edge.example.org:7400", "").value(), "");
+  setenv("HTTPS_PROXY", "proxy.example.org:3128", 1);
+  setenv("no_proxy", ".internal.example.org, Near.example.org", 1);
+  for (const char* address :
+       {"edge.example.org:7400", "linear.example.org:1", "127.example.org:1"}) {
+    EXPECT_EQ(SelectProxy(address, "").value(), "http://proxy.example.org:3128") << address;
+  }
+  for (const char* address : {"127.3.2.1:1", "localhost:1", "[::1]:1", "a.internal.example.org:1",
+                              "internal.example.org:1", "near.example.org:1"}) {
+    EXPECT_EQ(SelectProxy(address, "").value(), "") << address;
+  }
+  setenv("no_proxy", "*", 1);
+  EXPECT_EQ(SelectProxy("edge.example.org:7400", "").value(), "");
+}
+
+TEST_F(ProxyTest, AConfiguredProxyAppliesToLoopbackToo) {
+  EXPECT_EQ(SelectProxy("127.0.0.1:7400", "http://proxy:1").value(), "http://proxy:1");
+  EXPECT_THAT(SelectProxy("127.0.0.1:7400", "socks5://user:password@proxy:1"),
+              FailsWith(ErrorCode::kInvalidArgument, "scheme socks5, but"));
+}
+
+}  // namespace
+}  // namespace keylease::client

@@ -52,8 +52,8 @@ struct Variant {
 void PrintComparison(std::string_view title, const std::vector<Variant>& variants) {
   std::vector<std::vector<double>> samples(variants.size());
   for (size_t turn = 0; turn < kRoundCount * variants.size(); ++turn) {
-    samples[turn % variants.size()].push_back(1000 *
-                                              TimeTurn(variants[turn % variants.size()].run));
+    samples[turn % variants.size()].push_back(
+        1000 * TimeTurn(variants[turn % variants.size()].run, CLOCK_MONOTONIC));
   }
   fmt::print("{}, ms:", title);
   for (size_t index = 0; index < variants.size(); ++index) {

@@ -9,7 +9,6 @@ endif()
 
 add_executable(keylease_compare_engines main.cc)
 keylease_set_target_options(keylease_compare_engines)
-target_link_libraries(keylease_compare_engines PRIVATE keylease_engine_bench)
 
 if(SEAL_FOUND)
   target_sources(keylease_compare_engines PRIVATE seal_library.cc)
@@ -29,6 +28,9 @@ if(OpenFHE_FOUND)
     ${OpenFHE_INCLUDE}/core ${OpenFHE_INCLUDE}/pke ${OpenFHE_INCLUDE}/binfhe)
   target_link_libraries(keylease_compare_engines PRIVATE ${OpenFHE_SHARED_LIBRARIES})
 endif()
+
+# After the peers, whose blake2b must take precedence over libb2's, which has other parameters.
+target_link_libraries(keylease_compare_engines PRIVATE keylease_engine_bench)
 
 # Both peers have arithmetic in their headers, which deserves the optimization of their own builds.
 set_source_files_properties(seal_library.cc openfhe_library.cc PROPERTIES COMPILE_OPTIONS -O3)

@@ -24,6 +24,7 @@ struct UpOptions {
   uint32_t worker_count = 0;
   uint32_t gateway_count = 0;
   uint32_t store_group_count = 0;
+  uint32_t shard_count = 0;
   uint32_t worker_thread_count = 0;
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
@@ -75,6 +76,7 @@ CommandResult RunUp(const UpOptions& options) {
       .workspace_budget_bytes = GetIfNonzero(options.workspace_budget_bytes),
       .worker_thread_count = GetIfNonzero(options.worker_thread_count)};
   cluster_options.settings.set_allow_insecure_parameters(options.allow_insecure_parameters);
+  cluster_options.settings.set_shard_count(options.shard_count);
   cluster_options.settings.set_policy(options.policy);
   cluster_options.settings.set_log_level(options.log_level);
   KL_ASSIGN_OR_RETURN(const auto cluster,
@@ -208,6 +210,8 @@ void RegisterUpCommand(CommandRegistry& registry) {
   app.add_option("--store-groups", options.store_group_count,
                  "Number of groups of three stores (default 1)")
       ->check(count_range);
+  app.add_option("--shards", options.shard_count,
+                 "Threads among which the active coordinator divides the tenants (default 1)");
   app.add_option("--policy", options.policy, "Placement policy (default schedule)");
   app.add_option("--log-level", options.log_level, "Log level (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -45,7 +45,7 @@ Coordinator::Coordinator(Runtime& runtime, v1::NodeConfig config,
       runtime_(runtime),
       config_(std::move(config)),
       environment_(std::move(environment)),
-      store_probe_(runtime, environment_.create_store_client(/*is_background=*/false)),
+      store_probe_(runtime, environment_.create_store_client(runtime_, /*is_background=*/false)),
       server_(runtime, std::move(listener),
               {.allowed_roles = {Role::kGateway, Role::kWorker},
                .handle_stream = std::bind_front(&Coordinator::AcceptLink, this),
@@ -130,11 +130,13 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
 Task<absl::Status> Coordinator::RunTerm() {
   static auto& leader_gauge = GetGauge("coordinator_leader", "1 while this coordinator is active");
   // A restore can remove a store group, so no client outlives its term.
-  const auto stores = environment_.create_store_client(/*is_background=*/true);
+  const auto stores = environment_.create_store_client(runtime_, /*is_background=*/true);
   KL_CO_ASSIGN_OR_RETURN(CellRecords records,
                          co_await TakeOverCell(runtime_, config_, *session_, *stores, min_epoch_));
   KL_CO_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config_.settings(), session_->GetEpoch()));
-  Term term({runtime_, config_, *session_, *stores}, std::move(scheduler), std::move(records));
+  Term term({runtime_, config_, *session_, *stores, environment_.create_store_client,
+             environment_.shard_runtimes},
+            std::move(scheduler), std::move(records));
   term_ = &term;
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);

@@ -18,8 +18,9 @@ namespace keylease::coordinator {
 // What a simulation replaces.
 struct CoordinatorEnvironment {
   metadata::EtcdMembers etcd_members;
-  // Each call returns a new client, which knows no store group.
-  std::function<std::unique_ptr<store::ObjectStore>(bool is_background)> create_store_client;
+  StoreClientFactory create_store_client;
+  // As in Term::Dependencies.
+  std::vector<std::shared_ptr<Runtime>> shard_runtimes;
 };
 
 class Coordinator final : public HostedNode {

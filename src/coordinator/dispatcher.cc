@@ -153,9 +153,10 @@ void Dispatcher::SetTenantWeight(const std::string& tenant, double weight) {
   RequestAdvance();
 }
 
-Task<absl::Status> Dispatcher::CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
-                                              const v1::Manifest& manifest) {
-  co_return scheduler_->CheckAdmission(header, plan, manifest);
+Task<absl::Status> Dispatcher::CheckAdmission(const v1::JobHeader& header,
+                                              const std::shared_ptr<const v1::Plan>& plan,
+                                              const std::shared_ptr<const v1::Manifest>& manifest) {
+  co_return scheduler_->CheckAdmission(header, *plan, *manifest);
 }
 
 void Dispatcher::AddJob(scheduler::JobSubmission submission) {

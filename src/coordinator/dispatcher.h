@@ -1,4 +1,4 @@
-// Runs the scheduler, and connects it to the workers and to a shard.
+// Runs the scheduler, and connects it to the workers and to the shards.
 #pragma once
 
 #include <map>
@@ -25,14 +25,16 @@ class Dispatcher final : public SchedulerLink {
   v1::PoolSnapshot GetSnapshot() const { return scheduler_->GetSnapshot(); }
   // Applies the store groups and the draining workers of `cell`, which must be durable.
   void SetCell(const v1::CellRecord& cell);
+  void SetTenantWeight(const std::string& tenant, double weight);
+  // Returns the completions since the last call, once there is one. For a single caller.
+  Task<std::vector<scheduler::JobCompletion>> TakeCompletions();
 
-  void SetTenantWeight(const std::string& tenant, double weight) override;
-  Task<absl::Status> CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
-                                    const v1::Manifest& manifest) override;
+  Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
+                                    const std::shared_ptr<const v1::Plan>& plan,
+                                    const std::shared_ptr<const v1::Manifest>& manifest) override;
   void AddJob(scheduler::JobSubmission submission) override;
   Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) override;
   Task<JobProgress> GetJobProgress(const v1::JobHeader& header) override;
-  Task<std::vector<scheduler::JobCompletion>> TakeCompletions() override;
   Task<void> PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
                                 v1::ObjectReference reference) override;
   void SetMinimumGeneration(const std::string& tenant, uint64_t generation) override;

@@ -1,4 +1,4 @@
-// Everything that a shard exchanges with the scheduler.
+// A shard's calls to the scheduler. Completions return through Shard::CompleteJob.
 #pragma once
 
 #include <memory>
@@ -20,21 +20,18 @@ struct JobProgress {
 // A shard owns its tenants' durable records, and the scheduler owns the workers. The link carries
 // no durable state: the scheduler's view costs time if it is stale, and never a right answer. Only
 // durable acceptances and generations are sent. Calls take effect in order, and whatever has a
-// response is a task, so the two ends need not share a process. Not thread-safe.
+// response is a task, so the two ends need not share a loop. Not thread-safe.
 class SchedulerLink {
  public:
   virtual ~SchedulerLink() = default;
 
-  virtual void SetTenantWeight(const std::string& tenant, double weight) = 0;
-
   // These four are the methods of scheduler::Scheduler.
-  virtual Task<absl::Status> CheckAdmission(const v1::JobHeader& header, const v1::Plan& plan,
-                                            const v1::Manifest& manifest) = 0;
+  virtual Task<absl::Status> CheckAdmission(
+      const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+      const std::shared_ptr<const v1::Manifest>& manifest) = 0;
   virtual void AddJob(scheduler::JobSubmission submission) = 0;
   virtual Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) = 0;
   virtual Task<JobProgress> GetJobProgress(const v1::JobHeader& header) = 0;
-  // Returns the completions since the last call, once there is one. For a single caller.
-  virtual Task<std::vector<scheduler::JobCompletion>> TakeCompletions() = 0;
 
   // Loads the keys of a tenant's next generation where its current ones are in use, and finishes
   // once no transfer of them remains. The transfers continue after a cancellation.

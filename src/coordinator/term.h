@@ -1,15 +1,19 @@
 // The active coordinator of a cell, from its election until it loses the lead.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 
+#include "coordinator/cell_registry.h"
 #include "coordinator/dispatcher.h"
 #include "coordinator/peer_set.h"
-#include "coordinator/shard/shard.h"
+#include "coordinator/shard_host.h"
 
 namespace keylease::coordinator {
 
-// Connects the gateways to the shard, and the shard to the scheduler. Not thread-safe.
+// Divides the tenants among the shards, and connects those to the gateways, the session and the
+// scheduler. The division is not stored: each term makes its own. Not thread-safe.
 class Term {
  public:
   struct Dependencies {
@@ -17,6 +21,9 @@ class Term {
     const v1::NodeConfig& config;
     metadata::CellSession& session;
     store::ObjectStore& stores;
+    const StoreClientFactory& create_store_client;
+    // One for each shard. If there is none, one shard runs on `runtime`.
+    const std::vector<std::shared_ptr<Runtime>>& shard_runtimes;
   };
 
   // The dependencies must outlive the term. `records` come from TakeOverCell.
@@ -42,20 +49,29 @@ class Term {
  private:
   using Gateways = PeerSet<v1::GatewayToCoordinator, v1::CoordinatorToGateway>;
 
-  Task<absl::StatusOr<v1::TenantRecord>> PublishTenant(absl::StatusOr<v1::TenantRecord*> tenant);
+  void StartShards(const Dependencies& dependencies, CellRecords records);
+  // For an unknown tenant, returns a shard that reports it as such.
+  ShardHost& FindShard(const std::string& tenant);
+  void PublishTenant(const v1::TenantRecord& tenant);
   Task<absl::StatusOr<v1::CellRecord>> PublishCell(absl::Status change_status);
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
+  Task<void> ForwardCompletions();
+  Task<void> DeleteInputsPerCell();
 
+  Runtime& runtime_;
   const v1::NodeConfig& config_;
-  metadata::CellSession& session_;
   store::ObjectStore& stores_;
   const std::string upload_token_key_;
   // Only its store groups may leave the process: a reference to any other could become invalid.
   v1::CellRecord durable_cell_;
+  // By tenant.
+  std::map<std::string, v1::CoordinatorToGateway::Tenant> gateway_settings_;
+  std::map<std::string, size_t> shard_indexes_;
+  CellRegistry cell_;
   Dispatcher dispatcher_;
-  Shard shard_;
+  std::deque<ShardHost> shards_;
   Gateways gateways_;
   TaskGroup tasks_;
 };

@@ -12,8 +12,8 @@ namespace keylease::metadata {
 namespace {
 
 // A batch stays within these unless its first commit alone exceeds them.
-constexpr size_t kBatchMutationCount = 2048;
-constexpr size_t kBatchBytes = size_t{1} << 20;
+constexpr size_t kBatchMutationCount = kMaxCommitMutationCount;
+constexpr size_t kBatchBytes = size_t{3} << 20;
 // Most of the members' CPU time is per transaction, not per record. So transactions that
 // many callers share are spaced out, while that of a lone caller is followed by the next at once.
 constexpr Duration kIntervalPerWaiter = std::chrono::milliseconds(1);

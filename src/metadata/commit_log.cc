@@ -20,7 +20,7 @@ constexpr size_t kMaxWriteBytes = kMaxCommitBytes + (size_t{1} << 20);
 constexpr size_t kMinCopiedRecordCount = 64;
 constexpr int kMaxCopyCount = 10;
 // Above the size of a full batch.
-constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
+constexpr size_t kMaxCopiedBytes = size_t{4} << 20;
 
 size_t CountBytes(const WriteSet& writes) {
   size_t byte_count = 0;

@@ -1,4 +1,5 @@
-// Random faults under load. KEYLEASE_HISTORY_COUNT sets the number of seeds.
+// Random faults under load, with zero to three shard loops. KEYLEASE_HISTORY_COUNT sets the number
+// of seeds.
 #include <cstdlib>
 
 #include "base/object_names.h"
@@ -11,18 +12,22 @@ using simulation::Simulator;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+constexpr std::array<const char*, 3> kTenants = {kTenant, "south", "west"};
 constexpr int kClientCount = 4;
 constexpr int kFaultCount = 15;
 
 class FaultHistory {
  public:
-  explicit FaultHistory(uint64_t seed) : cell_(seed) {}
+  explicit FaultHistory(uint64_t seed) : cell_(seed, seed % 4) {}
 
   // Returns the digest of the simulator's trace.
   uint64_t Run() {
     v1::TenantSettings settings;
     settings.set_submission_window_s(20);
-    cell_.UpdateSettings(settings);
+    for (const char* tenant : kTenants) {
+      if (tenant != std::string_view(kTenant)) cell_.AddTenant(tenant);
+      cell_.UpdateSettings(settings, tenant);
+    }
     for (int index = 0; index < kClientCount; ++index) clients_.Spawn(RunClient());
     clients_.Spawn(ReplaceGenerations());
     for (int index = 0; index < kFaultCount; ++index) InjectFault();
@@ -34,6 +39,8 @@ class FaultHistory {
 
  private:
   uint64_t Draw(uint64_t limit) { return cell_.simulator.DrawInteger(limit); }
+
+  const char* DrawTenant() { return kTenants[Draw(kTenants.size())]; }
 
   void InjectFault() {
     Simulator& simulator = cell_.simulator;
@@ -70,14 +77,16 @@ class FaultHistory {
         return cell_.cut_from_stores.clear();
       default:
         simulator.SetClockOffset(coordinator, seconds(static_cast<int64_t>(Draw(20)) - 10));
-        return wait();
+        wait();
+        // Each takeover divides the tenants anew.
+        cell_.shard_loop_count = Draw(4);
     }
   }
 
   Task<void> RunClient() {
     while (!is_stopping_) {
       co_await runtime_.Sleep(milliseconds(Draw(300)));
-      const v1::JobHeader header = cell_.MakeHeader();
+      const v1::JobHeader header = cell_.MakeHeader(DrawTenant());
       const absl::Status submission = (co_await cell_.SubmitJob(header)).status();
       if (!submission.ok()) {
         // The generation was replaced, or the submission window ended, during a fault.
@@ -101,8 +110,10 @@ class FaultHistory {
   Task<void> ReplaceGenerations() {
     while (!is_stopping_) {
       co_await runtime_.Sleep(milliseconds(Draw(10'000)));
-      const v1::JobHeader old_header = cell_.MakeHeader();
-      EXPECT_EQ(co_await cell_.CommitGeneration(cell_.MakeNextIdentity()), absl::OkStatus());
+      const v1::JobHeader old_header = cell_.MakeHeader(DrawTenant());
+      EXPECT_EQ(
+          co_await cell_.CommitGeneration(cell_.MakeNextIdentity(old_header.identity().tenant())),
+          absl::OkStatus());
       EXPECT_FALSE((co_await cell_.SubmitJob(old_header)).ok());
     }
   }
@@ -121,10 +132,15 @@ class FaultHistory {
     }
     EXPECT_FALSE(outcomes_.empty());
     EXPECT_EQ(cell_.GetCell().recent_job_count(), 0);
-    EXPECT_EQ(cell_.ReadTenant().result_bytes(), result_bytes);
-    EXPECT_EQ(cell_.CountObjects(GetTenantResultPrefix(kTenant)), outcomes_.size());
-    EXPECT_EQ(cell_.CountObjects(GetTenantInputPrefix(kTenant)), 0);
-    EXPECT_EQ(cell_.CountObjects("tenants/north/generations/"), 1);
+    size_t result_count = 0;
+    for (const char* tenant : kTenants) {
+      result_bytes -= cell_.ReadTenant(tenant).result_bytes();
+      result_count += cell_.CountObjects(GetTenantResultPrefix(tenant));
+      EXPECT_EQ(cell_.CountObjects(GetTenantInputPrefix(tenant)), 0);
+      EXPECT_EQ(cell_.CountObjects(std::string("tenants/") + tenant + "/generations/"), 1);
+    }
+    EXPECT_EQ(result_bytes, 0);
+    EXPECT_EQ(result_count, outcomes_.size());
   }
 
   SimulatedCell cell_;

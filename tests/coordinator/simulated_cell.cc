@@ -113,7 +113,8 @@ class SimulatedCell::Worker {
   TaskGroup tasks_;
 };
 
-SimulatedCell::SimulatedCell(uint64_t seed) : simulator(seed) {
+SimulatedCell::SimulatedCell(uint64_t seed, size_t shard_loop_count)
+    : simulator(seed), shard_loop_count(shard_loop_count) {
   for (const std::string& name : kCoordinators) AddPeer(config, name, Role::kCoordinator);
   for (const char* name : {"store-0", "store-1", "store-2"}) AddPeer(config, name, Role::kStore);
   link_.emplace(runtime_, GetCoordinatorEndpoints(config, "main"),
@@ -137,11 +138,14 @@ SimulatedCell::~SimulatedCell() {
 Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
   v1::NodeConfig own_config = config;
   *own_config.mutable_node() = *std::ranges::find(config.peers(), name, &v1::NodeDescription::name);
-  const auto create_store_client = [&](bool /*is_background*/) {
-    return std::make_unique<StoreClient>(*this, name, runtime);
+  const auto create_store_client = [this, name](Runtime& client_runtime, bool /*is_background*/) {
+    return std::make_unique<StoreClient>(*this, name, client_runtime);
   };
+  const std::vector shard_runtimes(shard_loop_count,
+                                   std::shared_ptr<Runtime>(std::shared_ptr<void>(), &runtime));
   const auto coordinator =
-      Coordinator::Create(runtime, own_config, {etcd.Connect(runtime, name), create_store_client})
+      Coordinator::Create(runtime, own_config,
+                          {etcd.Connect(runtime, name), create_store_client, shard_runtimes})
           .value();
   coordinators_[name] = coordinator.get();
   const absl::Cleanup unregister = [&] { coordinators_.erase(name); };

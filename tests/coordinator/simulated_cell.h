@@ -27,8 +27,9 @@ class SimulatedCell {
  public:
   using Response = absl::StatusOr<v1::TenantResponse>;
 
-  // Starts every node, and adds kTenant.
-  explicit SimulatedCell(uint64_t seed = 1);
+  // Starts every node, and adds kTenant. Shards with a loop of their own are called through their
+  // bridges, although the simulator has one loop for a node.
+  explicit SimulatedCell(uint64_t seed = 1, size_t shard_loop_count = 0);
   ~SimulatedCell();
 
   // For a coordinator or a worker that is not running.
@@ -96,6 +97,7 @@ class SimulatedCell {
       std::make_shared<store::InMemoryObjectStore::State>();
   // Coordinators that start later get these peers.
   v1::NodeConfig config;
+  size_t shard_loop_count;
   // The coordinators whose store calls time out.
   std::set<std::string> cut_from_stores;
   // The coordinators' quorum reads of archived jobs.

@@ -93,8 +93,8 @@ Task<void> SimulatedCluster::RunGateway(v1::NodeConfig config, Runtime& runtime)
 
 Task<void> SimulatedCluster::RunCoordinator(v1::NodeConfig config, Runtime& runtime) {
   const std::string& name = config.node().name();
-  const auto create_store_client = [&runtime](bool is_background) {
-    return store::CreateQuorumStore(runtime, {.is_background = is_background});
+  const auto create_store_client = [](Runtime& client_runtime, bool is_background) {
+    return store::CreateQuorumStore(client_runtime, {.is_background = is_background});
   };
   const auto node = coordinator::Coordinator::Create(
                         runtime, config, {etcd_.Connect(runtime, name), create_store_client})

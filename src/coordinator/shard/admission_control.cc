@@ -141,8 +141,8 @@ Task<absl::StatusOr<v1::TenantResponse>> AdmissionControl::AdmitJob(
     const JobDefinition& loaded = **definition;
     pool_capacity = plan::ValidateRecordCount(*loaded.plan.message, header.record_count());
     if (pool_capacity.ok()) {
-      pool_capacity = co_await context_.scheduler.CheckAdmission(header, *loaded.plan.message,
-                                                                 *loaded.manifest.message);
+      pool_capacity = co_await context_.scheduler.CheckAdmission(header, loaded.plan.message,
+                                                                 loaded.manifest.message);
     }
   }
   // The lookup comes last, because its result is exact only until the next suspension.

@@ -28,11 +28,10 @@ Task<absl::Status> PutRecord(store::ObjectStore& stores, uint32_t group, std::st
 
 }  // namespace
 
-Archiver::Archiver(const ShardContext& context, const Registry& registry, RecordBackup& backup,
-                   JobTable& table, InputTracker& inputs)
+Archiver::Archiver(const ShardContext& context, const Registry& registry, JobTable& table,
+                   InputTracker& inputs)
     : context_(context),
       registry_(registry),
-      backup_(backup),
       table_(table),
       inputs_(inputs),
       progressed_(context.runtime) {}
@@ -57,7 +56,7 @@ void Archiver::ArchiveSoon(JobPointer job) {
 
 Task<void> Archiver::RunQueue(uint32_t home_group, Queue& queue) {
   Semaphore batch_permits(context_.runtime, kMaxConcurrentBatchCount);
-  co_await backup_.WaitUntilCompared();
+  co_await context_.session.WaitUntilCompared();
   while (true) {
     while (queue.delayed_jobs.empty() && queue.due_jobs.empty()) co_await queue.pushed.Wait();
     if (queue.due_jobs.size() < kMaxBatchJobCount) co_await context_.runtime.Sleep(kBatchInterval);

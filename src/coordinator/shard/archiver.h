@@ -6,7 +6,6 @@
 
 #include "coordinator/shard/input_tracker.h"
 #include "coordinator/shard/job_table.h"
-#include "coordinator/shard/record_backup.h"
 #include "coordinator/shard/registry.h"
 #include "runtime/synchronization.h"
 
@@ -16,8 +15,8 @@ namespace keylease::coordinator {
 // that was interrupted. Each step is idempotent.
 class Archiver {
  public:
-  Archiver(const ShardContext& context, const Registry& registry, RecordBackup& backup,
-           JobTable& table, InputTracker& inputs);
+  Archiver(const ShardContext& context, const Registry& registry, JobTable& table,
+           InputTracker& inputs);
 
   // For a recent job that has an outcome. Call either once each time that a job becomes such a job.
   // The delay lets most clients fetch and delete the result first, which saves writing the record.
@@ -50,7 +49,6 @@ class Archiver {
 
   const ShardContext& context_;
   const Registry& registry_;
-  RecordBackup& backup_;
   JobTable& table_;
   InputTracker& inputs_;
   std::map<uint32_t, Queue> queues_;

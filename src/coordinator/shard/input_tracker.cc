@@ -20,19 +20,17 @@ uint64_t SumInputBytes(const v1::JobRecord& job) {
 
 }  // namespace
 
+bool HasInputsPerCell(const std::string& cell_name, const v1::JobRecord& job) {
+  return !job.inputs().empty() && job.inputs(0).name().starts_with(GetCellInputPrefix(cell_name));
+}
+
 InputTracker::InputTracker(const ShardContext& context, const Registry& registry)
     : context_(context), registry_(registry) {
   tasks_.Spawn(RunPeriodically(context.runtime, kDeletionInterval, [this] { StartDeletions(); }));
-  tasks_.Spawn(DeleteInputsPerCell());
 }
 
 std::string InputTracker::FormatAdmissionNumber(uint64_t number) const {
   return fmt::format("{:08x}{:012x}", context_.session.GetEpoch(), number);
-}
-
-bool InputTracker::HasInputsPerCell(const v1::JobRecord& job) const {
-  return !job.inputs().empty() &&
-         job.inputs(0).name().starts_with(GetCellInputPrefix(context_.cell_name));
 }
 
 std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name) {
@@ -42,7 +40,6 @@ std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name) {
 }
 
 void InputTracker::HoldJob(const v1::JobRecord& job) {
-  if (HasInputsPerCell(job)) ++per_cell_job_count_;
   tenants_[GetTenantName(job)].held_numbers.insert(job.admission_number());
   SetCharge(GetTenantName(job), job.admission_number(), SumInputBytes(job));
 }
@@ -56,7 +53,6 @@ void InputTracker::SetCharge(const std::string& tenant_name, const std::string& 
 }
 
 void InputTracker::ReleaseJob(const v1::JobRecord& job) {
-  if (HasInputsPerCell(job)) --per_cell_job_count_;
   const uint64_t charged_bytes = tenants_[GetTenantName(job)].charges[job.admission_number()];
   SetCharge(GetTenantName(job), job.admission_number(),
             charged_bytes - std::min(charged_bytes, SumInputBytes(job)));
@@ -74,7 +70,7 @@ void InputTracker::ReleaseAdmission(const std::string& tenant_name,
 }
 
 bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
-  return !HasInputsPerCell(job) &&
+  return !HasInputsPerCell(context_.cell_name, job) &&
          job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
 }
 
@@ -104,16 +100,6 @@ Task<void> InputTracker::DeleteUploads(std::string tenant_name, std::string admi
     co_await context_.runtime.Sleep(kDeletionInterval);
   }
   SetCharge(tenant_name, admission_number, 0);
-}
-
-Task<void> InputTracker::DeleteInputsPerCell() {
-  while (true) {
-    co_await context_.runtime.Sleep(kDeletionInterval);
-    if (per_cell_job_count_ > 0) continue;
-    co_await context_.session.WaitUntilDurable();
-    const std::string prefix = GetCellInputPrefix(context_.cell_name);
-    if ((co_await DeletePrefixInAllGroups(context_, prefix)).ok()) co_return;
-  }
 }
 
 }  // namespace keylease::coordinator

@@ -10,6 +10,9 @@
 
 namespace keylease::coordinator {
 
+// Whether the job's inputs have the names of releases up to 0.3, under one prefix for the cell.
+bool HasInputsPerCell(const std::string& cell_name, const v1::JobRecord& job);
+
 // A job's inputs are stored under its tenant and its admission number. The number is held from the
 // admission until the outcome, or until the admission ends without a job. A job is accepted only
 // with a held number, and a tenant's numbers increase, also from one epoch to the next. So once the
@@ -50,17 +53,13 @@ class InputTracker {
   };
 
   std::string FormatAdmissionNumber(uint64_t number) const;
-  bool HasInputsPerCell(const v1::JobRecord& job) const;
   void StartDeletions();
   Task<void> DeleteReleasedInputs(std::string tenant_name, std::string end);
   Task<void> DeleteUploads(std::string tenant_name, std::string admission_number);
-  Task<void> DeleteInputsPerCell();
 
   const ShardContext& context_;
   const Registry& registry_;
   std::map<std::string, Tenant> tenants_;
-  // The open jobs whose inputs have the names of releases up to 0.3, under one prefix per cell.
-  size_t per_cell_job_count_ = 0;
   TaskGroup tasks_;
 };
 

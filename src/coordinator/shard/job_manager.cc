@@ -19,6 +19,11 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kDeadlineCheckInterval{200};
 
+prometheus::Gauge& GetOpenJobGauge() {
+  static auto& gauge = GetGauge("open_jobs", "Accepted jobs without an outcome");
+  return gauge;
+}
+
 v1::JobState GetOutcomeState(const absl::Status& status) {
   if (status.ok()) return v1::JOB_STATE_SUCCEEDED;
   return HasErrorCode(status, ErrorCode::kCancelled) ? v1::JOB_STATE_CANCELLED
@@ -73,6 +78,8 @@ JobManager::JobManager(const ShardParts& parts)
       context_(parts.context),
       reporter_(context_.runtime),
       generation_drained_(context_.runtime) {
+  // Exports the gauge before the first job.
+  GetOpenJobGauge();
   // Identifiers start with the creation time, so the oldest job resumes first.
   std::multimap<std::string_view, JobPointer> jobs;
   for (const auto& [name, tenant] : parts_.registry.GetTenants()) {
@@ -83,12 +90,14 @@ JobManager::JobManager(const ShardParts& parts)
   for (const auto& [job_id, job] : jobs) {
     HasOutcome(*job) ? parts_.archiver.ArchiveAfterDelay(job) : ResumeJob(job);
   }
-  tasks_.Spawn(ReceiveCompletions());
   tasks_.Spawn(
       RunPeriodically(context_.runtime, kDeadlineCheckInterval, [this] { ExpireDeadlines(); }));
 }
 
+JobManager::~JobManager() { GetOpenJobGauge().Decrement(static_cast<double>(CountOpenJobs())); }
+
 JobManager::OpenJob& JobManager::AddOpenJob(const JobPointer& job) {
+  GetOpenJobGauge().Increment();
   // The timeout bounds the remaining time even if this node's clock is behind.
   const int64_t remaining_ms = std::min(
       static_cast<int64_t>(job->deadline_unix_ms() - context_.runtime.GetUnixMilliseconds()),
@@ -166,22 +175,16 @@ Task<void> JobManager::ScheduleJob(JobPointer job, bool has_noise_charges) {
     co_await parts_.backup.WaitUntilCopied(parts_.registry.GetTenants().at(GetTenantName(*job)));
     if (HasOutcome(*job)) co_return;
   }
+  if (GetOpenJob(*job).is_failing) co_return;
   context_.scheduler.AddJob({job, definition.plan.message, definition.manifest.message,
                              std::move(GetOpenJob(*job).input_content)});
-}
-
-Task<void> JobManager::ReceiveCompletions() {
-  while (true) {
-    for (scheduler::JobCompletion& completion : co_await context_.scheduler.TakeCompletions()) {
-      CompleteJob(std::move(completion));
-    }
-  }
 }
 
 void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   Tenant& open = tenants_[completion.tenant];
   auto entry = open.open_jobs.extract(completion.job_id);
   if (entry.empty()) return;
+  GetOpenJobGauge().Decrement();
   const JobPointer job = std::move(deadlines_.extract(entry.mapped().deadline).mapped());
   const auto count = open.open_job_counts.find(job->header().identity().generation());
   if (--count->second == 0) {
@@ -196,7 +199,7 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   ClearDigests(*job->mutable_inputs());
   job->set_state(GetOutcomeState(completion.status));
   job->set_finished_unix_ms(context_.runtime.GetUnixMilliseconds());
-  job->set_finished_cell_time_ms(parts_.registry.GetCellTimeMs());
+  job->set_finished_cell_time_ms(parts_.context.session.GetCellTimeMs());
   if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
   if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
   for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
@@ -219,6 +222,8 @@ Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Promise<std::
 }
 
 Task<void> JobManager::FailJob(JobPointer job, absl::Status error) {
+  if (HasOutcome(*job)) co_return;
+  GetOpenJob(*job).is_failing = true;
   // The scheduler also lacks a job whose completion is on its way, and whose results are stored.
   scheduler::JobCompletion completion =
       (co_await context_.scheduler.RemoveJob(job->header()))
@@ -309,8 +314,6 @@ Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(JobPointer job, 
 }
 
 void JobManager::ExpireDeadlines() {
-  static auto& open_job_count = GetGauge("open_jobs", "Accepted jobs without an outcome");
-  open_job_count.Set(static_cast<double>(CountOpenJobs()));
   std::vector<JobPointer> expired_jobs;
   const auto end = deadlines_.upper_bound(context_.runtime.GetTime());
   for (auto entry = deadlines_.begin(); entry != end; ++entry)

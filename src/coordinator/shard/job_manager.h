@@ -30,10 +30,14 @@ class JobManager {
  public:
   // Resumes the table's recent jobs.
   explicit JobManager(const ShardParts& parts);
+  ~JobManager();
 
   // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
   // `input_content` is empty, or a copy of its only input.
   void StartJob(const JobPointer& job, NoiseCharges noise_charges, std::string input_content);
+
+  // Commits the outcome, unless the job already has one.
+  void CompleteJob(scheduler::JobCompletion completion);
 
   // Returns the job once it has a durable outcome, or as it is after `timeout`.
   Task<absl::StatusOr<v1::TenantResponse>> WaitForJob(JobPointer job, Duration timeout);
@@ -59,6 +63,8 @@ class JobManager {
     std::string input_content;
     // Each is resumed once the outcome is durable, with JobCompletion::result_content.
     std::vector<Promise<std::string>> waiters;
+    // The scheduler has been told to remove the job, so it must not be added afterwards.
+    bool is_failing = false;
   };
   struct Tenant {
     // By job identifier.
@@ -74,11 +80,8 @@ class JobManager {
   Task<void> ScheduleAcceptedJob(JobPointer job);
   Task<void> ScheduleJob(JobPointer job, bool has_noise_charges);
   Task<void> FailJob(JobPointer job, absl::Status error);
-  // Commits the outcome, unless the job already has one.
-  void CompleteJob(scheduler::JobCompletion completion);
   Task<void> AnnounceOutcome(JobPointer job, std::vector<Promise<std::string>> waiters,
                              std::string result_content);
-  Task<void> ReceiveCompletions();
   void ExpireDeadlines();
 
   const ShardParts parts_;

@@ -80,10 +80,10 @@ absl::Status JobTable::CheckRecentJobLimit(const std::string& tenant) {
       GetRecentJobs(tenant).size() < kMaxRecentJobCount / tenants_.size()) {
     return absl::OkStatus();
   }
-  return MakeError(
-      ErrorCode::kOverloaded,
-      fmt::format("the cell has reached its limit of {} unarchived jobs", kMaxRecentJobCount),
-      std::chrono::seconds(1));
+  return MakeError(ErrorCode::kOverloaded,
+                   fmt::format("the tenant's shard has reached its limit of {} unarchived jobs",
+                               kMaxRecentJobCount),
+                   std::chrono::seconds(1));
 }
 
 bool JobTable::MayBeArchived(const Tenant& tenant, const std::string& job_id) const {

@@ -33,6 +33,16 @@ Task<absl::StatusOr<v1::CellRecord>> ReadCellBackup(store::ObjectStore& stores,
                                                                copies.back().content);
 }
 
+Task<absl::Status> WriteBackup(store::ObjectStore& stores, std::string prefix, uint64_t epoch,
+                               uint64_t revision, std::string content) {
+  const std::string name = fmt::format("{}{:016x}-{:016x}", prefix, epoch, revision);
+  absl::Status status =
+      (co_await stores.Put(kBackupGroup, name, Buffer(std::move(content)))).status();
+  // A repeated serialization of a map may differ in its order.
+  if (!status.ok() && !HasErrorCode(status, ErrorCode::kAlreadyExists)) co_return status;
+  co_return co_await stores.DeleteRange(kBackupGroup, prefix, name);
+}
+
 RecordBackup::RecordBackup(const ShardContext& context, Registry& registry)
     : context_(context), registry_(registry), copied_(context.runtime) {
   tasks_.Spawn(RunRounds());
@@ -49,25 +59,8 @@ Task<void> RecordBackup::WaitUntilCopied(const v1::TenantRecord& tenant) {
   while (!IsCopied(tenant.name(), revision)) co_await copied_.Wait();
 }
 
-Task<void> RecordBackup::WaitUntilCompared() {
-  while (registry_.GetCell().epoch() != context_.session.GetEpoch()) co_await copied_.Wait();
-}
-
-Task<void> RecordBackup::CompareWithStores() {
-  for (Backoff backoff(context_.runtime, {});; co_await backoff.Wait()) {
-    const auto backup = co_await ReadCellBackup(context_.stores, context_.cell_name);
-    if (!backup.ok()) continue;
-    if (backup->epoch() <= registry_.GetCell().epoch()) break;
-    // The next takeover reconciles the records.
-    context_.session.Close(MakeError(ErrorCode::kUnavailable, "etcd is older than the stores"));
-    co_await WaitUntilCancelled();
-  }
-  registry_.RecordComparison();
-  copied_.NotifyAll();
-}
-
 Task<void> RecordBackup::RunRounds() {
-  if (registry_.GetCell().epoch() != context_.session.GetEpoch()) co_await CompareWithStores();
+  co_await context_.session.WaitUntilCompared();
   Runtime& runtime = context_.runtime;
   Backoff backoff(runtime, {});
   for (TimePoint full_round_time = runtime.GetTime();;) {
@@ -75,11 +68,9 @@ Task<void> RecordBackup::RunRounds() {
                      runtime.Sleep(std::max(full_round_time - runtime.GetTime(), Duration())));
     if (runtime.GetTime() >= full_round_time) {
       full_round_time = runtime.GetTime() + kFullRoundInterval;
-      // Also makes the cell time durable, which retention and tombstone merging continue from.
-      registry_.CommitCell();
       for (const auto& [name, tenant] : registry_.GetTenants()) registry_.MarkChanged(name);
     }
-    const absl::Status status = co_await CopyRecords(registry_.TakeChanges());
+    const absl::Status status = co_await CopyRecords(registry_.TakeChangedTenants());
     if (status.ok()) {
       backoff.Reset();
     } else {
@@ -90,35 +81,24 @@ Task<void> RecordBackup::RunRounds() {
   }
 }
 
-Task<absl::Status> RecordBackup::CopyRecords(Registry::Changes changes) {
+Task<absl::Status> RecordBackup::CopyRecords(std::set<std::string> tenant_names) {
   std::vector<Task<absl::Status>> copies;
-  for (const std::string& name : changes.tenants) {
+  for (const std::string& name : tenant_names) {
     const v1::TenantRecord& tenant = registry_.GetTenants().at(name);
     if (!IsCopied(name, tenant.revision())) copies.push_back(CopyTenant(tenant));
   }
-  std::string cell = registry_.GetCell().SerializeAsString();
+  if (copies.empty()) co_return absl::OkStatus();
   co_await context_.session.WaitUntilDurable();
-  if (changes.has_cell) {
-    KL_CO_RETURN_IF_ERROR(
-        co_await WriteCopy(GetCellBackupPrefix(context_.cell_name), std::move(cell)));
-  }
   co_return co_await WhenAllSucceed(context_.runtime, std::move(copies), kMaxConcurrentCopyCount);
 }
 
 Task<absl::Status> RecordBackup::CopyTenant(v1::TenantRecord tenant) {
-  KL_CO_RETURN_IF_ERROR(co_await WriteCopy(GetTenantBackupPrefix(context_.cell_name, tenant.name()),
-                                           tenant.SerializeAsString()));
+  KL_CO_RETURN_IF_ERROR(co_await WriteBackup(
+      context_.stores, GetTenantBackupPrefix(context_.cell_name, tenant.name()),
+      context_.session.GetEpoch(), tenant.revision(), tenant.SerializeAsString()));
   copied_revisions_[tenant.name()] = tenant.revision();
   copied_.NotifyAll();
   co_return absl::OkStatus();
-}
-
-Task<absl::Status> RecordBackup::WriteCopy(std::string prefix, std::string content) {
-  const std::string name =
-      fmt::format("{}{:016x}-{:016x}", prefix, context_.session.GetEpoch(), ++copy_count_);
-  KL_CO_RETURN_IF_ERROR(
-      (co_await context_.stores.Put(kBackupGroup, name, Buffer(std::move(content)))).status());
-  co_return co_await context_.stores.DeleteRange(kBackupGroup, prefix, name);
 }
 
 }  // namespace keylease::coordinator

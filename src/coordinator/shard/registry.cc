@@ -21,21 +21,6 @@ bool Contains(const Strings& strings, const std::string& value) {
   return std::find(strings.begin(), strings.end(), value) != strings.end();
 }
 
-v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
-  constexpr uint64_t kGigabyte = 1'000'000'000;
-  v1::TenantSettings complete;
-  complete.set_weight(1);
-  complete.set_open_job_quota(10'000);
-  complete.set_submission_window_s(uint64_t{7} * 24 * 3600);
-  complete.set_call_rate_quota(20'000);
-  complete.set_input_quota_bytes(1'000 * kGigabyte);
-  complete.set_result_quota_bytes(10'000 * kGigabyte);
-  complete.set_key_quota_bytes(64 * kGigabyte);
-  complete.set_circuit_quota_bytes(16 * kGigabyte);
-  complete.MergeFrom(settings);
-  return complete;
-}
-
 absl::Status ValidateSettings(const v1::TenantSettings& settings) {
   if (settings.has_weight() &&
       !(settings.weight() >= kMinWeight && settings.weight() <= kMaxWeight)) {
@@ -64,6 +49,21 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
 
 }  // namespace
 
+v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
+  constexpr uint64_t kGigabyte = 1'000'000'000;
+  v1::TenantSettings complete;
+  complete.set_weight(1);
+  complete.set_open_job_quota(10'000);
+  complete.set_submission_window_s(uint64_t{7} * 24 * 3600);
+  complete.set_call_rate_quota(20'000);
+  complete.set_input_quota_bytes(1'000 * kGigabyte);
+  complete.set_result_quota_bytes(10'000 * kGigabyte);
+  complete.set_key_quota_bytes(64 * kGigabyte);
+  complete.set_circuit_quota_bytes(16 * kGigabyte);
+  complete.MergeFrom(settings);
+  return complete;
+}
+
 bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant) {
   static const v1::TenantSettings kDefaults = AddDefaults({});
   return tenant.settings().input_quota_bytes() == kDefaults.input_quota_bytes() &&
@@ -71,43 +71,7 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant) {
 }
 
 Registry::Registry(const ShardContext& context, CellRecords& records)
-    : context_(context),
-      cell_time_origin_(context_.runtime.GetTime() - std::chrono::milliseconds(std::max<uint64_t>(
-                                                         records.cell.cell_time_ms(), 1))),
-      cell_(std::move(records.cell)),
-      changed_(context.runtime),
-      tenants_(std::move(records.tenants)) {
-  for (auto& [name, tenant] : tenants_) *tenant.mutable_settings() = AddDefaults(tenant.settings());
-}
-
-absl::Status Registry::AddStoreGroup(const v1::StoreGroup& group) {
-  if (group.addresses_size() != 3) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("store group {} has {} addresses instead of 3", group.index(),
-                                 group.addresses_size()));
-  }
-  auto& groups = *cell_.mutable_store_groups();
-  const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
-    return other.index() == group.index();
-  });
-  if (known != groups.end() && !std::ranges::equal(known->addresses(), group.addresses())) {
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("store group {} has the addresses {}, which cannot change",
-                                 group.index(), fmt::join(known->addresses(), ", ")));
-  }
-  *(known == groups.end() ? groups.Add() : &*known) = group;
-  CommitCell();
-  return absl::OkStatus();
-}
-
-absl::Status Registry::SetWorkerDraining(const std::string& worker, bool draining) {
-  KL_RETURN_IF_ERROR(ValidateName("worker name", worker));
-  auto& workers = *cell_.mutable_draining_workers();
-  workers.erase(std::remove(workers.begin(), workers.end(), worker), workers.end());
-  if (draining) cell_.add_draining_workers(worker);
-  CommitCell();
-  return absl::OkStatus();
-}
+    : context_(context), tenants_(std::move(records.tenants)), changed_(context.runtime) {}
 
 absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
   const auto tenant = tenants_.find(name);
@@ -186,23 +150,12 @@ void Registry::CommitTenant(v1::TenantRecord& tenant) {
 }
 
 void Registry::MarkChanged(const std::string& tenant) {
-  changes_.tenants.insert(tenant);
+  changed_tenants_.insert(tenant);
   changed_.NotifyAll();
 }
 
 Task<void> Registry::WaitForChanges() {
-  while (!changes_.has_cell && changes_.tenants.empty()) co_await changed_.Wait();
-}
-
-uint64_t Registry::GetCellTimeMs() const {
-  return (context_.runtime.GetTime() - cell_time_origin_) / std::chrono::milliseconds(1);
-}
-
-void Registry::CommitCell() {
-  cell_.set_cell_time_ms(GetCellTimeMs());
-  context_.session.Commit({PutCell(cell_)});
-  changes_.has_cell = true;
-  changed_.NotifyAll();
+  while (changed_tenants_.empty()) co_await changed_.Wait();
 }
 
 }  // namespace keylease::coordinator

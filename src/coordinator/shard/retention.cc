@@ -24,7 +24,7 @@ void RetentionSweeper::StartSweeps() {
 }
 
 Task<void> RetentionSweeper::SweepTenant(const v1::TenantRecord& tenant) {
-  co_await parts_.backup.WaitUntilCompared();
+  co_await parts_.context.session.WaitUntilCompared();
   for (std::string start_after_job_id; tenant.settings().retention_s() != 0;) {
     const auto page = co_await parts_.table.ListArchived(tenant, start_after_job_id);
     if (!page.ok() || page->empty()) break;
@@ -45,7 +45,7 @@ bool RetentionSweeper::HasExpired(const v1::TenantRecord& tenant, const v1::JobR
   // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
   // protects a record that has no cell time.
   return retention_ms != 0 &&
-         job.finished_cell_time_ms() + retention_ms <= parts_.registry.GetCellTimeMs() &&
+         job.finished_cell_time_ms() + retention_ms <= parts_.context.session.GetCellTimeMs() &&
          job.finished_unix_ms() + retention_ms <= parts_.context.runtime.GetUnixMilliseconds();
 }
 

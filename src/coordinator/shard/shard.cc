@@ -33,28 +33,42 @@ Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, CellReco
     : context_(std::move(context)),
       registry_(context_, records),
       table_(context_, records),
-      generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {
-  for (const auto& [name, tenant] : registry_.GetTenants()) {
-    context_.scheduler.SetTenantWeight(name, tenant.settings().weight());
-  }
+      generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {}
+
+Task<absl::StatusOr<v1::TenantRecord>> Shard::CopyDurableTenant(
+    absl::StatusOr<v1::TenantRecord*> tenant) {
+  absl::StatusOr<v1::TenantRecord> copy =
+      tenant.ok() ? absl::StatusOr<v1::TenantRecord>(**tenant) : tenant.status();
+  co_await context_.session.WaitUntilDurable();
+  co_return copy;
 }
 
-v1::GetCellResponse Shard::DescribeCell() const {
+Task<absl::StatusOr<v1::TenantRecord>> Shard::CreateTenant(const v1::CreateTenantRequest& request) {
+  co_return co_await CopyDurableTenant(registry_.CreateTenant(request));
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenantRequest& request) {
+  co_return co_await CopyDurableTenant(registry_.UpdateTenant(request));
+}
+
+Task<v1::GetCellResponse> Shard::DescribeTenants() {
   v1::GetCellResponse response;
-  *response.mutable_cell() = registry_.GetCell();
   for (const auto& [name, tenant] : registry_.GetTenants()) *response.add_tenants() = tenant;
   response.set_open_job_count(jobs_.CountOpenJobs());
   response.set_recent_job_count(table_.CountRecentJobs());
-  return response;
+  co_await context_.session.WaitUntilDurable();
+  co_return response;
 }
 
 Task<v1::TenantResponse> Shard::HandleRequest(v1::TenantRequest& request) {
   Result result = co_await RunOperation(request);
-  if (result.ok()) co_return *std::move(result);
-  if (!IsRetryable(result.status())) co_await context_.session.WaitUntilDurable();
-  v1::TenantResponse response;
-  *response.mutable_error() = ToErrorProto(result.status());
-  co_return response;
+  if (!result.ok()) {
+    if (!IsRetryable(result.status())) co_await context_.session.WaitUntilDurable();
+    v1::Error error = ToErrorProto(result.status());
+    *result.emplace().mutable_error() = std::move(error);
+  }
+  result->set_id(request.id());
+  co_return *std::move(result);
 }
 
 Task<Shard::Result> Shard::ReturnWhenDurable(Result result) {

@@ -20,9 +20,19 @@ class Shard {
   // May move from `request`. A cancellation leaves the request applied either wholly or not at all.
   Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
 
-  Registry& GetRegistry() { return registry_; }
-  // Returns the records and the counts of jobs, which may not be durable yet.
-  v1::GetCellResponse DescribeCell() const;
+  void CompleteJob(scheduler::JobCompletion completion) {
+    jobs_.CompleteJob(std::move(completion));
+  }
+  // `groups` must be durable.
+  void SetStoreGroups(const std::vector<v1::StoreGroup>& groups) {
+    context_.stores.SetGroups(groups);
+  }
+
+  // These three finish once their result is durable.
+  Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(const v1::CreateTenantRequest& request);
+  Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(const v1::UpdateTenantRequest& request);
+  // Sets the tenants and the counts of jobs.
+  Task<v1::GetCellResponse> DescribeTenants();
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;
@@ -30,6 +40,8 @@ class Shard {
   Task<Result> RunOperation(v1::TenantRequest& request);
   Task<Result> DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id);
   Task<Result> ReturnWhenDurable(Result result);
+  Task<absl::StatusOr<v1::TenantRecord>> CopyDurableTenant(
+      absl::StatusOr<v1::TenantRecord*> tenant);
 
   const ShardContext context_;
   Registry registry_;
@@ -37,7 +49,7 @@ class Shard {
   DefinitionLoader definitions_{context_};
   JobTable table_;
   InputTracker inputs_{context_, registry_};
-  Archiver archiver_{context_, registry_, backup_, table_, inputs_};
+  Archiver archiver_{context_, registry_, table_, inputs_};
   const ShardParts parts_{context_, registry_, backup_, definitions_, table_, inputs_, archiver_};
   JobManager jobs_{parts_};
   AdmissionControl admissions_{parts_, jobs_};

@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "coordinator/metadata_link.h"
 #include "coordinator/scheduler_link.h"
-#include "metadata/cell_session.h"
 #include "runtime/runtime.h"
 #include "store/client/object_store.h"
 
@@ -17,7 +17,7 @@ namespace keylease::coordinator {
 // requests to retry are exempt, because they promise nothing.
 struct ShardContext {
   Runtime& runtime;
-  metadata::CellSession& session;
+  MetadataLink& session;
   store::ObjectStore& stores;
   SchedulerLink& scheduler;
   std::string cell_name;

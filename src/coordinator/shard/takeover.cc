@@ -197,7 +197,7 @@ Task<absl::StatusOr<CellRecords>> TakeOverCell(Runtime& runtime, const v1::NodeC
     LogEvent(LogLevel::kWarning, "metadata_reconciled", {{"epoch", session.GetEpoch()}});
   }
   // The cell record comes last, so that the next term repeats an interrupted reconciliation.
-  // Otherwise RecordBackup repeats the comparison once the stores respond.
+  // Otherwise CellRegistry repeats the comparison once the stores respond.
   if (read.ok()) cell.set_epoch(session.GetEpoch());
   cell.set_recovery_marker(session.GetRecoveryMarker());
   session.Commit({PutCell(cell)});

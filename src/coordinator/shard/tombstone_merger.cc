@@ -59,7 +59,7 @@ Task<void> TombstoneMerger::RunPasses() {
 // the cell time, which is never fast, plus the least offset of the wall clock over a whole window.
 // It is ahead only if the wall clock has been ahead for that long.
 bool TombstoneMerger::ObserveClock(uint64_t window_ms, v1::WatermarkRecord& record) const {
-  const uint64_t cell_time_ms = registry_.GetCellTimeMs();
+  const uint64_t cell_time_ms = context_.session.GetCellTimeMs();
   const auto offset_ms =
       static_cast<int64_t>(context_.runtime.GetUnixMilliseconds() - cell_time_ms);
   const uint64_t start_ms = record.period_start_cell_time_ms();
@@ -75,10 +75,10 @@ bool TombstoneMerger::ObserveClock(uint64_t window_ms, v1::WatermarkRecord& reco
 
 bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, v1::WatermarkRecord& record) const {
   if (!record.has_previous_clock_offset_ms()) return false;
-  const uint64_t now_ms =
-      std::min<uint64_t>(context_.runtime.GetUnixMilliseconds(),
-                         registry_.GetCellTimeMs() + std::min(record.previous_clock_offset_ms(),
-                                                              record.period_clock_offset_ms()));
+  const uint64_t now_ms = std::min<uint64_t>(
+      context_.runtime.GetUnixMilliseconds(),
+      context_.session.GetCellTimeMs() +
+          std::min(record.previous_clock_offset_ms(), record.period_clock_offset_ms()));
   if (window_ms > now_ms) return false;
   const uint64_t step_ms = std::min(window_ms / kStepsPerWindow, kMaxStepMs);
   // Without tombstones to merge, nothing is refused.

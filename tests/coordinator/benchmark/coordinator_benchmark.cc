@@ -2,7 +2,7 @@
 // workers are replaced by links that move no payload. Each job is admitted, accepted, awaited and
 // deleted.
 //
-// Usage: coordinator_benchmark [SECONDS [CONCURRENT_JOBS [WORKER_COUNT]]]
+// Usage: coordinator_benchmark [SHARD_COUNT [CONCURRENT_JOBS [WORKER_COUNT [SECONDS]]]]
 
 #include <fmt/format.h>
 
@@ -78,7 +78,8 @@ class Gateway {
  public:
   Gateway(Runtime& runtime, std::vector<Endpoint> coordinators,
           const std::vector<v1::JobHeader>& headers, size_t client_count)
-      : runtime_(runtime), client_(runtime, std::move(coordinators), [](const auto& /*update*/) {}) {
+      : runtime_(runtime),
+        client_(runtime, std::move(coordinators), [](const auto& /*update*/) {}) {
     for (size_t index = 0; index < client_count; ++index) {
       tasks_.Spawn(RunClient(headers[index % headers.size()]));
     }
@@ -135,8 +136,11 @@ struct Peer {
   std::optional<Object> object;
 };
 
-void RunBenchmark(std::chrono::seconds duration, size_t concurrent_job_count, size_t worker_count) {
-  const TestCluster cluster;
+void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t worker_count,
+                  std::chrono::seconds duration) {
+  deployment::LocalClusterOptions options;
+  options.settings.set_shard_count(shard_count);
+  const TestCluster cluster(options);
   std::vector<v1::JobHeader> headers;
   for (size_t index = 0; index < kTenantCount; ++index) {
     TestTenant tenant(cluster, fmt::format("tenant-{}", index), kCircuit);
@@ -155,14 +159,15 @@ void RunBenchmark(std::chrono::seconds duration, size_t concurrent_job_count, si
   }
   std::list<Peer<Gateway>> gateways;
   for (size_t index = 0; index < kGatewayCount; ++index) {
-    gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)}, coordinators,
-                          headers, concurrent_job_count / kGatewayCount);
+    gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)},
+                          coordinators, headers, concurrent_job_count / kGatewayCount);
   }
   const auto take_latencies = [&] {
     std::vector<double> latencies_s;
     for (Peer<Gateway>& gateway : gateways) {
-      std::ranges::copy(CallOnLoop(*gateway.runtime, [&] { return gateway.object->TakeLatencies(); }),
-                        std::back_inserter(latencies_s));
+      std::ranges::copy(
+          CallOnLoop(*gateway.runtime, [&] { return gateway.object->TakeLatencies(); }),
+          std::back_inserter(latencies_s));
     }
     std::ranges::sort(latencies_s);
     return latencies_s;
@@ -176,7 +181,7 @@ void RunBenchmark(std::chrono::seconds duration, size_t concurrent_job_count, si
   const v1::GetCellResponse last = cluster.GetClient().GetCell().value();
   const double busy_s = last.busy_seconds() - first.busy_seconds();
   fmt::print(
-      "{:.0f} jobs a minute, p50 {:.3f} s, p99 {:.3f} s; event loop: {:.0f} us per job, {:.0f}% "
+      "{:.0f} jobs a minute, p50 {:.3f} s, p99 {:.3f} s; main loop: {:.0f} us per job, {:.0f}% "
       "busy; {} recent jobs, {} takeovers\n",
       60 * latencies_s.size() / ToSeconds(duration), latencies_s.at(latencies_s.size() / 2),
       latencies_s.at(latencies_s.size() * 99 / 100), 1e6 * busy_s / latencies_s.size(),
@@ -190,6 +195,6 @@ int main(int argument_count, char** arguments) {
   const auto get_argument = [&](int index, size_t default_value) {
     return index < argument_count ? std::stoul(arguments[index]) : default_value;
   };
-  keylease::test::RunBenchmark(std::chrono::seconds(get_argument(1, 10)), get_argument(2, 3000),
-                               get_argument(3, 50));
+  keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 50),
+                               std::chrono::seconds(get_argument(4, 10)));
 }

@@ -1,0 +1,109 @@
+#include "coordinator/cell_registry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/identifiers.h"
+#include "coordinator/shard/record_backup.h"
+#include "coordinator/shard/records.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::chrono::seconds kCellTimeInterval{10};
+
+}  // namespace
+
+CellRegistry::CellRegistry(Runtime& runtime, metadata::CellSession& session,
+                           store::ObjectStore& stores, std::string cell_name, v1::CellRecord cell)
+    : runtime_(runtime),
+      session_(session),
+      stores_(stores),
+      cell_name_(std::move(cell_name)),
+      cell_(std::move(cell)),
+      cell_time_origin_(runtime.GetTime() -
+                        milliseconds(std::max<uint64_t>(cell_.cell_time_ms(), 1))) {
+  tasks_.Spawn(RunPeriodically(runtime, kCellTimeInterval, [this] { CommitCell(); }));
+  tasks_.Spawn(CopyChanges());
+}
+
+absl::Status CellRegistry::AddStoreGroup(const v1::StoreGroup& group) {
+  if (group.addresses_size() != 3) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("store group {} has {} addresses instead of 3", group.index(),
+                                 group.addresses_size()));
+  }
+  auto& groups = *cell_.mutable_store_groups();
+  const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
+    return other.index() == group.index();
+  });
+  if (known != groups.end() && !std::ranges::equal(known->addresses(), group.addresses())) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("store group {} has the addresses {}, which cannot change",
+                                 group.index(), fmt::join(known->addresses(), ", ")));
+  }
+  *(known == groups.end() ? groups.Add() : &*known) = group;
+  CommitCell();
+  return absl::OkStatus();
+}
+
+absl::Status CellRegistry::SetWorkerDraining(const std::string& worker, bool draining) {
+  KL_RETURN_IF_ERROR(ValidateName("worker name", worker));
+  auto& workers = *cell_.mutable_draining_workers();
+  workers.erase(std::remove(workers.begin(), workers.end(), worker), workers.end());
+  if (draining) cell_.add_draining_workers(worker);
+  CommitCell();
+  return absl::OkStatus();
+}
+
+uint64_t CellRegistry::GetCellTimeMs() const {
+  return (runtime_.GetTime() - cell_time_origin_) / milliseconds(1);
+}
+
+void CellRegistry::CommitCell() {
+  cell_.set_cell_time_ms(GetCellTimeMs());
+  session_.Commit({PutCell(cell_)});
+  ++commit_count_;
+  changed_.NotifyAll();
+}
+
+Task<void> CellRegistry::WaitUntilCompared() {
+  while (cell_.epoch() != GetEpoch()) co_await changed_.Wait();
+}
+
+Task<void> CellRegistry::CompareWithStores() {
+  for (Backoff backoff(runtime_, {});; co_await backoff.Wait()) {
+    const absl::StatusOr<v1::CellRecord> backup = co_await ReadCellBackup(stores_, cell_name_);
+    if (!backup.ok()) continue;
+    if (backup->epoch() <= cell_.epoch()) break;
+    // The next takeover reconciles the records.
+    session_.Close(MakeError(ErrorCode::kUnavailable, "etcd is older than the stores"));
+    co_await WaitUntilCancelled();
+  }
+  cell_.set_epoch(GetEpoch());
+  CommitCell();
+}
+
+Task<void> CellRegistry::CopyChanges() {
+  if (cell_.epoch() != GetEpoch()) co_await CompareWithStores();
+  for (Backoff backoff(runtime_, {});;) {
+    const uint64_t revision = commit_count_;
+    std::string content = cell_.SerializeAsString();
+    co_await session_.WaitUntilDurable();
+    const absl::Status status = co_await WriteBackup(stores_, GetCellBackupPrefix(cell_name_),
+                                                     GetEpoch(), revision, std::move(content));
+    if (!status.ok()) {
+      co_await backoff.Wait();
+      continue;
+    }
+    backoff.Reset();
+    while (commit_count_ == revision) co_await changed_.Wait();
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,32 @@
+// A shard's access to the leader's session.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "metadata/mutation.h"
+#include "runtime/task.h"
+
+namespace keylease::coordinator {
+
+// Not thread-safe.
+class MetadataLink {
+ public:
+  virtual ~MetadataLink() = default;
+
+  // These three are the methods of metadata::CellSession.
+  virtual uint64_t GetEpoch() const = 0;
+  virtual void Commit(std::vector<metadata::Mutation> mutations) = 0;
+  virtual Task<void> WaitUntilDurable() = 0;
+
+  // The cell time is at least 1. A term continues it from the last committed value with a monotonic
+  // clock, so between two readings it never advances by more than the real time, whatever the
+  // coordinators' wall clocks show.
+  virtual uint64_t GetCellTimeMs() const = 0;
+
+  // Finishes once the stores have shown that etcd is not older than they are, which is usually
+  // before the term starts. Whatever deletes results or replaces a record's copy waits for this.
+  virtual Task<void> WaitUntilCompared() = 0;
+};
+
+}  // namespace keylease::coordinator

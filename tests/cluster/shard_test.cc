@@ -1,0 +1,42 @@
+// A coordinator with several shards, each on a thread of its own.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+TEST(ShardTest, EveryTenantKeepsItsJobsWhenTheLeaderChanges) {
+  deployment::LocalClusterOptions options;
+  options.settings.set_shard_count(3);
+  const TestCluster cluster(options);
+  std::list<TestTenant> tenants;
+  // The next leader divides them in order of name, and this one in order of creation.
+  for (int index = 4; index > 0; --index) tenants.emplace_back(cluster, fmt::format("t{}", index));
+  ThrowIfError(cluster.GetProcesses().StopNodes(ListNodeNames(cluster, Role::kWorker)));
+  std::vector<std::pair<TestTenant*, TestBatch>> jobs;
+  for (TestTenant& tenant : tenants) {
+    for (int count = 0; count < 5; ++count) {
+      jobs.emplace_back(&tenant, tenant.EncryptRecords(2));
+      ASSERT_EQ(tenant.GetJobs().Submit(jobs.back().second.ciphertexts).status(), absl::OkStatus());
+    }
+    ASSERT_EQ(tenant.GetJobs().Delete({jobs.back().second.GetJobId()}), absl::OkStatus());
+    jobs.pop_back();
+  }
+  EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), jobs.size());
+
+  ThrowIfError(cluster.GetProcesses().StopNodes({cluster.WaitForLeader(Role::kCoordinator)}));
+  ThrowIfError(cluster.GetProcesses().StartAllNodes());
+  for (const auto& [tenant, batch] : jobs) EXPECT_EQ(tenant->VerifyResult(batch), absl::OkStatus());
+  for (TestTenant& tenant : tenants) {
+    ASSERT_EQ(tenant.GenerateKeys(), absl::OkStatus());
+    EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(2)), absl::OkStatus());
+  }
+  EXPECT_EQ(cluster.GetClient().GetCell().value().tenants_size(), tenants.size());
+}
+
+}  // namespace
+}  // namespace keylease::test

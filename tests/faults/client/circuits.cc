@@ -83,6 +83,17 @@ Layer MakeElementLayer(Json node, double (*function)(double)) {
           }};
 }
 
+Layer MakeRollingSumLayer(size_t window) {
+  const auto sum_windows = [window](std::span<const double> input) {
+    Row output;
+    for (auto first = input.begin(); first + window <= input.end(); ++first) {
+      output.push_back(std::accumulate(first, first + window, 0.0));
+    }
+    return output;
+  };
+  return {{{"op", "rolling_sum"}, {"window", window}}, sum_windows};
+}
+
 }  // namespace
 
 size_t DrawInteger(Random& random, size_t min, size_t max) {
@@ -118,16 +129,18 @@ Circuit GenerateMatrixProduct(Random& random) {
 }
 
 Circuit GenerateRollingSum(Random& random, size_t length) {
-  const size_t window = DrawInteger(random, 7, 48);
-  const auto sum_windows = [window](std::span<const double> input) {
-    Row output;
-    for (auto first = input.begin(); first + window <= input.end(); ++first) {
-      output.push_back(std::accumulate(first, first + window, 0.0));
-    }
-    return output;
-  };
-  return ChainLayers("rolling_sum", length,
-                     {{{{"op", "rolling_sum"}, {"window", window}}, sum_windows}});
+  return ChainLayers("rolling_sum", length, {MakeRollingSumLayer(DrawInteger(random, 7, 48))});
+}
+
+Circuit MakePublishedSum() {
+  constexpr size_t kLength = 8;
+  constexpr size_t kWindow = 2;
+  Circuit circuit = ChainLayers("published_sum", kLength, {MakeRollingSumLayer(kWindow)});
+  Json json = Json::parse(circuit.json);
+  json.update({{"publish", true}, {"max_published_outputs", kMaxPublishedOutputs}});
+  circuit.json = json.dump();
+  circuit.published_outputs_per_record = kLength - kWindow + 1;
+  return circuit;
 }
 
 Circuit GenerateDeepNetwork(Random& random, size_t width) {

@@ -14,6 +14,7 @@ namespace keylease::faults {
 using Random = std::mt19937_64;
 
 inline constexpr double kMaxError = 0.001;
+inline constexpr size_t kMaxPublishedOutputs = 4000;
 
 // Returns an integer in [min, max].
 size_t DrawInteger(Random& random, size_t min, size_t max);
@@ -31,6 +32,8 @@ struct Circuit {
   size_t input_length = 0;
   // Maps one record, with its inputs concatenated, to its output row.
   std::function<std::vector<double>(std::span<const double>)> evaluate_record;
+  // Positive if the circuit has `publish`.
+  size_t published_outputs_per_record = 0;
 };
 
 Circuit GenerateRiskScore(Random& random);
@@ -39,5 +42,7 @@ Circuit GenerateRollingSum(Random& random, size_t length);
 Circuit GenerateDeepNetwork(Random& random, size_t width);
 // The element-wise product of two inputs.
 Circuit MakeElementProduct();
+// A rolling sum with `publish` and kMaxPublishedOutputs.
+Circuit MakePublishedSum();
 
 }  // namespace keylease::faults

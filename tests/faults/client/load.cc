@@ -108,6 +108,7 @@ void Load::CreateTenants() {
   definitions.push_back({"retained", "model-256", {MakeElementProduct()}});
   definitions.back().settings.set_retention_s(kRetentionSeconds);
   definitions.back().settings.set_submission_window_s(kDefaultSubmissionWindowSeconds);
+  definitions.push_back({"publishing", "model-256", {MakePublishedSum()}});
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];

@@ -243,6 +243,10 @@ Json RecordedTenant::BeginSubmitEvent(const Submission& submission) const {
   event["input_bytes"] = input_bytes;
   event["input_sample"] = SampleBytes(submission.batch.GetParts().front());
   event["age_s"] = GetMonotonicSeconds() - job.creation_seconds;
+  if (const size_t output_count = job.circuit->published_outputs_per_record; output_count > 0) {
+    event["published_outputs"] = output_count * job.header.record_count();
+    event["max_published_outputs"] = kMaxPublishedOutputs;
+  }
   if (job.is_mixed) event["is_mixed"] = true;
   if (job.input_seeds.size() > 1) event["payload_index"] = submission.payload_index;
   return event;

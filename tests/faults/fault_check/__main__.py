@@ -26,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--half", type=int, choices=(0, 1), help="run only every second case")
     run.add_argument("--sanitized", action="store_true", help="skip the checks of process memory")
     broken = commands.add_parser("break", help="require a violation from each broken build")
+    broken.add_argument("--patches", default="*", help="a glob pattern for their names")
     for command in (run, broken):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--output", type=Path, help="keeps histories and logs after a success")
@@ -37,7 +38,9 @@ def parse_arguments() -> argparse.Namespace:
 def run_clusters(arguments: argparse.Namespace, output_directory: Path) -> bool:
     """Returns whether the command succeeded."""
     if arguments.command == "break":
-        undetected_names = find_undetected_patches(output_directory, arguments.seed)
+        undetected_names = find_undetected_patches(
+            output_directory, arguments.seed, arguments.patches
+        )
         print(f"undetected patches: {', '.join(undetected_names) or 'none'}")
         return not undetected_names
     profile = dataclasses.replace(PROFILES[arguments.profile], is_sanitized=arguments.sanitized)

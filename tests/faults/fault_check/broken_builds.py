@@ -10,21 +10,13 @@ from fault_check.single_cluster import Profile
 
 SOURCE_DIRECTORY = Path(__file__).parents[3]
 PATCH_DIRECTORY = Path(__file__).parents[1] / "patches"
-# The directed cases that run against each broken build, by the promise in the patch's name.
-CASES_BY_PROMISE = {
-    "P1": ["substitute_resident_keys", "substitute_stored_keys"],
-    "P2": [
-        "lose_store_quorum",
-        "submit_without_store_quorum",
-        "roll_back_merged_tombstones",
-        "replace_leader_across_checkpoints",
-    ],
-    "P3": ["regenerate_and_search"],
-    "P4": ["interrupt_regenerations"],
-    "P5": ["exceed_key_budgets", "fill_budget_with_expansions"],
-    "G3": ["replace_leader_across_checkpoints"],
-    "G8": ["exhaust_result_quota", "exhaust_input_quota"],
-}
+# Precedes the directed cases that must expose a patch, in its description.
+CASES_PREFIX = "Cases: "
+
+
+def list_case_names(patch: Path) -> list[str]:
+    lines = patch.read_text().splitlines()
+    return next(line for line in lines if line.startswith(CASES_PREFIX)).split()[1:]
 
 
 def build_programs(tree: Path) -> Path:
@@ -35,8 +27,8 @@ def build_programs(tree: Path) -> Path:
     return build_directory / "bin"
 
 
-def find_undetected_patches(output_directory: Path, seed: int) -> list[str]:
-    """Returns the patches whose promise the check did not report as violated."""
+def find_undetected_patches(output_directory: Path, seed: int, pattern: str) -> list[str]:
+    """Returns the patches that match `pattern` and whose promise was not reported as violated."""
     tree = output_directory / "tree"
     shutil.copytree(
         SOURCE_DIRECTORY,
@@ -48,7 +40,7 @@ def find_undetected_patches(output_directory: Path, seed: int) -> list[str]:
         ],
     )
     undetected_names = []
-    for patch in sorted(PATCH_DIRECTORY.glob("*.patch")):
+    for patch in sorted(PATCH_DIRECTORY.glob(f"{pattern}.patch")):
         print(f"== {patch.name}", flush=True)
         promise = patch.name.partition("-")[0].upper()
         patch_command = (
@@ -62,7 +54,7 @@ def find_undetected_patches(output_directory: Path, seed: int) -> list[str]:
             patch,
         )
         run_command(*patch_command, "--forward")
-        profile = Profile(case_names=CASES_BY_PROMISE[promise])
+        profile = Profile(case_names=list_case_names(patch))
         programs = build_programs(tree)
         if promise not in run_profile(profile, programs, output_directory / patch.stem, seed):
             undetected_names.append(patch.name)

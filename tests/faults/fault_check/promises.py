@@ -332,11 +332,28 @@ def check_input_quotas(history: History) -> Violations:
             yield f"unfinished jobs held {input_bytes} input bytes; the quota is {quota_bytes}"
 
 
+def check_published_outputs(history: History) -> Violations:
+    """Under one secret, jobs are accepted up to max_published_outputs and refused only above it."""
+    submissions = [
+        (job, job.calls[0]) for job in history.jobs if "published_outputs" in job.calls[0]
+    ]
+    totals: Counter[tuple[str, int]] = Counter()
+    for job, call in submissions:
+        totals[job.tenant, job.generation] += call["published_outputs"] if job.records else 0
+        if job.records and totals[job.tenant, job.generation] > call["max_published_outputs"]:
+            yield f"{job} raised the published outputs to {totals[job.tenant, job.generation]}"
+    for job, call in submissions:
+        total = totals[job.tenant, job.generation] + call["published_outputs"]
+        if not job.records and total <= call["max_published_outputs"]:
+            yield f"{job} was refused, although the published outputs would have been {total}"
+
+
 def is_answer_permitted(history: History, submission: Event) -> bool:
     is_caused_by_code: dict[str, bool] = {
         "MIXED_GENERATIONS": "is_mixed" in submission,
         "FAILED_PRECONDITION": "upload_tokens" in submission,
-        "LIMIT_EXCEEDED": history.tenant_settings[submission["tenant"]]["result_quota_bytes"] > 0,
+        "LIMIT_EXCEEDED": history.tenant_settings[submission["tenant"]]["result_quota_bytes"] > 0
+        or "published_outputs" in submission,
     }
     code = submission["code"]
     return is_caused_by_code.get(
@@ -454,7 +471,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
         check_expectations,
         check_run_is_complete,
     ],
-    "G8": [check_result_quotas, check_input_quotas],
+    "G8": [check_result_quotas, check_input_quotas, check_published_outputs],
 }
 
 

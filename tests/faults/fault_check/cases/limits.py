@@ -11,6 +11,8 @@ from fault_check.testbed import STORES, WORKERS, Testbed, drain_workers, replace
 MAX_QUOTA_JOB_COUNT = 100
 # More than a change of coordinator may miscount, and less than the quota.
 FAILOVER_RESULT_BYTES = 30 << 20
+# They have about as many outputs as the circuit `published_sum` may publish.
+PUBLISHED_JOB_COUNT = 48
 # Exceeds the 4,096 inputs of one tenant that may wait in a gateway.
 BURST_JOB_COUNT = 5000
 # Each of EXPANDING_TENANTS has 100 MiB of seeded keys, and as many bytes of expansions.
@@ -90,6 +92,20 @@ def exhaust_input_quota(testbed: Testbed) -> None:
     submissions.result(STEP_TIMEOUT_S)
     load.run_step("wait_for_jobs", tenant=tenant)
     cluster.log.append_event("required_success", begin=begin, tenant=tenant)
+
+
+def exhaust_published_outputs(testbed: Testbed) -> None:
+    """Replaces the leader amid submissions, below and above the limit. New keys must lift it."""
+    load, tenant = testbed.load, "publishing"
+    load.run_jobs(tenant, "published_sum", PUBLISHED_JOB_COUNT // 4)
+    for _ in range(2):
+        submissions = load.start_submissions(tenant, "published_sum", PUBLISHED_JOB_COUNT)
+        replace_leader(testbed, "kill_during_publication")
+        submissions.result(STEP_TIMEOUT_S)
+    load.run_jobs(tenant, "published_sum", PUBLISHED_JOB_COUNT // 4)
+    load.run_step("generate_keys", tenant=tenant, immediate=False)
+    with testbed.record_window("required_success", tenant=tenant):
+        load.run_jobs(tenant, "published_sum", 2)
 
 
 def interrupt_burst(testbed: Testbed) -> None:

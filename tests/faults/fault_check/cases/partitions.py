@@ -39,9 +39,14 @@ def partition_leader_from_roles(testbed: Testbed) -> None:
         partition_from_role(testbed, "coordinator", peer_role)
 
 
-def partition_leader_one_way(testbed: Testbed) -> None:
+def partition_leader_in_part(testbed: Testbed) -> None:
+    """The leader's packets to a role are lost, or it reaches one store and so no quorum."""
     for peer_role in ("gateway", "worker", "store"):
         partition_from_role(testbed, "coordinator", peer_role, is_one_way=True)
+    leader = testbed.cluster.find_leader("coordinator")
+    testbed.record_fault("partial_partition", leader, peer_role="store")
+    with testbed.cluster.network.partition_nodes([leader], testbed.generator.sample(STORES, 2)):
+        testbed.probe_service(f"{leader} reaches only one store")
 
 
 def partition_followers_from_roles(testbed: Testbed) -> None:

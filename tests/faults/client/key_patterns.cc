@@ -7,6 +7,7 @@
 #include "absl/strings/escaping.h"
 #include "base/digest.h"
 #include "ckks/keys/resident_key.h"
+#include "ckks/ring/catalog.h"
 #include "client/client.h"
 #include "client/key_generator.h"
 #include "deployment/cluster_client.h"
@@ -47,6 +48,13 @@ std::vector<StoredSecret> LoadSecrets(const fs::path& home_directory,
 v1::Manifest FetchManifest(const fs::path& home_directory) {
   return RequireValue(
       RequireValue(client::Client::Open(home_directory))->GetKeyService().GetManifest());
+}
+
+// Under `auto`, a seed gives another secret in each ring of the catalog.
+std::vector<ckks::Parameters> ListRings(const v1::Manifest& manifest) {
+  const auto choice = RequireValue(ckks::ParameterChoice::FromProto(manifest.parameters()));
+  if (const ckks::Parameters* fixed = choice.GetFixed()) return {*fixed};
+  return {ckks::GetCatalog().begin(), ckks::GetCatalog().end()};
 }
 
 // Concatenates the low `bit_count` bits of each value, least significant first.
@@ -149,9 +157,10 @@ std::vector<Pattern> ListSecretPatterns(const fs::path& homes_directory) {
   std::vector<Pattern> patterns;
   for (const auto& home : fs::directory_iterator(homes_directory)) {
     const v1::Manifest manifest = FetchManifest(home.path());
-    const auto context = RequireValue(ckks::Context::FromProto(manifest.parameters()));
-    for (const StoredSecret& secret : LoadSecrets(home.path(), manifest.identity())) {
-      AddSecretPatterns(context, secret, patterns);
+    const std::vector<StoredSecret> secrets = LoadSecrets(home.path(), manifest.identity());
+    for (const ckks::Parameters& ring : ListRings(manifest)) {
+      const auto context = RequireValue(ckks::Context::FromProto(ring.ToProto()));
+      for (const StoredSecret& secret : secrets) AddSecretPatterns(context, secret, patterns);
     }
   }
   return patterns;

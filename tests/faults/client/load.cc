@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kTenantCount = 8;
 constexpr size_t kClientThreadCount = 32;
 constexpr size_t kLightClientThreadCount = 3;
+constexpr size_t kAutoTenantCount = 2;
+constexpr size_t kAutoClientThreadCount = 2;
+// Of the full traffic's rate. Each of these jobs has about ten times the bytes of another.
+constexpr double kAutoRateFraction = 1.0 / 30;
 constexpr double kLightJobsPerSecond = 24;
 constexpr std::array kSubmissionWindowsSeconds = {20, 3};
 constexpr uint64_t kResultQuotaBytes = 48 << 20;
@@ -22,6 +26,9 @@ constexpr uint64_t kInputQuotaBytes = 512 << 10;
 // 24 days. One flipped bit makes it 5 s.
 constexpr uint64_t kRetentionSeconds = (1 << 21) + 5;
 constexpr uint64_t kDefaultSubmissionWindowSeconds = 7 * 86400;
+// Means of exponential distributions.
+constexpr double kRegenerationIntervalSeconds = 6;
+constexpr double kAutoRegenerationIntervalSeconds = 20;
 constexpr double kZipfExponent = 1.1;
 constexpr double kArchivalTimeoutSeconds = 180;
 // In the order of MakeTrafficCircuits.
@@ -30,6 +37,8 @@ constexpr std::array kCircuitWeights = {43, 24, 19, 10, 4};
 std::string GetTrafficTenantName(size_t index) { return fmt::format("tenant-{}", index); }
 
 std::string GetMergingTenantName(size_t index) { return fmt::format("merging-{}", index); }
+
+std::string GetAutoTenantName(size_t index) { return fmt::format("auto-{}", index); }
 
 std::vector<Circuit> MakeTrafficCircuits(Random& random, size_t slot_count) {
   return {GenerateRiskScore(random), GenerateMatrixProduct(random),
@@ -55,7 +64,7 @@ Load::Load(LoadOptions options)
     traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunClient(stop); });
   }
   traffic_threads_.emplace_back([this](const std::stop_token& stop) {
-    RunRegenerations(stop, std::bind_front(&Load::DrawTenant, this));
+    RunRegenerations(stop, std::bind_front(&Load::DrawTenant, this), kRegenerationIntervalSeconds);
   });
   light_traffic_ = std::make_unique<LightTraffic>(
       std::vector{&GetTenant(GetMergingTenantName(0)), &GetTenant(GetMergingTenantName(1))});
@@ -63,7 +72,15 @@ Load::Load(LoadOptions options)
     traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunLightClient(stop); });
   }
   traffic_threads_.emplace_back([this](const std::stop_token& stop) {
-    RunRegenerations(stop, std::bind_front(&LightTraffic::DrawTenant, light_traffic_.get()));
+    RunRegenerations(stop, std::bind_front(&LightTraffic::DrawTenant, light_traffic_.get()),
+                     kRegenerationIntervalSeconds);
+  });
+  for (size_t index = 0; index < kAutoClientThreadCount; ++index) {
+    traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunAutoClient(stop); });
+  }
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) {
+    RunRegenerations(stop, std::bind_front(&Load::DrawAutoTenant, this),
+                     kAutoRegenerationIntervalSeconds);
   });
 }
 
@@ -109,6 +126,12 @@ void Load::CreateTenants() {
   definitions.back().settings.set_retention_s(kRetentionSeconds);
   definitions.back().settings.set_submission_window_s(kDefaultSubmissionWindowSeconds);
   definitions.push_back({"publishing", "model-256", {MakePublishedSum()}});
+  for (size_t index = 0; index < kAutoTenantCount; ++index) {
+    definitions.push_back({GetAutoTenantName(index),
+                           "auto",
+                           {GenerateRiskScore(random), GenerateMatrixProduct(random),
+                            GenerateRollingSum(random, 256), MakeElementProduct()}});
+  }
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];
@@ -130,6 +153,25 @@ RecordedTenant& Load::DrawTenant(Random& random) {
       kTenantCount, 0.5, kTenantCount + 0.5,
       [](double rank) { return std::pow(rank, -kZipfExponent); });
   return GetTenant(GetTrafficTenantName(distribution(random)));
+}
+
+RecordedTenant& Load::DrawAutoTenant(Random& random) {
+  return GetTenant(GetAutoTenantName(DrawInteger(random, 0, kAutoTenantCount - 1)));
+}
+
+void Load::RunAutoClient(const std::stop_token& stop) {
+  Random random = MakeRandom();
+  const double mean_delay_s =
+      kAutoClientThreadCount / (kAutoRateFraction * options_.jobs_per_second);
+  while (SleepUnlessStopped(DrawDelay(random, mean_delay_s), stop)) {
+    if (traffic_level_ != TrafficLevel::kFull) continue;
+    RecordedTenant& tenant = DrawAutoTenant(random);
+    const auto& circuits = tenant.GetCircuits();
+    const Circuit& circuit = circuits[DrawInteger(random, 0, circuits.size() - 1)];
+    // Each order of magnitude is as likely, so that the batches have different plans.
+    const size_t record_count = DrawInteger(random, 1, size_t{1} << DrawInteger(random, 0, 8));
+    RunSubmission(tenant, tenant.Encrypt(circuit, random, {.record_count = record_count}), random);
+  }
 }
 
 void Load::RunClient(const std::stop_token& stop) {
@@ -160,20 +202,22 @@ void Load::RunJob(Random& random) {
                                                      kCircuitWeights.end());
   const Circuit& circuit = tenant.GetCircuits()[circuit_indexes(random)];
   const bool has_several_parts = circuit.name == "element_product" && DrawEvent(random, 0.01);
-  const Submission submission = tenant.Encrypt(circuit, random, {has_several_parts});
-  Job& job = *submission.job;
+  accepted_count_ +=
+      RunSubmission(tenant, tenant.Encrypt(circuit, random, {has_several_parts}), random);
+}
 
+bool Load::RunSubmission(RecordedTenant& tenant, const Submission& submission, Random& random) {
+  Job& job = *submission.job;
   std::future<bool> concurrent_retry;
   if (DrawEvent(random, 0.02)) {
     concurrent_retry = std::async(std::launch::async, [&] { return tenant.Submit(submission); });
   }
   const bool is_accepted = tenant.Submit(submission, DrawEvent(random, 0.5) ? 2000 : 0);
-  if (!has_several_parts && DrawEvent(random, 0.05)) {
+  if (submission.batch.GetPartCount() == 1 && DrawEvent(random, 0.05)) {
     const std::lock_guard lock(mutex_);
     retained_submissions_.push_back(submission);
   }
-  if (!is_accepted) return;
-  ++accepted_count_;
+  if (!is_accepted) return false;
   if (DrawEvent(random, 0.04)) tenant.Cancel(job);
   if (DrawEvent(random, 0.02)) tenant.Delete(job);
   if (!job.is_settled || DrawEvent(random, 0.1)) tenant.WaitForOutcome(job);
@@ -181,6 +225,7 @@ void Load::RunJob(Random& random) {
     other.ReadForeignJob(job);
   }
   if (DrawEvent(random, 0.1)) tenant.Delete(job);
+  return true;
 }
 
 void Load::RetryRetainedBatch(Random& random) {
@@ -195,9 +240,10 @@ void Load::RetryRetainedBatch(Random& random) {
 }
 
 void Load::RunRegenerations(const std::stop_token& stop,
-                            const std::function<RecordedTenant&(Random&)>& draw_tenant) {
+                            const std::function<RecordedTenant&(Random&)>& draw_tenant,
+                            double mean_interval_s) {
   Random random = MakeRandom();
-  while (SleepUnlessStopped(DrawDelay(random, 6), stop)) {
+  while (SleepUnlessStopped(DrawDelay(random, mean_interval_s), stop)) {
     if (traffic_level_ == TrafficLevel::kIdle) continue;
     RecordedTenant& tenant = draw_tenant(random);
     std::jthread concurrent_regeneration;

@@ -29,7 +29,7 @@ struct LoadOptions {
 // neither.
 enum class TrafficLevel { kIdle, kNone, kLight, kFull };
 
-// Thread-safe. The tenants `tenant-N` carry the background traffic. LightTraffic uses
+// Thread-safe. The tenants `tenant-N` and `auto-N` carry the background traffic. LightTraffic uses
 // `merging-N`, and only directed steps use the other tenants.
 class Load {
  public:
@@ -56,7 +56,8 @@ class Load {
   RecordedTenant& GetTenant(const std::string& tenant_name) { return *tenants_.at(tenant_name); }
   // Jobs in flight continue.
   void SetTrafficLevel(TrafficLevel level) { traffic_level_ = level; }
-  // Counts the light traffic's jobs only while there is no other traffic.
+  // Counts the light traffic's jobs only while there is no other traffic, and never those of
+  // `auto-N`.
   uint64_t GetAcceptedCount() const { return accepted_count_; }
 
   // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
@@ -67,12 +68,18 @@ class Load {
   void CreateTenants();
   Random MakeRandom() { return Random(options_.seed << 32 | ++random_count_); }
   RecordedTenant& DrawTenant(Random& random);
+  RecordedTenant& DrawAutoTenant(Random& random);
   void RunClient(const std::stop_token& stop);
   void RunLightClient(const std::stop_token& stop);
+  void RunAutoClient(const std::stop_token& stop);
   void RunJob(Random& random);
+  // Submits, and at random retries, cancels, reads and deletes. Returns whether the job was
+  // accepted.
+  bool RunSubmission(RecordedTenant& tenant, const Submission& submission, Random& random);
   void RetryRetainedBatch(Random& random);
   void RunRegenerations(const std::stop_token& stop,
-                        const std::function<RecordedTenant&(Random&)>& draw_tenant);
+                        const std::function<RecordedTenant&(Random&)>& draw_tenant,
+                        double mean_interval_s);
   void WaitUntilArchived();
 
   const LoadOptions options_;

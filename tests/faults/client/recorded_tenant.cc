@@ -122,7 +122,7 @@ RecordedTenant::RecordedTenant(const std::filesystem::path& home_directory,
                                const std::string& parameters_name, std::vector<Circuit> circuits,
                                History& history)
     : name_(home_directory.filename()),
-      parameters_(RequireValue(ckks::Parameters::FromName(parameters_name))),
+      parameters_(RequireValue(ckks::ParameterChoice::FromName(parameters_name))),
       circuits_(std::move(circuits)),
       history_(history),
       client_(RequireValue(client::Client::Open(home_directory, {.thread_count = 1}))) {
@@ -188,6 +188,7 @@ std::vector<Submission> RecordedTenant::EncryptPayloads(const Circuit& circuit, 
   const size_t chunk_size = plan.plan->records_per_chunk();
   size_t record_count = DrawInteger(random, 1, chunk_size * DrawInteger(random, 1, 2));
   if (options.has_several_parts) record_count += chunk_size * plan.plan->chunks_per_part();
+  if (options.record_count > 0) record_count = options.record_count;
 
   const auto job = std::make_shared<Job>();
   job->circuit = &circuit;
@@ -200,8 +201,9 @@ std::vector<Submission> RecordedTenant::EncryptPayloads(const Circuit& circuit, 
       sources[circuit.input_names[index]] =
           client::MakeMatrixSource(inputs[index], circuit.input_length);
     }
-    const auto batch =
-        RequireValue(client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}));
+    // The client may have to fetch the plan for this record count.
+    const auto batch = RetryUntilValue(
+        [&] { return client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}); });
     if (payload_index == 0) job->header = batch->GetHeader();
     const client::MemoryBatch parts = RequireValue(client::MemoryBatch::Load(*batch));
     submissions.push_back({job, client::MemoryBatch(job->header, parts.GetParts()), payload_index});

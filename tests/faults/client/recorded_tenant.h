@@ -41,6 +41,8 @@ struct BatchOptions {
   // Otherwise the batch has from one record to two chunks.
   bool has_several_parts = false;
   uint32_t job_timeout_s = 0;
+  // If positive, replaces the random count.
+  size_t record_count = 0;
 };
 
 // Thread-safe.
@@ -101,7 +103,7 @@ class RecordedTenant {
   Json MeasureResult(const Job& job, const v1::JobResponse& response);
 
   const std::string name_;
-  const ckks::Parameters parameters_;
+  const ckks::ParameterChoice parameters_;
   const std::vector<Circuit> circuits_;
   History& history_;
   const std::unique_ptr<client::Client> client_;

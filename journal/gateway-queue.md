@@ -34,6 +34,21 @@ The same class bounds compilations. Their memory does not follow from the size o
 40 kB took 9.5 GB. Estimating it before compiling would repeat the compiler's analysis. Instead at most four run at once, the compiler's own limits
 bound each, and the pool's closure holds the permit, so that cancelling calls cannot start more.
 
+## Measured
+
+`bench run --scenario noisy-tenant --workers 4 --tenants 10 --rate 20000 --warmup 3 --duration 12`, alternating, on 32 shared vCPUs with a load average of 45 to 115.
+The new build also has every other change of this release.
+
+| Seed | 0.3.0: p99 of the others, s | Jobs a minute | Queue: p99, s | Jobs a minute |
+|---|---|---|---|---|
+| 11 | 0.43 | 28,300 | 0.56 | 37,200 |
+| 12 | 0.30 | 46,300 | 0.56 | 51,100 |
+| 13 | 0.24 | 42,500 | 0.71 | 44,200 |
+
+So the queue completed more jobs and protected the others less than the dominant tenant's window, and one run missed the limit of 0.6 s. In the first run the driver itself
+was 0.23 s late at p99. The guess that a smaller bound would help was not confirmed: bounds of 192, 96 and 48 gave 0.33, 0.21 and 0.24 s on seed 12, and 0.31, 0.53 and 0.32 s on
+seed 13, in runs of 8 s at a load average of 80 to 120. The machine's noise is greater than the effect, so the calculated bound stays.
+
 ## Key uploads
 
 Each upload listed all earlier keys to check the quota, which is 8 million entries for 4,096 keys. A count in the coordinator would be exact, but

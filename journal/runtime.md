@@ -59,6 +59,41 @@ a channel has one timer per connection instead of one per call.
 | Every gRPC port uses the runtime's accept loop | gRPC 1.51 never accepts again after one `EMFILE` (CVE-2023-4785) |
 | The failure detector counts its own ticks | A process that resumes from a pause would otherwise suspect every peer at once |
 
+## Tried without gain: running a loaded loop once per interval
+
+With more than two events per interval, the loops of gateways, stores and the coordinator slept until the next 1 or 2 ms, to wake
+less often and share more writes. `long-tail` with 4 workers and 10 tenants at 40,000 jobs a minute, two alternating rounds of 6 s, on
+32 vCPUs with a load average of 50 to 90. The driver is unchanged, so its column shows the noise.
+
+| Core-ms per job | Gateways | Stores | Coordinators | Driver | p50, ms |
+|---|---|---|---|---|---|
+| No interval | 1.01, 0.89 | 1.29, 1.12 | 0.53, 0.49 | 0.67, 0.55 | 84, 95 |
+| 1 ms | 0.95, 0.95 | 1.18, 1.16 | 0.50, 0.49 | 0.61, 0.58 | 94, 100 |
+| 2 ms | 0.97, 0.86 | 1.20, 1.15 | 0.48, 0.47 | 0.63, 0.55 | 106, 101 |
+| 2 ms, and jemalloc in gateways and stores | 0.86, 0.82 | 1.11, 1.02 | 0.48, 0.41 | 0.59, 0.54 | 103, 106 |
+
+Neither was kept. On a saturated machine the run queue already batches, so the question is open for idle cores. A profile of the gateway is flat: a third
+in the kernel, 14% in the allocator, 11% in gRPC, and no function of ours above 1%.
+
+## Simulation of a cluster
+
+A history has 20 faults, then a power loss of all machines with the loss of one store's disk, and about 118 verified jobs, 6 generations and 70,000 events.
+It takes about 0.2 core-seconds. The tenants' secrets and ciphertexts come from a seeded `RAND_METHOD`, so the client library needed no change.
+The first 1,000 seeds found no violation.
+
+| Broken build, from `tests/faults/patches` | Seeds of 100 that catch it |
+|---|---|
+| A takeover ignores log segments; a worker ignores its budget | 100 each |
+| Merged tombstones cover kept results | 63 |
+| An acknowledgment skips the drain | 24 |
+| A write returns at one replica; a checkpoint keeps removed records | 20 each |
+| A checkpoint drops job records | 1 |
+| Merging ignores unarchived jobs; expansions are not charged | 0 |
+
+The first version missed the second row and the kept records. It needed a short submission window and a look at etcd's keys. P5 is checked against the
+worker's own count, which cannot see an uncharged expansion. Removing the check of the server's name was not caught either, because a store also refuses a request
+for another slot. The patches for the client, for G8, for upload tokens, key digests and mixed inputs were not tried: the histories have no dishonest tenant, corrupt memory or small quota.
+
 ## Identity of a link
 
 A client verified the role of a server, not the node. With two stores down and one's address reaching the third, one store

@@ -1,9 +1,6 @@
 #include "gateway/backend.h"
 
-#include <algorithm>
-
 #include "base/format_version.h"
-#include "base/object_names.h"
 #include "net/node.h"
 #include "plan/plan.h"
 
@@ -14,9 +11,6 @@ constexpr size_t kPlanCacheBytes = size_t{512} << 20;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 constexpr size_t kCompilationCacheBytes = size_t{32} << 20;
 constexpr size_t kKeyAllowanceCacheBytes = size_t{1} << 20;
-constexpr std::chrono::seconds kStoreProbeInterval{1};
-constexpr std::chrono::seconds kStoreProbeTimeout{5};
-constexpr Backoff::Options kStoreProbeBackoff{.max_delay = std::chrono::milliseconds(200)};
 
 absl::StatusOr<std::shared_ptr<const LoadedPlan>> ParseLoadedPlan(std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(v1::Plan plan, plan::ParsePlan(bytes));
@@ -31,17 +25,6 @@ std::vector<Endpoint> GetCoordinators(const v1::NodeConfig& config) {
   return endpoints;
 }
 
-// Finishes only if a quorum of `group` responds.
-Task<bool> ProbeGroup(Runtime& runtime, store::ObjectStore& stores, uint32_t group) {
-  // No tenant has this name, so the listing is empty.
-  const store::ListRequest request{.prefix = GetPlanName("-", ""), .limit = 1};
-  for (Backoff backoff(runtime, kStoreProbeBackoff);
-       !(co_await stores.List(group, request)).ok();) {
-    co_await backoff.Wait();
-  }
-  co_return true;
-}
-
 }  // namespace
 
 Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
@@ -49,14 +32,18 @@ Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
     : runtime_(runtime),
       settings_(config.settings()),
       stores_(std::move(stores)),
+      store_monitor_(runtime, *stores_),
       limits_(runtime),
       plans_(runtime, kPlanCacheBytes),
       manifests_(runtime, kManifestCacheBytes),
       compilations_(runtime, kCompilationCacheBytes),
       key_allowances_(runtime, kKeyAllowanceCacheBytes),
       coordinator_(runtime, GetCoordinators(config),
-                   std::bind_front(&Backend::HandleUpdate, this)) {
-  tasks_.Spawn(MonitorStores());
+                   std::bind_front(&Backend::HandleUpdate, this)) {}
+
+absl::Status Backend::CheckLinks() const {
+  KL_RETURN_IF_ERROR(coordinator_.CheckLink());
+  return store_monitor_.CheckEveryGroup();
 }
 
 Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> Backend::LoadPlan(
@@ -106,27 +93,6 @@ Task<absl::StatusOr<Backend::ManifestCache::Entry>> Backend::ReadManifest(
                                                     "manifest", bytes->GetView()));
   co_return ManifestCache::Entry{std::make_shared<const v1::Manifest>(std::move(manifest)),
                                  bytes->GetSize()};
-}
-
-// Any one group is enough, because an input goes to a group that has a quorum.
-Task<void> Backend::MonitorStores() {
-  while (true) {
-    if (store_failure_.ok()) co_await runtime_.Sleep(kStoreProbeInterval);
-    const std::vector<uint32_t> groups = stores_->GetGroupIndexes();
-    if (groups.empty()) continue;
-    Future<bool> is_reachable(runtime_);
-    const auto set_result = [promise = is_reachable.GetPromise()](bool value) {
-      promise.SetValue(value);
-    };
-    TaskGroup probes;
-    for (const uint32_t group : groups)
-      probes.Spawn(ForwardResult(ProbeGroup(runtime_, *stores_, group), set_result));
-    probes.Spawn(ForwardResult(ReturnAfter(runtime_, kStoreProbeTimeout, false), set_result));
-    store_failure_ = co_await is_reachable
-                         ? absl::OkStatus()
-                         : MakeError(ErrorCode::kUnavailable,
-                                     "the gateway reaches no quorum of any store group");
-  }
 }
 
 }  // namespace keylease::gateway

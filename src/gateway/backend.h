@@ -6,6 +6,7 @@
 #include "ckks/ring/parameters.h"
 #include "gateway/coordinator_client.h"
 #include "gateway/limits/tenant_limits.h"
+#include "gateway/store_monitor.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/plan.pb.h"
@@ -50,7 +51,10 @@ class Backend {
   const std::string& GetUploadTokenKey() const { return upload_token_key_; }
 
   // Fails with UNAVAILABLE while the gateway reaches no quorum of any store group.
-  absl::Status CheckStores() const { return store_failure_; }
+  absl::Status CheckStores() const { return store_monitor_.CheckAnyGroup(); }
+  // Fails with UNAVAILABLE about a second after the coordinator or any store group has stopped
+  // responding, which is long before the calls that wait for them fail.
+  absl::Status CheckLinks() const;
 
   // `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
@@ -67,21 +71,19 @@ class Backend {
   Task<absl::StatusOr<PlanCache::Entry>> ReadPlan(std::string tenant,
                                                   v1::ObjectReference reference);
   Task<absl::StatusOr<ManifestCache::Entry>> ReadManifest(v1::ObjectReference reference);
-  Task<void> MonitorStores();
 
   Runtime& runtime_;
   const v1::ClusterSettings settings_;
   const std::unique_ptr<store::ObjectStore> stores_;
+  StoreMonitor store_monitor_;
   TenantLimits limits_;
   std::string upload_token_key_;
-  absl::Status store_failure_;
   // These two are by object name, which contains the digest.
   PlanCache plans_;
   ManifestCache manifests_;
   CompilationCache compilations_;
   KeyAllowanceCache key_allowances_;
   CoordinatorClient coordinator_;
-  TaskGroup tasks_;
 };
 
 }  // namespace keylease::gateway

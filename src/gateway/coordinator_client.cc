@@ -20,6 +20,12 @@ CoordinatorClient::CoordinatorClient(Runtime& runtime, std::vector<Endpoint> coo
              .on_message = std::bind_front(&CoordinatorClient::HandleMessage, this),
              .on_detach = [this] { FailPendingCalls(); }}) {}
 
+absl::Status CoordinatorClient::CheckLink() const {
+  if (!IsAttached()) return MakeDetachedError();
+  if (!link_.IsSuspected()) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable, "the gateway's coordinator has missed heartbeats");
+}
+
 Task<absl::Status> CoordinatorClient::WaitForCoordinator() {
   if (!IsAttached())
     co_await WhenAny(runtime_, WaitUntilAttached(), runtime_.Sleep(kAttachTimeout));

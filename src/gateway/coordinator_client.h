@@ -19,6 +19,8 @@ class CoordinatorClient {
                     UpdateHandler handle_update);
 
   bool IsAttached() const { return link_.IsAttached(); }
+  // Fails with UNAVAILABLE unless a coordinator is attached and its heartbeats arrive.
+  absl::Status CheckLink() const;
 
   // During a failover, waits a few seconds for the next coordinator. Fails with UNAVAILABLE.
   Task<absl::Status> WaitForCoordinator();

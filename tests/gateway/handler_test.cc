@@ -163,6 +163,17 @@ TEST_F(HandlerTest, RefusesInputsWhileNoStoreGroupIsReachable) {
   EXPECT_EQ(CheckInputCapacity(call), absl::OkStatus());
 }
 
+TEST_F(HandlerTest, ReportsALinkThatStopsRespondingWithinTwoSeconds) {
+  for (const bool is_coordinator_cut : {true, false}) {
+    simulator_.RunFor(seconds(5));
+    ASSERT_EQ(backend_.CheckLinks(), absl::OkStatus());
+    simulator_.SetLink("coordinator", "gateway", {.is_blocked = is_coordinator_cut});
+    if (!is_coordinator_cut) stores_->latency = seconds(10);
+    EXPECT_TRUE(simulator_.RunUntil([&] { return !backend_.CheckLinks().ok(); }, seconds(2)));
+    simulator_.RepairNetwork();
+  }
+}
+
 TEST_F(HandlerTest, KeyUploadsRarelyListTheEarlierKeysAndStopExactlyAtTheQuota) {
   constexpr int kKeyCount = 1000;
   tenant_.mutable_settings()->set_key_quota_bytes(kKeyCount * 100);

@@ -49,11 +49,14 @@ class ClusterHistory {
     FaultInjector faults(cluster_);
     RunLoadWithFaults(faults);
     if (!FinishTasks("the load")) return;
+    // Archival and collection get time to do damage.
+    simulator_.RunFor(milliseconds(simulator_.DrawInteger(20'000)));
     tasks_.Spawn(tenants_[0].CheckAllJobs("south"));
     tasks_.Spawn(tenants_[1].CheckAllJobs("north"));
     if (!FinishTasks("the final reads")) return;
     tasks_.Spawn(WaitUntilEtcdHasNoJob());
-    FinishTasks("archival (G6)");
+    if (!FinishTasks("archival (G6)")) return;
+    CheckEtcdKeys();
     if (cluster_.GetPeakKeyBytes() > key_budget_bytes_) {
       report_.violations.push_back(fmt::format("P5: a worker held {} key bytes of {}",
                                                cluster_.GetPeakKeyBytes(), key_budget_bytes_));
@@ -89,6 +92,18 @@ class ClusterHistory {
           co_await cluster_.CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
       if (cell.ok() && cell->recent_job_count() == 0) co_return;
       co_await cluster_.GetClientRuntime().Sleep(milliseconds(500));
+    }
+  }
+
+  // The coordinator no longer counts any job, so a checkpoint must remove the last record.
+  void CheckEtcdKeys() {
+    const auto is_job = [](const auto& entry) {
+      return entry.first.find("/jobs/") != std::string::npos;
+    };
+    for (int second = 0; std::ranges::any_of(cluster_.GetEtcd().GetKeys(), is_job); ++second) {
+      if (second == kRecoveryTimeout.count())
+        return report_.violations.push_back("G6: etcd keeps a finished job");
+      simulator_.RunFor(std::chrono::seconds(1));
     }
   }
 

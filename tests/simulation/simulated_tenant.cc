@@ -29,6 +29,8 @@ constexpr char kCircuit[] = R"({
             {"name": "y", "op": "multiply", "inputs": ["x", "next"]}],
   "outputs": ["y"]})";
 
+constexpr std::chrono::seconds kShortWindow{8};
+
 const ckks::Parameters& GetParameters() {
   static const ckks::Parameters kParameters = ckks::Parameters::FromName("model-256").value();
   return kParameters;
@@ -61,6 +63,9 @@ Task<void> SimulatedTenant::SetUp() {
   v1::CreateTenantRequest creation;
   creation.set_name(name_);
   creation.set_allow_existing(true);
+  // A short window lets the tombstones of deleted jobs merge during the history.
+  has_short_window_ = Draw(2) == 0;
+  if (has_short_window_) creation.mutable_settings()->set_submission_window_s(kShortWindow.count());
   absl::Status status = (co_await Retry([&] {
                           return cluster_.CallOperator(&coordinator::Term::CreateTenant, creation);
                         })).status();
@@ -193,8 +198,11 @@ Task<void> SimulatedTenant::SubmitJob(Job& job) {
   if (must_be_refused && response.ok()) {
     ReportViolation("P4", job, "was accepted under a retired generation");
   }
-  const bool is_refused = before.accepted_unix_ms == 0 && job.generation.is_being_replaced &&
-                          HasErrorCode(response.status(), ErrorCode::kStaleGeneration);
+  const bool is_refused =
+      before.accepted_unix_ms == 0 &&
+      ((job.generation.is_being_replaced &&
+        HasErrorCode(response.status(), ErrorCode::kStaleGeneration)) ||
+       (has_short_window_ && HasErrorCode(response.status(), ErrorCode::kDeleted)));
   if (!is_refused) CheckResponse(job, before, response);
 }
 
@@ -239,7 +247,8 @@ Task<void> SimulatedTenant::CheckAllJobs(std::string other_tenant) {
   const absl::Status status = (co_await Retry([&] {
                                 return cluster_.CallGateway(other_tenant, gateway::GetJob, request);
                               })).status();
-  if (!HasErrorCode(status, ErrorCode::kNotFound)) {
+  // Every unknown identifier before that tenant's submission window counts as deleted.
+  if (!HasErrorCode(status, ErrorCode::kNotFound) && !HasErrorCode(status, ErrorCode::kDeleted)) {
     ReportViolation("G5", job, "gives another tenant " + status.ToString());
   }
 }

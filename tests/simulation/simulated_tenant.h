@@ -102,6 +102,7 @@ class SimulatedTenant {
   Runtime& runtime_;
   const std::string name_;
   HistoryReport& report_;
+  bool has_short_window_ = false;
   // References into these stay valid while they grow.
   std::deque<Generation> generations_;
   std::deque<Job> jobs_;

@@ -120,7 +120,8 @@ class GatewayService final : public grpc::Service {
   using Handler = Task<absl::StatusOr<Response>> (*)(Call&, Request, Reader...);
 
   // It neither reads the request nor uses a quota.
-  static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& /*call*/) {
+  static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& call) {
+    KL_CO_RETURN_IF_ERROR(call.backend.CheckLinks());
     co_return SerializeResponse(v1::PingResponse(), {});
   }
 

@@ -33,6 +33,10 @@ class CoordinatorLink {
   }
 
   bool IsAttached() const { return is_attached_; }
+  // Whether the attached coordinator has missed so many heartbeats that the others are probed.
+  bool IsSuspected() const {
+    return is_attached_ && stream_->GetMissedHeartbeatCount() > kSuspectHeartbeatCount;
+  }
   // As MessageStream::GetOutbox. Null while no coordinator is attached.
   Outgoing* GetOutbox() { return is_attached_ ? &stream_->GetOutbox() : nullptr; }
   bool HasUnsentOutput() const { return is_attached_ && stream_->HasUnsentOutput(); }

@@ -85,3 +85,17 @@ workers and 6,000 jobs a minute, three alternating runs on an 8-vCPU guest:
 | `bounded-hash-slices` | 14.6, 15.4, 15.2 | 13.4, 13.6, 14.1 |
 
 The later build also had a change of prefetch distance that is worth about 2% of the arithmetic.
+
+## Page faults at a cold start
+
+In the first 6 s of an empty worker of 4 cores (`full-size` at `auto`, 4 tenants, 1,500 jobs a minute), the kernel's
+clearing of new pages took 49% of the process's samples on a virtual machine, and 82% of those of the two threads that
+verify keys. Receiving, decrypting and hashing the keys took about a tenth.
+
+| Option | Result |
+|---|---|
+| Touch the whole key budget at the start | An earlier prototype cut p99 over the first 20 s from 2.6 and 3.6 s to 1.9 and 2.4 s, for 9 to 14 core-seconds per 8 GB. But every local cluster would commit 40% of the machine's memory while idle |
+| Keep as many bytes ready as the keys take, up to 1 GiB, on idle compute threads | `prototypes/prefault-key-pages.patch`. p99 of the first 12 s was 0.74, 1.35 and 1.63 s, against 1.33, 1.08 and 0.80 s without it, in alternating runs |
+
+Neither is in the product. The second needs idle cores, and the machine had a load of about 100 on 32, so its result
+says little. Measure it on a worker's own machine before rejecting it.

@@ -106,5 +106,5 @@ size during the load and at its measured size afterwards. The first figure is to
 instructions, until it is parsed.
 
 The worker's tests now run on the simulator. They found that a task which joined a failing transfer failed with it,
-although the stores had recovered; it now gets a transfer of its own. The tests of the catalog and of the frozen disk
-were written with the port, so they never ran against the old code.
+although the stores had recovered; it now gets a transfer of its own.
+The test of the frozen disk was written with the port, so it never ran against the old code.

@@ -5,6 +5,8 @@
 #include <sstream>
 
 #include "absl/strings/escaping.h"
+#include "ckks/evaluator/slot_transform.h"
+#include "ckks/kernels/limb_kernels.h"
 #include "plan/executor.h"
 #include "tests/worker/test_worker.h"
 
@@ -135,6 +137,19 @@ TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
     EXPECT_GT(FlipBitInEveryCopy(pattern_hex, 0), 0);
     simulator_.RunFor(std::chrono::seconds(idle_s));
     ExpectOneFailureAndRepair(worker, tenant_.CreateJob(record_count));
+  }
+}
+
+TEST_F(CorruptionTest, AChangedTableFailsOneTaskAndLeavesNoWrongPlaintext) {
+  TestWorker& worker = StartWorker();
+  const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();
+  // The constants are encoded in the first round, and cached in the second.
+  for (const ckks::Block* table :
+       {context->GetSlotTransform().ListBlocks()[0], context->GetKernels(0).ListBlocks()[0]}) {
+    const TestJob job = tenant_.CreateJob(kFullRecordCount);
+    // In the encoder's table, this changes a root by a few percent.
+    table->GetData<uint8_t>()[5 * sizeof(double) + 6] ^= 1;
+    ExpectOneFailureAndRepair(worker, job);
   }
 }
 

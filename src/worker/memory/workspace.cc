@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/basis.h"
+
 namespace keylease::worker {
 namespace {
 
@@ -39,10 +41,14 @@ absl::StatusOr<SharedPlaintext> ConstantSet::GetOrEncode(const Program& program,
   if (found == slots_.end()) return SharedPlaintext();
   Slot& slot = found->second;
   const absl::MutexLock lock(&slot.mutex);
-  if (!slot.plaintext) {
-    KL_ASSIGN_OR_RETURN(slot.plaintext, program.plan->EncodeConstant(*program.context, constant));
-  }
-  return slot.plaintext;
+  if (slot.plaintext) return slot.plaintext;
+  const ckks::Context& context = *program.context;
+  const uint64_t repair_count = context.GetRepairCount();
+  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext, program.plan->EncodeConstant(context, constant));
+  // A plaintext from a corrupt table would have a valid checksum, and outlive the table's repair.
+  const ckks::PrimeSet primes = plan::GetBasis(context.GetParameters(), constant).GetPrimes();
+  if (context.VerifyTables(primes) != repair_count) return MakeCorruptionError("table");
+  return slot.plaintext = std::move(plaintext);
 }
 
 void ConstantSet::DropCorruptPlaintexts() {

@@ -141,6 +141,7 @@ void ComputeQueue::RunInParallel(size_t count, const std::function<void(size_t)>
 
 absl::StatusOr<std::vector<plan::ChunkInputs>> ComputeQueue::PrepareStep(Computation& computation) {
   if (!computation.execution) {
+    computation.table_repair_count = computation.program.context->GetRepairCount();
     ckks::ParallelFor parallel_for;
     if (computation.schedule.thread_count > 1) {
       parallel_for = std::bind_front(&ComputeQueue::RunInParallel, this);
@@ -181,6 +182,10 @@ void ComputeQueue::RunStep(const std::vector<Entry>& group) {
     computation->next_step_index = execution.GetStepIndex();
     if (!computation->IsComputed()) continue;
     computation->status = execution.VerifyOperands();
+    if (computation->program.context->VerifyTables(computation->schedule.primes) !=
+        computation->table_repair_count) {
+      computation->status = MakeCorruptionError("table");
+    }
     if (computation->status.ok()) computation->outputs = execution.TakeOutputs();
     computation->execution = nullptr;
   }

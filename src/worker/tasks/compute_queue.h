@@ -35,6 +35,8 @@ struct Computation {
   std::vector<ResidentKeys> step_keys;
   TaskInputs inputs;
   std::unique_ptr<TaskExecution> execution;
+  // Of the context, before the first step.
+  uint64_t table_repair_count = 0;
   size_t next_step_index = 0;
   absl::Status status;
   TaskOutputs outputs;

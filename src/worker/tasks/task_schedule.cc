@@ -6,6 +6,7 @@
 
 #include "base/byte_size.h"
 #include "ckks/evaluator/operation_figures.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
 
@@ -61,6 +62,7 @@ class ScheduleBuilder {
 
   absl::StatusOr<TaskSchedule> Build() {
     KL_RETURN_IF_ERROR(SelectKeys());
+    schedule_.primes = FindPrimes();
     if (!plan_.stages(task_.stages(0)).is_per_batch()) {
       schedule_.chunk_count =
           plan::GetPartChunkCount(plan_, task_.header().record_count(), task_.part_index());
@@ -129,6 +131,21 @@ class ScheduleBuilder {
     }
     schedule_.chunk_step_count = schedule_.steps.size();
     schedule_.steps.insert(schedule_.steps.end(), batch_steps, steps.end());
+  }
+
+  ckks::PrimeSet FindPrimes() const {
+    const ckks::Parameters& parameters = program_.plan->GetParameters();
+    ckks::PrimeSet primes;
+    for (const v1::PlanValue& value : plan_.values()) {
+      primes = primes | plan::GetBasis(parameters, value).GetPrimes();
+    }
+    for (const KeyRequirement& key : schedule_.keys) {
+      const v1::KeySlice& slice = key.key->entry.slice();
+      primes =
+          primes | (slice.has_shape() ? ckks::PrimeSet::FromMask(slice.shape().special_primes())
+                                      : parameters.GetChainBasis(1, true).special);
+    }
+    return primes;
   }
 
   absl::Status SelectKeys() {

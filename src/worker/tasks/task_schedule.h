@@ -39,6 +39,8 @@ struct TaskSchedule {
   uint32_t shared_chunk_count = 1;
   // The threads over which a step may spread its limbs while they are idle.
   uint32_t thread_count = 1;
+  // Includes the primes of every table that the task reads.
+  ckks::PrimeSet primes;
   // In order of first use.
   std::vector<KeyRequirement> keys;
   // Whether the lease of `keys` includes their uniform halves. Set when the lease is granted.

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "bench/simulation/simulated_worker.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "scheduler/tuning.h"
 #include "worker/worker_options.h"
 
@@ -242,9 +243,7 @@ class Simulation {
       return;
     }
     uint64_t chunk_bytes = 0;
-    for (const v1::PlanInput& input : plan->inputs()) {
-      chunk_bytes += plan->values(input.value_index()).wire_bytes();
-    }
+    chunk_bytes += plan::GetChunkBytes(*plan, plan->inputs());
     for (uint32_t part = 0; part < plan::GetPartCount(*plan, event.record_count); ++part) {
       record->add_inputs()->set_size(chunk_bytes *
                                      plan::GetPartChunkCount(*plan, event.record_count, part));

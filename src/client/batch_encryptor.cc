@@ -7,11 +7,11 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/chunk_encryption.h"
 #include "client/parallel.h"
 #include "client/record_validation.h"
-#include "compiler/passes/packing.h"
-#include "plan/basis.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::client {
 namespace {
@@ -29,8 +29,8 @@ struct Input {
 
 // One ciphertext to be made.
 struct ChunkTask {
-  const v1::PlanInput* input;
-  uint64_t first_record_index;
+  const v1::PlanInput* block;
+  uint64_t chunk_index;
   std::vector<double> records;
   std::string* ciphertext;
 };
@@ -163,22 +163,21 @@ class StreamingBatch final : public Batch {
     const uint64_t end =
         begin + plan::GetPartChunkCount(plan, GetHeader().record_count(), part.part_index());
     for (uint64_t chunk_index = begin; chunk_index < end; ++chunk_index) {
-      KL_ASSIGN_OR_RETURN(std::vector<double> records,
+      KL_ASSIGN_OR_RETURN(const std::vector<double> records,
                           ReadRecords(input, plan::GetChunkRecordCount(
                                                  plan, GetHeader().record_count(), chunk_index)));
-      tasks.push_back({input.description, chunk_index * plan.records_per_chunk(),
-                       std::move(records), value.add_ciphertexts()});
+      for (const v1::PlanInput* block : plan::ListBlocks(*input.description)) {
+        tasks.push_back({block, chunk_index,
+                         SelectBlockColumns(*input.description, *block, records),
+                         value.add_ciphertexts()});
+      }
     }
     return absl::OkStatus();
   }
 
   absl::Status EncryptChunk(const ChunkTask& task) const {
-    KL_ASSIGN_OR_RETURN(
-        const Slots slots,
-        compiler::PackInput(*bound_.plan, *task.input, task.records, task.first_record_index));
-    KL_ASSIGN_OR_RETURN(*task.ciphertext,
-                        cipher_->EncryptSlots(slots, {plan::GetPrimes(*bound_.plan, *task.input),
-                                                      task.input->scale()}));
+    KL_ASSIGN_OR_RETURN(*task.ciphertext, EncryptBlock(*cipher_, *bound_.plan, *task.block,
+                                                       task.chunk_index, task.records));
     return absl::OkStatus();
   }
 

@@ -10,25 +10,24 @@
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "ckks/evaluator/evaluator.h"
+#include "client/chunk_encryption.h"
 #include "client/output_noise.h"
 #include "client/parallel.h"
 #include "compiler/passes/packing.h"
-#include "plan/basis.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::client {
 namespace {
 
 // One ciphertext, and where its records go.
 struct ChunkTask {
-  const v1::PlanOutput* output;
-  uint32_t output_index;
+  const v1::PlanOutput* block;
+  // Among the blocks of all outputs.
+  uint32_t block_index;
   const SlotCipher* cipher;
   std::string_view ciphertext;
-  // Counted from the start of the job.
-  uint64_t chunk_index;
-  size_t record_count;
+  ChunkRange chunk;
   size_t first_value_index;
 };
 
@@ -59,7 +58,8 @@ absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1:
 
 absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
                                                     const v1::PlanOutput& output,
-                                                    const v1::JobHeader& header, int chunk_count) {
+                                                    const v1::JobHeader& header,
+                                                    int ciphertext_count) {
   const auto value =
       std::find_if(part.values().begin(), part.values().end(),
                    [&](const v1::EncryptedValue& other) { return other.name() == output.name(); });
@@ -70,32 +70,16 @@ absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
   if (value->plan_digest() != header.plan_digest()) {
     return MakeOutputError(output, "was computed by another plan");
   }
-  if (value->ciphertexts_size() != chunk_count) {
+  if (value->ciphertexts_size() != ciphertext_count) {
     return MakeOutputError(output, fmt::format("has {} ciphertexts instead of {}",
-                                               value->ciphertexts_size(), chunk_count));
+                                               value->ciphertexts_size(), ciphertext_count));
   }
   return &*value;
 }
 
-absl::StatusOr<Slots> DecryptSlots(const BoundPlan& bound, const ChunkTask& task) {
-  const v1::PlanOutput& output = *task.output;
-  const absl::StatusOr<ckks::Ciphertext> ciphertext =
-      ckks::ParseCiphertext(*bound.context, task.ciphertext);
-  if (!ciphertext.ok()) {
-    return MakeOutputError(output, "is malformed: " + std::string(ciphertext.status().message()));
-  }
-  if (ciphertext->GetBasis() != ckks::Basis{plan::GetPrimes(*bound.plan, output)} ||
-      !(std::abs(ciphertext->scale / output.scale() - 1) <= ckks::kScaleTolerance)) {
-    return MakeOutputError(
-        output, fmt::format("has {} limbs and scale {}, but the plan has {} limbs and scale {}",
-                            ciphertext->GetLimbCount(), ciphertext->scale, output.limb_count(),
-                            output.scale()));
-  }
-  return task.cipher->Decrypt(*ciphertext);
-}
-
 // Checks the elements of one record and writes its unrounded columns. The comparisons fail for NaN.
-absl::Status CheckRecord(const v1::PlanOutput& output, const Slots& elements,
+absl::Status CheckRecord(const v1::PlanOutput& output,
+                         std::span<const std::complex<double>> elements,
                          std::span<double> columns) {
   const double bound = output.unrounded_error_bound();
   size_t column_count = 0;
@@ -117,10 +101,10 @@ absl::Status CheckRecord(const v1::PlanOutput& output, const Slots& elements,
 }
 
 absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> columns) {
-  const std::span<const double> expected = plan::GetKnownAnswer(*task.output, task.chunk_index);
+  const std::span<const double> expected = plan::GetKnownAnswer(*task.block, task.chunk.index);
   for (size_t index = 0; index < expected.size(); ++index) {
-    if (std::abs(columns[index] - expected[index]) > task.output->unrounded_error_bound()) {
-      return MakeOutputError(*task.output, "is wrong for the known-answer record");
+    if (std::abs(columns[index] - expected[index]) > task.block->unrounded_error_bound()) {
+      return MakeOutputError(*task.block, "is wrong for the known-answer record");
     }
   }
   return absl::OkStatus();
@@ -129,18 +113,23 @@ absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> col
 absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, uint64_t job_chunk_count,
                           ResultRows& rows) {
   const v1::Plan& plan = *bound.plan;
-  const v1::PlanOutput& output = *task.output;
-  KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(bound, task));
+  const v1::PlanOutput& output = *task.block;
+  absl::StatusOr<Slots> records =
+      DecryptBlock(*task.cipher, *bound.context, plan, output, task.chunk, task.ciphertext);
+  if (HasErrorCode(records.status(), ErrorCode::kVerificationFailed)) {
+    return MakeOutputError(output, std::string(records.status().message()));
+  }
+  KL_RETURN_IF_ERROR(records.status());
   std::vector<double> columns(output.minimum_size());
   const ckks::SecretArray<double> noise = SampleOutputNoise(
-      *task.cipher, {bound.digest, task.ciphertext, task.output_index, output.added_noise_stddev()},
-      task.record_count * columns.size());
-  const size_t checked_count = plan.is_per_batch() ? 1 : plan::GetRecordCapacity(plan);
-  for (size_t record_index = 0; record_index < checked_count; ++record_index) {
-    Slots elements = compiler::UnpackOutput(plan, output, slots, record_index);
+      *task.cipher, {bound.digest, task.ciphertext, task.block_index, output.added_noise_stddev()},
+      task.chunk.record_count * columns.size());
+  for (size_t record_index = 0; record_index < records->size() / output.length(); ++record_index) {
+    const auto elements =
+        std::span(*records).subspan(record_index * output.length(), output.length());
     if (plan.is_per_batch()) compiler::SubtractKnownAnswers(output, job_chunk_count, elements);
     KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
-    if (record_index >= task.record_count) {
+    if (record_index >= task.chunk.record_count) {
       KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
       continue;
     }
@@ -194,18 +183,24 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
 
   std::vector<ChunkTask> tasks;
   size_t first_column_index = 0;
-  for (uint32_t index = 0; std::cmp_less(index, plan.plan->outputs_size()); ++index) {
-    const v1::PlanOutput& output = plan.plan->outputs(index);
-    KL_ASSIGN_OR_RETURN(const auto* value, FindValue(part, output, header, chunk_count));
+  uint32_t block_index = 0;
+  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+    const std::vector<const v1::PlanOutput*> blocks = plan::ListBlocks(output);
+    KL_ASSIGN_OR_RETURN(const auto* value,
+                        FindValue(part, output, header, chunk_count * blocks.size()));
     KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
-    for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
-      const size_t row_index = chunk_index * rows_per_chunk;
-      tasks.push_back({&output, index, cipher, value->ciphertexts(chunk_index),
-                       (rows.first_row_index + row_index) / rows_per_chunk,
-                       std::min(rows_per_chunk, rows.row_count - row_index),
-                       row_index * rows.column_count + first_column_index});
+    for (size_t index = 0; index < blocks.size(); ++index, ++block_index) {
+      for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
+        const size_t row_index = chunk_index * rows_per_chunk;
+        const ChunkRange chunk{
+            (rows.first_row_index + row_index) / rows_per_chunk,
+            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index))};
+        tasks.push_back({blocks[index], block_index, cipher,
+                         value->ciphertexts(chunk_index * blocks.size() + index), chunk,
+                         row_index * rows.column_count + first_column_index});
+      }
+      first_column_index += blocks[index]->minimum_size();
     }
-    first_column_index += output.minimum_size();
   }
   rows.values.resize(rows.row_count * rows.column_count);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {

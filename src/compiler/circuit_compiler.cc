@@ -4,17 +4,17 @@
 
 #include "base/identifiers.h"
 #include "ckks/ring/catalog.h"
+#include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/passes/column_layout.h"
 #include "compiler/passes/key_scheduling.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
 
-// What the gateway, the stores and the worker spend on a byte of input or result.
-constexpr double kPayloadByteMicroseconds = 0.012;
-// The batch size that a plan for an unknown one should suit.
-constexpr uint64_t kDefaultRecordCount = 256;
+// A smaller batch would leave most slots of the column layout empty.
+constexpr uint64_t kMinColumnRecordCount = 2048;
 
 bool LacksKey(const absl::StatusOr<v1::Plan>& plan) {
   return HasErrorCode(plan.status(), ErrorCode::kMissingKey);
@@ -41,24 +41,6 @@ absl::Status DescribeMissingKey(const v1::Plan& plan, std::span<const v1::KeySli
 
 }  // namespace
 
-double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count) {
-  const double chunk_count =
-      plan::GetChunkCount(plan, record_count == 0 ? kDefaultRecordCount : record_count);
-  double microseconds = 0;
-  for (const v1::Stage& stage : plan.stages()) {
-    microseconds += stage.cost_us() * (stage.is_per_batch() ? 1 : chunk_count);
-  }
-  for (const v1::PlanInput& input : plan.inputs()) {
-    microseconds +=
-        kPayloadByteMicroseconds * chunk_count * plan.values(input.value_index()).wire_bytes();
-  }
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    microseconds += kPayloadByteMicroseconds * (plan.is_per_batch() ? 1 : chunk_count) *
-                    plan.values(output.value_index()).wire_bytes();
-  }
-  return microseconds;
-}
-
 // With available keys, a layout may be searched twice.
 CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice choice,
                                  CompileOptions options)
@@ -69,6 +51,9 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
       std::none_of(options_.available_keys->begin(), options_.available_keys->end(),
                    std::mem_fn(&v1::KeySlice::has_shape))) {
     options_.key_form = KeyForm::kChain;
+  }
+  if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
+    affine_ = ComposeAffineCircuit(circuit, prepared_.budget);
   }
 }
 
@@ -126,13 +111,31 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
 
 CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters& pool,
                                                          uint64_t record_count) {
+  if (affine_) {
+    // Slots would take more limbs, more keys and twice the coefficients.
+    CompileOptions options = options_;
+    options.record_count = record_count;
+    std::optional<v1::Plan> plan =
+        PlanInCoefficients(prepared_.circuit, *affine_, pool, options, prepared_.budget);
+    if (plan) return *std::move(plan);
+  }
+  std::vector<Layout> layouts = ListFittedLayouts(prepared_, pool, record_count);
+  if (is_column_compiler_) {
+    // Columns have no idle slots for lanes, and take their pairs if they have any.
+    std::erase_if(layouts, std::mem_fn(&Layout::uses_lanes));
+    layouts.resize(std::min<size_t>(layouts.size(), 1));
+  }
   Attempt best;
-  for (const Layout& layout : ListFittedLayouts(prepared_, pool, record_count)) {
+  for (const Layout& layout : layouts) {
     KeepBetter(PlanWithAvailableKeys(pool, layout), record_count, best);
   }
   if (best.ok() || prepared_.budget.IsExhausted()) return best;
   // Scales of one prime each take more limbs, but suit any graph.
   absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, pool, record_count);
+  if (layout.ok() && is_column_compiler_ && !layouts.empty()) {
+    layout = layouts.front();
+    layout->has_fitted_scales = false;
+  }
   if (layout.ok()) layout->sum_radix = kHoistedSumRadix;
   KeepBetter(layout.ok() ? PlanWithAvailableKeys(pool, *layout) : layout.status(), record_count,
              best);
@@ -147,6 +150,21 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_coun
     if (best.ok() || prepared_.budget.IsExhausted()) break;
   }
   return best;
+}
+
+std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
+  if (!column_compiler_) {
+    column_circuit_ = SplitIntoColumns(prepared_.circuit);
+    if (!column_circuit_) return std::nullopt;
+    CompileOptions options = options_;
+    options.max_work_units /= 4;
+    column_compiler_ = std::make_unique<CircuitCompiler>(*column_circuit_, choice_, options);
+    column_compiler_->is_column_compiler_ = true;
+    column_compiler_->affine_.reset();
+  }
+  Attempt plan = column_compiler_->CompilePlan(record_count);
+  if (!plan.ok()) return std::nullopt;
+  return JoinColumns(prepared_.circuit, *std::move(plan));
 }
 
 std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
@@ -170,6 +188,11 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   Attempt plan = !fixed                   ? CompileForCatalog(batch_class)
                  : fixed->IsCatalogPool() ? CompileForPool(*fixed, batch_class)
                                           : CompileForFixedSet(*fixed, batch_class);
+  if (!fixed && !is_column_compiler_ && batch_class >= kMinColumnRecordCount &&
+      (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan))) {
+    if (auto columns = CompileColumns(batch_class))
+      KeepBetter(*std::move(columns), batch_class, plan);
+  }
   if (plan.ok()) return plan;
   absl::Status status = plan.status();
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && depends_on_parameters_ &&

@@ -2,15 +2,15 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <tuple>
 
+#include "compiler/analysis/job_cost.h"
+#include "compiler/coefficients/affine_circuit.h"
 #include "compiler/slot_planner.h"
 
 namespace keylease::compiler {
-
-// The time that all servers spend on a batch of `record_count` under `plan`.
-double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count);
 
 // Keeps the plans that it has tried, so that another batch size costs little. Not thread-safe.
 class CircuitCompiler {
@@ -32,11 +32,19 @@ class CircuitCompiler {
   Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);
   Attempt CompileForPool(const ckks::Parameters& pool, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
+  // The plan with one element per ciphertext, if the circuit has one.
+  std::optional<v1::Plan> CompileColumns(uint64_t record_count);
   std::string SuggestParameters(uint64_t record_count);
 
   const ckks::ParameterChoice choice_;
   CompileOptions options_;
   PreparedCircuit prepared_;
+  // Set if the circuit is affine and the parameters are from the catalog.
+  std::optional<AffineCircuit> affine_;
+  // From SplitIntoColumns, once a batch is large enough, and its compiler.
+  std::optional<Circuit> column_circuit_;
+  std::unique_ptr<CircuitCompiler> column_compiler_;
+  bool is_column_compiler_ = false;
   std::map<std::tuple<std::string, Layout, bool>, Attempt> attempts_;
   bool depends_on_parameters_ = false;
 };

@@ -7,6 +7,7 @@
 #include "ckks/keys/resident_key.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::compiler {
 namespace {
@@ -73,14 +74,16 @@ Json FormatPortJson(const v1::Plan& plan, const Port& port) {
           {"length", port.length()},
           {"limb_count", port.limb_count()},
           {"scale", port.scale()},
-          {"bytes_per_chunk", plan.values(port.value_index()).wire_bytes()}};
+          {"bytes_per_chunk", plan::GetChunkBytes(plan, port)},
+          {"ciphertexts_per_chunk", plan::ListBlocks(port).size()}};
 }
 
 template <typename Port>
 std::string FormatPortText(std::string_view kind, const v1::Plan& plan, const Port& port) {
-  return fmt::format("{} {}: length {}, limb count {}, {} per ciphertext\n", kind,
-                     QuoteText(port.name()), port.length(), port.limb_count(),
-                     FormatByteSize(plan.values(port.value_index()).wire_bytes()));
+  return fmt::format("{} {}: length {}, limb count {}, ciphertext count {}, {} per full chunk\n",
+                     kind, QuoteText(port.name()), port.length(), port.limb_count(),
+                     plan::ListBlocks(port).size(),
+                     FormatByteSize(plan::GetChunkBytes(plan, port)));
 }
 
 std::string FormatKeysText(const ckks::Parameters& parameters, const v1::Plan& plan) {
@@ -154,6 +157,7 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
                  {"error_bound", plan.error_bound()},
                  {"ring_degree", parameters.GetRingDegree()},
                  {"safe_output_count", static_cast<uint64_t>(plan::GetSafeOutputCount(plan))},
+                 {"encoding", plan.has_coefficient_layout() ? "coefficients" : "slots"},
                  {"records_per_chunk", plan.records_per_chunk()},
                  {"max_records", plan.max_records()},
                  {"key_bytes", plan::GetKeyBytes(parameters, keys)},
@@ -195,7 +199,9 @@ std::string FormatPlanGraph(const ckks::Parameters& parameters, const v1::Plan& 
   // The graph node that yields each value.
   std::map<uint32_t, std::string> producers;
   for (const v1::PlanInput& input : plan.inputs()) {
-    producers[input.value_index()] = fmt::format("input{}", input.value_index());
+    for (const v1::PlanInput* block : plan::ListBlocks(input)) {
+      producers[block->value_index()] = fmt::format("input{}", input.value_index());
+    }
     text +=
         fmt::format("  input{} [label=\"{}\"];\n", input.value_index(), EscapeLabel(input.name()));
   }

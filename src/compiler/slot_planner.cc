@@ -207,15 +207,12 @@ class SlotPlanner {
   absl::StatusOr<v1::Plan> BuildPlan(const Graph& graph, Candidate candidate) const {
     KL_RETURN_IF_ERROR(budget_.Check());
     v1::Plan plan;
-    plan.set_circuit_name(circuit_.name);
-    plan.set_circuit_digest(circuit_.digest);
+
     *plan.mutable_parameters() = parameters_.ToProto();
     const std::vector<uint32_t> outputs =
         CutStages(circuit_, graph, std::move(candidate.program), parameters_, plan);
-    KL_RETURN_IF_ERROR(DescribeInterface(circuit_, prepared_.folded, graph, candidate.verification,
-                                         outputs, plan));
-    plan.set_depends_on_batch_class(true);
-    plan.set_format_version(plan::GetOldestFormatVersion(plan));
+    KL_RETURN_IF_ERROR(DescribeSlotInterface(circuit_, prepared_.folded, graph,
+                                             candidate.verification, parameters_, outputs, plan));
     return plan;
   }
 
@@ -256,6 +253,8 @@ Layout ResizeLayout(const Circuit& circuit, const ckks::Parameters& parameters, 
   }
   layout.record_capacity = capacity;
   layout.record_period = parameters.GetSlotCount() / capacity;
+  // A client that states no batch size may only know plans of version 1.
+  layout.compacts_results = record_count > 0 || parameters.IsCatalogPool();
   // A known answer tells a chunk from the others, so a batch of one chunk needs none.
   layout.reserves_known_answer =
       capacity >= kMinReservingCapacity &&

@@ -7,7 +7,9 @@
 
 #include "base/status.h"
 #include "plan/basis.h"
+#include "plan/coefficient_product.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::plan {
 namespace {
@@ -120,7 +122,9 @@ class Execution {
         for (const uint32_t operand : instruction.operands()) ++remaining_uses_[operand];
       }
     }
-    for (const v1::PlanOutput& output : plan_.outputs()) ++remaining_uses_[output.value_index()];
+    for (const v1::PlanOutput* block : ListBlocks(plan_.outputs())) {
+      ++remaining_uses_[block->value_index()];
+    }
     return instructions;
   }
 
@@ -183,6 +187,7 @@ class Execution {
   absl::StatusOr<Ciphertext> Compute(const Instruction& instruction) {
     const PrimeSet primes = GetResultPrimes(instruction);
     if (instruction.has_combine()) return Combine(instruction, primes);
+    if (instruction.has_coefficient_product()) return MultiplyCoefficients(instruction);
     if (instruction.has_key_switch()) return SwitchKey(instruction, primes);
     if (instruction.has_mask_records()) return MaskRecords(instruction, primes);
     if (!instruction.has_rescale() && !instruction.has_mod_down()) {
@@ -288,6 +293,21 @@ class Execution {
       default:
         return evaluator_.SwitchKey(input, key);
     }
+  }
+
+  absl::StatusOr<Ciphertext> MultiplyCoefficients(const Instruction& instruction) {
+    const Instruction::CoefficientProduct& product = instruction.coefficient_product();
+    std::vector<std::shared_ptr<const Plaintext>> plaintexts;
+    std::vector<ckks::PlaintextProduct> products;
+    for (const uint32_t constant : product.constants()) {
+      KL_ASSIGN_OR_RETURN(plaintexts.emplace_back(),
+                          resources_.GetConstant(plan_.constants(constant)));
+      const uint32_t operand = instruction.operands(products.size() % instruction.operands_size());
+      products.push_back({&GetValue(operand), plaintexts.back().get()});
+    }
+    if (!product.has_key()) return evaluator_.SumProducts(products);
+    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(product.key()));
+    return SumAutomorphisms(evaluator_, products, instruction.operands_size(), key);
   }
 
   absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask,
@@ -416,8 +436,9 @@ std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constan
   return slots;
 }
 
-absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context,
+absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context, const v1::Plan& plan,
                                          const v1::PlanConstant& constant) {
+  if (plan.has_coefficient_layout()) return EncodeCoefficientConstant(context, plan, constant);
   const ckks::Parameters& parameters = context.GetParameters();
   const ckks::EncodingOptions options = {constant.scale(), GetBasis(parameters, constant)};
   if (!constant.imaginary_values().empty()) {

@@ -35,8 +35,8 @@ class ExecutionResources {
 std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constant,
                                                  size_t slot_count);
 
-// The result takes `constant.memory_bytes()`.
-absl::StatusOr<ckks::Plaintext> EncodeConstant(const ckks::Context& context,
+// For a constant of `plan`. The result takes `constant.memory_bytes()`.
+absl::StatusOr<ckks::Plaintext> EncodeConstant(const ckks::Context& context, const v1::Plan& plan,
                                                const v1::PlanConstant& constant);
 
 // Runs `stages`, which are ascending and all per-chunk or all per-batch, on one chunk of

@@ -46,6 +46,30 @@ void SetContribution(std::string_view source, double bound, v1::PlanOutput& outp
   contribution.set_bound(bound);
 }
 
+absl::Status DeriveOutputNoise(double max_error, v1::PlanOutput& output) {
+  const AddedNoise noise = SelectAddedNoise(max_error, output.unrounded_error_bound());
+  if (noise.rounding_grid == 0) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("output {} has the error bound {}, which is not below max_error {}",
+                    QuoteText(output.name()), output.unrounded_error_bound(), max_error));
+  }
+  if (output.decryption_noise_stddev() == 0) {
+    output.set_decryption_noise_stddev(EstimateNoiseStddev(output));
+  }
+  output.set_added_noise_stddev(noise.stddev);
+  output.set_rounding_grid(noise.rounding_grid);
+  output.set_error_bound(max_error);
+  SetContribution(kRoundingSource, noise.rounding_grid / 2, output);
+  SetContribution(kAddedNoiseSource,
+                  max_error - output.unrounded_error_bound() - noise.rounding_grid / 2, output);
+  for (v1::PlanOutput& block : *output.mutable_blocks()) {
+    KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, block));
+    block.clear_error_contributions();
+  }
+  return absl::OkStatus();
+}
+
 void AddSpending(const v1::Plan& plan, const v1::PlanOutput& output, uint64_t row_count,
                  NoiseSpending& spending) {
   const uint64_t output_count = row_count * output.minimum_size();
@@ -96,22 +120,7 @@ double GetFloodingFactor(uint64_t max_published_outputs) {
 
 absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
   for (v1::PlanOutput& output : *plan.mutable_outputs()) {
-    const AddedNoise noise = SelectAddedNoise(max_error, output.unrounded_error_bound());
-    if (noise.rounding_grid == 0) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          fmt::format("output {} has the error bound {}, which is not below max_error {}",
-                      QuoteText(output.name()), output.unrounded_error_bound(), max_error));
-    }
-    if (output.decryption_noise_stddev() == 0) {
-      output.set_decryption_noise_stddev(EstimateNoiseStddev(output));
-    }
-    output.set_added_noise_stddev(noise.stddev);
-    output.set_rounding_grid(noise.rounding_grid);
-    output.set_error_bound(max_error);
-    SetContribution(kRoundingSource, noise.rounding_grid / 2, output);
-    SetContribution(kAddedNoiseSource,
-                    max_error - output.unrounded_error_bound() - noise.rounding_grid / 2, output);
+    KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, output));
   }
   plan.set_error_bound(max_error);
   return absl::OkStatus();

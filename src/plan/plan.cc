@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/digest.h"
 #include "base/format_version.h"
@@ -11,8 +12,8 @@
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"
-#include "plan/basis.h"
 #include "plan/noise_budget.h"
+#include "plan/ports.h"
 
 namespace keylease::plan {
 namespace {
@@ -21,35 +22,57 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
-// Whether packing and unpacking stay within the slots and the plan's arrays.
-bool HasValidLayout(const v1::Plan& plan) {
-  const uint64_t slot_count = plan.parameters().ring_degree() / 2;
-  if (!std::has_single_bit(GetRecordCapacity(plan)) || plan.records_per_chunk() == 0 ||
-      plan.chunks_per_part() == 0) {
+template <typename Port>
+bool HasValidColumns(const Port& port) {
+  const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
+  int64_t block_column_count = 0;
+  for (const Port* block : ListBlocks(port)) block_column_count += block->minimum_size();
+  return column_count > 0 && port.minimum_size() == column_count &&
+         port.maximum_size() == column_count && block_column_count == column_count &&
+         port.known_answer_size() % column_count == 0;
+}
+
+// The block has up to `max_length` elements in `period` slots of each record.
+template <typename Port>
+bool HasValidBlock(const v1::Plan& plan, const Port& block, uint64_t max_length, uint64_t period) {
+  if (!HasValidColumns(block) || std::cmp_greater_equal(block.value_index(), plan.values_size())) {
     return false;
   }
-  const auto fits = [&](const auto& port, uint64_t max_length, uint64_t period) {
-    const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
-    return port.length() > 0 && port.length() <= max_length &&
-           period * GetRecordCapacity(plan) <= slot_count && port.minimum_size() == column_count &&
-           port.maximum_size() == column_count && port.known_answer_size() % column_count == 0 &&
-           port.value_index() < static_cast<uint32_t>(plan.values_size());
+  const uint64_t degree = plan.parameters().ring_degree();
+  const uint64_t capacity = GetRecordCapacity(plan);
+  if (plan.has_coefficient_layout()) {
+    const uint64_t stride = plan.coefficient_layout().record_stride();
+    return block.length() <= stride && stride * capacity <= degree &&
+           plan.reserves_known_answer() && block.has_compact_format() &&
+           block.offsets_size() == block.minimum_size() && !block.is_complex();
+  }
+  const uint64_t repetition_count = std::max(1U, block.compact_format().repetition_count());
+  return std::has_single_bit(capacity) && std::has_single_bit(repetition_count) &&
+         repetition_count <= degree / 4 && block.length() <= max_length &&
+         period * capacity <= degree / 2 / repetition_count;
+}
+
+// Whether packing and unpacking stay within the slots or coefficients, and the plan's arrays.
+bool HasValidLayout(const v1::Plan& plan) {
+  const auto is_valid_input = [&](const v1::PlanInput* block) {
+    const uint64_t period = block->period();
+    return HasValidBlock(plan, *block, period * (block->has_paired_elements() ? 2 : 1), period) &&
+           !block->known_answer().empty() &&
+           std::cmp_equal(block->packing_factors_size(), block->length());
   };
-  const auto is_valid_input = [&](const v1::PlanInput& input) {
-    return fits(input, uint64_t{input.period()} * (input.has_paired_elements() ? 2 : 1),
-                input.period()) &&
-           !input.known_answer().empty() &&
-           static_cast<uint32_t>(input.packing_factors_size()) == input.length();
-  };
-  const auto is_valid_output = [&](const v1::PlanOutput& output) {
+  const auto is_valid_output = [&](const v1::PlanOutput* block) {
     const uint64_t lane_period =
-        output.lane_weights().empty() ? output.length() : output.lane_period();
-    return fits(output, lane_period, lane_period * std::max(1, output.lane_weights_size())) &&
-           output.known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
+        block->lane_weights().empty() ? block->length() : block->lane_period();
+    return HasValidBlock(plan, *block, lane_period,
+                         lane_period * std::max(1, block->lane_weights_size())) &&
+           block->known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
   };
-  return !plan.stages().empty() && !plan.inputs().empty() && !plan.outputs().empty() &&
-         std::all_of(plan.inputs().begin(), plan.inputs().end(), is_valid_input) &&
-         std::all_of(plan.outputs().begin(), plan.outputs().end(), is_valid_output);
+  return plan.records_per_chunk() > 0 && plan.chunks_per_part() > 0 && !plan.stages().empty() &&
+         !plan.inputs().empty() && !plan.outputs().empty() &&
+         std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
+         std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
+         std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
+         std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
 }
 
 absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedValue& value) {
@@ -69,26 +92,40 @@ absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedVa
                                EncodeHex(header.plan_digest().substr(0, 8))));
 }
 
+absl::Status CheckCiphertext(const ckks::Parameters& parameters,
+                             const ckks::CiphertextHeader& expected, std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
+  if (header.shape.basis != expected.shape.basis || header.scale != expected.scale ||
+      header.shape.polynomial_count != 2) {
+    return MakeError(
+        ErrorCode::kPlanMismatch,
+        fmt::format("a ciphertext has {} polynomials on {} limbs at scale {}, but "
+                    "the plan needs 2 on {} limbs at scale {}, over Q",
+                    header.shape.polynomial_count, header.shape.basis.data.GetCount(), header.scale,
+                    expected.shape.basis.data.GetCount(), expected.scale));
+  }
+  if (header.shape.compaction == expected.shape.compaction) return absl::OkStatus();
+  return MakeError(ErrorCode::kPlanMismatch,
+                   "a ciphertext has other coefficients or bit counts than the plan gives the "
+                   "job's record count");
+}
+
 absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan& plan,
                               const v1::PlanInput& input, const v1::EncryptedValue& value,
-                              int chunk_count) {
-  if (value.ciphertexts_size() != chunk_count) {
+                              uint64_t record_count, uint32_t part_index) {
+  const std::vector<const v1::PlanInput*> blocks = ListBlocks(input);
+  const size_t count = GetPartChunkCount(plan, record_count, part_index) * blocks.size();
+  if (std::cmp_not_equal(value.ciphertexts_size(), count)) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("it has {} ciphertexts, but the job's record count needs {}",
-                                 value.ciphertexts_size(), chunk_count));
+                                 value.ciphertexts_size(), count));
   }
-  for (const std::string& bytes : value.ciphertexts()) {
-    KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
-    if (header.shape.basis != ckks::Basis{GetPrimes(plan, input)} ||
-        header.scale != input.scale() || header.shape.polynomial_count != 2 ||
-        header.shape.compaction) {
-      return MakeError(
-          ErrorCode::kPlanMismatch,
-          fmt::format("a ciphertext has {} polynomials on {} limbs at scale {}, but "
-                      "the plan needs 2 on {} limbs at scale {}, over Q",
-                      header.shape.polynomial_count, header.shape.basis.data.GetCount(),
-                      header.scale, input.limb_count(), input.scale()));
-    }
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t chunk_index =
+        uint64_t{part_index} * plan.chunks_per_part() + index / blocks.size();
+    const ckks::CiphertextHeader expected = GetWireHeader(
+        plan, *blocks[index % blocks.size()], GetChunkRecordCount(plan, record_count, chunk_index));
+    KL_RETURN_IF_ERROR(CheckCiphertext(parameters, expected, value.ciphertexts(index)));
   }
   return absl::OkStatus();
 }
@@ -116,7 +153,10 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   const absl::StatusOr<ckks::Parameters> parameters =
       ckks::Parameters::FromProto(plan.parameters());
   const bool is_in_catalog = parameters.ok() && parameters->IsCatalogPool();
-  return is_in_catalog || plan.max_published_outputs() > 0 || plan.reserves_known_answer()
+  const bool has_compact_result =
+      std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_compact_format);
+  return is_in_catalog || has_compact_result || plan.max_published_outputs() > 0 ||
+                 plan.reserves_known_answer()
              ? kPlanVersion
              : 1;
 }
@@ -244,14 +284,17 @@ absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan&
         fmt::format("part index {} has {} inputs, but the job has {} parts of {}",
                     part.part_index(), part.values_size(), part_count, plan.inputs_size()));
   }
-  const uint32_t chunk_count = GetPartChunkCount(plan, header.record_count(), part.part_index());
+
   for (const v1::PlanInput& input : plan.inputs()) {
     const auto value = std::find_if(part.values().begin(), part.values().end(),
                                     [&](const auto& item) { return item.name() == input.name(); });
     absl::Status status = value == part.values().end()
                               ? MakeError(ErrorCode::kInvalidInput, "it is missing from the job")
                               : CheckValueOrigin(header, *value);
-    if (status.ok()) status = CheckCiphertexts(parameters, plan, input, *value, chunk_count);
+    if (status.ok()) {
+      status = CheckCiphertexts(parameters, plan, input, *value, header.record_count(),
+                                part.part_index());
+    }
     if (!status.ok()) return AddContext(status, "input " + QuoteText(input.name()));
   }
   return absl::OkStatus();

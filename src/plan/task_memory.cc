@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "plan/ports.h"
+
 namespace keylease::plan {
 namespace {
 
@@ -21,8 +23,9 @@ struct ValueUse {
 
 std::vector<ValueUse> FindValueUses(const v1::Plan& plan, absl::Span<const uint32_t> stages) {
   std::vector<ValueUse> uses(plan.values_size());
-  for (const v1::PlanInput& input : plan.inputs())
-    uses[input.value_index()].is_circuit_input = true;
+  for (const v1::PlanInput* block : ListBlocks(plan.inputs())) {
+    uses[block->value_index()].is_circuit_input = true;
+  }
   for (int index = 0; index < plan.stages_size(); ++index) {
     const v1::Stage& stage = plan.stages(index);
     const bool is_inside =
@@ -73,14 +76,14 @@ TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages
   }
   memory.value_bytes += copy_bytes;
   if (reads_input_part) {
-    for (const v1::PlanInput& input : plan.inputs()) {
+    for (const v1::PlanInput* block : ListBlocks(plan.inputs())) {
       memory.input_part_bytes +=
-          kUnseededSizeFactor * get_serialized_bytes(input.value_index()) + kValueHeaderBytes;
+          kUnseededSizeFactor * get_serialized_bytes(block->value_index()) + kValueHeaderBytes;
     }
   }
   if (stages.back() + 1 == static_cast<uint32_t>(plan.stages_size())) {
-    for (const v1::PlanOutput& output : plan.outputs()) {
-      memory.output_bytes += kTransferCopyCount * get_serialized_bytes(output.value_index());
+    for (const v1::PlanOutput* block : ListBlocks(plan.outputs())) {
+      memory.output_bytes += kTransferCopyCount * get_serialized_bytes(block->value_index());
     }
   }
   for (const uint32_t& stage : stages) {

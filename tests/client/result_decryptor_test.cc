@@ -10,6 +10,7 @@
 #include "compiler/passes/packing.h"
 #include "plan/executor.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "tests/client/test_support.h"
 
 namespace keylease::client {
@@ -59,7 +60,10 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
   }
 
   std::string Serialize(const plan::ValueMap& values) const {
-    return ckks::SerializeCiphertext(*context_, values.at(bound_.plan->outputs(0).value_index()));
+    const v1::PlanOutput& output = bound_.plan->outputs(0);
+    return plan::SerializeResult(evaluator_, *bound_.plan, output, bound_.plan->records_per_chunk(),
+                                 values.at(output.value_index()))
+        .value();
   }
 
   absl::StatusOr<ResultRows> Decrypt(const std::vector<std::string>& ciphertexts) const {
@@ -94,7 +98,8 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
       const v1::PlanConstant& constant) override {
     v1::PlanConstant changed = constant;
     changed.set_values(0, constant.values(0) + constant_change_);
-    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, plan::EncodeConstant(*context_, changed));
+    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext,
+                        plan::EncodeConstant(*context_, *bound_.plan, changed));
     return std::make_shared<const ckks::Plaintext>(std::move(plaintext));
   }
 

@@ -183,8 +183,9 @@ TEST_F(TenantQuotaTest, TheKeyQuotaBoundsTheKeysOfAnUpload) {
 }
 
 TEST_F(TenantQuotaTest, ReplacedCircuitsCountTowardTheCircuitQuota) {
-  // The first circuit and its plan count as 1 MB each.
-  settings_.set_circuit_quota_bytes(3'000'000);
+  // The first circuit, its default plan and its plan for a small batch count as 1 MB each.
+  tenant_.EncryptRecords(2);
+  settings_.set_circuit_quota_bytes(4'000'000);
   UpdateSettings(settings_);
   const auto register_version = [&](const std::string& bias) {
     std::string json = kRiskCircuit;
@@ -196,7 +197,7 @@ TEST_F(TenantQuotaTest, ReplacedCircuitsCountTowardTheCircuitQuota) {
   EXPECT_EQ(register_version("0.25"), absl::OkStatus());
   EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(2)), absl::OkStatus());
 
-  settings_.set_circuit_quota_bytes(4'000'000);
+  settings_.set_circuit_quota_bytes(5'000'000);
   UpdateSettings(settings_);
   EXPECT_EQ(register_version("0.1"), absl::OkStatus());
   EXPECT_EQ(tenant_.GetClient().GetPlan("risk").status(), absl::OkStatus());

@@ -11,7 +11,7 @@ namespace keylease::test {
 TestTenant::TestTenant(const TestCluster& cluster, const std::string& name,
                        const std::string& circuit_json, const std::string& parameters_name)
     : circuit_(compiler::ParseCircuit(circuit_json).value()),
-      parameters_(ckks::Parameters::FromName(parameters_name).value()),
+      parameters_(ckks::ParameterChoice::FromName(parameters_name).value()),
       client_(client::Client::Open(cluster.CreateTenant(name)).value()) {
   client_->RegisterCircuit(circuit_json).value();
   client_->GetKeyService().Generate(parameters_).value();

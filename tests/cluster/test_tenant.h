@@ -61,7 +61,7 @@ class TestTenant {
 
  private:
   const compiler::Circuit circuit_;
-  const ckks::Parameters parameters_;
+  const ckks::ParameterChoice parameters_;
   const std::unique_ptr<client::Client> client_;
   uint64_t batch_count_ = 0;
 };

@@ -3,10 +3,12 @@
 #include <ctime>
 
 #include "base/status.h"
+#include "client/chunk_encryption.h"
 #include "client/key_generator.h"
 #include "compiler/passes/packing.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::compiler::test {
 namespace {
@@ -76,7 +78,8 @@ absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
   if (!is_declared) return MakeError(ErrorCode::kInternal, "undeclared constant");
   std::shared_ptr<const ckks::Plaintext>& cached = constants_[constant.digest()];
   if (!cached) {
-    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, plan::EncodeConstant(*context_, constant));
+    KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext,
+                        plan::EncodeConstant(*context_, *plan_, constant));
     if (plaintext.polynomial.GetByteCount() != constant.memory_bytes()) {
       return MakeError(ErrorCode::kInternal, "a constant's size differs from the plan's");
     }
@@ -93,11 +96,14 @@ absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Recor
     const size_t column_count = input.minimum_size();
     const auto records =
         std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
-    KL_ASSIGN_OR_RETURN(const auto slots, PackInput(*plan_, input, records, first_record));
-    KL_ASSIGN_OR_RETURN(
-        const std::string bytes,
-        GetSecret("").EncryptSlots(slots, {plan::GetPrimes(*plan_, input), input.scale()}));
-    KL_ASSIGN_OR_RETURN(values[input.value_index()], ckks::ParseCiphertext(*context_, bytes));
+    for (const v1::PlanInput* block : plan::ListBlocks(input)) {
+      KL_ASSIGN_OR_RETURN(const std::string bytes,
+                          client::EncryptBlock(GetSecret(""), *plan_, *block,
+                                               first_record / plan_->records_per_chunk(),
+                                               client::SelectBlockColumns(input, *block, records)));
+      report_.input_bytes += bytes.size();
+      KL_ASSIGN_OR_RETURN(values[block->value_index()], ckks::ParseCiphertext(*context_, bytes));
+    }
   }
   return values;
 }
@@ -147,7 +153,8 @@ void LocalRunner::CompareRecord(const v1::PlanOutput& output,
     const double error = std::abs(RoundOutput(output, value) - expected[column]);
     const bool is_in_interval =
         expected[column] >= output.minimum(column) && expected[column] <= output.maximum(column);
-    if (&output == &plan_->outputs(0)) report_.signed_errors.push_back(value - expected[column]);
+    if (output.name() == plan_->outputs(0).name())
+      report_.signed_errors.push_back(value - expected[column]);
     RaiseMaximum(error, report_.error);
     RaiseMaximum(unrounded_error, report_.unrounded_error);
     for (const double fraction :
@@ -161,25 +168,38 @@ void LocalRunner::CompareRecord(const v1::PlanOutput& output,
   }
 }
 
+absl::Status LocalRunner::CompareBlock(const Chunk& chunk, const v1::PlanOutput& block,
+                                       const double* expected, size_t column_count) {
+  const ckks::Ciphertext& result = chunk.values.at(block.value_index());
+  if (result.GetLimbCount() != block.limb_count() || result.scale != block.scale() ||
+      !result.GetBasis().special.IsEmpty()) {
+    return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
+  }
+  KL_ASSIGN_OR_RETURN(const std::string bytes,
+                      plan::SerializeResult(evaluator_, *plan_, block, chunk.record_count, result));
+  report_.result_bytes += bytes.size();
+  const uint64_t chunk_index = chunk.first_record / plan_->records_per_chunk();
+  KL_ASSIGN_OR_RETURN(client::Slots records,
+                      client::DecryptBlock(GetSecret(block.switch_target()), *context_, *plan_,
+                                           block, {chunk_index, chunk.record_count}, bytes));
+  for (size_t record = 0; record < records.size() / block.length(); ++record) {
+    const auto elements = std::span(records).subspan(record * block.length(), block.length());
+    if (plan_->is_per_batch()) SubtractKnownAnswers(block, chunk_count_, elements);
+    CompareRecord(block, elements, record,
+                  record < chunk.record_count
+                      ? expected + (chunk.first_record + record) * column_count
+                      : plan::GetKnownAnswer(block, chunk_index).data());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status LocalRunner::CompareChunk(const Chunk& chunk, const std::vector<Records>& expected) {
   for (size_t index = 0; index < expected.size(); ++index) {
     const v1::PlanOutput& output = plan_->outputs(index);
-    const ckks::Ciphertext& result = chunk.values.at(output.value_index());
-    if (result.GetLimbCount() != output.limb_count() || result.scale != output.scale() ||
-        !result.GetBasis().special.IsEmpty()) {
-      return MakeError(ErrorCode::kInternal, "a result's shape differs from the plan's");
-    }
-    KL_ASSIGN_OR_RETURN(const auto slots, GetSecret(output.switch_target()).Decrypt(result));
-    const size_t checked_count = plan_->is_per_batch() ? 1 : plan::GetRecordCapacity(*plan_);
-    for (size_t record = 0; record < checked_count; ++record) {
-      std::vector<std::complex<double>> elements = UnpackOutput(*plan_, output, slots, record);
-      if (plan_->is_per_batch()) SubtractKnownAnswers(output, chunk_count_, elements);
-      CompareRecord(
-          output, elements, record,
-          record < chunk.record_count
-              ? &expected[index][(chunk.first_record + record) * output.minimum_size()]
-              : plan::GetKnownAnswer(output, chunk.first_record / plan_->records_per_chunk())
-                    .data());
+    const double* columns = expected[index].data();
+    for (const v1::PlanOutput* block : plan::ListBlocks(output)) {
+      KL_RETURN_IF_ERROR(CompareBlock(chunk, *block, columns, output.minimum_size()));
+      columns += block->minimum_size();
     }
   }
   return absl::OkStatus();

@@ -33,6 +33,9 @@ struct RunReport {
   std::vector<double> signed_errors;
   // Processor time, without key generation, encoding of constants, encryption and decryption.
   double execution_s = 0;
+  // Of the serialized ciphertexts.
+  uint64_t input_bytes = 0;
+  uint64_t result_bytes = 0;
 };
 
 // Holds a secret key, and caches the keys and constants that it has made.
@@ -61,6 +64,9 @@ class LocalRunner : private plan::ExecutionResources {
                                               size_t first_record, size_t record_count);
   absl::Status RunGroup(std::vector<Chunk>& chunks);
   absl::Status RunStages(bool is_per_batch, std::vector<Chunk>& chunks);
+  // `expected` points to the block's first column in rows of `column_count`.
+  absl::Status CompareBlock(const Chunk& chunk, const v1::PlanOutput& block, const double* expected,
+                            size_t column_count);
   absl::Status CompareChunk(const Chunk& chunk, const std::vector<Records>& expected);
   void CompareRecord(const v1::PlanOutput& output, std::span<const std::complex<double>> elements,
                      size_t record_index, const double* expected);

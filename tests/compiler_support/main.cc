@@ -42,6 +42,8 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
     const RunReport report = runner.Run(circuit, plan, inputs).value();
     if (run >= contenders.size()) times_ms[index].push_back(1000 * report.execution_s);
     worst[index].unrounded_error = std::max(worst[index].unrounded_error, report.unrounded_error);
+    worst[index].input_bytes = report.input_bytes;
+    worst[index].result_bytes = report.result_bytes;
   }
   fmt::print(
       "| Plan | Ring | Limbs | Stages | Keys | Key MB | Estimated ms | Best ms | Median ms | Worst "
@@ -53,9 +55,7 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
     const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
     std::vector<double>& times = times_ms[index];
     std::sort(times.begin(), times.end());
-    const auto get_kilobytes = [&](const auto& port) {
-      return plan.values(port.value_index()).wire_bytes() / 1e3;
-    };
+
     const double bound = plan.outputs(0).unrounded_error_bound();
     fmt::print(
         "| {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.0f} | {:.0f} | "
@@ -63,7 +63,7 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
         contenders[index].label, plan.parameters().ring_degree(), plan.inputs(0).limb_count(),
         plan.stages_size(), keys.size(), plan::GetKeyBytes(GetRing(plan), keys) / 1e6,
         plan::GetCostMicroseconds(plan) / 1000, times.front(), times[times.size() / 2],
-        times.back(), get_kilobytes(plan.inputs(0)), get_kilobytes(plan.outputs(0)),
+        times.back(), worst[index].input_bytes / 1e3, worst[index].result_bytes / 1e3,
         std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
   }
 }
@@ -102,6 +102,22 @@ void CompareKeyForms(const ckks::Parameters& parameters, uint64_t seed, size_t r
           count},
          {circuit.name + ", auto", circuit, Compile(circuit, {}, options).value(), count}},
         round_count);
+  }
+}
+
+// The plans of `auto` for each kind of batch.
+void CompareBatchSizes(uint64_t seed, size_t round_count) {
+  for (const Circuit& circuit : GenerateBenchmarkCircuits(seed)) {
+    std::vector<Contender> contenders;
+    for (const uint64_t count :
+         {uint64_t{1}, uint64_t{60}, uint64_t{250}, plan::kUnboundedBatchClass}) {
+      v1::Plan plan = Compile(circuit, {}, {.record_count = count}).value();
+      const uint64_t run_count =
+          count == plan::kUnboundedBatchClass ? plan.records_per_chunk() : count;
+      contenders.push_back({fmt::format("{}, {} of {} records", circuit.name, run_count, count),
+                            circuit, std::move(plan), run_count});
+    }
+    PrintComparison(contenders, round_count);
   }
 }
 
@@ -167,8 +183,8 @@ int RunMeasurement(int argument_count, char** arguments) {
   CLI::App application("Measures the compiler");
   application.add_option("measurement", measurement)
       ->required()
-      ->check(CLI::IsMember(
-          {"objectives", "key-forms", "variants", "compile-time", "random", "print-circuits"}));
+      ->check(CLI::IsMember({"objectives", "key-forms", "batch-sizes", "variants", "compile-time",
+                             "random", "print-circuits"}));
   const CLI::Option* parameters_option = application.add_option(
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   application.add_option("--seed", seed);
@@ -183,6 +199,7 @@ int RunMeasurement(int argument_count, char** arguments) {
   const ckks::Parameters parameters = ckks::Parameters::FromName(parameter_name).value();
   if (measurement == "objectives") CompareObjectives(parameters, seed, count);
   if (measurement == "key-forms") CompareKeyForms(parameters, seed, count);
+  if (measurement == "batch-sizes") CompareBatchSizes(seed, count);
   if (measurement == "variants") CompareVariants(parameters, count);
   if (measurement == "compile-time") TimeCompilation(parameters, count);
   for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {

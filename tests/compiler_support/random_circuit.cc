@@ -9,6 +9,7 @@
 #include "compiler/compiler.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "tests/compiler_support/local_runner.h"
 
 namespace keylease::compiler::test {
@@ -25,7 +26,8 @@ struct Value {
 
 class CircuitGenerator {
  public:
-  CircuitGenerator(uint64_t seed, size_t max_length) : random_(seed), max_length_(max_length) {}
+  CircuitGenerator(uint64_t seed, size_t max_length, bool is_affine)
+      : random_(seed), max_length_(max_length), is_affine_(is_affine) {}
 
   Json Generate() {
     Json circuit = {
@@ -36,7 +38,7 @@ class CircuitGenerator {
       circuit["inputs"].push_back(DrawInput(DrawChance(0.7) ? length : DrawLength()));
     }
     for (size_t count = DrawCount(1, 8); count > 0; --count) AddNode(DrawOperand());
-    if (DrawChance(0.2)) {
+    if (!is_affine_ && DrawChance(0.2)) {
       circuit["max_records"] = DrawChance(0.2) ? DrawCount(1, 3) : DrawCount(1, 600);
       const std::array<Value, 2> addends = {DrawOperand(), values_.back()};
       values_.clear();
@@ -87,7 +89,7 @@ class CircuitGenerator {
   }
 
   Json DrawInput(size_t length) {
-    const Value value{fmt::format("x{}", values_.size()), length, DrawChance(0.15)};
+    const Value value{fmt::format("x{}", values_.size()), length, !is_affine_ && DrawChance(0.15)};
     values_.push_back(value);
     const double factor = DrawChance(0.8)        ? 1
                           : has_extreme_numbers_ ? DrawPowerOfTen(-30, 9)
@@ -118,7 +120,7 @@ class CircuitGenerator {
   }
 
   void DrawArithmetic(Json& node, Value& value) {
-    if (DrawChance(0.35)) {
+    if (DrawChance(0.35) || (is_affine_ && node["op"] == "multiply")) {
       node["constant"] = DrawConstant(value.length);
       return;
     }
@@ -184,12 +186,14 @@ class CircuitGenerator {
   }
 
   void AddNode(Value value) {
-    // The last three are for real values only.
+    // The last five are not affine, and the last three are for real values only.
     static constexpr std::array kOperations = {
         "add",         "subtract", "multiply",   "multiply",  "rotate",  "affine", "affine", "sum",
         "rolling_sum", "convolve", "polynomial", "conjugate", "sigmoid", "tanh",   "exp"};
     const std::string operation =
-        kOperations[DrawCount(0, kOperations.size() - (value.is_complex ? 4 : 1))];
+        kOperations[DrawCount(0, kOperations.size() - (is_affine_         ? 6
+                                                       : value.is_complex ? 4
+                                                                          : 1))];
     Json node = {{"op", operation}, {"inputs", {value.name}}};
     DrawFields(operation, node, value);
     AppendNode(std::move(node), std::move(value));
@@ -200,7 +204,7 @@ class CircuitGenerator {
     Json outputs = Json::array();
     for (size_t index = 0; index <= last; ++index) {
       if (index < last && !DrawChance(0.15)) continue;
-      const bool is_switched = DrawChance(0.1);
+      const bool is_switched = !is_affine_ && DrawChance(0.1);
       if (is_switched) {
         AppendNode({{"op", "switch_key"}, {"inputs", {values_[index].name}}, {"target", "archive"}},
                    values_[index]);
@@ -212,6 +216,7 @@ class CircuitGenerator {
 
   std::mt19937_64 random_;
   const size_t max_length_;
+  const bool is_affine_;
   const bool has_extreme_numbers_ = DrawChance(0.15);
   std::vector<Value> values_;
   Json nodes_ = Json::array();
@@ -287,8 +292,20 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     if (is_present) features.insert(name);
   };
   add_feature("a reserved known answer", plan.reserves_known_answer());
-  for (const auto& input : plan.inputs()) add_feature("pairs", input.has_paired_elements());
-  for (const auto& output : plan.outputs()) add_feature("lanes", output.lane_period() > 0);
+  for (const auto* input : plan::ListBlocks(plan.inputs()))
+    add_feature("pairs", input->has_paired_elements());
+  for (const auto* output : plan::ListBlocks(plan.outputs())) {
+    add_feature("lanes", output->lane_period() > 0);
+    add_feature("compact results", output->has_compact_format());
+    add_feature("repeated slots", output->compact_format().repetition_count() > 1);
+  }
+  const uint32_t stride = plan.coefficient_layout().record_stride();
+  add_feature("columns in slots", stride == 0 && !plan.inputs(0).blocks().empty());
+  add_feature("columns in coefficients", stride == 1);
+  for (const v1::PlanConstant& constant : plan.constants()) {
+    add_feature("kernels", constant.has_kernel());
+    add_feature("weight blocks", constant.has_block_term());
+  }
   for (const v1::Stage& stage : plan.stages()) {
     for (const v1::KeySlice& key : stage.keys()) {
       add_feature(key.has_shape() ? "hybrid keys" : "chain keys", true);
@@ -331,8 +348,8 @@ absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt1993
 
 }  // namespace
 
-std::string GenerateRandomCircuit(uint64_t seed, size_t max_length) {
-  return CircuitGenerator(seed, max_length).Generate().dump();
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, bool is_affine) {
+  return CircuitGenerator(seed, max_length, is_affine).Generate().dump();
 }
 
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
@@ -340,14 +357,21 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   std::mt19937_64 random(~seed);
   KL_ASSIGN_OR_RETURN(const ckks::Parameters drawn_parameters, DrawParameters(random));
   const ckks::ParameterChoice choice = fixed_choice.value_or(drawn_parameters);
-  const std::string json = GenerateRandomCircuit(
-      seed, std::min<size_t>(256, choice.GetFixed() ? choice.GetFixed()->GetSlotCount() : 256));
+  // Only `auto` has the layouts in coefficients and in columns. The second suits short vectors.
+  const bool is_affine = !choice.GetFixed() && seed % 4 == 1;
+  const bool is_large_batch = !choice.GetFixed() && seed % 4 == 2;
+  const size_t max_length = choice.GetFixed() ? choice.GetFixed()->GetSlotCount()
+                            : is_large_batch  ? 6
+                                              : 256;
+  const std::string json =
+      GenerateRandomCircuit(seed, std::min<size_t>(256, max_length), is_affine);
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
   if (random() % 4 == 0) options.variant = static_cast<TransformVariant>(random() % 6);
   options.key_form = random() % 3 == 0 ? KeyForm::kChain : KeyForm::kHybrid;
   if (random() % 2 == 0) options.record_count = uint64_t{1} << random() % 12;
+  if (is_large_batch) options.record_count = plan::kUnboundedBatchClass;
   absl::StatusOr<v1::Plan> plan = Compile(circuit, choice, options);
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
     return RandomCircuitOutcome{std::string(plan.status().message())};

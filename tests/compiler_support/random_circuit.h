@@ -12,7 +12,8 @@
 namespace keylease::compiler::test {
 
 // The JSON text of a valid circuit. Its values may be too large or its depth too great to compile.
-std::string GenerateRandomCircuit(uint64_t seed, size_t max_length);
+// An affine one has real inputs, and only operations that are linear in each record.
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, bool is_affine = false);
 
 struct RandomCircuitOutcome {
   // Empty if the circuit compiled and ran. Otherwise, why the compiler refused it.

@@ -127,7 +127,7 @@ TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
   const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();
   const std::string pattern_hex = [&] {
     ckks::Plaintext plaintext =
-        plan::EncodeConstant(*context, tenant_.GetPlan().constants(0)).value();
+        plan::EncodeConstant(*context, tenant_.GetPlan(), tenant_.GetPlan().constants(0)).value();
     return EncodeAsHex<uint64_t>(plaintext.polynomial.GetLimb(0).first(4));
   }();
   for (const auto& [record_count, idle_s] :

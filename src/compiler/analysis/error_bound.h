@@ -21,11 +21,12 @@ enum ErrorSource {
   kConstantEncoding,
   kKeySwitching,
   kRescaling,
+  kCompaction,
   kErrorSourceCount,
 };
 inline constexpr std::array<std::string_view, kErrorSourceCount> kErrorSourceNames = {
     "approximation",     "source model",  "floating point", "encryption",
-    "constant encoding", "key switching", "rescaling"};
+    "constant encoding", "key switching", "rescaling",      "result compaction"};
 
 struct ErrorBound {
   std::array<double, kErrorSourceCount> parts{};

@@ -9,6 +9,18 @@
 
 namespace keylease::compiler {
 
+// A product of two complex Gaussians exceeds t deviations with probability about
+// sqrt(pi t) exp(-2 t), which is 2^-89 here: 2^-40 over 2^49 slots and sources.
+inline constexpr double kProductTailFactor = 32;
+// One complex Gaussian has that probability at 7.9 deviations. The rest covers the 1.4 times
+// larger noise that a SEAL encryptor may have.
+inline constexpr double kGaussianTailFactor = 11.1;
+// The noise of one coefficient is a sum of many sub-Gaussian terms, and has that probability
+// at 11.2 deviations. The rest covers a secret or a key error whose norm is above its mean.
+inline constexpr double kCoefficientTailFactor = 13;
+// At least the deviation of the error samplers of Keylease and of SEAL.
+inline constexpr double kErrorStddev = 3.3;
+
 struct Noise {
   // Of the magnitude.
   double bound = 0;
@@ -57,15 +69,6 @@ class NoiseModel {
   }
 
  private:
-  // A product of two complex Gaussians exceeds t deviations with probability about
-  // sqrt(pi t) exp(-2 t), which is 2^-89 here: 2^-40 over 2^49 slots and sources.
-  static constexpr double kProductTailFactor = 32;
-  // One complex Gaussian has that probability at 7.9 deviations. The rest covers the 1.4 times
-  // larger noise that a SEAL encryptor may have.
-  static constexpr double kGaussianTailFactor = 11.1;
-  // At least the deviation of the error samplers of Keylease and of SEAL.
-  static constexpr double kErrorStddev = 3.3;
-
   const ckks::Parameters& parameters_;
   const double degree_;
 };

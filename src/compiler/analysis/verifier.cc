@@ -346,7 +346,8 @@ class Verifier {
     }
     if (node.kind == NodeKind::kLaneSum) {
       const GraphNode& lanes = graph_.nodes[node.GetOperand()];
-      CheckFitsModulus(GetScale(value) * (lanes.magnitude + network_.GetMaxError(site)), value);
+      lane_magnitudes_[node_id_] = lanes.magnitude + network_.GetMaxError(site);
+      CheckFitsModulus(GetScale(value) * lane_magnitudes_[node_id_], value);
       ErrorSite sum;
       for (const Diagonal& lane : node.diagonals)
         sum.edges.push_back({site, lane.ListGains(), lane.offset});
@@ -390,6 +391,7 @@ class Verifier {
       output.error.parts[kRescaling] += total;
     }
     output.error.parts[kFloatingPoint] += 2 * decoding_error;
+    output.magnitude = node.kind == NodeKind::kLaneSum ? lane_magnitudes_.at(node_id_) : magnitude;
   }
 
   const Graph& graph_;
@@ -407,6 +409,8 @@ class Verifier {
   std::map<std::pair<uint32_t, std::string>, ValueState> hoisted_rotations_;
   // Per sum of the current node and slot, the error from the rounding of its weights.
   std::map<uint32_t, std::vector<double>> encoding_errors_;
+  // By lane sum, the lanes' largest magnitude with its error.
+  std::map<NodeId, double> lane_magnitudes_;
   Verification result_;
   absl::Status status_;
 };

@@ -22,7 +22,17 @@ struct OutputError {
   double noise_bound = 0;
   // Bounds the standard deviation of that part.
   double noise_stddev = 0;
+  // Bounds every slot or coefficient of the ciphertext, with its error.
+  double magnitude = 0;
 };
+
+// Raises each figure of `bound` to that of `other`. The sources are those of the larger error.
+inline void RaiseError(const OutputError& other, OutputError& bound) {
+  if (!(other.error.GetTotal() <= bound.error.GetTotal())) bound.error = other.error;
+  bound.noise_bound = std::max(bound.noise_bound, other.noise_bound);
+  bound.noise_stddev = std::max(bound.noise_stddev, other.noise_stddev);
+  bound.magnitude = std::max(bound.magnitude, other.magnitude);
+}
 
 struct Verification {
   std::vector<OutputError> outputs;

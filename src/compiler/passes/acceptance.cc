@@ -7,6 +7,10 @@
 namespace keylease::compiler {
 namespace {
 
+double GetFloodingStddev(const Circuit& circuit, const OutputError& output) {
+  return plan::GetFloodingFactor(circuit.max_published_outputs) * output.noise_bound;
+}
+
 std::string DescribeShortfall(const Circuit& circuit, const OutputError& output,
                               double flooding_stddev, double added_stddev, size_t ring_degree) {
   if (added_stddev == 0) {
@@ -29,6 +33,14 @@ std::string DescribeShortfall(const Circuit& circuit, const OutputError& output,
 
 }  // namespace
 
+bool IsAcceptable(const Circuit& circuit, const OutputError& output, size_t ring_degree) {
+  const double added_stddev =
+      plan::SelectAddedNoise(circuit.max_error, output.error.GetTotal()).stddev;
+  return added_stddev >= GetFloodingStddev(circuit, output) &&
+         plan::ComputeSafeOutputCount(ring_degree, added_stddev, output.noise_stddev) >=
+             plan::kMinSafeOutputCount;
+}
+
 std::optional<Rejection> FindRejection(const Circuit& circuit, const Graph& graph,
                                        const Verification& verification,
                                        const ckks::Parameters& parameters) {
@@ -47,15 +59,10 @@ std::optional<Rejection> FindRejection(const Circuit& circuit, const Graph& grap
   const size_t ring_degree = parameters.GetRingDegree();
   for (size_t index = 0; index < verification.outputs.size(); ++index) {
     const OutputError& output = verification.outputs[index];
+    if (IsAcceptable(circuit, output, ring_degree)) continue;
     const double bound = output.error.GetTotal();
     const double added_stddev = plan::SelectAddedNoise(circuit.max_error, bound).stddev;
-    const double flooding_stddev =
-        plan::GetFloodingFactor(circuit.max_published_outputs) * output.noise_bound;
-    if (added_stddev >= flooding_stddev &&
-        plan::ComputeSafeOutputCount(ring_degree, added_stddev, output.noise_stddev) >=
-            plan::kMinSafeOutputCount) {
-      continue;
-    }
+    const double flooding_stddev = GetFloodingStddev(circuit, output);
     const double needed_stddev = std::max(
         flooding_stddev, output.noise_stddev * std::sqrt(plan::kMinSafeOutputCount / ring_degree));
     return Rejection{

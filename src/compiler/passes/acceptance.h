@@ -15,8 +15,11 @@ struct Rejection {
   double needed_max_error = 0;
 };
 
-// Returns no value if every output is within `max_error` with enough added noise: for the least
-// safe output count, and with `publish` also to flood its worst-case noise.
+// Whether `output` is within `max_error` with enough added noise: for the least safe output count,
+// and with `publish` also to flood its worst-case noise.
+bool IsAcceptable(const Circuit& circuit, const OutputError& output, size_t ring_degree);
+
+// Returns no value if the program is bounded and every output is acceptable.
 std::optional<Rejection> FindRejection(const Circuit& circuit, const Graph& graph,
                                        const Verification& verification,
                                        const ckks::Parameters& parameters);

@@ -153,6 +153,8 @@ struct Layout {
   bool uses_lanes = false;
   // Whether the primes will be fitted to the graph, which lets a cubic take a single rescale.
   bool has_fitted_scales = false;
+  // Whether results travel in their compact format, which clients of plan version 1 cannot read.
+  bool compacts_results = false;
 
   size_t GetRecordsPerChunk() const { return record_capacity - reserves_known_answer; }
   auto operator<=>(const Layout&) const = default;

@@ -28,14 +28,9 @@ absl::Status CheckRecord(const v1::PlanInput& input, const double* record, uint6
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
-                                                            const v1::PlanInput& input,
-                                                            std::span<const double> records,
-                                                            uint64_t first_record_index) {
+absl::Status CheckChunkRecords(const v1::Plan& plan, const v1::PlanInput& input,
+                               std::span<const double> records, uint64_t first_record_index) {
   const size_t column_count = input.minimum_size();
-  const size_t capacity = plan::GetRecordCapacity(plan);
-  const std::span<const double> known_answer =
-      plan::GetKnownAnswer(input, first_record_index / plan.records_per_chunk());
   const size_t record_count = records.size() / column_count;
   if (record_count == 0 || record_count > plan.records_per_chunk() ||
       records.size() % column_count != 0) {
@@ -44,11 +39,28 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan
                                  QuoteText(input.name()), records.size(), plan.records_per_chunk(),
                                  column_count));
   }
+  for (size_t index = 0; index < record_count; ++index) {
+    KL_RETURN_IF_ERROR(
+        CheckRecord(input, &records[index * column_count], first_record_index + index));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
+                                                            const v1::PlanInput& input,
+                                                            std::span<const double> records,
+                                                            uint64_t first_record_index) {
+  KL_RETURN_IF_ERROR(CheckChunkRecords(plan, input, records, first_record_index));
+  const size_t column_count = input.minimum_size();
+  const size_t record_count = records.size() / column_count;
+  const size_t capacity = plan::GetRecordCapacity(plan);
+  const std::span<const double> known_answer =
+      plan::GetKnownAnswer(input, first_record_index / plan.records_per_chunk());
   std::vector<std::complex<double>> slots(plan.parameters().ring_degree() / 2);
   for (size_t record_index = 0; record_index < capacity; ++record_index) {
     const double* record =
         record_index < record_count ? &records[record_index * column_count] : known_answer.data();
-    KL_RETURN_IF_ERROR(CheckRecord(input, record, first_record_index + record_index));
+
     for (size_t index = 0; index < input.length(); ++index) {
       const std::complex<double> element =
           input.is_complex() ? std::complex(record[2 * index], record[2 * index + 1])

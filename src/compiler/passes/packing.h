@@ -10,10 +10,14 @@
 
 namespace keylease::compiler {
 
-// Returns all slots of one chunk, to be encoded at `input.scale()`. `records` holds 1 to
-// `records_per_chunk` records, one after another; the known-answer record fills the rest.
-// Returns INPUT_OUT_OF_RANGE for a number that is outside its declared range or not finite.
-// `first_record_index` is that of the chunk's first record in the batch.
+// `records` holds 1 to `records_per_chunk` records, one after another. Returns INPUT_OUT_OF_RANGE
+// for a number that is outside its declared range or not finite. `first_record_index` is that of
+// the chunk's first record in the batch.
+absl::Status CheckChunkRecords(const v1::Plan& plan, const v1::PlanInput& input,
+                               std::span<const double> records, uint64_t first_record_index);
+
+// Checks the records, and returns all slots of one chunk, to be encoded at `input.scale()`. The
+// known-answer record fills the unused indices.
 absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
                                                             const v1::PlanInput& input,
                                                             std::span<const double> records,

@@ -3,8 +3,10 @@
 #include "base/byte_size.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/known_answers.h"
+#include "compiler/passes/result_compaction.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::compiler {
 namespace {
@@ -14,58 +16,65 @@ constexpr uint64_t kTargetPartBytes = 8'000'000;
 constexpr uint64_t kMaxChunkBytes = 120'000'000;
 
 template <typename Port>
-void DescribeValue(const CircuitNode& node, const v1::Plan& plan, uint32_t value_index,
-                   Port& port) {
+void DescribeShape(const CircuitNode& node, Port& port) {
   port.set_name(node.name);
-  port.set_value_index(value_index);
   port.set_length(node.length);
   port.set_is_complex(node.is_complex);
+}
+
+template <typename Port>
+void DescribeValue(const v1::Plan& plan, uint32_t value_index, Port& port) {
+  port.set_value_index(value_index);
   port.set_limb_count(plan.values(value_index).limb_count());
   port.set_scale(plan.values(value_index).scale());
 }
 
-void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
-  input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
-  for (size_t column = 0; column < node.GetColumnCount(); ++column) {
-    const size_t element = node.is_complex ? column / 2 : column;
-    input.add_minimum(node.minimum[element]);
-    input.add_maximum(node.maximum[element]);
-  }
-}
-
-void DescribeOutputColumns(const GraphNode& node, double margin, v1::PlanOutput& output) {
-  const auto add_column = [&](const std::string& name, const Interval& interval) {
-    output.add_columns(name);
+void DescribeOutputRanges(const GraphNode& node, double margin, v1::PlanOutput& output) {
+  const auto add_range = [&](const Interval& interval) {
     output.add_minimum(interval.minimum - margin);
     output.add_maximum(interval.maximum + margin);
   };
   for (size_t index = 0; index < output.length(); ++index) {
-    const std::string name =
-        output.length() == 1 ? output.name() : fmt::format("{}_{}", output.name(), index);
-    add_column(output.is_complex() ? name + "_real" : name, node.GetRange(index).real);
-    if (output.is_complex()) add_column(name + "_imaginary", node.GetRange(index).imaginary);
+    add_range(node.GetRange(index).real);
+    if (output.is_complex()) add_range(node.GetRange(index).imaginary);
   }
 }
 
-void DescribeOutputError(const OutputError& error, v1::PlanOutput& output) {
-  output.set_unrounded_error_bound(error.error.GetTotal());
-  output.set_decryption_noise_stddev(error.noise_stddev);
-  for (size_t source = 0; source < kErrorSourceCount; ++source) {
-    if (error.error.parts[source] == 0) continue;
-    v1::ErrorContribution& contribution = *output.add_error_contributions();
-    contribution.set_source(std::string(kErrorSourceNames[source]));
-    contribution.set_bound(error.error.parts[source]);
+// Gives each block its columns of the ranges, and moves the known answers to the blocks.
+template <typename Port>
+void DistributeColumns(const v1::Plan& plan, Port& port) {
+  if (port.blocks().empty()) return;
+  DescribeValue(plan, port.blocks(0).value_index(), port);
+  int first_column = 0;
+  for (Port& block : *port.mutable_blocks()) {
+    const int column_count = block.length() * (block.is_complex() ? 2 : 1);
+    const auto select_columns = [&](const auto& source, auto& target) {
+      target.Clear();
+      for (int index = first_column; index < source.size(); index += port.minimum_size()) {
+        target.Add(source.begin() + index, source.begin() + index + column_count);
+      }
+    };
+    block.set_name(port.name());
+    select_columns(port.minimum(), *block.mutable_minimum());
+    select_columns(port.maximum(), *block.mutable_maximum());
+    select_columns(port.known_answer(), *block.mutable_known_answer());
+    first_column += column_count;
+  }
+  port.clear_known_answer();
+}
+
+template <typename Ports>
+void SetWireBytes(const ckks::Parameters& parameters, const Ports& ports, v1::Plan& plan) {
+  for (const auto* block : plan::ListBlocks(ports)) {
+    const auto header = plan::GetWireHeader(plan, *block, plan.records_per_chunk());
+    plan.mutable_values(block->value_index())
+        ->set_wire_bytes(ckks::GetSerializedCiphertextBytes(parameters, header.shape));
   }
 }
 
 absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
-  const auto sum_bytes = [&](const auto& ports) {
-    uint64_t byte_count = 0;
-    for (const auto& port : ports) byte_count += plan.values(port.value_index()).wire_bytes();
-    return byte_count;
-  };
-  const uint64_t input_bytes = sum_bytes(plan.inputs());
-  const uint64_t output_bytes = sum_bytes(plan.outputs());
+  const uint64_t input_bytes = plan::GetChunkBytes(plan, plan.inputs());
+  const uint64_t output_bytes = plan::GetChunkBytes(plan, plan.outputs());
   if (std::max(input_bytes, output_bytes) > kMaxChunkBytes) {
     return MakeCircuitError(
         "one ciphertext per input takes {} and one per output {}, but the limit is {}; merge "
@@ -83,17 +92,65 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
 
 }  // namespace
 
-absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& folded,
-                               const Graph& graph, const Verification& verification,
-                               std::span<const uint32_t> output_values, v1::Plan& plan) {
+void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
+  DescribeShape(node, input);
+  input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
+  for (size_t column = 0; column < node.GetColumnCount(); ++column) {
+    const size_t element = node.is_complex ? column / 2 : column;
+    input.add_minimum(node.minimum[element]);
+    input.add_maximum(node.maximum[element]);
+  }
+}
+
+void DescribeOutputColumns(const CircuitNode& node, v1::PlanOutput& output) {
+  DescribeShape(node, output);
+  output.set_switch_target(node.target);
+  for (size_t index = 0; index < node.length; ++index) {
+    const std::string name = node.length == 1 ? node.name : fmt::format("{}_{}", node.name, index);
+    output.add_columns(node.is_complex ? name + "_real" : name);
+    if (node.is_complex) output.add_columns(name + "_imaginary");
+  }
+}
+
+void DescribeOutputError(const OutputError& error, v1::PlanOutput& output) {
+  output.set_unrounded_error_bound(error.error.GetTotal());
+  output.set_decryption_noise_stddev(error.noise_stddev);
+  for (size_t source = 0; source < kErrorSourceCount; ++source) {
+    if (error.error.parts[source] == 0) continue;
+    v1::ErrorContribution& contribution = *output.add_error_contributions();
+    contribution.set_source(std::string(kErrorSourceNames[source]));
+    contribution.set_bound(error.error.parts[source]);
+  }
+}
+
+absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& parameters,
+                               v1::Plan& plan) {
+  plan.set_circuit_name(circuit.name);
+  plan.set_circuit_digest(circuit.digest);
   plan.set_max_error(circuit.max_error);
   plan.set_max_published_outputs(circuit.max_published_outputs);
+  plan.set_is_per_batch(circuit.IsPerBatch());
+  plan.set_depends_on_batch_class(true);
+  SetWireBytes(parameters, plan.inputs(), plan);
+  SetWireBytes(parameters, plan.outputs(), plan);
+  KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, plan));
+  KL_RETURN_IF_ERROR(SetBatchLimits(circuit, plan));
+  KL_RETURN_IF_ERROR(AddKnownAnswers(circuit, plan));
+  for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
+  plan.set_format_version(plan::GetOldestFormatVersion(plan));
+  return absl::OkStatus();
+}
+
+absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,
+                                   const Graph& graph, const Verification& verification,
+                                   const ckks::Parameters& parameters,
+                                   std::span<const uint32_t> output_values, v1::Plan& plan) {
   plan.set_records_per_chunk(graph.GetRecordsPerChunk());
   plan.set_reserves_known_answer(graph.reserves_known_answer);
-  plan.set_is_per_batch(circuit.IsPerBatch());
   for (size_t index = 0; index < circuit.input_count; ++index) {
     v1::PlanInput& input = *plan.add_inputs();
-    DescribeValue(circuit.nodes[index], plan, index, input);
+    DescribeValue(plan, index, input);
     DescribeInputColumns(circuit.nodes[index], input);
     input.set_period(graph.nodes[index].period);
     input.set_has_paired_elements(graph.nodes[index].has_paired_elements);
@@ -104,19 +161,24 @@ absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& fold
     const CircuitNode& node = circuit.nodes[circuit.outputs[index]];
     const NodeId id = graph.outputs[index].node;
     v1::PlanOutput& output = *plan.add_outputs();
-    DescribeValue(node, plan, output_values[index], output);
-    output.set_switch_target(node.target);
+    DescribeValue(plan, output_values[index], output);
+    DescribeOutputColumns(node, output);
+    size_t period = graph.nodes[id].period;
     if (graph.nodes[id].kind == NodeKind::kLaneSum) {
+      period = graph.nodes[graph.nodes[id].GetOperand()].period;
       output.set_lane_period(graph.nodes[id].diagonals[1].offset);
       for (const Diagonal& lane : graph.nodes[id].diagonals)
         output.add_lane_weights(lane.weights[0]);
     }
-    DescribeOutputColumns(graph.nodes[id], graph.ideal_errors[id].GetTotal(), output);
-    DescribeOutputError(verification.outputs[index], output);
+    DescribeOutputRanges(graph.nodes[id], graph.ideal_errors[id].GetTotal(), output);
+    const size_t repetition_count = parameters.GetSlotCount() / (period * graph.record_capacity);
+    const OutputError& error = verification.outputs[index];
+    DescribeOutputError(graph.compacts_results ? CompactSlotResult(circuit, parameters, plan, error,
+                                                                   repetition_count, output)
+                                               : error,
+                        output);
   }
-  KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, plan));
-  KL_RETURN_IF_ERROR(SetBatchLimits(circuit, plan));
-  return AddKnownAnswers(circuit, plan);
+  return CompleteInterface(circuit, parameters, plan);
 }
 
 }  // namespace keylease::compiler

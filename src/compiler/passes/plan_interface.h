@@ -1,17 +1,27 @@
-// Pass 8: describes the plan's inputs, outputs and batch limits for the client.
+// The part of a plan that clients read: inputs, outputs, batch limits and known answers.
 #pragma once
 
 #include <span>
 
-#include "absl/status/status.h"
 #include "compiler/analysis/verifier.h"
 #include "compiler/passes/folding.h"
 
 namespace keylease::compiler {
 
-// Requires `plan.values`, of which `output_values` are the outputs, and errors below `max_error`.
-absl::Status DescribeInterface(const Circuit& circuit, const FoldedCircuit& folded,
-                               const Graph& graph, const Verification& verification,
-                               std::span<const uint32_t> output_values, v1::Plan& plan);
+// These set the name, length and columns of a port, and the ranges of an input.
+void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input);
+void DescribeOutputColumns(const CircuitNode& node, v1::PlanOutput& output);
+void DescribeOutputError(const OutputError& error, v1::PlanOutput& output);
+
+// Completes a plan that has its stages, values, ports and `records_per_chunk`. Blocks take their
+// ranges and known answers from their ports.
+absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& parameters,
+                               v1::Plan& plan);
+
+// Adds the ports of a slot layout to a plan that has its stages and values, and completes it.
+absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,
+                                   const Graph& graph, const Verification& verification,
+                                   const ckks::Parameters& parameters,
+                                   std::span<const uint32_t> output_values, v1::Plan& plan);
 
 }  // namespace keylease::compiler

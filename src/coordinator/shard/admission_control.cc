@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/object_names.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
 
@@ -68,14 +69,10 @@ absl::StatusOr<uint64_t> ComputeReservation(const v1::TenantRecord& tenant,
   const uint64_t part_count = plan::GetPartCount(plan, header.record_count());
   if (part_count == 1) return 0;
   const uint64_t chunk_count = plan::GetChunkCount(plan, header.record_count());
-  uint64_t ciphertext_bytes = 0;
-  uint64_t overhead_bytes = 0;
-  for (const v1::PlanInput& input : plan.inputs()) {
-    ciphertext_bytes +=
-        chunk_count * plan.values(static_cast<int>(input.value_index())).wire_bytes();
-    overhead_bytes +=
-        part_count * kMaxValueOverheadBytes + chunk_count * kMaxCiphertextOverheadBytes;
-  }
+  const uint64_t ciphertext_bytes = chunk_count * plan::GetChunkBytes(plan, plan.inputs());
+  const uint64_t overhead_bytes =
+      part_count * plan.inputs_size() * kMaxValueOverheadBytes +
+      chunk_count * plan::ListBlocks(plan.inputs()).size() * kMaxCiphertextOverheadBytes;
   // `wire_bytes` is that of a full chunk, and the last one may be smaller.
   KL_RETURN_IF_ERROR(
       CheckJobSize(tenant, header, ciphertext_bytes - ciphertext_bytes / chunk_count));

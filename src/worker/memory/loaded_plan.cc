@@ -31,6 +31,17 @@ size_t ComputeChecksum(const google::protobuf::MessageLite& message) {
   return sink.checksum;
 }
 
+// Also covers the weights that a block term refers to.
+size_t ComputeChecksum(const v1::Plan& plan, const v1::PlanConstant& constant) {
+  const auto& blocks = plan.coefficient_layout().weight_blocks();
+  const uint32_t index = constant.block_term().block_index();
+  if (!constant.has_block_term() || std::cmp_greater_equal(index, blocks.size()))
+    return ComputeChecksum(constant);
+  const auto& weights = blocks[index].weights();
+  return absl::HashOf(ComputeChecksum(constant),
+                      absl::MakeConstSpan(weights.data(), weights.size()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const LoadedPlan>> LoadedPlan::Parse(std::string_view bytes) {
@@ -46,7 +57,7 @@ LoadedPlan::LoadedPlan(v1::Plan message, std::string digest, ckks::Parameters pa
       digest_(std::move(digest)),
       parameters_(std::move(parameters)) {
   for (const v1::PlanConstant& constant : message_.constants()) {
-    constant_checksums_[constant.digest()] = ComputeChecksum(constant);
+    constant_checksums_[constant.digest()] = ComputeChecksum(message_, constant);
   }
   for (const v1::PlanValue& value : message_.values()) {
     is_batch_value_.push_back(value.is_summed_over_batch());
@@ -72,9 +83,10 @@ bool LoadedPlan::IsIntact() const { return ComputeChecksum(message_) == checksum
 
 absl::StatusOr<SharedPlaintext> LoadedPlan::EncodeConstant(const ckks::Context& context,
                                                            const v1::PlanConstant& constant) const {
-  absl::StatusOr<ckks::Plaintext> plaintext = plan::EncodeConstant(context, constant);
+  absl::StatusOr<ckks::Plaintext> plaintext = plan::EncodeConstant(context, message_, constant);
   const auto expected = constant_checksums_.find(constant.digest());
-  if (expected == constant_checksums_.end() || expected->second != ComputeChecksum(constant)) {
+  if (expected == constant_checksums_.end() ||
+      expected->second != ComputeChecksum(message_, constant)) {
     return MakeCorruptionError("plan");
   }
   KL_RETURN_IF_ERROR(plaintext.status());

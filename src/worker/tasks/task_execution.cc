@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "base/format_version.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 
 namespace keylease::worker {
 namespace {
@@ -42,7 +43,7 @@ TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
 absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
   inputs_ = std::move(inputs);
   for (const auto& [index, value] : inputs_.intermediates.chunk_values) {
-    serialized_values_[index] = &value;
+    serialized_values_[index] = {&value};
   }
   if (task_.has_input()) {
     KL_ASSIGN_OR_RETURN(input_part_, ParseVersioned<v1::JobPart, kJobPartVersion>(
@@ -56,7 +57,11 @@ absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
     }
     for (const v1::PlanInput& input : plan_.inputs()) {
       for (const v1::EncryptedValue& value : input_part_.values()) {
-        if (value.name() == input.name()) serialized_values_[input.value_index()] = &value;
+        if (value.name() != input.name()) continue;
+        const std::vector<const v1::PlanInput*> blocks = plan::ListBlocks(input);
+        for (size_t index = 0; index < blocks.size(); ++index) {
+          serialized_values_[blocks[index]->value_index()] = {&value, index, blocks.size()};
+        }
       }
     }
   }
@@ -82,7 +87,7 @@ absl::Status TaskExecution::CreateOutputs() {
     v1::EncryptedValue& value = *result_.add_values();
     value.set_name(output.name());
     InitializeValue(value);
-    exports_.emplace(output.value_index(), &value);
+
     if (output.switch_target().empty()) continue;
     KL_ASSIGN_OR_RETURN(const KeyRequirement key,
                         program_.keyset->FindKey(FindSwitchSlice(plan_, output.switch_target())));
@@ -102,6 +107,11 @@ uint32_t TaskExecution::GetStepChunkCount() const {
              : std::min(schedule_.shared_chunk_count, schedule_.chunk_count - chunk_index_);
 }
 
+uint32_t TaskExecution::GetChunkRecordCount(uint32_t chunk_index) const {
+  const uint64_t part_start = uint64_t{task_.part_index()} * plan_.chunks_per_part();
+  return plan::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + chunk_index);
+}
+
 absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   const Step& step = schedule_.steps[step_index_];
   std::vector<plan::ChunkInputs> chunks(GetStepChunkCount());
@@ -109,13 +119,11 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
     chunks.front() = {&inputs_.intermediates.batch_values, 1};
     return chunks;
   }
-  const uint64_t part_start = uint64_t{task_.part_index()} * plan_.chunks_per_part();
+
   for (uint32_t offset = 0; offset < chunks.size(); ++offset) {
     const uint32_t index = chunk_index_ + offset;
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
-    chunks[offset] = {
-        &chunk_values_[index],
-        plan::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + index)};
+    chunks[offset] = {&chunk_values_[index], GetChunkRecordCount(index)};
   }
   return chunks;
 }
@@ -136,6 +144,10 @@ absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
       KL_RETURN_IF_ERROR(plan::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
     }
     ExportValues(yielded);
+    if (std::cmp_equal(step.stages.back() + 1, plan_.stages_size())) {
+      KL_RETURN_IF_ERROR(ExportResults(
+          yielded, step.is_per_batch ? 1 : GetChunkRecordCount(chunk_index_ + offset)));
+    }
     plan::ValueMap& values = step.is_per_batch ? inputs_.intermediates.batch_values
                                                : chunk_values_[chunk_index_ + offset];
     values.merge(yielded);
@@ -150,9 +162,11 @@ absl::Status TaskExecution::ParseStepInputs(const Step& step, uint32_t chunk_ind
     for (const uint32_t index : plan_.stages(stage).input_values()) {
       const auto serialized = serialized_values_.find(index);
       if (serialized == serialized_values_.end() || values.contains(index)) continue;
-      KL_ASSIGN_OR_RETURN(values[index],
-                          ckks::ParseCiphertext(evaluator_.GetContext(),
-                                                serialized->second->ciphertexts(chunk_index)));
+      const auto [value, block_index, block_count] = serialized->second;
+      KL_ASSIGN_OR_RETURN(
+          values[index],
+          ckks::ParseCiphertext(evaluator_.GetContext(),
+                                value->ciphertexts(chunk_index * block_count + block_index)));
     }
   }
   return absl::OkStatus();
@@ -165,6 +179,17 @@ void TaskExecution::ExportValues(const plan::ValueMap& values) {
           ckks::SerializeCiphertext(evaluator_.GetContext(), ciphertext));
     }
   }
+}
+
+absl::Status TaskExecution::ExportResults(const plan::ValueMap& values, uint32_t record_count) {
+  for (int index = 0; index < result_.values_size(); ++index) {
+    for (const v1::PlanOutput* block : plan::ListBlocks(plan_.outputs(index))) {
+      KL_ASSIGN_OR_RETURN(*result_.mutable_values(index)->add_ciphertexts(),
+                          plan::SerializeResult(evaluator_, plan_, *block, record_count,
+                                                values.at(block->value_index())));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status TaskExecution::Advance() {

@@ -57,6 +57,13 @@ class TaskExecution : private plan::ExecutionResources {
   TaskOutputs TakeOutputs();
 
  private:
+  // One of the `block_count` ciphertexts that `value` has per chunk.
+  struct SerializedValue {
+    const v1::EncryptedValue* value = nullptr;
+    size_t block_index = 0;
+    size_t block_count = 1;
+  };
+
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
   absl::StatusOr<SharedPlaintext> GetConstant(const v1::PlanConstant& constant) override;
   absl::Status CheckCancellation() override;
@@ -65,7 +72,9 @@ class TaskExecution : private plan::ExecutionResources {
   void InitializeValue(v1::EncryptedValue& value) const;
   absl::Status ParseStepInputs(const Step& step, uint32_t chunk_index);
   void ExportValues(const plan::ValueMap& values);
+  absl::Status ExportResults(const plan::ValueMap& values, uint32_t record_count);
   uint32_t GetStepChunkCount() const;
+  uint32_t GetChunkRecordCount(uint32_t chunk_index) const;
   absl::Status Advance();
 
   const v1::Task& task_;
@@ -78,7 +87,7 @@ class TaskExecution : private plan::ExecutionResources {
   TaskInputs inputs_;
   v1::JobPart input_part_;
   // By value index, the values that are parsed chunk by chunk.
-  std::map<uint32_t, const v1::EncryptedValue*> serialized_values_;
+  std::map<uint32_t, SerializedValue> serialized_values_;
 
   size_t step_index_ = 0;
   uint32_t chunk_index_ = 0;

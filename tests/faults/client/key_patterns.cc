@@ -214,7 +214,8 @@ Json SampleCachedBytes(const fs::path& cluster_directory, const fs::path& home_d
   }
   for (const v1::PlanConstant& constant : bound.plan->constants()) {
     samples["plan_constant"].push_back(SampleValues(constant.values()));
-    const ckks::Plaintext plaintext = RequireValue(plan::EncodeConstant(*bound.context, constant));
+    const ckks::Plaintext plaintext =
+        RequireValue(plan::EncodeConstant(*bound.context, *bound.plan, constant));
     samples["encoded_constant"].push_back(SampleValues(plaintext.polynomial.GetLimb(0)));
   }
   return samples;

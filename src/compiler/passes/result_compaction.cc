@@ -1,0 +1,66 @@
+#include "compiler/passes/result_compaction.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "compiler/passes/acceptance.h"
+#include "plan/basis.h"
+
+namespace keylease::compiler {
+
+std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
+                                                    const OutputError& output,
+                                                    const ResultShape& shape,
+                                                    size_t c0_coefficient_count,
+                                                    v1::CompactFormat format) {
+  const double multiplier =
+      std::floor(shape.prime / (2 * shape.scale * (output.magnitude + circuit.max_error)));
+  if (multiplier > 1 && multiplier < shape.prime) format.set_multiplier(multiplier);
+  const auto is_sufficient = [&](uint32_t c0_bit_count, uint32_t c1_bit_count) {
+    format.set_c0_bit_count(c0_bit_count);
+    format.set_c1_bit_count(c1_bit_count);
+    return IsAcceptable(circuit, AddCompactionError(output, shape, format), shape.ring_degree);
+  };
+  const uint32_t exact_bit_count = std::bit_width(shape.prime);
+  std::optional<v1::CompactFormat> best;
+  size_t best_size = SIZE_MAX;
+  // Fewer bits of c1 never allow fewer bits of c0.
+  for (uint32_t c0_bit_count = 1, c1_bit_count = exact_bit_count;
+       c0_bit_count <= exact_bit_count && c1_bit_count > 0;) {
+    if (!is_sufficient(c0_bit_count, c1_bit_count)) {
+      ++c0_bit_count;
+      continue;
+    }
+    const size_t size = c0_bit_count * c0_coefficient_count + c1_bit_count * shape.ring_degree;
+    if (size < best_size) {
+      best = format;
+      best_size = size;
+    }
+    --c1_bit_count;
+  }
+  return best;
+}
+
+OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& parameters,
+                              const v1::Plan& plan, const OutputError& output,
+                              size_t repetition_count, v1::PlanOutput& block) {
+  const ckks::PrimeSet primes = plan::GetPrimes(plan, block);
+  if (primes.GetCount() > 1) return output;
+  const size_t degree = parameters.GetRingDegree();
+  ResultShape shape{parameters.GetPrime(primes.GetFirst()), degree, block.scale()};
+  if (const auto& weights = block.lane_weights(); !weights.empty()) {
+    shape.variance_gain = std::inner_product(weights.begin(), weights.end(), weights.begin(), 0.0);
+  }
+  v1::CompactFormat repeated;
+  // The decoder needs two slots.
+  repeated.set_repetition_count(std::min(repetition_count, degree / 4));
+  const std::optional<v1::CompactFormat> format =
+      SelectResultFormat(circuit, output, shape, degree / repeated.repetition_count(), repeated);
+  if (!format) return output;
+  *block.mutable_compact_format() = *format;
+  return AddCompactionError(output, shape, *format);
+}
+
+}  // namespace keylease::compiler

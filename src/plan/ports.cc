@@ -1,0 +1,67 @@
+#include "plan/ports.h"
+
+#include "base/status.h"
+#include "plan/basis.h"
+#include "plan/plan.h"
+
+namespace keylease::plan {
+namespace {
+
+double GetMultiplier(const v1::PlanOutput& block) {
+  return static_cast<double>(std::max<uint64_t>(1, block.compact_format().multiplier()));
+}
+
+template <typename Ports>
+uint64_t SumBlockBytes(const ckks::Parameters& parameters, const v1::Plan& plan, const Ports& ports,
+                       uint64_t record_count) {
+  const uint64_t full_chunk_count = GetChunkCount(plan, record_count) - 1;
+  const uint32_t last_record_count = GetChunkRecordCount(plan, record_count, full_chunk_count);
+  uint64_t byte_count = full_chunk_count * GetChunkBytes(plan, ports);
+  for (const auto* block : ListBlocks(ports)) {
+    byte_count += ckks::GetSerializedCiphertextBytes(
+        parameters, GetWireHeader(plan, *block, last_record_count).shape);
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+ckks::CiphertextHeader GetWireHeader(const v1::Plan& plan, const v1::PlanInput& block,
+                                     uint32_t record_count) {
+  return {{.basis = {GetPrimes(plan, block)},
+           .is_seeded = true,
+           .compaction = GetCompaction(plan, block, record_count)},
+          block.scale()};
+}
+
+ckks::CiphertextHeader GetWireHeader(const v1::Plan& plan, const v1::PlanOutput& block,
+                                     uint32_t record_count) {
+  return {
+      {.basis = {GetPrimes(plan, block)}, .compaction = GetCompaction(plan, block, record_count)},
+      block.scale() * GetMultiplier(block)};
+}
+
+uint64_t GetInputBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
+                       uint64_t record_count) {
+  return SumBlockBytes(parameters, plan, plan.inputs(), record_count);
+}
+
+uint64_t GetResultBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
+                        uint64_t record_count) {
+  return SumBlockBytes(parameters, plan, plan.outputs(), plan.is_per_batch() ? 1 : record_count);
+}
+
+absl::StatusOr<std::string> SerializeResult(const ckks::Evaluator& evaluator, const v1::Plan& plan,
+                                            const v1::PlanOutput& block, uint32_t record_count,
+                                            const ckks::Ciphertext& value) {
+  const ckks::Context& context = evaluator.GetContext();
+  const std::optional<ckks::Compaction> compaction = GetCompaction(plan, block, record_count);
+  if (!compaction) return ckks::SerializeCiphertext(context, value);
+  KL_RETURN_IF_ERROR(
+      ckks::ValidateCompaction(context.GetParameters(), value.GetBasis().data, *compaction));
+  ckks::Ciphertext multiple = value.Clone();
+  KL_RETURN_IF_ERROR(evaluator.MultiplyScalarInPlace(multiple, 1, GetMultiplier(block)));
+  return ckks::SerializeCompactCiphertext(context, multiple, *compaction);
+}
+
+}  // namespace keylease::plan

@@ -1,0 +1,36 @@
+// Jobs whose inputs and outputs take several ciphertexts per chunk, under `auto`.
+#include "plan/plan.h"
+#include "tests/cluster/test_tenant.h"
+
+namespace keylease::test {
+namespace {
+
+constexpr char kMatrixCircuit[] = R"({
+  "name": "matrix", "max_error": 0.001,
+  "inputs": [{"name": "x", "length": 5, "min": -1, "max": 1}],
+  "nodes": [{"name": "y", "op": "affine", "inputs": ["x"], "bias": [3, 0, -1],
+             "weights": [[1.5, -2, 0.5, 1, 0], [0.1, 0.2, 0.3, 0.4, 0.5], [0, 0, -3, 0, 0.7]]}],
+  "outputs": ["y"]})";
+
+void ExpectVerifiedBatches(const std::string& circuit_json, const std::vector<size_t>& counts) {
+  const TestCluster cluster;
+  TestTenant tenant(cluster, "north", circuit_json, "auto");
+  std::set<std::string> plan_digests;
+  for (const size_t record_count : counts) {
+    const TestBatch batch = tenant.EncryptRecords(record_count);
+    EXPECT_EQ(tenant.SubmitAndVerify(batch), absl::OkStatus()) << record_count << " records";
+    plan_digests.insert(batch.ciphertexts.GetHeader().plan_digest());
+  }
+  EXPECT_GT(plan_digests.size(), 1);
+}
+
+TEST(LayoutTest, MatrixProductsOfEverySizeAreWithinTheBound) {
+  ExpectVerifiedBatches(kMatrixCircuit, {1, 700, 4096, 400'000});
+}
+
+TEST(LayoutTest, ScoresOfEverySizeAreWithinTheBound) {
+  ExpectVerifiedBatches(kRiskCircuit, {1, 60'000});
+}
+
+}  // namespace
+}  // namespace keylease::test

@@ -178,3 +178,111 @@ and each remaining idea is small. The gains below are estimates from the profile
 | Validating a part without parsing its ciphertexts into strings | 0.4 | A second parser of job parts |
 
 All of them together would leave 21 or 22 at 20,000 jobs a minute, with the workers' share.
+
+## The figures of 0.3.0
+
+These are the last measurements of the threaded transport.
+
+### Goals
+
+| Goal | State |
+|---|---|
+| At most 15 core-ms per job at `full` outside arithmetic | **Missed:** about 27 at 20,000 jobs a minute and 23 at 30,000. Both include about 3.5 for the workers, which was measured on one machine |
+| Key transfers at 10 Gbit/s with two cores | **Met** over loopback: 10.6 to 12.6 Gbit/s with both ends and the verification on two cores. That excludes building the resident key, and no physical network was measured |
+| Under 10 ms of added latency for a small job | **Missed:** 17 to 23 ms; see [Latency](#latency) |
+
+### Throughput and CPU time per byte
+
+`store_benchmark NAME --size BYTES --concurrency 4 --seconds 2` needs a build with tests, and
+`bench/store/compare.sh build` runs more variants. The figures are from loopback on an otherwise idle
+8-vCPU AMD EPYC virtual machine with AVX-512. CPU time is that of both ends. Each range covers three
+runs, alternating with release 0.1.0.
+
+| NAME | GB/s | Core-s per GB | Core-s per GB in 0.1.0 |
+|---|---|---|---|
+| `frames`, 2 MiB payloads | 5.0 to 5.5 | 0.89 to 0.97 | 1.72 to 1.88 |
+| `grpc`, 2 MiB payloads | 2.2 to 2.4 | 1.94 to 1.99 | 2.61 to 2.81 |
+| `keys`: 4 MiB ranges from a store group's page cache | 4.7 to 5.3 | 1.01 to 1.08 | 1.82 to 1.91 |
+| The same on two cores, under `taskset` | 2.05 to 2.15 | 0.91 to 0.96 | 1.44 to 1.87 |
+| `verified-keys`: also hashed as a worker does, on two cores | 1.33 to 1.58 | 1.24 to 1.48 | |
+
+### CPU time per job
+
+Core-ms per job at `full`, from `core_seconds_per_job_by_role` of
+`keylease bench run --scenario full-size --cluster DIR --rate RATE`.
+
+On [separate machines](../docs/scale.md), one run each:
+
+| Jobs a minute | Stores | Gateways | Coordinators | Metadata, with etcd | Sum |
+|---|---|---|---|---|---|
+| 20,000 | 11.4 | 8.4 | 1.6 | 2.5 | 23.9 |
+| 30,000 | 9.7 | 6.9 | 1.1 | 1.5 | 19.2 |
+| 20,000, release 0.1.0 | 20 to 21 | 10.5 to 11.1 | 1.8 to 1.9 | 3.0 to 3.2 | 35 to 37 |
+
+On the 8-vCPU machine, with one store group on its one disk, one gateway, one worker of seven threads,
+and four tenants whose slices were all resident. `--rate 1800` gave 2,100 to 2,200 jobs a minute for
+20 s. Each range covers three alternating runs, with `perf` sampling half of each. The marginal cost
+is the slope from 730 jobs a minute to that rate.
+
+| Role | Release 0.1.0 | Now | Marginal, 0.1.0 | Marginal, now |
+|---|---|---|---|---|
+| Stores | 16.0 to 16.5 | 10.2 to 11.2 | 14.1 | 8.4 |
+| Gateway | 8.8 to 9.1 | 7.4 to 7.6 | 8.6 | 7.0 |
+| Worker, outside arithmetic | 4.9 to 5.2 | 3.5 to 3.8 | 4.7 | 3.3 |
+| **The three that move payloads** | 29.7 to 30.7 | 21.2 to 22.5 | 27.5 | 18.7 |
+| Coordinators | 6.1 to 6.4 | 6.2 to 6.5 | 4.5 | 4.7 |
+| Metadata, with etcd | 21.7 to 22.0 | 17.9 to 18.9 | 10.7 | 8.8 |
+
+At this rate few jobs share an etcd transaction, so the last two rows are far above those of a busy
+cluster. The worker's share is the samples of its other threads, plus hashing, protobuf and sockets on
+its compute threads. It omits those threads' copies of the input and the result.
+
+### Profile
+
+The same three runs, by `perf record -a -g`, in core-ms per job.
+
+| Where | Stores | Gateway | Worker |
+|---|---|---|---|
+| Sockets, with the wake-ups that they cause | 1.7 | 1.7 | 1.0 |
+| TLS | 1.3 | 1.1 | 0.6 |
+| gRPC and protobuf | 0.2 | 1.2 | 0.5 |
+| SHA-256; in the stores, the scrubber's | 0.5 | 0.8 | 0.3 |
+| Copies | 0.9 | 0.7 | 0.2 |
+| RocksDB | 1.5 | | |
+| `fdatasync` | 1.0 | | |
+| Other file I/O | 0.7 | | |
+| The rest of the kernel, mostly thread wake-ups | 0.7 | 0.7 | 0.3 |
+| Allocation and the rest of the standard libraries | 1.1 | 0.8 | 0.3 |
+| Keylease's own code | 0.5 | 0.4 | 0.3 |
+
+### Roofline
+
+The average job there has an input of 1.03 MB and a result of 0.41 MB. So 4.7 MB cross links between
+servers, 1.4 MB cross the hospital's link, and 3.3 MB reach disks in 4.2 commits.
+
+| Work | Unit cost on that machine | Core-ms per job |
+|---|---|---|
+| TCP, 10.9 MB summed over the servers' ends | 0.21 core-s per GB and end, for plain sockets | 2.3 |
+| AES-GCM, the same bytes | 0.11 core-s per GB, from the profile | 1.2 |
+| SHA-256, 1.4 MB | 1.2 to 1.3 GB/s | 1.1 |
+| Disk writes and `fdatasync` | As in the profile | 1.7 |
+| **Floor of the payload path** | | **6.3** |
+
+The payload path takes 3.4 times its floor. No entry of the profile is above a tenth of the total.
+Much of the rest is per request and per commit, in threads that wake with cold caches, and it shrinks as the rate
+rises. The sections above have what each change gained.
+
+### Latency
+
+The median job of an idle cluster on the 8-vCPU machine, with two workers and five jobs a second. Each
+cell lists three alternating runs of 67 jobs. The host's speed drifted, so compare within a position.
+
+| ms | Compute | Release 0.1.0 | `early_start=off` | Default |
+|---|---|---|---|---|
+| Rolling sum at `model-1024` | 0.3 | 42.6, 23.1, 16.6 | 27.7, 23.2, 18.7 | 22.7, 17.4, 18.3 |
+| Risk score at `full` | 99 to 117 | | 162, 144, 165 | 154, 137, 159 |
+
+The small job waits for four durable steps in turn. On that machine a write to a store group takes 2.3 to
+3.7 ms and an etcd transaction 3 to 5 ms, which is over 10 ms together. One `fdatasync` takes only 0.44 ms:
+the rest is threads and processes waking each other. [The journal](small-job-latency.md) has the
+designs that would remove a step.

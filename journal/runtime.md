@@ -47,6 +47,9 @@ either transport. `asio::ssl` also lends the caller's buffer to Asio, which rule
 ready queue cut the system calls per call from 15 to 12 and gained nothing. So Asio provides readiness and timers only, and
 a channel has one timer per connection instead of one per call.
 
+The finished transport took 1,010 to 1,133 core-µs per call of 1 MiB with 4 in flight, and 6 to 8 per call of 1 KiB with 32, in three runs of
+`store_benchmark frames` at a load average of 90 on 32 vCPUs. The threaded transport was not run beside it.
+
 ## What was added to the prototype
 
 | Decision | Why |

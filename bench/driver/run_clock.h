@@ -4,7 +4,7 @@
 #include <chrono>
 #include <stop_token>
 
-#include "runtime/interruptible_sleep.h"
+#include "base/interruptible_sleep.h"
 
 namespace keylease::bench {
 

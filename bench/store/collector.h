@@ -6,7 +6,7 @@
 #include <thread>
 #include <utility>
 
-#include "runtime/interruptible_sleep.h"
+#include "base/interruptible_sleep.h"
 
 namespace keylease::store {
 

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <deque>
 
-#include "runtime/await.h"
+#include "tests/support/await.h"
 #include "tests/client/test_support.h"
 #include "tests/support/tcp_relay.h"
 #include "tests/support/test_authority.h"

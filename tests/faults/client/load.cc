@@ -7,7 +7,7 @@
 
 #include "client/parallel.h"
 #include "deployment/tenants.h"
-#include "runtime/interruptible_sleep.h"
+#include "base/interruptible_sleep.h"
 
 namespace keylease::faults {
 namespace {

@@ -105,6 +105,7 @@ node would have let OpenSSL do the check, but would have required reissuing all 
 
 gRPC checks a certificate at the handshake only, so each call compares the expiry with the clock, from a cache per thread.
 gRPC offers no TLS key update, so its servers replace connections after 10 minutes, which also brings in renewed certificates.
+With that age cut to 1.5 s, all 2,023 jobs of a `scarce` run were verified. A connection to etcd is not replaced.
 Frames update their key every 2^22 records, and close at the peer's expiry.
 
 The tests for the wrong node, the expiry, the empty identity file and `EMFILE` were written with their fixes. Those faults had

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "absl/status/statusor.h"
 #include "net/node.h"
 
 namespace keylease::coordinator {

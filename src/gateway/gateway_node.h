@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "absl/status/statusor.h"
 #include "net/node.h"
 
 namespace keylease::gateway {

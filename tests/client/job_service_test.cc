@@ -6,8 +6,8 @@
 #include <atomic>
 #include <deque>
 
-#include "tests/support/await.h"
 #include "tests/client/test_support.h"
+#include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"
 #include "tests/support/test_authority.h"
 

@@ -114,8 +114,10 @@ TEST_F(RpcTest, ACallAboveTheServersBufferLimitEndsAsUnavailable) {
   StartServer({.max_buffered_bytes = 4 << 20});
   v1::CreateTenantRequest request;
   request.mutable_name()->assign(30 << 20, 'x');
-  const absl::Status status =
-      Call(authority_.IssueContext(Role::kOperator, "root").CreateChannel({address_, Role::kStore, "store-1"}), request).status();
+  const absl::Status status = Call(authority_.IssueContext(Role::kOperator, "root")
+                                       .CreateChannel({address_, Role::kStore, "store-1"}),
+                                   request)
+                                  .status();
   EXPECT_TRUE(HasErrorCode(status, ErrorCode::kUnavailable)) << status;
 }
 

@@ -64,6 +64,12 @@ void grpc::internal::ServerCallbackCall::ScheduleOnDone(bool inline_ondone) {
   CallOriginal(this, inline_ondone);
 }
 
+// The service method precedes OnCancel, also if the library meets the last condition for it.
+void grpc::internal::ServerCallbackCall::CallOnCancel(ServerReactor* reactor) {
+  __tsan_acquire(&on_cancel_conditions_remaining_);
+  CallOriginal(this, reactor);
+}
+
 // The lock-free queue behind gRPC's combiners and completion queues. Its header is not installed.
 namespace grpc_core {
 

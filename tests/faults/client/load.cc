@@ -5,9 +5,9 @@
 #include <cmath>
 #include <future>
 
+#include "base/interruptible_sleep.h"
 #include "client/parallel.h"
 #include "deployment/tenants.h"
-#include "base/interruptible_sleep.h"
 
 namespace keylease::faults {
 namespace {

@@ -14,7 +14,7 @@ namespace {
 
 struct CircuitOptions : SessionOptions {
   std::string path;
-  std::string parameters;
+  std::string parameters = "auto";
   uint64_t record_count = 0;
   std::string format = "text";
   bool conventional = false;
@@ -74,7 +74,7 @@ void RegisterCircuitCommands(CommandRegistry& registry) {
     auto [app, options] = registry.AddCommand(
         "circuit", "compile", "Show a circuit's stages, keys and error bound, offline", RunCompile);
     app.add_option("FILE", options.path, "The circuit's JSON file")->required();
-    AddParametersOption(app, options.parameters)->required();
+    AddParametersOption(app, options.parameters);
     app.add_option("--records", options.record_count, "Show the plan for a batch of this size")
         ->type_name("N")
         ->check(CLI::PositiveNumber);

@@ -24,10 +24,12 @@ absl::StatusOr<Keyset> SelectKeyset(const TenantSpec& spec) {
   if (spec.keyset_kind == KeysetKind::kWholeConventional) {
     return SelectConventionalKeyset(spec.parameters, *spec.circuits);
   }
-  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(*spec.circuits, spec.parameters));
-  return spec.keyset_kind == KeysetKind::kSlices
-             ? slices
-             : MakeWholeKeyset(*spec.parameters.GetFixed(), slices);
+  if (spec.keyset_kind == KeysetKind::kSlices)
+    return compiler::SelectKeys(*spec.circuits, spec.parameters);
+  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(*spec.circuits, spec.parameters, {},
+                                                                compiler::Objective::kKeyAware,
+                                                                compiler::KeyForm::kChain));
+  return MakeWholeKeyset(*spec.parameters.GetFixed(), slices);
 }
 
 }  // namespace

@@ -37,8 +37,9 @@ absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::ParameterChoice& paramete
   if (!largest_plan_only) return plan::GetKeyBytes(parameters, slices);
   uint64_t largest_bytes = 0;
   for (const compiler::Circuit& circuit : circuits) {
-    KL_ASSIGN_OR_RETURN(const v1::Plan plan,
-                        compiler::Compile(circuit, parameters, {.available_keys = slices}));
+    KL_ASSIGN_OR_RETURN(
+        const v1::Plan plan,
+        compiler::Compile(circuit, parameters, {.available_keys = slices, .record_count = 1}));
     largest_bytes =
         std::max(largest_bytes, plan::GetKeyBytes(parameters, plan::GetRequiredKeys(plan)));
   }
@@ -78,7 +79,8 @@ absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& cho
     AddWholeKeys(parameters, preferred, keys);
     KL_ASSIGN_OR_RETURN(
         const Keyset required,
-        compiler::SelectKeys(circuits.subspan(conventional_count), parameters, keys));
+        compiler::SelectKeys(circuits.subspan(conventional_count), parameters, keys,
+                             compiler::Objective::kKeyAware, compiler::KeyForm::kChain));
     AddWholeKeys(parameters, required, keys);
     if (CountRotations(keys) <= kKeysetRotationCount || conventional_count == 0) break;
   }

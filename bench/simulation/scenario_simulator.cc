@@ -48,9 +48,10 @@ absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::ParameterCh
                                        ? SelectConventionalKeyset(parameters, circuits)
                                        : compiler::SelectKeys(circuits, parameters));
   for (const compiler::Circuit& circuit : circuits) {
-    KL_ASSIGN_OR_RETURN(v1::Plan plan,
-                        compiler::Compile(circuit, parameters,
-                                          {.available_keys = tenant.keys, .objective = objective}));
+    KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::Compile(circuit, parameters,
+                                                         {.available_keys = tenant.keys,
+                                                          .objective = objective,
+                                                          .record_count = 1}));
     // The simulator reads sizes and costs only.
     plan.clear_constants();
     tenant.plans.push_back(std::make_shared<v1::Plan>(std::move(plan)));

@@ -94,10 +94,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
   Layout layout = *plain;
   Attempt plan;
   if (options_.UsesHybridKeys()) {
-    layout.sum_radix = kHoistedSumRadix;
-    plan = PlanWithAvailableKeys(parameters, layout);
+    plan = CompileForPool(parameters, record_count);
     if (plan.ok() || prepared_.budget.IsExhausted()) return plan;
-    layout = *plain;
   }
   KeepBetter(PlanWithAvailableKeys(parameters, layout), record_count, plan);
   // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
@@ -111,7 +109,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
 
 CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters& pool,
                                                          uint64_t record_count) {
-  if (affine_) {
+  if (affine_ && pool.IsCatalogPool()) {
     // Slots would take more limbs, more keys and twice the coefficients.
     CompileOptions options = options_;
     options.record_count = record_count;

@@ -57,7 +57,7 @@ struct CompileOptions {
   // matters, and every plan accepts any batch.
   uint64_t record_count = 0;
   // Of the new keys of a fixed parameter set. The pools of the catalog have only hybrid keys.
-  KeyForm key_form = KeyForm::kChain;
+  KeyForm key_form = KeyForm::kHybrid;
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
@@ -77,6 +77,7 @@ absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterCh
 // all circuits well.
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
     std::span<const Circuit> circuits, const ckks::ParameterChoice& choice,
-    std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware);
+    std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware,
+    KeyForm key_form = KeyForm::kHybrid);
 
 }  // namespace keylease::compiler

@@ -14,8 +14,9 @@ constexpr double kAcceptableSlowdown = 1.25;
 // A circuit's plan when it alone chooses its keys.
 struct StandalonePlan {
   const Circuit* circuit;
-  uint64_t record_count;
+  CompileOptions options;
   std::vector<v1::KeySlice> keys;
+  // Infinite for an unknown batch size, which current clients do not request: any plan serves it.
   double cost_per_record;
 };
 
@@ -24,42 +25,46 @@ double GetCostPerRecord(const v1::Plan& plan) {
 }
 
 bool IsServedWell(const StandalonePlan& standalone, const ckks::Parameters& parameters,
-                  const std::vector<v1::KeySlice>& keys, Objective objective) {
-  const auto plan = Compile(
-      *standalone.circuit, parameters,
-      {.available_keys = keys, .objective = objective, .record_count = standalone.record_count});
+                  const std::vector<v1::KeySlice>& keys) {
+  CompileOptions options = standalone.options;
+  options.available_keys = keys;
+  const auto plan = Compile(*standalone.circuit, parameters, options);
   return plan.ok() && GetCostPerRecord(*plan) <= kAcceptableSlowdown * standalone.cost_per_record;
 }
 
 // The circuits share one ring, and so can share keys.
 absl::Status AddKeysForFixedSet(std::span<const Circuit> circuits,
-                                const ckks::Parameters& parameters, Objective objective,
+                                const ckks::Parameters& parameters, CompileOptions options,
                                 std::vector<v1::KeySlice>& keys) {
   std::vector<StandalonePlan> unserved;
   for (const Circuit& circuit : circuits) {
-    // Only the keys of a sum over the batch depend on whether the batch size is known.
-    for (uint64_t record_count = 0; record_count <= circuit.IsPerBatch(); ++record_count) {
-      KL_ASSIGN_OR_RETURN(
-          const v1::Plan plan,
-          Compile(circuit, parameters, {.objective = objective, .record_count = record_count}));
-      StandalonePlan standalone{&circuit, record_count, plan::GetRequiredKeys(plan),
-                                GetCostPerRecord(plan)};
-      if (keys.empty() || !IsServedWell(standalone, parameters, keys, objective)) {
+    // The keys depend only on whether the batch size is known.
+    for (const uint64_t record_count : {1, 0}) {
+      // Chain keys give both the same program, unless it sums over the batch.
+      if (record_count == 0 && !options.UsesHybridKeys() && !circuit.IsPerBatch()) continue;
+      options.record_count = record_count;
+      KL_ASSIGN_OR_RETURN(const v1::Plan plan, Compile(circuit, parameters, options));
+      StandalonePlan standalone{&circuit, options, plan::GetRequiredKeys(plan),
+                                record_count == 0 ? INFINITY : GetCostPerRecord(plan)};
+      if (keys.empty() || !IsServedWell(standalone, parameters, keys)) {
         unserved.push_back(std::move(standalone));
       }
     }
   }
   // The circuit with the most key bytes chooses first, and the others adapt to its steps.
   std::stable_sort(unserved.begin(), unserved.end(), [&](const auto& left, const auto& right) {
-    return plan::GetKeyBytes(parameters, left.keys) > plan::GetKeyBytes(parameters, right.keys);
+    return std::pair(left.options.record_count, plan::GetKeyBytes(parameters, left.keys)) >
+           std::pair(right.options.record_count, plan::GetKeyBytes(parameters, right.keys));
   });
   for (const StandalonePlan& standalone : unserved) {
+    if (standalone.options.record_count == 0 && IsServedWell(standalone, parameters, keys))
+      continue;
     std::vector<v1::KeySlice> extended = keys;
-    const auto plan = Compile(
-        *standalone.circuit, parameters,
-        {.shared_keys = keys, .objective = objective, .record_count = standalone.record_count});
+    options = standalone.options;
+    options.shared_keys = keys;
+    const auto plan = Compile(*standalone.circuit, parameters, options);
     if (plan.ok()) plan::MergeKeys(plan::GetRequiredKeys(*plan), extended);
-    if (keys.empty() || IsServedWell(standalone, parameters, extended, objective)) {
+    if (keys.empty() || IsServedWell(standalone, parameters, extended)) {
       keys = std::move(extended);
     } else {
       plan::MergeKeys(standalone.keys, keys);
@@ -108,10 +113,11 @@ absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoi
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> circuits,
                                                      const ckks::ParameterChoice& choice,
                                                      std::span<const v1::KeySlice> existing_keys,
-                                                     Objective objective) {
+                                                     Objective objective, KeyForm key_form) {
   std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
   if (choice.GetFixed() && !choice.GetFixed()->IsCatalogPool()) {
-    KL_RETURN_IF_ERROR(AddKeysForFixedSet(circuits, *choice.GetFixed(), objective, keys));
+    KL_RETURN_IF_ERROR(AddKeysForFixedSet(circuits, *choice.GetFixed(),
+                                          {.objective = objective, .key_form = key_form}, keys));
   } else {
     for (const Circuit& circuit : circuits) {
       KL_RETURN_IF_ERROR(AddKeysForCatalog(circuit, choice, objective, keys));

@@ -1,9 +1,9 @@
 #include "compiler/slot_planner.h"
 
 #include <bit>
-#include <map>
 
 #include "base/identifiers.h"
+#include "compiler/analysis/job_cost.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/acceptance.h"
 #include "compiler/passes/chain_fitting.h"
@@ -30,10 +30,15 @@ constexpr size_t kFreeExtraScaleBitsCount = 2;
 // For a fitted chain: by how many bits the noise stays below its allocation, which is a little
 // cautious because not all of its sources peak together.
 constexpr std::array kMarginBits = {-1.0, -0.75, -0.5, -0.25, 0.0, 0.5, 1.0, 2.0, 3.0, 5.0, 8.0};
+// The share of its cost that a bit of margin is worth, because a retrained model then fits the same
+// chain and needs no new keys.
+constexpr double kMarginBitValue = 0.03;
+constexpr double kMaxValuedMarginBits = 1;
 
 struct ScaleOption {
   ScaleAssignment scales;
   double margin_bits = 0;
+  double cost_us = 0;
 };
 
 struct Candidate {
@@ -114,28 +119,44 @@ class SlotPlanner {
     return options;
   }
 
-  // In order of limbs. Of the margins that take equally many, the widest comes first.
+  // In order of cost.
   std::vector<ScaleOption> ListFittedScales(const Graph& graph) {
     std::vector<KeyBasis> key_bases;
-    if (options_.available_keys) {
+    if (options_.available_keys && parameters_.IsCatalogPool()) {
       for (const v1::KeySlice& key : *options_.available_keys) {
         if (key.shape().parameters_digest() != parameters_.GetDigest()) continue;
         key_bases.push_back({key.role(), ckks::GetKeyShape(parameters_, key).GetBasis().data});
       }
     }
-    std::map<size_t, ScaleOption> options_by_limb_count;
+    std::vector<ScaleOption> options;
     for (const double margin_bits : kMarginBits) {
       std::optional<ScaleAssignment> scales =
           FitScales(graph, parameters_, GetLimits(graph, margin_bits), key_bases, budget_);
       if (!scales) continue;
-      const size_t limb_count = scales->CountWorkingLimbs();
-      options_by_limb_count.insert_or_assign(limb_count,
-                                             ScaleOption{*std::move(scales), margin_bits});
+      if (!options.empty() && options.back().scales.chain == scales->chain &&
+          margin_bits <= kMaxValuedMarginBits) {
+        options.pop_back();
+      }
+      options.push_back({*std::move(scales), margin_bits});
     }
-    std::vector<ScaleOption> options;
-    options.reserve(options_by_limb_count.size());
-    for (auto& entry : options_by_limb_count) options.push_back(std::move(entry.second));
+    for (ScaleOption& option : options) option.cost_us = EstimateCost(graph, option);
+    std::stable_sort(options.begin(), options.end(), [](const auto& left, const auto& right) {
+      return left.cost_us < right.cost_us;
+    });
     return options;
+  }
+
+  // Without the search for giant steps, which would change all chains' costs alike.
+  double EstimateCost(const Graph& graph, const ScaleOption& option) {
+    const absl::StatusOr<KeySchedule> keys =
+        ScheduleKeys(circuit_, graph, option.scales, GetLimits(graph, option.margin_bits),
+                     parameters_, {.variant = TransformVariant::kHoisted}, budget_);
+    double cost_us = keys.ok() ? keys->cost : INFINITY;
+    for (NodeId id = 0; id < graph.input_count; ++id) {
+      cost_us +=
+          kPayloadByteMicroseconds * parameters_.GetPackedBytes(option.scales.GetWorkingPrimes(id));
+    }
+    return cost_us * (1 - kMarginBitValue * std::min(option.margin_bits, kMaxValuedMarginBits));
   }
 
   // Returns no value if the program misses `max_error`, or if other scales may find their keys.
@@ -274,7 +295,7 @@ absl::StatusOr<Layout> GetPlainLayout(const PreparedCircuit& prepared,
                           parameters.GetSlotCount());
 }
 
-std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Parameters& pool,
+std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Parameters& parameters,
                                       uint64_t record_count) {
   if (!prepared.lane_period) {
     const absl::StatusOr<Graph> graph = Lower(prepared, {}, kApproximationShares[0]);
@@ -288,10 +309,16 @@ std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Par
       const size_t period = FindLongestValue(prepared.folded, pairs_elements).first;
       const size_t record_period = std::max(period, uses_lanes ? lane_period : 0);
       if ((uses_lanes && lane_period == 0) || (pairs_elements && record_period >= plain_period) ||
-          record_period > pool.GetSlotCount()) {
+          record_period > parameters.GetSlotCount()) {
         continue;
       }
-      layouts.push_back(ResizeLayout(prepared.circuit, pool,
+      // Under a fixed set, keys must suit SEAL and every batch size, and a client that states no
+      // batch size may know no lanes.
+      if (!parameters.IsCatalogPool() &&
+          (pairs_elements || record_period > period || (uses_lanes && record_count == 0))) {
+        continue;
+      }
+      layouts.push_back(ResizeLayout(prepared.circuit, parameters,
                                      {.sum_radix = kHoistedSumRadix,
                                       .pairs_elements = pairs_elements,
                                       .uses_lanes = uses_lanes,

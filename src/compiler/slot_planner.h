@@ -18,8 +18,8 @@ absl::StatusOr<Layout> GetPlainLayout(const PreparedCircuit& prepared,
 Layout ResizeLayout(const Circuit& circuit, const ckks::Parameters& parameters, Layout layout,
                     size_t record_period, uint64_t record_count);
 
-// The layouts with fitted scales that are worth trying in a pool of the catalog.
-std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Parameters& pool,
+// The layouts with fitted scales that are worth trying.
+std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Parameters& parameters,
                                       uint64_t record_count);
 
 // Searches approximations and scales, from the cheapest on, until the verifier accepts a program.

@@ -274,6 +274,19 @@ class Execution {
                                                           ckks::DescribeKeySlice(key.GetSlice())));
   }
 
+  // c0 + s (c1 + c2 s + c3 s^2), of which the second factor is relinearized first.
+  absl::StatusOr<Ciphertext> RelinearizeTwice(const Instruction& instruction, PrimeSet primes,
+                                              const ckks::BoundKey& key) {
+    KL_ASSIGN_OR_RETURN(Ciphertext factor, TakeValue(instruction.operands(0), primes));
+    ckks::Polynomial c0 = std::move(factor.polynomials.front());
+    factor.polynomials.erase(factor.polynomials.begin());
+    KL_ASSIGN_OR_RETURN(Ciphertext square,
+                        evaluator_.Relinearize(factor, key, GetDigitWidth(instruction)));
+    evaluator_.ModDownInPlace(square);
+    square.polynomials.insert(square.polynomials.begin(), std::move(c0));
+    return evaluator_.Relinearize(square, key, GetDigitWidth(instruction));
+  }
+
   absl::StatusOr<Ciphertext> SwitchKey(const Instruction& instruction, PrimeSet primes) {
     const v1::KeySlice& slice = instruction.key_switch();
     KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(slice));
@@ -281,6 +294,9 @@ class Execution {
     const Ciphertext& input = ViewValue(instruction.operands(0), primes, storage);
     switch (slice.role()) {
       case v1::KEY_ROLE_RELINEARIZATION:
+        if (input.polynomials.size() == ckks::kMaxPolynomialCount) {
+          return RelinearizeTwice(instruction, primes, key);
+        }
         return evaluator_.Relinearize(input, key, GetDigitWidth(instruction));
       case v1::KEY_ROLE_CUBIC_RELINEARIZATION: {
         v1::KeySlice square_slice = slice;

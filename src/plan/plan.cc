@@ -153,9 +153,11 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   const absl::StatusOr<ckks::Parameters> parameters =
       ckks::Parameters::FromProto(plan.parameters());
   const bool is_in_catalog = parameters.ok() && parameters->IsCatalogPool();
+  const bool has_lanes = std::any_of(plan.outputs().begin(), plan.outputs().end(),
+                                     [](const auto& output) { return output.lane_period() > 0; });
   const bool has_compact_result =
       std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_compact_format);
-  return is_in_catalog || has_compact_result || plan.max_published_outputs() > 0 ||
+  return is_in_catalog || has_lanes || has_compact_result || plan.max_published_outputs() > 0 ||
                  plan.reserves_known_answer()
              ? kPlanVersion
              : 1;

@@ -119,7 +119,7 @@ INSTANTIATE_TEST_SUITE_P(Storages, KeyStorageTest, testing::Values("packed", "se
 class OversizedJobTest : public KeyBudgetTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
-  constexpr uint64_t kKeyBudgetBytes = 2 * kMebibyte;
+  constexpr uint64_t kKeyBudgetBytes = kMebibyte;
   deployment::LocalClusterOptions options{.worker_count = 3,
                                           .key_budget_bytes = kKeyBudgetBytes,
                                           .workspace_budget_bytes = 32 * kMebibyte};
@@ -142,7 +142,7 @@ TEST_P(OversizedJobTest, RunsAlthoughItsKeysExceedOneBudget) {
 INSTANTIATE_TEST_SUITE_P(Modes, OversizedJobTest, testing::Values("split", "stream"));
 
 TEST_F(KeyBudgetTest, AnOperationThatCannotFitIsRefused) {
-  StartCluster({.key_budget_bytes = kMebibyte / 2, .workspace_budget_bytes = 32 * kMebibyte});
+  StartCluster({.key_budget_bytes = kMebibyte / 8, .workspace_budget_bytes = 32 * kMebibyte});
   TestTenant large_tenant(*cluster_, "north", MakeNetworkCircuit(), "model-2048");
   EXPECT_THAT(large_tenant.SubmitAndVerify(large_tenant.EncryptRecords(1)),
               HasCode(ErrorCode::kExceedsBudget));

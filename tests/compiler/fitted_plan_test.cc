@@ -77,6 +77,17 @@ TEST(Auto, SelectedKeysServeEveryBatchSize) {
   EXPECT_THAT(SelectKeys(circuits, kAuto, keys).value(), testing::IsEmpty());
 }
 
+TEST(Auto, ARetrainedModelRunsOnTheKeysOfTheOldOne) {
+  const std::vector<Circuit> circuits = {MakeRiskScore(40, 15)};
+  const std::vector<v1::KeySlice> keys = SelectKeys(circuits, kAuto).value();
+  for (const double max_logit : {9.0, 12.0, 14.0, 15.5}) {
+    SCOPED_TRACE(max_logit);
+    VerifyCircuit(MakeRiskScore(41, max_logit), kAuto, {.available_keys = keys, .record_count = 1});
+  }
+  ExpectError(Compile(MakeRiskScore(40, 100), kAuto, {.available_keys = keys}).status(),
+              ErrorCode::kMissingKey, {"keys extend"});
+}
+
 TEST(Auto, RandomCircuitsStayWithinTheirBoundsAndRequirements) {
   size_t verified_count = 0;
   for (uint64_t seed = 0; seed < 30; ++seed) {

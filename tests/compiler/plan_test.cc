@@ -49,7 +49,9 @@ class PlanTest : public testing::Test {
 
   const ckks::Parameters parameters_ = GetParameters();
   const client::SecretKey secret_{ckks::Context::Get(parameters_)};
-  const v1::Plan plan_ = Compile(MakeChain(4, 1, 5, {MakeNode("sum")}), parameters_).value();
+  const v1::Plan plan_ =
+      Compile(MakeChain(4, 1, 5, {MakeNode("sum")}), parameters_, {.key_form = KeyForm::kChain})
+          .value();
   v1::JobHeader header_;
   v1::JobPart part_;
 };

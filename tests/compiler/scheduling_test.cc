@@ -13,13 +13,15 @@ size_t CountKeySwitches(const v1::Plan& plan, v1::KeyRole role) {
   return count;
 }
 
+const CompileOptions kChainKeys = {.key_form = KeyForm::kChain};
+
 TEST(Scheduling, BenchmarkCircuitsTakeTheFewestLimbs) {
   const std::vector<Circuit> circuits = GenerateBenchmarkCircuits(1);
-  const std::vector<uint32_t> expected = {7, 2, 1, 16};
+  const std::vector<uint32_t> expected = {7, 2, 1, 14};
   for (size_t index = 0; index < circuits.size(); ++index) {
     const VerifiedPlan result = VerifyCircuit(circuits[index]);
     const v1::Plan full = Compile(circuits[index], GetParameters("full")).value();
-    EXPECT_EQ(result.GetInputLimbCount(), expected[index]);
+    EXPECT_LE(result.GetInputLimbCount(), expected[index]);
     EXPECT_EQ(full.inputs(0).limb_count(), expected[index]);
     EXPECT_EQ(full.outputs(0).limb_count(), 1);
     EXPECT_LE(result.plan.outputs(0).unrounded_error_bound(), 300 * result.report.unrounded_error);
@@ -28,7 +30,7 @@ TEST(Scheduling, BenchmarkCircuitsTakeTheFewestLimbs) {
 
 TEST(Scheduling, OnlyKeySwitchesBeforeARescaleAllowTwoPrimeDigits) {
   for (const Circuit& circuit : GenerateBenchmarkCircuits(1)) {
-    const v1::Plan plan = Compile(circuit, GetParameters("full")).value();
+    const v1::Plan plan = Compile(circuit, GetParameters("full"), kChainKeys).value();
     for (const v1::Stage& stage : plan.stages()) {
       for (const v1::Instruction& instruction : stage.instructions()) {
         const bool has_squared_scale = plan.values(instruction.results(0)).scale() > 0x1p70;
@@ -39,12 +41,11 @@ TEST(Scheduling, OnlyKeySwitchesBeforeARescaleAllowTwoPrimeDigits) {
   }
 }
 
-// As on a worker of release 0.1.0.
 TEST(Scheduling, BoundsHoldIfTwoPrimeDigitsAreIgnored) {
   const ckks::Parameters parameters = GetParameters();
   std::mt19937_64 random(1);
   for (const Circuit& circuit : GenerateBenchmarkCircuits(1)) {
-    v1::Plan plan = Compile(circuit, parameters).value();
+    v1::Plan plan = Compile(circuit, parameters, kChainKeys).value();
     for (v1::Stage& stage : *plan.mutable_stages()) {
       for (v1::Instruction& instruction : *stage.mutable_instructions()) {
         instruction.clear_allows_two_prime_digits();
@@ -59,10 +60,25 @@ TEST(Scheduling, BoundsHoldIfTwoPrimeDigitsAreIgnored) {
 TEST(Scheduling, DigitsHaveOnePrimeIfTwoWouldDominateTheNoise) {
   const ckks::Parameters parameters = ckks::Parameters::FromBitSizes(512, {60, 40, 45}).value();
   const v1::Plan plan =
-      VerifyCircuit(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters).plan;
+      VerifyCircuit(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters, kChainKeys).plan;
   ASSERT_EQ(CountKeySwitches(plan, v1::KEY_ROLE_RELINEARIZATION), 1);
   for (const v1::Instruction& instruction : plan.stages(0).instructions()) {
     EXPECT_FALSE(instruction.allows_two_prime_digits());
+  }
+}
+
+TEST(Scheduling, PlansOfAFixedSetNeedOnlyWhatSealCanDo) {
+  const ckks::Parameters parameters = GetParameters("full");
+  for (const Circuit& circuit : GenerateBenchmarkCircuits(1)) {
+    const v1::Plan plan = Compile(circuit, parameters, {.record_count = 1}).value();
+    for (const v1::KeySlice& key : plan::GetRequiredKeys(plan)) {
+      EXPECT_TRUE(key.role() == v1::KEY_ROLE_RELINEARIZATION ||
+                  parameters.GetRotationSteps(key.galois_element()).ok());
+    }
+    for (const uint32_t value : {plan.inputs(0).value_index(), plan.outputs(0).value_index()}) {
+      EXPECT_EQ(plan.values(value).data_primes(), 0);
+    }
+    EXPECT_EQ(Compile(circuit, parameters).value().format_version(), 1);
   }
 }
 

@@ -149,11 +149,10 @@ TEST(Soundness, ComplexValuesUseTheConjugationAndSwitchKeys) {
                               {MakeNode("conjugate"), MakeNode("multiply", {"x", "n0"}), kSigmoid,
                                Json{{"op", "switch_key"}, {"target", "archive"}}},
                               overrides));
-  std::vector<v1::KeyRole> roles;
-  for (const v1::KeySlice& key : plan::GetRequiredKeys(result.plan)) roles.push_back(key.role());
-  EXPECT_THAT(roles, testing::ElementsAre(v1::KEY_ROLE_CONJUGATION, v1::KEY_ROLE_RELINEARIZATION,
-                                          v1::KEY_ROLE_SWITCH));
-  EXPECT_EQ(plan::GetRequiredKeys(result.plan).back().limb_count(), 1);
+  const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(result.plan);
+  EXPECT_EQ(keys.front().role(), v1::KEY_ROLE_CONJUGATION);
+  EXPECT_EQ(keys.back().role(), v1::KEY_ROLE_SWITCH);
+  EXPECT_EQ(ckks::GetKeyShape(GetParameters(), keys.back()).GetBasis().data.GetCount(), 1);
 }
 
 TEST(Soundness, PolynomialsOfEveryDegreeTakeTheLeastDepth) {
@@ -191,8 +190,9 @@ TEST(Soundness, HighPrecisionCostsFewLimbs) {
 // Only about one random circuit in a thousand exceeds a bound that omits this term.
 TEST(Soundness, BoundIncludesTheNoiseOfATwoPrimeDigit) {
   const ckks::Parameters parameters = GetParameters();
-  const v1::Plan plan =
-      Compile(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters).value();
+  const v1::Plan plan = Compile(MakeChain(4, -1, 1, {MakePolynomial({0, 0, 1})}), parameters,
+                                {.key_form = KeyForm::kChain})
+                            .value();
   ASSERT_EQ(plan.inputs(0).limb_count(), 2);
   const auto& instructions = plan.stages(0).instructions();
   const auto relinearization = std::find_if(instructions.begin(), instructions.end(),

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <chrono>
 
+#include "base/file_io.h"
 #include "compiler/compiler.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
@@ -121,6 +122,12 @@ void CompareBatchSizes(uint64_t seed, size_t round_count) {
   }
 }
 
+// One circuit's plan for a batch of one full ciphertext.
+void TimeCircuit(const std::string& path, const ckks::ParameterChoice& choice, size_t round_count) {
+  const Circuit circuit = ParseCircuit(ReadFile(path, kMaxCircuitBytes).value()).value();
+  PrintComparison({{circuit.name, circuit, Compile(circuit, choice).value()}}, round_count);
+}
+
 void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
   const std::vector<std::pair<std::string, std::optional<TransformVariant>>> variants = {
       {"hoisted", TransformVariant::kHoisted}, {"double-hoisted", TransformVariant::kDoubleHoisted},
@@ -183,14 +190,22 @@ int RunMeasurement(int argument_count, char** arguments) {
   CLI::App application("Measures the compiler");
   application.add_option("measurement", measurement)
       ->required()
-      ->check(CLI::IsMember({"objectives", "key-forms", "batch-sizes", "variants", "compile-time",
-                             "random", "print-circuits"}));
+      ->check(CLI::IsMember({"objectives", "key-forms", "circuit", "batch-sizes", "variants",
+                             "compile-time", "random", "print-circuits"}));
   const CLI::Option* parameters_option = application.add_option(
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
+  std::string path;
+  application.add_option("--file", path, "The circuit to time");
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
+  // As in a worker, so that page faults are not timed.
+  ckks::SetMaxIdleBytes(size_t{1} << 30);
+  if (measurement == "circuit") {
+    TimeCircuit(path, ckks::ParameterChoice::FromName(parameter_name).value(), count);
+    return 0;
+  }
   if (measurement == "random") {
     std::optional<ckks::ParameterChoice> choice;
     if (*parameters_option) choice = ckks::ParameterChoice::FromName(parameter_name).value();

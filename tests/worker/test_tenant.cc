@@ -95,7 +95,8 @@ TestTenant::TestTenant(TestStore& stores, const std::string& name, const std::st
     : stores_(stores),
       circuit_(compiler::ParseCircuit(circuit_json).value()),
       secret_(std::make_shared<client::SecretKey>(ckks::Context::Get(options.parameters))) {
-  v1::Plan plan = compiler::Compile(circuit_, GetParameters()).value();
+  v1::Plan plan =
+      compiler::Compile(circuit_, GetParameters(), {.key_form = compiler::KeyForm::kChain}).value();
   plan.set_chunks_per_part(kChunksPerPart);
   plan.set_max_records(std::min<uint64_t>(plan.max_records(), 1000));
   if (options.padding_bytes > 0) {

@@ -30,11 +30,11 @@ BuiltInSet MakePool(size_t ring_degree, size_t wide_prime_count,
 
 std::span<const BuiltInSet> GetBuiltInSets() {
   static const auto& built_in_sets = *[] {
-    auto* sets = new std::vector{
-        MakeChain("small", 8192, 4, 47, 39),  MakeChain("medium", 16384, 8, 50, 45),
-        MakeChain("full", 32768, 16, 50, 45), MakePool(4096, 1, {45}),
-        MakePool(8192, 3, {34, 30}),          MakePool(16384, 2, {40, 41, 41, 43, 50, 50, 50}),
-        MakePool(32768, 16, {27, 29}),        MakePool(65536, 33, {27, 29, 40})};
+    auto* sets =
+        new std::vector{MakeChain("small", 8192, 4, 47, 39),  MakeChain("medium", 16384, 8, 50, 45),
+                        MakeChain("full", 32768, 16, 50, 45), MakePool(4096, 1, {45}),
+                        MakePool(8192, 3, {34, 30}),          MakePool(16384, 6, {23, 30, 36, 41}),
+                        MakePool(32768, 16, {27, 29}),        MakePool(65536, 33, {27, 29, 40})};
     for (size_t degree = kMinRingDegree; degree <= kMaxModelRingDegree; degree *= 2) {
       sets->push_back(MakeChain(fmt::format("model-{}", degree), degree, 16, 50, 45));
     }

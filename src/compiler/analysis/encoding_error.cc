@@ -29,8 +29,7 @@ std::vector<double> BoundEncodingErrors(const ckks::Parameters& parameters,
   const double scaled_magnitude =
       constant.scale() * GetMaxMagnitude(ListConstantMagnitudes(constant));
   const size_t slot_count = std::max<size_t>(2, constant.values_size() * constant.repeat_count());
-  if (!parameters.IsCatalogPool() || !(scaled_magnitude <= kMaxScaledMagnitude) ||
-      budget.IsExhausted()) {
+  if (!(scaled_magnitude <= kMaxScaledMagnitude) || budget.IsExhausted()) {
     return {NoiseModel(parameters).GetEncodingBound() / constant.scale()};
   }
   budget.Charge(kWorkPerSlot * slot_count);

@@ -23,7 +23,8 @@ constexpr int kIterationCount = 200;
 constexpr int kMaxStepAttemptCount = 8;
 constexpr double kInitialPenalty = 2e-2;
 constexpr double kPenaltyDecay = 0.968;
-// A fit this far within the tolerance ends the search.
+// The search ends with the least noisy of this many fits that are well within the tolerance.
+constexpr size_t kGoodFitCount = 3;
 constexpr double kGoodShareOfTolerance = 0.1;
 // Of the series' magnitude. No fit gets closer.
 constexpr double kMinRelativeTolerance = 1e-6;
@@ -99,6 +100,12 @@ double EstimateGain(const Lane& lane) {
     range = range.Square();
   }
   return gain * std::sqrt(range.maximum) / 2 + 0.5;
+}
+
+double SumWeightedGains(const std::vector<Lane>& lanes) {
+  double sum = 0;
+  for (const Lane& lane : lanes) sum += std::abs(lane.weight) * EstimateGain(lane);
+  return sum;
 }
 
 class LaneSearch {
@@ -269,15 +276,14 @@ LanePolynomial CertifyLanes(const ChebyshevSeries& series, double magnitude,
     points[index] = grid.GetBasisValue(1, index);
     differences[index] = EvaluateSeries(series, points[index]);
   }
-  double gain = SumMagnitudes(series);
   for (Lane& lane : lanes) {
     lane.weight *= magnitude;
-    gain += std::abs(lane.weight) * EstimateGain(lane);
     AddMultiple(EvaluateLane(lane, points), -lane.weight, differences);
   }
   const auto [minimum, maximum] = std::minmax_element(differences.begin(), differences.end());
   const double bias = (*minimum + *maximum) / 2;
   for (double& difference : differences) difference -= bias;
+  const double gain = SumMagnitudes(series) + SumWeightedGains(lanes);
   return {std::move(lanes), bias,
           ChebyshevGrid::BoundValues(differences) + kRelativeRoundingError * gain};
 }
@@ -296,14 +302,19 @@ std::optional<LanePolynomial> FitLanes(const ChebyshevSeries& series, double tol
   if (!(tolerance > kMinRelativeTolerance * magnitude)) return std::nullopt;
   LaneSearch search(series, magnitude);
   const bool is_largest = GetSquaringCount(series.size() - 1) == kMaxSquaringCount;
+  const double good_error = kGoodShareOfTolerance * tolerance;
+  const auto get_rank = [&](const LanePolynomial& fit) {
+    return std::pair(std::max(fit.error, good_error), SumWeightedGains(fit.lanes));
+  };
+  const size_t max_start_count = is_largest ? kMaxStartCountOfLargestFit : kMaxStartCount;
   std::optional<LanePolynomial> best;
-  for (size_t start = 0; start < (is_largest ? kMaxStartCountOfLargestFit : kMaxStartCount);
+  for (size_t start = 0, good_count = 0; start < max_start_count && good_count < kGoodFitCount;
        ++start) {
     budget.Charge(search.EstimateWork());
     if (budget.IsExhausted()) break;
     LanePolynomial fit = CertifyLanes(series, magnitude, search.FindLanes());
-    if (fit.error < (best ? best->error : tolerance)) best = std::move(fit);
-    if (best && best->error <= kGoodShareOfTolerance * tolerance) break;
+    good_count += fit.error <= good_error;
+    if (fit.error < tolerance && (!best || get_rank(fit) < get_rank(*best))) best = std::move(fit);
   }
   return best;
 }

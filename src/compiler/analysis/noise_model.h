@@ -64,6 +64,12 @@ class NoiseModel {
     return MakeProductNoise(variance);
   }
 
+  // The secret's magnitude in a slot is at most N. The noise may itself be a multiple of the
+  // secret, whose fourth moment is twice its squared variance.
+  Noise MultiplyBySecret(const Noise& noise) const {
+    return {degree_ * noise.bound, 2 * (2 * degree_ / 3) * noise.variance};
+  }
+
   static Noise MakeProductNoise(double variance) {
     return {kProductTailFactor * std::sqrt(variance), variance};
   }

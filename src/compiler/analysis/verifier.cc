@@ -223,9 +223,15 @@ class Verifier {
         key, GetWorkingShape(parameters_, key, GetBasis(instruction.results(0)).data,
                              instruction.allows_two_prime_digits() ? ckks::DigitWidth::kTwoPrimes
                                                                    : ckks::DigitWidth::kOnePrime));
-    const int key_count = key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 2 : 1;
-    AddNoise(kKeySwitching, {key_count * noise.bound, key_count * noise.variance},
-             GetScale(instruction.operands(0)), site);
+    const uint32_t operand = instruction.operands(0);
+    AddNoise(kKeySwitching, noise, GetScale(operand), site);
+    if (key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION) {
+      AddNoise(kKeySwitching, noise, GetScale(operand), site);
+    } else if (program_.values[operand].polynomial_count() == ckks::kMaxPolynomialCount) {
+      for (const Noise& inner : {noise, model_.GetRoundingNoise()}) {
+        AddNoise(kKeySwitching, model_.MultiplyBySecret(inner), GetScale(operand), site);
+      }
+    }
     return {network_.AddSite(std::move(site)), input.node,
             input.is_rotated || key.role() == v1::KEY_ROLE_ROTATION};
   }

@@ -19,8 +19,15 @@ constexpr double kMinRelativeScale = 0x1p12;
 constexpr double kMultiplierMargin = 4;
 constexpr uint64_t kWorkPerBasis = 50;
 
-// `base` with every count of the widest other primes and every subset of the narrower ones.
+// `base` with every count of the widest other primes and every subset of the narrower ones. Outside
+// the catalog, SEAL may hold the secret, so only the prefixes of the chain qualify.
 std::vector<PrimeSet> ListExtensions(const ckks::Parameters& parameters, PrimeSet base) {
+  std::vector<PrimeSet> bases;
+  if (!parameters.IsCatalogPool()) {
+    while (bases.size() < parameters.GetMaxLimbCount())
+      bases.push_back(PrimeSet::MakePrefix(bases.size() + 1));
+    return bases;
+  }
   const int wide_bit_count = std::bit_width(parameters.GetPrime(0));
   std::vector<PrimeSet> subsets = {base};
   PrimeSet wide;
@@ -33,7 +40,6 @@ std::vector<PrimeSet> ListExtensions(const ckks::Parameters& parameters, PrimeSe
       subsets.push_back(subsets[count] | PrimeSet{index});
     }
   }
-  std::vector<PrimeSet> bases;
   for (PrimeSet primes : subsets) {
     bases.push_back(primes);
     for (const size_t index : wide) bases.push_back(primes = primes | PrimeSet{index});
@@ -62,6 +68,7 @@ class ChainFitter {
         budget_(budget),
         min_scales_(graph.nodes.size()),
         min_unrescaled_scales_(graph.nodes.size()),
+        is_squared_(graph.nodes.size()),
         targets_{.scales = std::vector<double>(graph.nodes.size()),
                  .weight_scales = std::vector<double>(graph.nodes.size())} {}
 
@@ -145,8 +152,9 @@ class ChainFitter {
     if (structure_[id].rescale_count == 0) scale = std::max(scale, unrescaled_scale);
   }
 
+  // Any more than a square requests would double with each further square.
   void RequestScale(NodeId id, double scale) {
-    targets_.scales[id] = std::max(targets_.scales[id], scale);
+    if (!is_squared_[id]) targets_.scales[id] = std::max(targets_.scales[id], scale);
   }
 
   // The node's requested scale, times what the rescales between its levels so far divide by.
@@ -155,23 +163,45 @@ class ChainFitter {
            ckks::GetScaleFactor(parameters_, levels_[structure_[id].level - 1], levels_.back());
   }
 
+  void RequestTermScale(const Term& term, double scale) {
+    const std::vector<NodeId> factors = term.ListFactors();
+    const double excess = scale / GetMinTermScale(term);
+    if (factors.size() == 2 && is_squared_[factors[0]] != is_squared_[factors[1]]) {
+      const NodeId fixed = factors[is_squared_[factors[1]]];
+      const NodeId free = factors[is_squared_[factors[0]]];
+      RequestScale(free, min_scales_[free] * excess * min_scales_[fixed] / targets_.scales[fixed]);
+      return;
+    }
+    for (const NodeId factor : factors) {
+      RequestScale(factor, min_scales_[factor] * std::pow(excess, 1.0 / factors.size()));
+    }
+  }
+
   // Passes the scales of the nodes that work on the newest level to their operands.
   void PropagateScales() {
+    const auto is_working = [&](NodeId id) {
+      return structure_[id].GetWorkingLevel() == levels_.size();
+    };
+    for (NodeId id = graph_.input_count; id < graph_.nodes.size(); ++id) {
+      const Term& term = graph_.nodes[id].terms.front();
+      if (!is_working(id) || term.right != term.left || term.coefficient == 0) continue;
+      if (!is_squared_[term.left]) targets_.scales[term.left] = 0;
+      is_squared_[term.left] = false;
+      RequestTermScale(term, GetUnrescaledScale(id));
+      is_squared_[term.left] = true;
+    }
     for (NodeId id = graph_.nodes.size(); id-- > graph_.input_count;) {
       const GraphNode& node = graph_.nodes[id];
-      if (structure_[id].GetWorkingLevel() != levels_.size()) continue;
+      if (!is_working(id)) continue;
       const double scale = GetUnrescaledScale(id);
       if (node.kind != NodeKind::kCombine) {
         const double weight_scale = targets_.weight_scales[id];
         RequestScale(node.GetOperand(), weight_scale == 0 ? scale : scale / weight_scale);
         continue;
       }
-      const bool has_cube = node.terms.front().is_cube;
-      for (const Term& term : std::span(node.terms).first(has_cube ? 1 : node.terms.size())) {
-        if (term.coefficient == 0 || (!term.right && structure_[id].rescale_count > 0)) continue;
-        const std::vector<NodeId> factors = term.ListFactors();
-        const double excess = std::pow(scale / GetMinTermScale(term), 1.0 / factors.size());
-        for (const NodeId factor : factors) RequestScale(factor, min_scales_[factor] * excess);
+      for (const Term& term : node.terms) {
+        const bool has_multiplier = !term.right && structure_[id].rescale_count > 0;
+        if (term.coefficient != 0 && !has_multiplier) RequestTermScale(term, scale);
       }
     }
   }
@@ -221,12 +251,15 @@ class ChainFitter {
   bool FitLowestLevel() {
     levels_ = {PrimeSet()};
     PropagateScales();
+    // SEAL encodes and decodes only at a scale below the modulus.
+    const double min_magnitude = parameters_.IsCatalogPool() ? 0 : 1;
     double largest = 1;
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const GraphNode& node = graph_.nodes[id];
       if (structure_[id].level != 1) continue;
       largest = std::max(
-          largest, targets_.scales[id] * std::max(node.magnitude, GetMaxMagnitude(node.constants)));
+          largest, targets_.scales[id] *
+                       std::max({node.magnitude, GetMaxMagnitude(node.constants), min_magnitude}));
     }
     const double min_bits = std::log2(largest * kModulusMargin * kFillMargin);
     const std::optional<PrimeSet> primes = SelectPrimes(1, min_bits);
@@ -263,6 +296,8 @@ class ChainFitter {
   WorkBudget& budget_;
   std::vector<double> min_scales_;
   std::vector<double> min_unrescaled_scales_;
+  // Whether a square or a cube has determined the scale.
+  std::vector<bool> is_squared_;
   std::vector<PrimeSet> levels_;
   ScaleTargets targets_;
 };

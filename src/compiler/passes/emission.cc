@@ -42,8 +42,8 @@ class Emitter {
   Program Run() && {
     for (id_ = 0; id_ < graph_.nodes.size(); ++id_) {
       if (!GetMethod()) continue;
-      program_.max_key_bytes = std::max(program_.max_key_bytes,
-                                        GetMethod()->GetKeyBytes() * (GetNode().HasCube() ? 2 : 1));
+      program_.max_key_bytes =
+          std::max(program_.max_key_bytes, GetMethod()->GetKeyBytes() * (ReadsCubeKey() ? 2 : 1));
     }
     for (const bool is_per_batch : {false, true}) {
       is_per_batch_ = is_per_batch;
@@ -71,6 +71,7 @@ class Emitter {
   PrimeSet GetPrimes() const { return schedule_.scales.GetWorkingPrimes(id_); }
   const std::optional<SwitchMethod>& GetMethod() const { return schedule_.keys.nodes[id_].method; }
   const RotationSchedule& GetRotations() const { return schedule_.keys.nodes[id_].rotations; }
+  bool ReadsCubeKey() const { return GetNode().HasCube() && GetMethod()->HasCubeKey(); }
   Basis GetSwitchedBasis() const {
     return GetMethod() ? GetMethod()->GetBasis() : Basis{GetPrimes()};
   }
@@ -155,17 +156,21 @@ class Emitter {
     const SwitchMethod& method = *GetMethod();
     operand = MatchSpecialPrimes(operand, method.GetBasis().special);
     const bool has_two_primes = may_widen_digits && schedule_.two_prime_nodes.contains(id_);
-    const size_t key_count = key.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 2 : 1;
+    const size_t switch_count = GetNode().HasCube() ? 2 : 1;
     ProgramInstruction& emitted = AddInstruction(
         {operand},
-        key_count * ((has_two_primes ? 1 - kTwoPrimeSaving : 1) * method.GetDecompositionCost() +
-                     method.GetKeyProductCost()) +
+        switch_count * ((has_two_primes ? 1 - kTwoPrimeSaving : 1) * method.GetDecompositionCost() +
+                        method.GetKeyProductCost()) +
             (GetBasis(operand).special.IsEmpty() ? 0 : method.GetDivisionCost() / 2));
-    emitted.scratch_bytes += key_count * GetSwitchWorkspaceBytes(1);
+    emitted.scratch_bytes += switch_count * GetSwitchWorkspaceBytes(1);
     emitted.instruction.set_allows_two_prime_digits(has_two_primes);
     *emitted.instruction.mutable_key_switch() = key;
     emitted.keys = {key};
-    if (key_count == 2) emitted.keys.push_back(method.MakeKey(v1::KEY_ROLE_RELINEARIZATION));
+    if (ReadsCubeKey()) {
+      emitted.keys.push_back(method.MakeKey(v1::KEY_ROLE_RELINEARIZATION));
+    } else if (GetNode().HasCube()) {
+      emitted.cost_us += method.GetDivisionCost();
+    }
     return AddResult(emitted, {method.GetBasis()}, program_.values[operand].scale());
   }
 
@@ -307,7 +312,7 @@ class Emitter {
     const uint32_t sum = AddResult(emitted, shape, GetScale().unrescaled_scale);
     if (!node.HasProduct()) return sum;
     return EmitKeySwitch(sum,
-                         GetMethod()->MakeKey(node.HasCube() ? v1::KEY_ROLE_CUBIC_RELINEARIZATION
+                         GetMethod()->MakeKey(ReadsCubeKey() ? v1::KEY_ROLE_CUBIC_RELINEARIZATION
                                                              : v1::KEY_ROLE_RELINEARIZATION),
                          true);
   }

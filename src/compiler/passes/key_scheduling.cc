@@ -114,19 +114,20 @@ class KeyScheduler {
     const Noise unit = NoiseModel::MakeProductNoise(1);
     double variance = std::pow(scale / limits_[id].key.GetMinScale(unit), 2);
     if (node.kind == NodeKind::kRotationSum) variance /= std::pow(node.GetLinearGain(), 2);
+    // The first of two relinearizations has its noise multiplied by the secret.
+    if (node.HasCube() && !parameters_.IsCatalogPool())
+      variance /= std::pow(parameters_.GetRingDegree(), 2);
     // Less noise than that of the division by P would gain nothing.
     return std::max(variance, model_.GetRoundingNoise().variance / 4);
   }
 
-  std::optional<ckks::KeySwitchShape> SelectNewShape(NodeId id) const {
+  std::optional<ckks::KeySwitchShape> SelectNewShape(NodeId id, size_t key_count) const {
     const GraphNode& node = graph_.nodes[id];
     const NodeId last = FindLastSum(id);
     const NodeScale& entry = scales_.nodes[last];
     const ckks::PrimeSet data = scales_.GetWorkingPrimes(id);
     const ckks::PrimeSet kept =
         entry.rescale_count > 0 ? scales_.chain.GetPrimes(entry.GetWorkingLevel() - 1) : data;
-    size_t key_count = std::clamp<size_t>(node.diagonals.size(), 1, kMaxHoistedKeyCount);
-    if (node.kind == NodeKind::kRotationSum) key_count = graph_.sum_radix - 1;
     double variance = GetMaxKeyVariance(id);
     if (node.kind == NodeKind::kRotationSum) {
       NodeId first = id;
@@ -141,6 +142,22 @@ class KeyScheduler {
     shape = {{}, parameters_.GetPool() - data};
     for (const size_t index : data) shape->digits.push_back({index});
     return shape;
+  }
+
+  // A matrix product may take giant steps, which suit another shape than its hoisted steps do.
+  std::vector<ckks::KeySwitchShape> ListNewShapes(NodeId id) const {
+    const GraphNode& node = graph_.nodes[id];
+    std::vector<size_t> key_counts = {node.kind == NodeKind::kRotationSum ? graph_.sum_radix - 1
+                                                                          : 1};
+    if (node.kind == NodeKind::kTransform) {
+      key_counts.push_back(std::min(node.diagonals.size(), kMaxHoistedKeyCount));
+    }
+    std::vector<ckks::KeySwitchShape> shapes;
+    for (const size_t key_count : key_counts) {
+      const std::optional<ckks::KeySwitchShape> shape = SelectNewShape(id, key_count);
+      if (shape && (shapes.empty() || shapes.back() != *shape)) shapes.push_back(*shape);
+    }
+    return shapes;
   }
 
   // The hybrid shapes among `keys` that can switch the node.
@@ -184,9 +201,12 @@ class KeyScheduler {
     }
     if (PrefersChainKeys() || (options_.available_keys && !parameters_.IsCatalogPool())) {
       preferred.emplace_back(parameters_, data);
-    } else if (const auto shape = SelectNewShape(id)) {
-      preferred.emplace_back(parameters_, data, shape);
     } else {
+      for (const ckks::KeySwitchShape& shape : ListNewShapes(id)) {
+        preferred.emplace_back(parameters_, data, shape);
+      }
+    }
+    if (preferred.empty()) {
       return MakeCircuitError("node {} leaves no prime of parameter set {} for its key switch",
                               GetNodeName(id), parameters_.GetName());
     }
@@ -240,7 +260,9 @@ class KeyScheduler {
       keys.front().set_target(node.target);
     } else {
       keys = {method.MakeKey(v1::KEY_ROLE_RELINEARIZATION)};
-      if (node.HasCube()) keys.push_back(method.MakeKey(v1::KEY_ROLE_CUBIC_RELINEARIZATION));
+      if (node.HasCube() && method.HasCubeKey()) {
+        keys.push_back(method.MakeKey(v1::KEY_ROLE_CUBIC_RELINEARIZATION));
+      }
     }
     return keys;
   }
@@ -275,7 +297,10 @@ class KeyScheduler {
         graph_, id, parameters_, keys,
         {options_.variant, is_promising && sparse_search_count_ <= kMaxSparseSearchCount}, budget_);
     if (!rotations.ok()) return AddContext(rotations.status(), "node " + GetNodeName(id));
-    NodeChoice choice{{method}, {}, rotations->cost + method.GetDivisionCost()};
+    NodeChoice choice{{method},
+                      {},
+                      rotations->cost + method.GetDivisionCost() +
+                          graph_.nodes[id].diagonals.size() * method.GetPassCost()};
     for (const auto* tree : {&rotations->babies, &rotations->giants}) {
       for (const ScheduledRotation& rotation : *tree) {
         plan::MergeKey(method.MakeGaloisKey(rotation.galois_element), choice.slices);

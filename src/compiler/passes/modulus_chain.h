@@ -23,6 +23,7 @@ class ModulusChain {
     return {parameters, std::move(levels)};
   }
 
+  bool IsInCatalog() const { return parameters_->IsCatalogPool(); }
   size_t GetLevelCount() const { return levels_.size(); }
   ckks::PrimeSet GetPrimes(size_t level) const { return levels_[level - 1]; }
 
@@ -39,6 +40,8 @@ class ModulusChain {
     return parameters_->GetModulusBits(GetPrimes(last)) +
            (level - last) * std::log2(GetDivisor(levels_.size()));
   }
+
+  bool operator==(const ModulusChain&) const = default;
 
  private:
   const ckks::Parameters* parameters_;

@@ -15,6 +15,8 @@ constexpr double kMaxMonomialCancellation = 32;
 constexpr double kMinDominantShare = 1.0 / 16;
 // With an error of at most this / degree^2 in u, |X_k(u)| <= cosh(k / degree) in either basis.
 constexpr double kMaxArgumentError = 0.5;
+constexpr int kMaxRefinementCount = 3;
+constexpr double kRefinementRatio = 0.95;
 // The range analysis samples a polynomial on fixed grids and once per position.
 constexpr uint64_t kWorkPerSample = 6;
 constexpr uint64_t kFixedSampleCount = 4096;
@@ -282,10 +284,21 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall&
   const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
   const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
                                    [](const Range& range) { return range.IsReal(); });
-  KL_ASSIGN_OR_RETURN(
-      NormalizedPolynomial polynomial,
-      SelectPolynomial(node, graph.nodes[argument], graph.ideal_errors[argument].GetTotal(),
-                       call.tolerance, is_real, approximations));
+  const auto select_polynomial = [&](double tolerance) {
+    return SelectPolynomial(node, graph.nodes[argument], graph.ideal_errors[argument].GetTotal(),
+                            tolerance, is_real, approximations);
+  };
+  KL_ASSIGN_OR_RETURN(NormalizedPolynomial polynomial, select_polynomial(call.tolerance));
+  // In lanes, a higher degree costs nothing until it takes another squaring.
+  for (int count = 0; graph.uses_lanes && call.is_only_output && count < kMaxRefinementCount;
+       ++count) {
+    auto closer = select_polynomial(kRefinementRatio * polynomial.error.parts[kApproximation]);
+    const auto count_lanes = [](const NormalizedPolynomial& other) {
+      return GetLaneCount(other.coefficients.size() - 1);
+    };
+    if (!closer.ok() || count_lanes(*closer) != count_lanes(polynomial)) break;
+    polynomial = *std::move(closer);
+  }
   TrimZeros(polynomial.coefficients);
   if (!(SumMagnitudes(polynomial.coefficients) <= kMaxNumber)) {
     return MakeCircuitError("its terms exceed {} on [{:.6g}, {:.6g}]; narrow the inputs' ranges",

@@ -182,7 +182,7 @@ class ScaleAssigner {
     const GraphNode& node = nodes_[id];
     double magnitude = std::max(node.magnitude, GetMaxMagnitude(node.constants));
     // SEAL encodes and decodes only at a scale below the modulus.
-    if (!IsFitted() && (node.kind == NodeKind::kInput || is_output_[id])) {
+    if (!chain_.IsInCatalog() && (node.kind == NodeKind::kInput || is_output_[id])) {
       magnitude = std::max(magnitude, 1.0);
     }
     if (node.kind != NodeKind::kTransform && node.kind != NodeKind::kMaskRecords) return magnitude;
@@ -384,12 +384,6 @@ bool ScaleAssignment::IsFeasible(const Graph& graph) const {
     }
   }
   return true;
-}
-
-size_t ScaleAssignment::CountWorkingLimbs() const {
-  size_t limb_count = 0;
-  for (NodeId id = 0; id < nodes.size(); ++id) limb_count += GetWorkingPrimes(id).GetCount();
-  return limb_count;
 }
 
 std::vector<NodeScale> AssignScales(const Graph& graph, const ModulusChain& chain,

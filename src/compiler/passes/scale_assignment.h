@@ -52,8 +52,6 @@ struct ScaleAssignment {
   }
   // Whether the chain has all levels, and each operand has the primes on which its user works.
   bool IsFeasible(const Graph& graph) const;
-  // The sum over the nodes of the limbs on which they work. Requires IsFeasible.
-  size_t CountWorkingLimbs() const;
 };
 
 // The levels may exceed the chain, in which case the scales are estimates.

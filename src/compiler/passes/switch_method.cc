@@ -23,6 +23,7 @@ ckks::KeySwitchShape GetWorkingShape(const ckks::Parameters& parameters, const v
 SwitchMethod::SwitchMethod(const ckks::Parameters& parameters, ckks::PrimeSet data,
                            const std::optional<ckks::KeySwitchShape>& key_shape)
     : conjugation_element_(parameters.GetConjugationElement()),
+      has_cube_key_(parameters.IsCatalogPool()),
       key_(key_shape
                ? ckks::MakeHybridSlice(parameters, v1::KEY_ROLE_RELINEARIZATION, 0, *key_shape)
                : plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, data.GetCount())),

@@ -26,6 +26,9 @@ class SwitchMethod {
   v1::KeySlice MakeGaloisKey(uint32_t galois_element) const;
   // Whether `key` is of this kind and shape. A chain key may still be too short.
   bool HasShapeOf(const v1::KeySlice& key) const;
+  // SEAL has no key for the cube of the secret, so outside the catalog a cubic is relinearized by
+  // applying the key for its square twice.
+  bool HasCubeKey() const { return has_cube_key_; }
   uint64_t GetKeyBytes() const { return key_bytes_; }
 
   // Estimated microseconds.
@@ -42,6 +45,7 @@ class SwitchMethod {
 
  private:
   uint32_t conjugation_element_;
+  bool has_cube_key_;
   // Any key of this kind and shape.
   v1::KeySlice key_;
   ckks::KeySwitchShape shape_;

@@ -1,0 +1,82 @@
+# Plans fitted to their circuits
+
+## Problem
+
+In 0.3.0 the mean job took 61 core-ms of arithmetic: 56% for the deep network and 39% for the risk score. A key
+switch was quadratic in the limbs while up to 500 permitted bits of modulus were unused, and the deep network's
+noise bound was 3e-6 of a budget of 1e-3. Hand-tuned prototypes were 4.6 times cheaper. The task was to get there
+with passes that know no circuit.
+
+## Each gain by itself
+
+MEASURED
+
+## Options, from the prototypes
+
+| Option | Result |
+|---|---|
+| Hybrid keys on the primes of `full` | Deep 1.6, risk 1.5 (calculated) |
+| Rotation sums of radix 2, **4**, 8 | Radix 2 is 1.28 times slower, and 8 ties with more keys |
+| Giant steps in the deep network with hybrid keys | One or two per layer ran at 0.87 and 0.72 of the speed |
+| A key for s³, or that for s² twice | 4.7 against 4.2. SEAL cannot make the first, so fixed sets take the second |
+| Levels that are always prefixes of one chain | 4.1 against 4.6: the last cubic needs 106 bits, and every layer pays for that limb |
+| The risk score at N = 8192 | Needs about 228 bits, against 214 |
+| Sharing a pass or a ciphertext between jobs | No gain; at most 1.3 to 1.6, and one bad input would spoil other jobs |
+| KLSS, grafting, 32-bit limbs | About 1 (calculated) |
+
+## Fitting the chain
+
+A rescale keeps a value's headroom, which is its modulus over its scale, and a product spends the other factor's
+scale of it. So only the scales of factors and weights cost modulus. The allocation gives each noise a share equal
+to that cost: 2 for a cubed value, 1 for a squared one or for weights, and 0.06 for the rest. The fitter then walks
+the levels from the outputs up. It finds the prototype's 11 limbs for the deep network by itself.
+
+A second scale assigner was not needed. The old one matches the terms of any graph by requests, so it now takes
+the fitted scales as its natural ones, and a level's divisor instead of a prime.
+
+What failed:
+
+- **The largest request wins.** In Paterson-Stockmeyer a power has several users. A scale 5 bits above what its
+  square wanted doubled with each further square, until the output overflowed, so no such polynomial got a fitted
+  chain. Now a square alone sets its operand's scale, and the other factor of a product adapts.
+- **The widest margin with equally many limbs.** It spent spare primes that the key switches needed. The risk
+  score's sum took three digits instead of two (11.1 against 10.2 ms, estimated), and the rolling sum at `full`
+  two special primes (3.5 against 1.9 ms, measured). Chains are now ranked by estimated cost. One bit of margin
+  counts as 3%, so that a retrained model fits the old keys.
+- **Worst-case encoding errors.** N/2 is 14 bits at N = 32768, where the actual roundings of 13 diagonals sum to
+  about 10. That would break 100 bits per layer. The verifier rounds each small-scale constant itself.
+
+Estimated ms for pools of degree 16384, each of 430 bits unless stated:
+
+| Bit sizes | Logit ±16, 60 features | 26 features | ±6 | ±25 | tanh network |
+|---|---|---|---|---|---|
+| 5 × 50, 40, 41, 41, 43 (415 bits, the prototype's) | 11.0 | 9.1 | 6.8 | 20.7 | 12.0 |
+| **6 × 50, 23, 30, 36, 41** | 10.2 | 9.7 | 6.5 | 18.6 | 10.2 |
+| 6 × 50, 22, 28, 38, 42 | 10.5 | 9.9 | 6.2 | 18.3 | 10.3 |
+| 6 × 50, 40, 44, 46 | 10.9 | 10.2 | 7.1 | 18.6 | 13.0 |
+| 7 × 50, 22, 28, 30 | 13.1 | 10.9 | 7.0 | 21.5 | 12.4 |
+
+No pool gets the risk score to 5 limbs: it needs about 270 bits.
+
+## Lanes
+
+The prototype shipped tables for one sigmoid. The compiler fits lanes to any series instead, in about 30 ms per start.
+
+| Fit of degree 31 with 16 lanes | Starts within 1e-4 |
+|---|---|
+| Gauss-Newton from random lanes, with a penalty on the weights | 2 of 36. Lanes leave their range, with gains up to 1e7 |
+| A penalty on weight times gain, and a greedy start | 9 of 42 |
+| The same, with the weights solved exactly after each step | 18 of 20 |
+
+A slope of 1.2 cannot reach the highest degrees, and 1.85 amplifies noise a hundred times more. The search is
+chaotic, so its inputs are rounded to 2^-28: a last bit of the C library's `cos` must not give the gateway other
+lanes than the client.
+
+The prototype weighted the lanes under encryption and returned their sum. Here the weights are part of decoding,
+which is 16 products per record beside the decoder's FFT. That saves 25 bits of modulus at every level, and costs
+the whole of c0 in the result. Lanes serve outputs only, because summing them under encryption takes as many key
+switches as they save.
+
+Noise that differs between lanes has a gain of about 2,000, where the polynomial's slope is 4. Errors from before a
+sum over all of a record's slots are equal in every lane, and the verifier takes the slope for those. Without that,
+the input and the weights would each need 9 more bits.

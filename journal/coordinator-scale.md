@@ -183,3 +183,15 @@ transaction in flight per cell. They are still not built. [metadata-log.md](meta
 repeat of `schedule` at 165,000 had p99 0.66 s, while another benchmark's set-up used the same machines. One driver
 carried the load, and we did not find which resource sets the tail. Both rates are about half of those of release
 0.1.0, which were 20 s runs on other machines.
+
+## A thousand workers attach
+
+`cluster up --workers 1000` on one machine, at a load of about 90 on 32 cores, did not finish: 71 workers attached in
+2 minutes. A worker whose handshake took over 1.2 s probed the other coordinator every 1.2 s and abandoned each probe
+after 0.8 s. That is several hundred handshakes a second for each coordinator, which kept all of them slow.
+
+A probe that times out now delays the next one to that coordinator by 1 to 2 s, doubling up to 20 s. One that gets any
+response does not, so a failover between two responsive coordinators is as fast as before. All 1,000 workers then
+attached within 37 s of the election, in one run on the same loaded machine. An idle worker has 6 threads and 3.5 MB of
+private memory. Handshakes that exceed the 5 s timeout presumably account for the 37 s; a longer timeout would delay the
+recovery from a partition, and was not tried.

@@ -66,6 +66,30 @@ TEST_F(CoordinatorLinkTest, StaysAttachedWhileIdleAndBatchesWhatIsSentTogether) 
   EXPECT_EQ(message_count_, 1);
 }
 
+Task<void> CountAndIgnoreConnections(Runtime& runtime, std::string address, int& count) {
+  const std::unique_ptr<Listener> listener = runtime.Listen(address).value();
+  for (std::vector<std::unique_ptr<Stream>> streams;; ++count) {
+    streams.push_back((co_await listener->Accept()).value());
+  }
+}
+
+// Each abandoned connection costs a busy coordinator a handshake, times the number of workers.
+TEST_F(CoordinatorLinkTest, ConnectsRarelyToCoordinatorsThatAreTooBusyToRespond) {
+  int connection_count = 0;
+  for (const std::string name : {"0", "1"}) {
+    simulator_.CrashNode(name, simulation::Simulator::Crash::kProcess);
+    simulator_.StartNode(name, Role::kCoordinator, [&, name](Runtime& runtime) {
+      return CountAndIgnoreConnections(runtime, name, connection_count);
+    });
+  }
+  simulator_.RunFor(seconds(60));
+  connection_count = 0;
+  simulator_.RunFor(seconds(100));
+  EXPECT_THAT(connection_count, testing::AllOf(testing::Gt(5), testing::Lt(40)));
+  // The streams refer to the count.
+  for (const char* name : {"0", "1"}) simulator_.CrashNode(name);
+}
+
 TEST_F(CoordinatorLinkTest, BurstAboveTheMessageLimitArrivesInOrder) {
   simulator_.RunFor(seconds(1));
   for (const int id : {1, 2, 3}) {

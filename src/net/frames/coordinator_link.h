@@ -50,8 +50,21 @@ class CoordinatorLink {
   static constexpr int kSuspectHeartbeatCount = 3;
   static constexpr Backoff::Options kRoundBackoff{std::chrono::milliseconds(20),
                                                   std::chrono::milliseconds(200)};
+  // A coordinator that is busy with the handshakes of a thousand workers lets probes time out. Each
+  // one adds a handshake, so without this backoff it would never catch up.
+  static constexpr Backoff::Options kProbeBackoff{std::chrono::seconds(2), std::chrono::seconds(20)};
+
+  struct ProbeSchedule {
+    Backoff backoff;
+    TimePoint next_time = TimePoint::min();
+  };
+
+  void ResetProbeSchedules() {
+    probe_schedules_.assign(coordinators_.size(), {Backoff(runtime_, kProbeBackoff)});
+  }
 
   Task<void> Run() {
+    ResetProbeSchedules();
     Backoff backoff(runtime_, kRoundBackoff);
     for (size_t index = 0;;) {
       const ActiveIndex active_index =
@@ -72,7 +85,10 @@ class CoordinatorLink {
     if (status.ok()) {
       stream_.emplace(runtime_, *std::move(connection));
       status = co_await stream_->Run([this](Incoming& message) {
-        if (!std::exchange(is_attached_, true)) handlers_.on_attach();
+        if (!std::exchange(is_attached_, true)) {
+ResetProbeSchedules();
+handlers_.on_attach();
+}
         handlers_.on_message(message);
       });
     }
@@ -88,17 +104,23 @@ class CoordinatorLink {
       const int missed_count = is_attached_ ? stream_->GetMissedHeartbeatCount() : interval_count;
       if (missed_count <= kSuspectHeartbeatCount) continue;
       for (size_t index = 0; index < coordinators_.size(); ++index) {
-        if (index == current_index) continue;
-        if (co_await WhenAny(runtime_, ProbeCoordinator(index),
-                             ReturnAfter(runtime_, 2 * kHeartbeatInterval, false))) {
-          co_return index;
+        ProbeSchedule& schedule = probe_schedules_[index];
+        if (index == current_index || runtime_.GetTime() < schedule.next_time) continue;
+        const std::optional<bool> is_active =
+            co_await WhenAny(runtime_, ProbeCoordinator(index),
+                             ReturnAfter<std::optional<bool>>(runtime_, 2 * kHeartbeatInterval, {}));
+        if (!is_active.has_value()) {
+          schedule.next_time = runtime_.GetTime() + schedule.backoff.TakeDelay();
+          continue;
         }
+        schedule.backoff.Reset();
+        if (*is_active) co_return index;
       }
     }
   }
 
   // Returns whether the coordinator is active.
-  Task<bool> ProbeCoordinator(size_t index) {
+  Task<std::optional<bool>> ProbeCoordinator(size_t index) {
     absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
     if (!connection.ok()) co_return false;
     Stream probe(runtime_, *std::move(connection));
@@ -113,6 +135,8 @@ class CoordinatorLink {
   Runtime& runtime_;
   const std::vector<Endpoint> coordinators_;
   const Handlers handlers_;
+  // By coordinator. They start again with each attachment.
+  std::vector<ProbeSchedule> probe_schedules_;
   std::optional<Stream> stream_;
   bool is_attached_ = false;
   TaskGroup task_;

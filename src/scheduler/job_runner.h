@@ -102,7 +102,6 @@ class JobRunner {
   void EraseAttempt(uint64_t task_id, bool is_finished);
   void HandleSuccess(uint64_t task_id, const v1::TaskResult& result);
   void HandleFailure(uint64_t task_id, const v1::TaskResult& result);
-  void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result);
   void ReleaseConsumedValues(Job& job, Part& part);
   void FinishPart(Job& job, Part& part);
   void ReturnWork(const Job& job, Part& part, bool was_served);

@@ -52,7 +52,8 @@ class CoordinatorLink {
                                                   std::chrono::milliseconds(200)};
   // A coordinator that is busy with the handshakes of a thousand workers lets probes time out. Each
   // one adds a handshake, so without this backoff it would never catch up.
-  static constexpr Backoff::Options kProbeBackoff{std::chrono::seconds(2), std::chrono::seconds(20)};
+  static constexpr Backoff::Options kProbeBackoff{std::chrono::seconds(2),
+                                                  std::chrono::seconds(20)};
 
   struct ProbeSchedule {
     Backoff backoff;
@@ -86,9 +87,9 @@ class CoordinatorLink {
       stream_.emplace(runtime_, *std::move(connection));
       status = co_await stream_->Run([this](Incoming& message) {
         if (!std::exchange(is_attached_, true)) {
-ResetProbeSchedules();
-handlers_.on_attach();
-}
+          ResetProbeSchedules();
+          handlers_.on_attach();
+        }
         handlers_.on_message(message);
       });
     }
@@ -106,9 +107,9 @@ handlers_.on_attach();
       for (size_t index = 0; index < coordinators_.size(); ++index) {
         ProbeSchedule& schedule = probe_schedules_[index];
         if (index == current_index || runtime_.GetTime() < schedule.next_time) continue;
-        const std::optional<bool> is_active =
-            co_await WhenAny(runtime_, ProbeCoordinator(index),
-                             ReturnAfter<std::optional<bool>>(runtime_, 2 * kHeartbeatInterval, {}));
+        const std::optional<bool> is_active = co_await WhenAny(
+            runtime_, ProbeCoordinator(index),
+            ReturnAfter<std::optional<bool>>(runtime_, 2 * kHeartbeatInterval, {}));
         if (!is_active.has_value()) {
           schedule.next_time = runtime_.GetTime() + schedule.backoff.TakeDelay();
           continue;

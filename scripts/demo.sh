@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Starts a local cluster and runs three tenants' circuits on encrypted records, at the parameter
-# set `full`. Usage: demo.sh, after `make`. KEYLEASE selects another program.
+# Starts a local cluster and runs three tenants' circuits on encrypted records.
+# Usage: demo.sh, after `make`. KEYLEASE selects another program.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 keylease=${KEYLEASE:-build/bin/keylease}
@@ -26,7 +26,7 @@ run_tenant() {
   printf '\n== %s: %s\n' "$tenant" "$title"
   run_keylease tenant create "$tenant" --cluster "$cluster" --home "$KEYLEASE_HOME"
   run_keylease circuit register "examples/circuits/$circuit.json"
-  run_keylease keys generate --parameters full
+  run_keylease keys generate
   run_keylease run "$circuit" --input "$input" --id-column "$id_column" --output "$output" --check
   printf '\n$ head -n 4 %s.csv | cut -d, -f 1-6\n' "$circuit"
   head -n 4 "$output" | cut -d, -f 1-6

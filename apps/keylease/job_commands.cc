@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "absl/time/time.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/tenant/job_report.h"
 #include "apps/keylease/tenant/result_file.h"
@@ -11,6 +12,9 @@
 
 namespace keylease::cli {
 namespace {
+
+// A job identifier has 48 bits of time.
+constexpr int64_t kMaxJobUnixMilliseconds = (int64_t{1} << 48) - 1;
 
 struct JobOptions : SessionOptions {
   std::string job_id;
@@ -99,10 +103,34 @@ CommandResult RunDelete(const JobOptions& options) {
                        .text = fmt::format("Deleted job {}.\n", options.job_id)};
 }
 
-CommandResult RunList(const SessionOptions& options) {
+struct ListOptions : SessionOptions {
+  client::JobFilter filter;
+  std::string since;
+};
+
+// Parses a time such as 2027-01-08T09:30:00Z, or a date, which starts at midnight UTC.
+absl::StatusOr<uint64_t> ParseUnixMilliseconds(const std::string& text) {
+  absl::Time time;
+  for (const char* format : {absl::RFC3339_full, "%Y-%m-%d"}) {
+    if (absl::ParseTime(format, text, &time, nullptr)) {
+      return std::clamp<int64_t>(absl::ToUnixMillis(time), 0, kMaxJobUnixMilliseconds);
+    }
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("--since is {}, but must be a date such as 2027-01-08 or a time such "
+                  "as 2027-01-08T09:30:00Z",
+                  QuoteText(text)));
+}
+
+CommandResult RunList(const ListOptions& options) {
+  client::JobFilter filter = options.filter;
+  if (!options.since.empty()) {
+    KL_ASSIGN_OR_RETURN(filter.since_unix_ms, ParseUnixMilliseconds(options.since));
+  }
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs,
-                      session.client->GetJobService().List());
+                      session.client->GetJobService().List(filter));
   return ListJobs(jobs);
 }
 
@@ -148,6 +176,15 @@ void RegisterJobCommands(CommandRegistry& registry) {
   AddJobCommand(registry, "delete", "Delete a job, its result and its saved identifiers",
                 RunDelete);
   auto [app, options] = registry.AddCommand("job", "list", "List jobs, oldest first", RunList);
+  app.add_option("--since", options.since,
+                 "Only jobs that were encrypted from this date or time on")
+      ->type_name("TIME");
+  app.add_option("--circuit", options.filter.circuit_name, "Only jobs of this circuit")
+      ->type_name("NAME");
+  app.add_option("--state", options.filter.state_name, "Only jobs in this state")
+      ->check(CLI::IsMember({"queued", "running", "succeeded", "failed", "cancelled"}));
+  app.add_option("--limit", options.filter.max_count, "At most this many jobs")
+      ->check(CLI::PositiveNumber);
   AddSessionOptions(app, options);
 }
 

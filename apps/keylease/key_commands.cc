@@ -105,7 +105,13 @@ CommandResult RunGenerate(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto key_options, MakeKeyOptions(options, session, parameters));
   KL_ASSIGN_OR_RETURN(const auto report,
                       session.client->GetKeyService().Generate(parameters, key_options));
-  return DescribeUpload(report);
+  KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeUpload(report));
+  if (options.steps) {
+    output.text +=
+        "Circuits may run several times faster after `keylease keys extend`, which adds the keys "
+        "that suit them.\n";
+  }
+  return output;
 }
 
 CommandResult RunExtend(const KeyOptions& options) {

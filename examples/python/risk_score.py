@@ -18,7 +18,7 @@ circuit = keylease.convert_sklearn(model, "diagnosis", samples=patients, margin=
 with keylease.LocalCluster(worker_count=2) as cluster:
     hospital = cluster.create_tenant("hospital")
     hospital.register_circuit(circuit)
-    hospital.generate_keys("full")
+    hospital.generate_keys()
     result = hospital.run(circuit, patients)
 
 print(result.to_frame().head())

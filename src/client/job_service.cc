@@ -192,15 +192,25 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
   return not_found;
 }
 
-absl::StatusOr<std::vector<v1::JobRecord>> JobService::List() const {
+absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& filter) const {
   std::vector<v1::JobRecord> jobs;
   v1::ListJobsRequest request;
+  if (filter.since_unix_ms > 0) {
+    std::string& previous_id = *request.mutable_start_after_job_id();
+    previous_id = FormatJobIdPrefix(filter.since_unix_ms - 1);
+    previous_id.resize(kJobIdSize, 'f');
+  }
   do {
     KL_ASSIGN_OR_RETURN(const v1::ListJobsResponse page, gateways_.Call(&Calls::ListJobs, request));
-    jobs.insert(jobs.end(), page.jobs().begin(), page.jobs().end());
+    for (const v1::JobRecord& job : page.jobs()) {
+      if (!filter.circuit_name.empty() && job.circuit_name() != filter.circuit_name) continue;
+      if (!filter.state_name.empty() && GetJobStateName(job.state()) != filter.state_name) continue;
+      jobs.push_back(job);
+      if (jobs.size() == filter.max_count) return jobs;
+    }
     request.set_start_after_job_id(page.next_start_after_job_id());
   } while (!request.start_after_job_id().empty());
-  if (labels_ != nullptr) {
+  if (labels_ != nullptr && filter == JobFilter()) {
     std::set<std::string> unlisted_ids = labels_->ListJobIds();
     for (const v1::JobRecord& job : jobs) unlisted_ids.erase(job.header().job_id());
     // The list is right even if the home directory is read-only.

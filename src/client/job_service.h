@@ -30,6 +30,19 @@ struct WaitOptions {
   ProgressCallback progress;
 };
 
+// An empty or zero field selects every job.
+struct JobFilter {
+  // The earliest time of encryption. The service skips older jobs without reading them.
+  uint64_t since_unix_ms = 0;
+  std::string circuit_name;
+  // As from GetJobStateName.
+  std::string state_name;
+  // Ends the list after this many jobs.
+  size_t max_count = 0;
+
+  bool operator==(const JobFilter&) const = default;
+};
+
 // Runs once, with all result parts, or with the reason for the refusal or failure.
 using JobCallback = std::function<void(absl::StatusOr<JobResult>)>;
 
@@ -69,7 +82,7 @@ class JobService {
   // An unknown identifier gives NOT_FOUND, after the other jobs are deleted.
   absl::Status Delete(const std::vector<std::string>& job_ids) const;
   // In order of creation, without traces.
-  absl::StatusOr<std::vector<v1::JobRecord>> List() const;
+  absl::StatusOr<std::vector<v1::JobRecord>> List(const JobFilter& filter = {}) const;
 
   // Removes the saved labels of those of `job_ids` whose job was deleted, or whose batch was never
   // accepted and has expired.

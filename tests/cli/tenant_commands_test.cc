@@ -52,6 +52,15 @@ TEST_F(HospitalCommandTest, RunsAndExplainsAJob) {
   EXPECT_THAT(RunText("job status " + job_id), HasSubstr("COMPUTE"));
   EXPECT_EQ(RunJson("job cancel " + job_id)["state"], "succeeded");
   EXPECT_EQ(RunJson("job list")["jobs"][0]["job_id"], job_id);
+  EXPECT_EQ(
+      RunJson("job list --since 2020-01-01 --circuit score --state succeeded --limit 1")["jobs"]
+          .size(),
+      1);
+  for (const std::string filter :
+       {"--since 2200-01-01T00:00:00Z", "--circuit other", "--state failed"}) {
+    EXPECT_TRUE(RunJson("job list " + filter)["jobs"].empty()) << filter;
+  }
+  ExpectFailure("job list --since yesterday", "INVALID_ARGUMENT", "--since");
   RunJson("job delete " + job_id);
   EXPECT_TRUE(RunJson("job list")["jobs"].empty());
   RunText("job result --output deleted.csv " + job_id, false);

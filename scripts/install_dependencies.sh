@@ -11,7 +11,7 @@ build_packages=(
 )
 test_packages=(
   clang-format-19 clang-tidy-19 git iproute2 libbenchmark-dev libclang-rt-19-dev libgmock-dev
-  libgtest-dev librapidcheck-dev locales nftables patch python3-dev python3-venv
+  libgtest-dev librapidcheck-dev locales nftables patch python3-dev python3-venv spin
 )
 
 packages=("${build_packages[@]}")

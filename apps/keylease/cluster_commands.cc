@@ -28,6 +28,7 @@ struct UpOptions {
   uint32_t worker_thread_count = 0;
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
+  bool has_spare_stores = false;
   bool allow_insecure_parameters = false;
   std::string policy;
   std::string log_level;
@@ -72,6 +73,7 @@ CommandResult RunUp(const UpOptions& options) {
       .worker_count = GetIfNonzero(options.worker_count),
       .gateway_count = GetIfNonzero(options.gateway_count),
       .store_group_count = GetIfNonzero(options.store_group_count),
+      .has_spare_stores = options.has_spare_stores,
       .key_budget_bytes = GetIfNonzero(options.key_budget_bytes),
       .workspace_budget_bytes = GetIfNonzero(options.workspace_budget_bytes),
       .worker_thread_count = GetIfNonzero(options.worker_thread_count)};
@@ -212,6 +214,8 @@ void RegisterUpCommand(CommandRegistry& registry) {
       ->check(count_range);
   app.add_option("--shards", options.shard_count,
                  "Threads among which the active coordinator divides the tenants (default 1)");
+  app.add_flag("--spare-stores", options.has_spare_stores,
+               "Give each store group a spare, which replaces a lost store");
   app.add_option("--policy", options.policy, "Placement policy (default schedule)");
   app.add_option("--log-level", options.log_level, "Log level (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -45,7 +45,10 @@ Json DescribeNodeAsJson(const deployment::ClusterDirectory& directory, const Nod
                {"metrics_address", node.metrics_address()}};
   const Role role = *ParseRole(node.role());
   if (role == Role::kCoordinator || role == Role::kMetadata) json["leader"] = status.leader();
-  if (role == Role::kStore) json["store_group"] = node.store_group();
+  if (role == Role::kStore) {
+    json["store_group"] = node.store_group();
+    json["spare"] = status.is_spare();
+  }
   if (role == Role::kWorker) {
     json["resident_key_bytes"] = status.resident_key_bytes();
     json["peak_key_bytes"] = status.peak_key_bytes();
@@ -62,7 +65,10 @@ std::string SummarizeNode(const NodeReport& report) {
   const Role role = *ParseRole(report.description.role());
   if (role == Role::kCoordinator) return status.leader() ? "leader" : "standby";
   if (role == Role::kMetadata) return status.leader() ? "leader" : "follower";
-  if (role == Role::kStore) return fmt::format("group {}", report.description.store_group());
+  if (role == Role::kStore) {
+    return fmt::format("group {}{}", report.description.store_group(),
+                       status.is_spare() ? ", spare" : "");
+  }
   if (role != Role::kWorker) return "";
   return fmt::format("keys {} of {}, peak {}", FormatByteSize(status.resident_key_bytes()),
                      FormatByteSize(report.description.key_budget_bytes()),

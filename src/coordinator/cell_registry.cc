@@ -47,9 +47,16 @@ absl::Status CellRegistry::AddStoreGroup(const v1::StoreGroup& group) {
                      fmt::format("store group {} has the addresses {}, which cannot change",
                                  group.index(), fmt::join(known->addresses(), ", ")));
   }
-  *(known == groups.end() ? groups.Add() : &*known) = group;
+  if (known == groups.end()) *groups.Add() = group;
   CommitCell();
   return absl::OkStatus();
+}
+
+void CellRegistry::SetStoreMembership(const v1::StoreGroup& group) {
+  for (v1::StoreGroup& known : *cell_.mutable_store_groups()) {
+    if (known.index() == group.index() && known.epoch() < group.epoch()) known = group;
+  }
+  CommitCell();
 }
 
 absl::Status CellRegistry::SetWorkerDraining(const std::string& worker, bool draining) {

@@ -21,6 +21,8 @@ class CellRegistry final : public MetadataLink {
   const v1::CellRecord& GetCell() const { return cell_; }
   // Succeeds without change if the group exists with the same addresses.
   absl::Status AddStoreGroup(const v1::StoreGroup& group);
+  // Has no effect unless the group exists with an earlier epoch.
+  void SetStoreMembership(const v1::StoreGroup& group);
   absl::Status SetWorkerDraining(const std::string& worker, bool draining);
 
   // The time at which the cell time was zero, had this term lasted since.

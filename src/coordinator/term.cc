@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/object_names.h"
+#include "net/node.h"
 #include "runtime/backoff.h"
 
 namespace keylease::coordinator {
@@ -20,7 +21,12 @@ Term::Term(const Dependencies& dependencies, std::unique_ptr<scheduler::Schedule
       dispatcher_(runtime_, cell_.GetEpoch(), std::move(scheduler)),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
-                           .on_detach = [](Gateways::Peer& /*gateway*/) {}}) {
+                           .on_detach = [](Gateways::Peer& /*gateway*/) {}}),
+      spares_(runtime_, {.stores = GetPeers(config_, Role::kStore),
+                         .timeout = store::GetSpareTimeout(config_.settings()),
+                         .term = cell_.GetEpoch(),
+                         .get_groups = std::bind_front(&Term::GetStoreGroups, this),
+                         .commit_group = std::bind_front(&Term::CommitStoreMembership, this)}) {
   dispatcher_.SetCell(durable_cell_);
   const bool needs_inputs_per_cell = std::ranges::any_of(records.jobs, [&](const auto& job) {
     return !HasOutcome(job) && HasInputsPerCell(config_.node().cell(), job);
@@ -163,6 +169,11 @@ Task<absl::StatusOr<v1::TenantRecord>> Term::UpdateTenant(v1::UpdateTenantReques
 
 Task<absl::StatusOr<v1::CellRecord>> Term::AddStoreGroup(v1::StoreGroup group) {
   co_return co_await PublishCell(cell_.AddStoreGroup(group));
+}
+
+Task<absl::Status> Term::CommitStoreMembership(v1::StoreGroup group) {
+  cell_.SetStoreMembership(group);
+  co_return (co_await PublishCell(absl::OkStatus())).status();
 }
 
 Task<absl::StatusOr<v1::CellRecord>> Term::SetWorkerDraining(v1::SetWorkerDrainingRequest request) {

@@ -9,6 +9,7 @@
 #include "coordinator/dispatcher.h"
 #include "coordinator/peer_set.h"
 #include "coordinator/shard_host.h"
+#include "store/client/spare_manager.h"
 
 namespace keylease::coordinator {
 
@@ -54,6 +55,7 @@ class Term {
   ShardHost& FindShard(const std::string& tenant);
   void PublishTenant(const v1::TenantRecord& tenant);
   Task<absl::StatusOr<v1::CellRecord>> PublishCell(absl::Status change_status);
+  Task<absl::Status> CommitStoreMembership(v1::StoreGroup group);
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
@@ -73,6 +75,7 @@ class Term {
   Dispatcher dispatcher_;
   std::deque<ShardHost> shards_;
   Gateways gateways_;
+  store::SpareManager spares_;
   TaskGroup tasks_;
 };
 

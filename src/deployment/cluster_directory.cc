@@ -42,7 +42,9 @@ v1::TlsFiles GetNodeTlsFiles(const std::filesystem::path& node_directory) {
 }
 
 uint32_t CountStoreGroups(const ClusterDirectory& directory) {
-  return directory.GetNodes(Role::kStore).size() / kReplicaCount;
+  return std::ranges::count(directory.GetNodes(Role::kStore), false,
+                            &v1::NodeDescription::is_spare) /
+         kReplicaCount;
 }
 
 uint32_t CountRegisteredStoreGroups(const ClusterDirectory& directory) {
@@ -76,6 +78,7 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
       const v1::NodeDescription& node = old_nodes[index];
       if (index >= new_nodes.size() || new_nodes[index].name() != node.name() ||
           new_nodes[index].address() != node.address() ||
+          new_nodes[index].is_spare() != node.is_spare() ||
           new_nodes[index].store_group() != node.store_group()) {
         return MakeError(
             ErrorCode::kFailedPrecondition,

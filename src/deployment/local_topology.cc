@@ -68,9 +68,13 @@ class PortAllocator {
   uint32_t next_port_;
 };
 
+bool IsNumberedNode(const v1::TopologyNode& node, Role role) {
+  return node.role() == GetRoleName(role) && !node.spare();
+}
+
 uint32_t CountNodes(const v1::Topology& topology, Role role) {
   return absl::c_count_if(topology.nodes(),
-                          [&](const auto& node) { return node.role() == GetRoleName(role); });
+                          [&](const auto& node) { return IsNumberedNode(node, role); });
 }
 
 // Adds nodes of `role`, or removes the last ones. Without a `count`, only a new cluster changes.
@@ -84,7 +88,7 @@ absl::Status ResizeRole(Role role, std::optional<uint64_t> count, uint32_t defau
                                  target_count, kMaxNodeCount));
   }
   for (int position = topology.nodes_size() - 1; index > target_count; --position) {
-    if (topology.nodes(position).role() != GetRoleName(role)) continue;
+    if (!IsNumberedNode(topology.nodes(position), role)) continue;
     topology.mutable_nodes()->DeleteSubrange(position, 1);
     --index;
   }
@@ -94,6 +98,28 @@ absl::Status ResizeRole(Role role, std::optional<uint64_t> count, uint32_t defau
     node.set_role(std::string(GetRoleName(role)));
     if (role == Role::kStore) node.set_store_group(index / kReplicaCount);
     KL_RETURN_IF_ERROR(ports.AssignAddress(role, node));
+  }
+  return absl::OkStatus();
+}
+
+// Removes the spares of groups that no longer exist, and adds the missing ones if `adds_spares`.
+absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topology& topology) {
+  const uint32_t group_count = CountNodes(topology, Role::kStore) / kReplicaCount;
+  auto& nodes = *topology.mutable_nodes();
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(),
+                             [&](const auto& node) { return node.store_group() >= group_count; }),
+              nodes.end());
+  for (uint32_t group = 0; adds_spares && group < group_count; ++group) {
+    const auto is_spare = [&](const auto& node) {
+      return node.spare() && node.store_group() == group;
+    };
+    if (absl::c_any_of(nodes, is_spare)) continue;
+    v1::TopologyNode& node = *nodes.Add();
+    node.set_name(fmt::format("spare-store-{}", group));
+    node.set_role(std::string(GetRoleName(Role::kStore)));
+    node.set_store_group(group);
+    node.set_spare(true);
+    KL_RETURN_IF_ERROR(ports.AssignAddress(Role::kStore, node));
   }
   return absl::OkStatus();
 }
@@ -143,6 +169,7 @@ absl::StatusOr<v1::Topology> ApplyLocalOptions(v1::Topology topology,
   if (options.store_group_count) store_count = uint64_t{kReplicaCount} * *options.store_group_count;
   KL_RETURN_IF_ERROR(ResizeRole(Role::kMetadata, {}, kReplicaCount, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kStore, store_count, kReplicaCount, ports, topology));
+  KL_RETURN_IF_ERROR(UpdateSpareStores(options.has_spare_stores, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kCoordinator, options.coordinator_count, 2, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kGateway, options.gateway_count, 2, ports, topology));
   KL_RETURN_IF_ERROR(

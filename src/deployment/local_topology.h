@@ -17,6 +17,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> gateway_count;      // The default is 2.
   std::optional<uint32_t> coordinator_count;  // The default is 2.
   std::optional<uint32_t> store_group_count;  // The default is 1. It can only grow.
+  // Adds spare-store-g to each group g that has no spare.
+  bool has_spare_stores = false;
   // By default the workers share 40% of the memory, with at most 12 GB each.
   std::optional<uint64_t> key_budget_bytes;
   // The default is a third of the key budget.

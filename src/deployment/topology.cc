@@ -70,8 +70,9 @@ absl::Status CheckPlacement(const v1::TopologyNode& node, Role role) {
     }
   }
   if ((role != Role::kWorker && node.has_resources()) ||
-      (role != Role::kStore && node.store_group() != 0)) {
-    return MakeTopologyError("resources is only for workers, and store_group only for stores");
+      (role != Role::kStore && (node.store_group() != 0 || node.spare()))) {
+    return MakeTopologyError(
+        "resources is only for workers, and store_group and spare only for stores");
   }
   return absl::OkStatus();
 }
@@ -111,6 +112,7 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
   node.set_address(FormatAddress(entry.host(), port));
   node.set_metrics_address(FormatAddress(entry.host(), port + 1));
   node.set_store_group(entry.store_group());
+  node.set_is_spare(entry.spare());
   *node.mutable_cpus() = entry.cpus();
   if (role == Role::kCoordinator || role == Role::kWorker) node.set_cell(kCellName);
   if (role == Role::kMetadata) {
@@ -150,7 +152,7 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
   for (const v1::TopologyNode& node : topology.nodes()) {
     const Role role = *ParseRole(node.role());
     ++counts[role];
-    if (role == Role::kStore) ++group_sizes[node.store_group()];
+    if (role == Role::kStore) group_sizes[node.store_group()] += node.spare() ? 0 : 1;
   }
   for (const Role role : {Role::kGateway, Role::kCoordinator, Role::kWorker, Role::kStore}) {
     if (counts[role] == 0) {
@@ -229,12 +231,11 @@ absl::Status CheckReplicaHosts(const v1::Topology& topology,
   std::map<std::tuple<Role, uint32_t, std::string>, std::string> replica_names;
   for (const v1::TopologyNode& node : topology.nodes()) {
     const Role role = *ParseRole(node.role());
-    if ((role != Role::kStore && role != Role::kMetadata) || exempt_names.contains(node.name())) {
-      continue;
-    }
+    if (role != Role::kStore && role != Role::kMetadata) continue;
     const auto [replica, is_new] = replica_names.try_emplace(
         {role, node.store_group(), NormalizeHost(node.host())}, node.name());
-    if (!is_new) {
+    if (!is_new &&
+        !(exempt_names.contains(node.name()) && exempt_names.contains(replica->second))) {
       return MakeTopologyError(
           fmt::format("{} and {} replicate the same data but share the host {}, whose failure "
                       "could then lose acknowledged writes; put each on its own host",

@@ -39,6 +39,7 @@ std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {
   std::map<uint32_t, v1::StoreGroup> groups_by_index;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kStore)) {
+    if (peer.is_spare()) continue;
     v1::StoreGroup& group = groups_by_index[peer.store_group()];
     group.set_index(peer.store_group());
     group.add_addresses(peer.address());

@@ -31,6 +31,31 @@ TEST_F(DurabilityTest, AResultSurvivesEachStoreLosingItsDiskInTurn) {
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }
 
+TEST(SpareStoreTest, ARestartAfterALostStoreIsNoOutage) {
+  deployment::LocalClusterOptions options{.has_spare_stores = true};
+  options.settings.set_spare_timeout_s(2);
+  const TestCluster cluster(options);
+  TestTenant tenant(cluster, "north");
+  const TestBatch batch = tenant.EncryptRecords(7);
+  ASSERT_EQ(tenant.SubmitAndVerify(batch), absl::OkStatus());
+
+  ASSERT_EQ(cluster.GetProcesses().KillNodes({"store-1"}), absl::OkStatus());
+  ASSERT_TRUE(WaitUntil([&] {
+    return cluster.GetClient().GetCell()->cell().store_groups(0).node_names(1) == "spare-store-0";
+  }));
+  // Every other node restarts, with a configuration that still names the lost store.
+  std::vector<v1::NodeDescription> nodes = cluster.GetDirectory().GetNodes();
+  std::erase_if(nodes, [](const v1::NodeDescription& node) { return node.name() == "store-1"; });
+  std::vector<std::string> names;
+  for (const v1::NodeDescription& node : nodes) names.push_back(node.name());
+  ASSERT_EQ(cluster.GetProcesses().KillNodes(names), absl::OkStatus());
+  ASSERT_EQ(cluster.GetProcesses().StartNodes(names), absl::OkStatus());
+  ASSERT_EQ(cluster.GetClient().WaitUntilServing(nodes, std::chrono::minutes(2)), absl::OkStatus());
+  ASSERT_EQ(cluster.GetProcesses().KillNodes({"store-0"}), absl::OkStatus());
+  EXPECT_EQ(tenant.VerifyResult(batch), absl::OkStatus());
+  EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(7)), absl::OkStatus());
+}
+
 TEST_F(DurabilityTest, AResultSurvivesACrashOfTheWholeCluster) {
   ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
   std::vector<std::string> names;

@@ -151,6 +151,24 @@ TEST_F(ClusterDirectoryTest, AcceptsSharedHostsOnlyForOneMachineAndForExistingRe
   EXPECT_THAT(Configure().ToString(), HasSubstr("share the host"));
 }
 
+TEST_F(ClusterDirectoryTest, AddsASpareOnlyOnAHostOfItsOwn) {
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  ASSERT_EQ(ClusterDirectory::Open(path_)->MarkInitialized(), absl::OkStatus());
+  v1::TopologyNode& spare = *topology_.add_nodes();
+  spare = topology_.nodes(kStoreIndex);
+  spare.set_name("spare");
+  spare.set_spare(true);
+  spare.set_port(9000);
+  EXPECT_THAT(Configure().ToString(), HasSubstr("share the host"));
+  spare.set_host("disk-d.example.org");
+  spare.set_store_group(1);
+  EXPECT_THAT(Configure().ToString(), HasSubstr("store group 1 has 0 stores"));
+  spare.set_store_group(0);
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  topology_.mutable_nodes()->RemoveLast();
+  EXPECT_THAT(Configure().ToString(), HasSubstr("spare holds data"));
+}
+
 TEST_F(ClusterDirectoryTest, RemovesAStoreGroupUntilItIsRegistered) {
   ASSERT_EQ(Configure(), absl::OkStatus());
   ASSERT_EQ(ClusterDirectory::Open(path_)->MarkInitialized(), absl::OkStatus());

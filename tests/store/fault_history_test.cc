@@ -22,6 +22,7 @@ using std::chrono::seconds;
 constexpr int kPhaseCount = 3;
 constexpr int kFaultsPerPhase = 12;
 constexpr int kTasksPerClient = 2;
+constexpr milliseconds kSpareTimeout{200};
 constexpr StoreOptions kOptions{.anti_entropy_delay = seconds(1),
                                 .anti_entropy_interval = milliseconds(100),
                                 .scrub_bytes_per_second = uint64_t{64} << 20,
@@ -39,7 +40,8 @@ struct ModelObject {
 
 class FaultHistory {
  public:
-  explicit FaultHistory(uint64_t seed) : simulator_(seed) {
+  FaultHistory(uint64_t seed, size_t spare_count)
+      : simulator_(seed), group_(simulator_, 0, kOptions, spare_count) {
     for (const bool is_background : {false, true}) {
       client_names_.push_back(fmt::format("client-{}", client_names_.size()));
       Runtime& runtime = simulator_.AddNode(client_names_.back(), Role::kGateway);
@@ -51,14 +53,19 @@ class FaultHistory {
   // Each phase damages one store's disk at will, and ends when the group has repaired itself.
   void Run() {
     for (int phase = 0; phase < kPhaseCount && violations_.empty(); ++phase) {
-      bad_slot_ = simulator_.DrawInteger(kReplicaCount);
+      bad_slot_ = simulator_.DrawInteger(group_.GetStoreCount());
       old_disk_ = group_.GetDisk(bad_slot_).Clone();
+      group_.StartSpareManager(kSpareTimeout);
       TaskGroup load;
       for (size_t index = 0; index < kTasksPerClient * clients_.size(); ++index) {
         load.Spawn(RunOperations(*clients_[index % clients_.size()]));
       }
       for (int count = 0; count < kFaultsPerPhase; ++count) {
-        simulator_.RunFor(milliseconds(simulator_.DrawInteger(300)));
+        // A change of membership needs about 2 s in which two holders serve.
+        const bool is_long =
+            group_.GetStoreCount() > kReplicaCount && simulator_.DrawInteger(2) == 0;
+        if (is_long) LoseStore();
+        simulator_.RunFor(milliseconds(simulator_.DrawInteger(is_long ? 2500 : 300)));
         InjectFault();
         // Short outages make the races between a restart and the writes in flight likely.
         if (simulator_.DrawInteger(2) == 0) RepairFaults();
@@ -71,12 +78,17 @@ class FaultHistory {
 
   const std::vector<std::string>& GetViolations() const { return violations_; }
   size_t GetAcknowledgedCount() const { return objects_.size(); }
+  bool HasMovedASlot() {
+    return !std::ranges::equal(group_.GetMembership().node_names(),
+                               group_.GetDescription().node_names());
+  }
   uint64_t GetTraceDigest() const { return simulator_.GetTraceDigest(); }
 
  private:
   Task<void> RunOperations(ObjectStore& client) {
     while (true) {
-      co_await checker_.Sleep(milliseconds(simulator_.DrawInteger(60)));
+      co_await checker_.Sleep(
+          milliseconds(simulator_.DrawInteger(group_.GetStoreCount() > kReplicaCount ? 300 : 60)));
       if (objects_.empty() || simulator_.DrawInteger(2) == 0) {
         co_await PutNewObject(client);
         continue;
@@ -141,26 +153,24 @@ class FaultHistory {
   }
 
   void InjectFault() {
-    const size_t slot = simulator_.DrawInteger(kReplicaCount);
-    const size_t other_slot = (slot + 1 + simulator_.DrawInteger(2)) % kReplicaCount;
+    const size_t store_count = group_.GetStoreCount();
+    const size_t slot = simulator_.DrawInteger(store_count);
+    const size_t other_slot = (slot + 1 + simulator_.DrawInteger(store_count - 1)) % store_count;
     const std::string& name = group_.GetName(slot);
     const std::string& client = client_names_[simulator_.DrawInteger(client_names_.size())];
-    const v1::StoreGroup& description = group_.GetDescription();
     const milliseconds delay(simulator_.DrawInteger(1500));
     SimulatedDisk& bad_disk = group_.GetDisk(bad_slot_);
     const std::function<void()> faults[] = {
         [&] { group_.CrashStore(slot, SimulatedGroup::Crash::kProcess); },
         [&] { group_.CrashStore(slot); },
         [&] { CutPower(); },
+        [&] { group_.StopSpareManager(); },
         [&] { simulator_.PauseNode(name); },
         [&] { simulator_.SetLink(name, group_.GetName(other_slot), {.is_blocked = true}); },
         [&] { simulator_.SetLink(name, client, {.is_blocked = true}); },
         [&] { simulator_.SetLink(client, name, {.is_blocked = true}); },
         [&] { simulator_.SetLink(client, name, {.extra_latency = delay}); },
-        [&] {
-          simulator_.RedirectAddress(description.addresses(static_cast<int>(slot)),
-                                     description.addresses(static_cast<int>(other_slot)));
-        },
+        [&] { simulator_.RedirectAddress(name + ":7430", group_.GetName(other_slot) + ":7430"); },
         [&] { simulator_.SetPoolDelay(name, Pool::kDisk, delay / 10); },
         [&] { group_.GetDisk(slot).SetFreeBytes(simulator_.DrawInteger(2) << 29); },
         [&] { group_.GetDisk(slot).FailWritesAfter(simulator_.DrawInteger(10)); },
@@ -173,8 +183,23 @@ class FaultHistory {
     faults[simulator_.DrawInteger(std::size(faults))]();
   }
 
+  // The clients may still reach it.
+  void LoseStore() {
+    RepairFaults();
+    for (int count = 0; count < 20 && !group_.GetStatus(bad_slot_).serving(); ++count) {
+      simulator_.RunFor(milliseconds(100));
+    }
+    const size_t slot = simulator_.DrawInteger(group_.GetStoreCount());
+    for (size_t other_slot = 0; other_slot < group_.GetStoreCount(); ++other_slot) {
+      simulator_.SetLink(group_.GetName(other_slot), group_.GetName(slot), {.is_blocked = true});
+    }
+    simulator_.SetLink("manager-0", group_.GetName(slot), {.is_blocked = true});
+    // A blocked call fails only after 5 s.
+    simulator_.RunFor(milliseconds(5000));
+  }
+
   void CutPower() {
-    for (size_t slot = 0; slot < kReplicaCount; ++slot) group_.CrashStore(slot);
+    for (size_t slot = 0; slot < group_.GetStoreCount(); ++slot) group_.CrashStore(slot);
   }
 
   void RestartOnDisk(std::shared_ptr<SimulatedDisk> disk) {
@@ -184,7 +209,8 @@ class FaultHistory {
 
   void RepairFaults() {
     simulator_.RepairNetwork();
-    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    group_.StartSpareManager(kSpareTimeout);
+    for (size_t slot = 0; slot < group_.GetStoreCount(); ++slot) {
       group_.GetDisk(slot).FailWritesAfter(std::nullopt);
       group_.GetDisk(slot).SetFreeBytes(SimulatedDisk::kCapacityBytes);
       group_.StartStore(slot);
@@ -214,7 +240,7 @@ class FaultHistory {
   // Returns the empty string if all replicas agree with the model.
   Task<std::string> FindDifference() {
     for (size_t slot = 0; slot < kReplicaCount; ++slot) {
-      ReplicaChannel channel(checker_, group_.GetDescription(), slot);
+      ReplicaChannel channel(checker_, group_.GetMembership(), slot);
       v1::StoreRequest request;
       *request.mutable_scan()->mutable_range() = MakeRange("", GetPrefixEnd(""));
       request.mutable_scan()->set_limit(kMaxListLimit);
@@ -243,7 +269,7 @@ class FaultHistory {
   }
 
   Simulator simulator_;
-  SimulatedGroup group_{simulator_, 0, kOptions};
+  SimulatedGroup group_;
   Runtime& checker_ = simulator_.AddNode("checker", Role::kOperator);
   std::vector<std::string> client_names_;
   std::vector<std::unique_ptr<ObjectStore>> clients_;
@@ -255,28 +281,35 @@ class FaultHistory {
   std::vector<std::string> violations_;
 };
 
-TEST(FaultHistoryTest, AcknowledgedChangesSurviveEveryHistory) {
+void RunHistories(uint64_t seed_count, size_t spare_count) {
   uint64_t first_seed = 1;
-  uint64_t seed_count = 300;
   if (const char* seeds = std::getenv("KEYLEASE_STORE_SEEDS")) {
     char comma = 0;
     std::istringstream(seeds) >> first_seed >> comma >> seed_count;
   }
   size_t acknowledged_count = 0;
+  size_t moved_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    FaultHistory history(seed);
+    FaultHistory history(seed, spare_count);
     history.Run();
+    moved_count += history.HasMovedASlot() ? 1 : 0;
     EXPECT_THAT(history.GetViolations(), testing::IsEmpty()) << "seed " << seed;
     acknowledged_count += history.GetAcknowledgedCount();
   }
   // A group that never served would violate nothing.
   EXPECT_GT(acknowledged_count, 20 * seed_count);
-  fmt::print("{} histories had {} acknowledged writes\n", seed_count, acknowledged_count);
+  EXPECT_GE(moved_count, spare_count * seed_count / 4);
+  fmt::print("{} histories had {} acknowledged writes; {} ended with a slot on another store\n",
+             seed_count, acknowledged_count, moved_count);
 }
+
+TEST(FaultHistoryTest, AcknowledgedChangesSurviveEveryHistory) { RunHistories(300, 0); }
+
+TEST(FaultHistoryTest, AcknowledgedChangesSurviveChangesOfMembership) { RunHistories(20, 1); }
 
 TEST(FaultHistoryTest, HistoryDependsOnlyOnItsSeed) {
   const auto compute_digest = [](uint64_t seed) {
-    FaultHistory history(seed);
+    FaultHistory history(seed, 1);
     history.Run();
     return history.GetTraceDigest();
   };

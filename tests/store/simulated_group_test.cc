@@ -126,6 +126,23 @@ TEST_F(SimulatedGroupTest, EmptyStoreInALostSlotEndsTheWaitOfARestartedOne) {
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "name"))), "OK");
 }
 
+TEST_F(SimulatedGroupTest, SlowStoreDelaysAnOperationOnlyByAHedge) {
+  const Buffer content(std::string(1'000'000, 'c'));
+  for (const bool is_link_slow : {false, true}) {
+    simulator_.SetPoolDelay(first_.GetName(0), Pool::kDisk, seconds(is_link_slow ? 0 : 1));
+    const simulation::LinkConditions link{.bytes_per_second = is_link_slow ? 1'000'000U : 0U};
+    simulator_.SetLink("client", first_.GetName(0), link);
+    simulator_.SetLink(first_.GetName(0), "client", link);
+    for (int index = 0; index < 30; ++index) {
+      const std::string name = fmt::format("{}{}/{}", kInputRoot, is_link_slow, index);
+      const Duration start_time = simulator_.GetElapsedTime();
+      const auto reference = simulator_.RunTask(client_->Put(0, name, content)).value();
+      ASSERT_EQ(GetOutcome(simulator_.RunTask(client_->Get(reference))), "OK");
+      EXPECT_LT(simulator_.GetElapsedTime() - start_time, milliseconds(200)) << name;
+    }
+  }
+}
+
 TEST_F(SimulatedGroupTest, PausedReplicaDoesNotDelayARepair) {
   for (size_t paused = 0; paused < kReplicaCount; ++paused) {
     for (const size_t distance : {1, 2}) {

@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "store/client/spare_manager.h"
+
 namespace keylease::store {
 
 SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
-                               const StoreOptions& options)
-    : simulator_(simulator), options_(options) {
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+                               const StoreOptions& options, size_t spare_count)
+    : simulator_(simulator), options_(options), stores_(kReplicaCount + spare_count) {
+  for (size_t slot = 0; slot < stores_.size(); ++slot) {
     v1::NodeDescription& node = *stores_[slot].config.mutable_node();
-    node.set_name(fmt::format("store-{}", kReplicaCount * index + slot));
+    node.set_is_spare(slot >= kReplicaCount);
+    node.set_name(node.is_spare() ? fmt::format("spare-{}-{}", index, slot - kReplicaCount)
+                                  : fmt::format("store-{}", kReplicaCount * index + slot));
     node.set_role("store");
     node.set_address(node.name() + ":7430");
     node.set_store_group(index);
@@ -17,12 +21,13 @@ SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
     stores_[slot].disk = std::make_shared<SimulatedDisk>(simulator.DrawInteger(UINT64_MAX));
     for (Store& store : stores_) *store.config.add_peers() = node;
   }
-  description_ = GetStoreGroups(stores_.front().config).front();
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) StartStore(slot);
+  membership_ = description_ = GetStoreGroups(stores_.front().config).front();
+  for (size_t slot = 0; slot < stores_.size(); ++slot) StartStore(slot);
 }
 
 SimulatedGroup::~SimulatedGroup() {
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) CrashStore(slot);
+  StopSpareManager();
+  for (size_t slot = 0; slot < stores_.size(); ++slot) CrashStore(slot);
 }
 
 void SimulatedGroup::StartStore(size_t slot) {
@@ -43,14 +48,45 @@ void SimulatedGroup::ReplaceDisk(size_t slot, std::shared_ptr<SimulatedDisk> dis
       disk ? std::move(disk) : std::make_shared<SimulatedDisk>(simulator_.DrawInteger(UINT64_MAX));
 }
 
+void SimulatedGroup::StartSpareManager(Duration timeout) {
+  if (simulator_.IsRunning(GetManagerName())) return;
+  simulator_.StartNode(GetManagerName(), Role::kCoordinator, [this, timeout](Runtime& runtime) {
+    return RunSpareManager(runtime, timeout);
+  });
+}
+
+void SimulatedGroup::StopSpareManager() {
+  if (simulator_.IsRunning(GetManagerName())) simulator_.CrashNode(GetManagerName());
+}
+
+Task<void> SimulatedGroup::RunSpareManager(Runtime& runtime, Duration timeout) {
+  const SpareManager manager(
+      runtime, {.stores = GetPeers(stores_.front().config, Role::kStore),
+                .timeout = timeout,
+                .term = ++term_,
+                .get_groups = [this] { return std::vector{membership_}; },
+                .commit_group =
+                    std::bind_front(&SimulatedGroup::CommitMembership, this, std::ref(runtime))});
+  co_await WaitUntilCancelled();
+}
+
+Task<absl::Status> SimulatedGroup::CommitMembership(Runtime& runtime, v1::StoreGroup membership) {
+  co_await runtime.Sleep(simulator_.DrawDelay(std::chrono::milliseconds(10)));
+  membership_ = std::move(membership);
+  co_return absl::OkStatus();
+}
+
 v1::NodeStatus SimulatedGroup::GetStatus(size_t slot) const {
   return stores_[slot].node != nullptr ? stores_[slot].node->GetStatus() : v1::NodeStatus();
 }
 
 bool SimulatedGroup::RunUntilServing() {
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) StartStore(slot);
+  for (size_t slot = 0; slot < stores_.size(); ++slot) StartStore(slot);
   for (int count = 0; count < 6000; ++count) {
-    if (GetStatus(0).serving() && GetStatus(1).serving() && GetStatus(2).serving()) return true;
+    const auto is_serving = [](const Store& store) {
+      return store.node != nullptr && store.node->GetStatus().serving();
+    };
+    if (std::ranges::all_of(stores_, is_serving)) return true;
     simulator_.RunFor(std::chrono::milliseconds(20));
   }
   return false;

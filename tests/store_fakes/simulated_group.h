@@ -1,7 +1,7 @@
-// Three real stores in a simulation, each on a SimulatedDisk.
+// Three real stores and their spares in a simulation, each on a SimulatedDisk.
 #pragma once
 
-#include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -17,11 +17,14 @@ class SimulatedGroup {
  public:
   using Crash = simulation::Simulator::Crash;
 
-  // Starts the stores, which are named store-3i to store-3i+2 in group i.
-  SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
-                 const StoreOptions& options = {});
+  // Starts the stores, which are named store-3i to store-3i+2 in group i. The spares follow them:
+  // `slot` below is a store's index, whichever slot it holds at present.
+  SimulatedGroup(simulation::Simulator& simulator, uint32_t index, const StoreOptions& options = {},
+                 size_t spare_count = 0);
   ~SimulatedGroup();
 
+  size_t GetStoreCount() const { return stores_.size(); }
+  // As in the topology.
   const v1::StoreGroup& GetDescription() const { return description_; }
   const std::string& GetName(size_t slot) const { return stores_[slot].config.node().name(); }
   SimulatedDisk& GetDisk(size_t slot) const { return *stores_[slot].disk; }
@@ -32,9 +35,15 @@ class SimulatedGroup {
   // Crashes the store. A null `disk` is an empty one.
   void ReplaceDisk(size_t slot, std::shared_ptr<SimulatedDisk> disk = nullptr);
 
+  // Runs a SpareManager on a node of its own, in place of a coordinator.
+  void StartSpareManager(Duration timeout);
+  void StopSpareManager();
+  // What that manager has committed.
+  v1::StoreGroup& GetMembership() { return membership_; }
+
   // A store that is not running does not serve.
   v1::NodeStatus GetStatus(size_t slot) const;
-  // Starts the crashed stores, and returns whether all three came to serve.
+  // Starts the crashed stores, and returns whether all came to serve.
   [[nodiscard]] bool RunUntilServing();
 
  private:
@@ -45,11 +54,16 @@ class SimulatedGroup {
   };
 
   Task<void> RunStore(Runtime& runtime, Store& store);
+  Task<void> RunSpareManager(Runtime& runtime, Duration timeout);
+  Task<absl::Status> CommitMembership(Runtime& runtime, v1::StoreGroup membership);
+  std::string GetManagerName() const { return "manager-" + std::to_string(description_.index()); }
 
   simulation::Simulator& simulator_;
   const StoreOptions options_;
   v1::StoreGroup description_;
-  std::array<Store, kReplicaCount> stores_;
+  v1::StoreGroup membership_;
+  uint64_t term_ = 0;
+  std::deque<Store> stores_;
 };
 
 }  // namespace keylease::store

@@ -48,7 +48,8 @@ void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
     if (is_new_cell) *cell.add_store_groups() = configured;
     for (v1::StoreGroup& group : *cell.mutable_store_groups()) {
       // Older records have no node names.
-      if (std::ranges::equal(group.addresses(), configured.addresses()) &&
+      if (group.node_names().empty() &&
+          std::ranges::equal(group.addresses(), configured.addresses()) &&
           group.index() == configured.index()) {
         group = configured;
       }

@@ -58,8 +58,8 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // Adds `groups`, which must be committed ones. A group is never removed and keeps its addresses,
-  // so an outdated list has no effect. No connection is made until a group is used.
+  // Adds or updates `groups`, which must be committed ones. A group is never removed and its epoch
+  // never falls, so an outdated list has no effect. No connection is made until a group is used.
   virtual void SetGroups(const std::vector<v1::StoreGroup>& groups) = 0;
   // In ascending order.
   virtual std::vector<uint32_t> GetGroupIndexes() const = 0;

@@ -42,7 +42,9 @@ class PageMerger {
       : group_(group), request_(request), required_copy_count_(required_copy_count) {}
 
   // Returns nothing until the pages decide every name.
-  std::optional<ScanResult> AddPage(size_t slot, v1::StorePage page) {
+  std::optional<ScanResult> AddPage(size_t slot, uint64_t epoch, v1::StorePage page) {
+    if (epoch < epoch_) return {};
+    if (std::exchange(epoch_, epoch) < epoch) pages_ = {};
     const bool is_retry = pages_[slot].has_value();
     pages_[slot] = std::move(page);
     if (std::ranges::count(pages_, false, &std::optional<v1::StorePage>::has_value) > 1) return {};
@@ -115,6 +117,8 @@ class PageMerger {
   ReplicaGroup& group_;
   const v1::ScanRequest& request_;
   const size_t required_copy_count_;
+  // Of all of `pages_`.
+  uint64_t epoch_ = 0;
   std::array<std::optional<v1::StorePage>, kReplicaCount> pages_;
 };
 
@@ -125,7 +129,8 @@ bool AreAcknowledgmentsConsistent(const Reply& first, const Reply& second) {
     return first.response.incarnations(static_cast<int>(slot)) ==
            second.response.incarnations(static_cast<int>(slot));
   };
-  return first.response.is_serving() && second.response.is_serving() && agree_on(first.slot) &&
+  return first.response.is_serving() && second.response.is_serving() &&
+         first.response.epoch() == second.response.epoch() && agree_on(first.slot) &&
          agree_on(second.slot);
 }
 
@@ -164,6 +169,8 @@ Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall:
                                                 Duration timeout, RangeVerifier verify) {
   enum class Copy { kUnknown, kAbsent, kCorrupt };
   std::array<Copy, kReplicaCount> copies{};
+  // Of the replies that `copies` reflects.
+  uint64_t epoch = 0;
   const auto verifier = std::make_shared<RangeVerifier>(std::move(verify));
   QuorumCall call(group, std::move(request), timeout);
   const v1::ReadObjectRequest& read = call.GetHeader().read();
@@ -181,7 +188,8 @@ Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall:
       group.GetChannel(reply.slot).RequestRepair(read.name());
     }
     copies[reply.slot] = Copy::kUnknown;
-    if (!reply.response.is_serving()) continue;
+    if (!reply.response.is_serving() || reply.response.epoch() < epoch) continue;
+    if (std::exchange(epoch, reply.response.epoch()) < reply.response.epoch()) copies = {};
     if (reply.status.ok() || HasErrorCode(reply.status, ErrorCode::kDataLoss)) {
       copies[reply.slot] = Copy::kCorrupt;
     } else if (HasErrorCode(reply.status, ErrorCode::kNotFound)) {
@@ -204,7 +212,8 @@ Task<absl::StatusOr<ScanResult>> ScanQuorum(ReplicaGroup& group, QuorumCall::Req
   while (true) {
     KL_CO_ASSIGN_OR_RETURN(Reply reply, co_await call.WaitForReply());
     if (!reply.status.ok() || !reply.response.is_serving()) continue;
-    if (auto result = merger.AddPage(reply.slot, std::move(*reply.response.mutable_page()))) {
+    if (auto result = merger.AddPage(reply.slot, reply.response.epoch(),
+                                     std::move(*reply.response.mutable_page()))) {
       co_return *std::move(result);
     }
   }

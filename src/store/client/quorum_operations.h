@@ -10,7 +10,7 @@ namespace keylease::store {
 
 // Returns whether the acknowledgments of two slots prove two durable copies. They do not if one
 // replica has heard from a newer incarnation of the other, which may have lost its disk and caught
-// up before the write arrived.
+// up before the write arrived. Nor do they if their epochs differ.
 bool AreAcknowledgmentsConsistent(const Reply& first, const Reply& second);
 
 // Returns the outcome of each change of `request.header.write()`.

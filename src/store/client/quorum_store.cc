@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <map>
-#include <set>
 
 #include "base/logging.h"
+#include "store/client/membership.h"
 #include "store/client/object_kind.h"
 #include "store/client/quorum_operations.h"
 
@@ -17,13 +17,6 @@ constexpr uint64_t kStripeSize = uint64_t{1} << 20;
 constexpr std::chrono::milliseconds kBatchDelay{5};
 constexpr size_t kMaxBatchedContentSize = size_t{64} << 10;
 constexpr size_t kMaxBatchContentSize = size_t{1} << 20;
-
-bool IsValidGroup(const v1::StoreGroup& group) {
-  const std::set names(group.node_names().begin(), group.node_names().end());
-  return group.addresses_size() == kReplicaCount &&
-         (names.empty() ||
-          (names.size() == kReplicaCount && group.node_names_size() == kReplicaCount));
-}
 
 // The changes that share one request.
 struct WriteBatch {
@@ -43,12 +36,8 @@ class QuorumStore final : public ObjectStore {
         LogEvent(LogLevel::kError, "store_group_invalid", {{"group", description.index()}});
         continue;
       }
-      ReplicaGroup*& group = groups_by_index_[description.index()];
-      // A known group changes only by gaining its nodes' names.
-      if (group == nullptr ||
-          group->GetDescription().node_names_size() < description.node_names_size()) {
-        group = &all_groups_.emplace_back(GetRuntime(), description);
-      }
+      groups_by_index_.try_emplace(description.index(), GetRuntime(), description)
+          .first->second.UpdateDescription(description);
     }
   }
 
@@ -61,7 +50,7 @@ class QuorumStore final : public ObjectStore {
 
  private:
   GroupHealth GetGroupHealth(uint32_t index) override {
-    ReplicaGroup& group = *groups_by_index_.at(index);
+    ReplicaGroup& group = groups_by_index_.at(index);
     return {group.HasQuorum(), group.GetWritableBytes()};
   }
 
@@ -105,9 +94,9 @@ class QuorumStore final : public ObjectStore {
                                   options.requires_two_copies ? kQuorumSize : 1);
   }
 
-  absl::StatusOr<ReplicaGroup*> FindGroup(uint32_t index) const {
+  absl::StatusOr<ReplicaGroup*> FindGroup(uint32_t index) {
     const auto group = groups_by_index_.find(index);
-    if (group != groups_by_index_.end()) return group->second;
+    if (group != groups_by_index_.end()) return &group->second;
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("store group {} is not known to this node", index));
   }
@@ -157,9 +146,7 @@ class QuorumStore final : public ObjectStore {
   }
 
   const QuorumOptions options_;
-  // A replaced group stays here, because operations may still use it.
-  std::deque<ReplicaGroup> all_groups_;
-  std::map<uint32_t, ReplicaGroup*> groups_by_index_;
+  std::map<uint32_t, ReplicaGroup> groups_by_index_;
   // By group. A batch expires when it is sent.
   std::map<uint32_t, std::weak_ptr<WriteBatch>> open_batches_;
   TaskGroup batch_tasks_;

@@ -21,6 +21,9 @@ struct Reply {
 class ReplicaChannel {
  public:
   ReplicaChannel(Runtime& runtime, const v1::StoreGroup& group, size_t slot);
+  // For the polls of a store whose slot does not matter.
+  ReplicaChannel(Runtime& runtime, Endpoint store, uint32_t group)
+      : group_(group), slot_(0), channel_(runtime, std::move(store)) {}
 
   // Sets the group and the slot of `request`, which is used only during this call.
   Task<Reply> Call(v1::StoreRequest& request, Buffer payload = {});

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "runtime/combinators.h"
+#include "store/client/membership.h"
 
 namespace keylease::store {
 namespace {
@@ -40,25 +41,43 @@ void HedgeDelay::RecordLatency(size_t byte_count, Duration latency) {
 }
 
 ReplicaGroup::ReplicaGroup(Runtime& runtime, const v1::StoreGroup& description)
-    : runtime_(runtime),
-      description_(description),
-      replicas_{
-          {{{runtime, description, 0}}, {{runtime, description, 1}}, {{runtime, description, 2}}}} {
+    : runtime_(runtime), description_(description) {
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    replicas_[slot].channel = std::make_shared<ReplicaChannel>(runtime, description, slot);
+  }
+}
+
+void ReplicaGroup::UpdateDescription(const v1::StoreGroup& description) {
+  if (!IsValidGroup(description) ||
+      std::pair(description.epoch(), description.node_names_size()) <=
+          std::pair(description_.epoch(), description_.node_names_size())) {
+    return;
+  }
+  for (int slot = 0; slot < description.node_names_size(); ++slot) {
+    if (FindHeldSlot(description_, description.node_names(slot)) == slot) continue;
+    replicas_[slot] = {std::make_shared<ReplicaChannel>(runtime_, description, slot)};
+  }
+  description_ = description;
 }
 
 void ReplicaGroup::Send(size_t slot, v1::StoreRequest& request, Buffer payload,
                         ReplyHandler handle_reply) {
-  ReplicaState& replica = replicas_[slot];
-  calls_.Spawn(ForwardResult(replica.channel.Call(request, std::move(payload)),
-                             [this, &replica, handle_reply = std::move(handle_reply)](Reply reply) {
-                               replica.is_unavailable = !reply.response.is_serving();
-                               if (reply.response.has_writable_bytes()) {
-                                 replica.writable_bytes = reply.response.writable_bytes();
-                               }
-                               if (!replica.is_unavailable)
-                                 replica.next_probe_time = runtime_.GetTime() + kProbeInterval;
+  const std::shared_ptr<ReplicaChannel> channel = replicas_[slot].channel;
+  request.set_epoch(description_.epoch());
+  calls_.Spawn(ForwardResult(channel->Call(request, std::move(payload)),
+                             [this, channel, handle_reply = std::move(handle_reply)](Reply reply) {
+                               RecordReply(*channel, reply);
                                handle_reply(std::move(reply));
                              }));
+}
+
+void ReplicaGroup::RecordReply(const ReplicaChannel& channel, const Reply& reply) {
+  if (reply.response.has_membership()) UpdateDescription(reply.response.membership());
+  ReplicaState& replica = replicas_[reply.slot];
+  if (replica.channel.get() != &channel) return;
+  replica.is_unavailable = !reply.response.is_serving();
+  if (reply.response.has_writable_bytes()) replica.writable_bytes = reply.response.writable_bytes();
+  if (!replica.is_unavailable) replica.next_probe_time = runtime_.GetTime() + kProbeInterval;
 }
 
 std::array<size_t, kReplicaCount> ReplicaGroup::RankReplicas(size_t affinity) {
@@ -66,7 +85,7 @@ std::array<size_t, kReplicaCount> ReplicaGroup::RankReplicas(size_t affinity) {
   std::array<Duration, kReplicaCount> ages{};
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     slots[slot] = (affinity % kReplicaCount + slot) % kReplicaCount;
-    ages[slot] = replicas_[slot].channel.GetBacklog().oldest_call_age;
+    ages[slot] = replicas_[slot].channel->GetBacklog().oldest_call_age;
     if (replicas_[slot].is_unavailable) MaybeProbe(slot);
   }
   const Duration slow_age = 2 * GetMedian(ages) + kSlowReplicaMargin;

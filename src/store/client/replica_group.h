@@ -3,6 +3,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "store/client/protocol.h"
@@ -31,7 +32,10 @@ class ReplicaGroup {
 
   Runtime& GetRuntime() const { return runtime_; }
   const v1::StoreGroup& GetDescription() const { return description_; }
-  ReplicaChannel& GetChannel(size_t slot) { return replicas_[slot].channel; }
+  ReplicaChannel& GetChannel(size_t slot) { return *replicas_[slot].channel; }
+  // Has no effect unless `description` has a later epoch, or adds the nodes' names. Replies pass
+  // their memberships here too.
+  void UpdateDescription(const v1::StoreGroup& description);
 
   // The request continues until its reply or the group's destruction, whatever happens to the
   // caller. `handle_reply` may run before this returns.
@@ -53,7 +57,8 @@ class ReplicaGroup {
 
  private:
   struct ReplicaState {
-    ReplicaChannel channel;
+    // Calls in flight keep a replaced one.
+    std::shared_ptr<ReplicaChannel> channel;
     // Whether the last call failed or found the replica recovering.
     bool is_unavailable = false;
     std::optional<uint64_t> writable_bytes;
@@ -61,10 +66,11 @@ class ReplicaGroup {
     TimePoint next_probe_time = TimePoint::min();
   };
 
+  void RecordReply(const ReplicaChannel& channel, const Reply& reply);
   void MaybeProbe(size_t slot);
 
   Runtime& runtime_;
-  const v1::StoreGroup description_;
+  v1::StoreGroup description_;
   HedgeDelay read_delay_;
   HedgeDelay write_delay_;
   std::array<ReplicaState, kReplicaCount> replicas_;

@@ -16,11 +16,13 @@ namespace keylease::store {
 namespace {
 
 constexpr char kIdentityFile[] = "replica.json";
+// The SHA-256 of a serialized StoreGroup, followed by it.
+constexpr char kMembershipFile[] = "membership";
 constexpr char kProbeFile[] = "probe";
 constexpr char kReserveFile[] = "reserve";
 constexpr char kStartupReserveFile[] = "startup-reserve";
 constexpr char kDamagedDirectory[] = "damaged";
-constexpr uint64_t kMaxIdentitySize = 4096;
+constexpr uint64_t kMaxSmallFileSize = 4096;
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 
 std::string FormatIdentity(uint32_t group) {
@@ -70,8 +72,8 @@ absl::Status DataDirectory::Prepare(uint32_t group) const {
   UpdateReserveFiles();
   const std::string expected_content = FormatIdentity(group);
   const Path identity_path = path_ / kIdentityFile;
-  if (!Exists(identity_path)) return WriteIdentity(expected_content);
-  KL_ASSIGN_OR_RETURN(const std::string content, ReadIdentity());
+  if (!Exists(identity_path)) return ReplaceSmallFile(kIdentityFile, expected_content);
+  KL_ASSIGN_OR_RETURN(const std::string content, ReadSmallFile(kIdentityFile));
   if (content == expected_content) return absl::OkStatus();
   if (const auto identity = ParseIdentity(content, expected_content); !identity) {
     LogEvent(LogLevel::kWarning, "store_identity_repaired", {{"path", identity_path.string()}});
@@ -86,7 +88,7 @@ absl::Status DataDirectory::Prepare(uint32_t group) const {
                       path_.string(), identity->group(), group));
     }
   }
-  return WriteIdentity(expected_content);
+  return ReplaceSmallFile(kIdentityFile, expected_content);
 }
 
 absl::Status DataDirectory::Probe() const {
@@ -97,6 +99,22 @@ absl::Status DataDirectory::Probe() const {
   if (status.ok()) status = (*file)->Write(0, "\n");
   if (status.ok()) status = (*file)->Sync();
   return HasErrorCode(status, ErrorCode::kDiskFull) ? absl::OkStatus() : status;
+}
+
+absl::StatusOr<std::optional<v1::StoreGroup>> DataDirectory::ReadMembership() const {
+  if (!Exists(path_ / kMembershipFile)) return std::nullopt;
+  KL_ASSIGN_OR_RETURN(const std::string content, ReadSmallFile(kMembershipFile));
+  const std::string serialized = content.substr(std::min(content.size(), kDigestSize));
+  v1::StoreGroup membership;
+  if (content.starts_with(ComputeDigest(serialized)) && membership.ParseFromString(serialized)) {
+    return membership;
+  }
+  return std::nullopt;
+}
+
+absl::Status DataDirectory::WriteMembership(const v1::StoreGroup& membership) const {
+  const std::string serialized = membership.SerializeAsString();
+  return ReplaceSmallFile(kMembershipFile, ComputeDigest(serialized) + serialized);
 }
 
 absl::Status DataDirectory::SetIndexAside() const {
@@ -140,21 +158,21 @@ void DataDirectory::ReleaseStartupReserve() const {
   disk_->Remove(path_ / kStartupReserveFile).IgnoreError();
 }
 
-absl::StatusOr<std::string> DataDirectory::ReadIdentity() const {
-  KL_ASSIGN_OR_RETURN(const uint64_t size, disk_->GetFileSize(path_ / kIdentityFile));
-  KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(path_ / kIdentityFile, OpenMode::kRead));
-  std::string content(std::min(size, kMaxIdentitySize), '\0');
+absl::StatusOr<std::string> DataDirectory::ReadSmallFile(const char* name) const {
+  KL_ASSIGN_OR_RETURN(const uint64_t size, disk_->GetFileSize(path_ / name));
+  KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(path_ / name, OpenMode::kRead));
+  std::string content(std::min(size, kMaxSmallFileSize), '\0');
   KL_RETURN_IF_ERROR(file->Read(0, content, content.size()));
   return content;
 }
 
-absl::Status DataDirectory::WriteIdentity(std::string_view content) const {
-  const Path temporary_path = path_ / "replica.json.new";
+absl::Status DataDirectory::ReplaceSmallFile(const char* name, std::string_view content) const {
+  const Path temporary_path = path_ / fmt::format("{}.new", name);
   KL_RETURN_IF_ERROR(disk_->Remove(temporary_path));
   KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(temporary_path, OpenMode::kCreateNew));
   KL_RETURN_IF_ERROR(file->Write(0, content));
   KL_RETURN_IF_ERROR(file->Sync());
-  return disk_->Rename(temporary_path, path_ / kIdentityFile);
+  return disk_->Rename(temporary_path, path_ / name);
 }
 
 absl::StatusOr<DataDirectory::Path> DataDirectory::CreateNextPath(const Path& parent) const {

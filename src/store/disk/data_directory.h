@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "keylease/v1/common.pb.h"
 #include "store/client/object_kind.h"
 #include "store/disk/disk.h"
 
@@ -35,6 +36,10 @@ class DataDirectory {
   // Fails if the directory was emptied after Prepare, or if the disk cannot complete a write.
   absl::Status Probe() const;
 
+  // Returns nothing if the file is missing or corrupt, as on an empty disk.
+  absl::StatusOr<std::optional<v1::StoreGroup>> ReadMembership() const;
+  absl::Status WriteMembership(const v1::StoreGroup& membership) const;
+
   // Moves the index, or an empty directory if it is missing, to the damaged indexes.
   absl::Status SetIndexAside() const;
   // Oldest first.
@@ -54,8 +59,8 @@ class DataDirectory {
   bool Exists(const Path& path) const {
     return !HasErrorCode(disk_->GetFileSize(path).status(), ErrorCode::kNotFound);
   }
-  absl::StatusOr<std::string> ReadIdentity() const;
-  absl::Status WriteIdentity(std::string_view content) const;
+  absl::StatusOr<std::string> ReadSmallFile(const char* name) const;
+  absl::Status ReplaceSmallFile(const char* name, std::string_view content) const;
   // Returns a path in `parent` that sorts after its present entries.
   absl::StatusOr<Path> CreateNextPath(const Path& parent) const;
 

@@ -86,6 +86,7 @@ class LocalStore {
   // an error the store must be reopened.
   absl::StatusOr<DiskReport> MaintainDisk(const GroupState& group);
 
+  const DataDirectory& GetDirectory() const { return directory_; }
   const ObjectIndex& GetIndex() const { return *index_; }
   // Whether the index was new or salvaged at Open, so that acknowledged objects may be missing.
   bool HasLostData() const { return has_lost_data_; }

@@ -29,6 +29,7 @@ struct Permissions {
   KindSet writable = 0;
   bool may_delete = false;
   bool may_read_log = false;
+  bool may_send_membership = false;
 };
 
 Permissions GetPermissions(Role role) {
@@ -46,10 +47,14 @@ Permissions GetPermissions(Role role) {
       return {.readable = kDefinitions | MakeKindSet(kJobRecord, kOther),
               .listable = kAllKinds,
               .writable = MakeKindSet(kJobRecord, kOther),
-              .may_delete = true};
+              .may_delete = true,
+              .may_send_membership = true};
     // Replicas fetch from each other, and never write to each other.
     case Role::kStore:
-      return {.readable = kAllKinds, .listable = kAllKinds, .may_read_log = true};
+      return {.readable = kAllKinds,
+              .listable = kAllKinds,
+              .may_read_log = true,
+              .may_send_membership = true};
     case Role::kOperator:
       return {.readable = kAllKinds, .listable = kAllKinds};
     default:
@@ -82,6 +87,8 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
   const auto require_kind = [&](KindSet allowed, std::string_view action, std::string_view name) {
     return require((GetKinds(name) & allowed) != 0, action, name);
   };
+  KL_RETURN_IF_ERROR(require(!request.has_membership() || permissions.may_send_membership, "change",
+                             "the membership"));
   switch (request.operation_case()) {
     case v1::StoreRequest::kWrite:
       for (const v1::StoreChange& change : request.write().changes()) {

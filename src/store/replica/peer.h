@@ -12,7 +12,7 @@ namespace keylease::store {
 class Peer {
  public:
   Peer(Runtime& runtime, const v1::StoreGroup& group, size_t slot)
-      : runtime_(runtime), channel_(runtime, group, slot) {}
+      : runtime_(runtime), epoch_(group.epoch()), channel_(runtime, group, slot) {}
 
   Task<absl::StatusOr<v1::StoreResponse>> Call(v1::StoreRequest request);
   // Returns no object if the peer has none under `name`.
@@ -24,6 +24,7 @@ class Peer {
 
  private:
   Runtime& runtime_;
+  const uint64_t epoch_;
   ReplicaChannel channel_;
 };
 

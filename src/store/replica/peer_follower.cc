@@ -1,5 +1,7 @@
 #include "store/replica/peer_follower.h"
 
+#include <fmt/format.h>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/object_names.h"
@@ -41,7 +43,10 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
 
 }  // namespace
 
-PeerFollower::PeerFollower(Context& context, Peer& peer) : context_(context), peer_(peer) {
+PeerFollower::PeerFollower(Context& context, Peer& peer)
+    : context_(context),
+      peer_(peer),
+      progress_{.is_caught_up = context.assignment.starts_caught_up} {
   task_.Spawn(RunRounds());
 }
 
@@ -62,10 +67,21 @@ Task<void> PeerFollower::RunRounds() {
 }
 
 Task<absl::Status> PeerFollower::RunRound() {
+  v1::StoreRequest request;
+  const v1::StoreGroup& group = context_.assignment.group;
+  if (group.epoch() > 0) *request.mutable_membership() = group;
+  const bool were_both_current = context_.current_peer_count == kQuorumSize;
+  const TimePoint start_time = context_.runtime.GetTime();
   // Only these sequential calls set the incarnation, so a delayed message cannot restore an old
   // one.
-  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await peer_.Call({}));
-  const int local_slot = static_cast<int>(context_.slot);
+  const absl::StatusOr<v1::StoreResponse> description = co_await peer_.Call(std::move(request));
+  if (!description.ok()) {
+    progress_.unreachable_since = progress_.unreachable_since.value_or(start_time);
+    co_return description.status();
+  }
+  progress_.unreachable_since.reset();
+  const v1::StoreResponse& response = *description;
+  const int local_slot = static_cast<int>(context_.assignment.slot);
   const uint64_t incarnation = response.incarnations(static_cast<int>(GetPeerSlot()));
   if (std::exchange(progress_.peer_incarnation, incarnation) != incarnation)
     observed_heads_.clear();
@@ -77,14 +93,37 @@ Task<absl::Status> PeerFollower::RunRound() {
     co_return head ? co_await FollowLog(*head) : absl::OkStatus();
   }
   progress_.was_peer_rebuilding |= response.is_rebuilding();
-  // What the peer commits after this head is acknowledged with the present incarnation, so a client
-  // does not count it together with an acknowledgment of an earlier process in this slot.
-  if (response.incarnations(local_slot) != context_.incarnation) {
-    co_return MakeError(ErrorCode::kUnavailable, "a peer has not yet connected to this process");
-  }
+  KL_CO_RETURN_IF_ERROR(CheckCatchUpSource(response, were_both_current));
   KL_CO_RETURN_IF_ERROR(co_await FollowLog(response.log_head()));
   progress_.is_caught_up = true;
   co_return absl::OkStatus();
+}
+
+absl::Status PeerFollower::CheckCatchUpSource(const v1::StoreResponse& response,
+                                              bool were_both_current) {
+  const Assignment& assignment = context_.assignment;
+  if (response.epoch() != assignment.group.epoch()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("the peer is at epoch {}, and this store at {}", response.epoch(),
+                                 assignment.group.epoch()));
+  }
+  if (!std::exchange(is_peer_current_, true)) ++context_.current_peer_count;
+  // A peer that loses its disk learns the epoch from the other one. Until both have stored it, one
+  // could return to an earlier epoch, in which it catches up and acknowledges without this store.
+  if (assignment.group.epoch() > 0 && !were_both_current) {
+    return MakeError(ErrorCode::kUnavailable, "the other peer is not known to be at this epoch");
+  }
+  if (assignment.is_candidate) {
+    return response.is_serving() ? absl::OkStatus()
+                                 : MakeError(ErrorCode::kUnavailable, "the peer does not serve");
+  }
+  // What the peer commits after this head is acknowledged with the present incarnation, so a client
+  // does not count it together with an acknowledgment of an earlier process in this slot.
+  if (response.incarnations(static_cast<int>(assignment.slot)) ==
+      context_.store.GetIndex().GetLogHead().incarnation()) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kUnavailable, "the peer has not yet connected to this process");
 }
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {

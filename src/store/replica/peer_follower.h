@@ -9,6 +9,16 @@
 
 namespace keylease::store {
 
+// A store's part in one membership of its group.
+struct Assignment {
+  v1::StoreGroup group;
+  size_t slot = 0;
+  // The store copies from the two other slots, and does not hold its own yet.
+  bool is_candidate = false;
+  // Whether its catch-up in an earlier epoch still counts.
+  bool starts_caught_up = false;
+};
+
 // It reads the peer's change log from a cursor that is stored with the local data, so an old disk
 // has an old cursor. If the log does not continue from the cursor, it compares every name. Not
 // thread-safe.
@@ -19,11 +29,12 @@ class PeerFollower {
     Runtime& runtime;
     AsyncStore& store;
     Repairer& repairer;
-    size_t slot;
-    uint64_t incarnation;
+    Assignment assignment;
     StoreOptions options;
     // Held while objects are copied, so that both followers do not fetch the same ones.
     Semaphore copy_lock{runtime, 1};
+    // How many of the followers have seen their peer at the assignment's epoch.
+    size_t current_peer_count = 0;
   };
 
   struct Progress {
@@ -37,6 +48,8 @@ class PeerFollower {
     uint64_t sequence_applied_by_peer = 0;
     // How far this replica has applied the peer's log.
     v1::LogPosition cursor;
+    // Since when no call has reached the peer.
+    std::optional<TimePoint> unreachable_since;
     // Why the last round failed, or OK.
     absl::Status last_error;
   };
@@ -55,6 +68,8 @@ class PeerFollower {
 
   Task<void> RunRounds();
   Task<absl::Status> RunRound();
+  // Fails unless a catch-up may end at the log head of `response`.
+  absl::Status CheckCatchUpSource(const v1::StoreResponse& response, bool were_both_current);
   // Returns the newest observed head that is older than the anti-entropy delay, if any.
   std::optional<v1::LogPosition> TakeDelayedHead(const v1::LogPosition& head);
   Task<absl::Status> FollowLog(v1::LogPosition head);
@@ -68,6 +83,7 @@ class PeerFollower {
   Context& context_;
   Peer& peer_;
   Progress progress_;
+  bool is_peer_current_ = false;
   std::deque<std::pair<TimePoint, v1::LogPosition>> observed_heads_;
   TaskGroup task_;
 };

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/digest.h"
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "net/hosted_node.h"
+#include "store/client/membership.h"
 
 namespace keylease::store {
 namespace {
@@ -58,56 +60,114 @@ absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanReque
 
 }  // namespace
 
-Replica::Replica(Runtime& runtime, const ReplicaConfig& config, std::shared_ptr<LocalStore> store)
+Replica::Replica(Runtime& runtime, std::string node_name, v1::StoreGroup membership,
+                 std::shared_ptr<LocalStore> store, const StoreOptions& options)
     : runtime_(runtime),
-      slot_(config.slot),
+      node_name_(std::move(node_name)),
+      options_(options),
       store_(runtime, std::move(store)),
-      peers_{Peer(runtime, config.group, (slot_ + 1) % kReplicaCount),
-             Peer(runtime, config.group, (slot_ + 2) % kReplicaCount)},
-      repairer_(runtime, store_, peers_, config.options),
-      follower_context_{
-          runtime,       store_, repairer_, slot_, store_.GetIndex().GetLogHead().incarnation(),
-          config.options},
-      followers_{PeerFollower(follower_context_, peers_[0]),
-                 PeerFollower(follower_context_, peers_[1])} {}
+      membership_(std::move(membership)),
+      membership_lock_(runtime, 1) {
+  StartReplication();
+}
 
-Task<net::Message> Replica::HandleRequest(v1::StoreRequest request, Buffer payload) {
-  static prometheus::Counter& read_bytes =
-      GetCounter("store_read_bytes_total", "Content bytes sent in reads");
+Task<absl::Status> Replica::AdoptMembership(v1::StoreGroup membership) {
+  if (membership.epoch() <= membership_.epoch()) co_return absl::OkStatus();
+  if (!IsValidGroup(membership) || membership.index() != membership_.index()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        fmt::format("{} is not a valid membership of store group {}",
+                                    membership.ShortDebugString(), membership_.index()));
+  }
+  // The disk call shares the lock, because a cancellation does not stop it.
+  const auto lock = std::make_shared<Semaphore::Permit>(co_await membership_lock_.Acquire());
+  if (membership.epoch() <= membership_.epoch()) co_return absl::OkStatus();
+  KL_CO_RETURN_IF_ERROR(co_await store_.Call([membership, lock](LocalStore& store) {
+    return store.GetDirectory().WriteMembership(membership);
+  }));
+  LogEvent(LogLevel::kWarning, "store_membership_adopted",
+           {{"membership", membership.ShortDebugString()}});
+  membership_ = std::move(membership);
+  StartReplication();
+  co_return absl::OkStatus();
+}
+
+void Replica::StartReplication() {
+  const std::optional<size_t> held_slot = FindHeldSlot(membership_, node_name_);
+  Assignment assignment{membership_, held_slot.value_or(membership_.candidate().slot()),
+                        IsCandidate(membership_, node_name_)};
+  if (held_slot && IsCaughtUp()) {
+    const Assignment& previous = replication_->GetAssignment();
+    assignment.starts_caught_up = !previous.is_candidate && previous.slot == *held_slot;
+  }
+  replication_ = nullptr;
+  if (!held_slot && !assignment.is_candidate) return;
+  replication_ = std::make_unique<Replication>(runtime_, store_, assignment, options_);
+}
+
+Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request, Buffer payload) {
   static prometheus::Counter& request_count =
       GetCounter("store_requests_total", "Requests of clients and peers");
   request_count.Increment();
-  v1::StoreResponse response;
-  response.set_is_serving(IsCaughtUp());
-  net::Message message;
   absl::Status status;
+  if (request.has_membership()) status = co_await AdoptMembership(request.membership());
+  const bool is_poll = caller == Role::kCoordinator && request.has_membership() &&
+                       request.operation_case() == v1::StoreRequest::OPERATION_NOT_SET;
+  if (!is_poll) status.Update(CheckSlot(request.slot()));
+
+  const uint64_t request_epoch = request.epoch();
+  const uint64_t epoch = membership_.epoch();
+  const bool is_serving = status.ok() && CountsTowardQuorum();
+  v1::StoreResponse response;
+  absl::StatusOr<net::Message> outcome = net::Message();
+  if (status.ok())
+    outcome = co_await RunOperation(std::move(request), std::move(payload), response);
+  status.Update(outcome.status());
+  if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
+  response.set_is_serving(is_serving && epoch == membership_.epoch());
+  if (request_epoch < membership_.epoch()) *response.mutable_membership() = membership_;
+  DescribeReplica(response);
+  net::Message message = std::move(outcome).value_or(net::Message());
+  message.header = response.SerializeAsString();
+  co_return message;
+}
+
+absl::Status Replica::CheckSlot(uint32_t slot) const {
+  if (replication_ && replication_->GetAssignment().slot == slot) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format(
+          "a request for slot {} reached {}", slot,
+          replication_ ? fmt::format("slot {}", replication_->GetAssignment().slot) : "a spare"));
+}
+
+Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest request, Buffer payload,
+                                                         v1::StoreResponse& response) {
+  static prometheus::Counter& read_bytes =
+      GetCounter("store_read_bytes_total", "Content bytes sent in reads");
   if (request.has_write()) {
-    status =
-        co_await Write(std::move(*request.mutable_write()), std::move(payload),
-                       request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent, response);
+    KL_CO_RETURN_IF_ERROR(co_await Write(
+        std::move(*request.mutable_write()), std::move(payload),
+        request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent, response));
   } else if (request.has_read()) {
     absl::StatusOr<net::Message> content = co_await store_.Read(request.read());
-    status = content.status();
-    if (status.ok()) message = *std::move(content);
-    if (HasErrorCode(status, ErrorCode::kDataLoss)) repairer_.RequestRepair(request.read().name());
-    read_bytes.Increment(static_cast<double>(message.GetPayloadSize()));
+    if (content.ok()) read_bytes.Increment(static_cast<double>(content->GetPayloadSize()));
+    if (HasErrorCode(content.status(), ErrorCode::kDataLoss) && replication_) {
+      replication_->GetRepairer().RequestRepair(request.read().name());
+    }
+    co_return content;
   } else if (request.has_scan() || request.has_read_log()) {
-    absl::StatusOr<v1::StorePage> page = co_await store_.Call([request](LocalStore& store) {
-      return request.has_scan() ? ScanObjects(store, request.scan())
-                                : store.GetIndex().ReadLog(request.read_log());
-    });
-    status = page.status();
-    if (status.ok()) *response.mutable_page() = *std::move(page);
+    KL_CO_ASSIGN_OR_RETURN(
+        *response.mutable_page(), co_await store_.Call([request](LocalStore& store) {
+          return request.has_scan() ? ScanObjects(store, request.scan())
+                                    : store.GetIndex().ReadLog(request.read_log());
+        }));
   } else if (request.has_repair()) {
-    status = ValidateObjectName(request.repair());
-    if (status.ok()) repairer_.RequestRepair(request.repair());
+    KL_CO_RETURN_IF_ERROR(ValidateObjectName(request.repair()));
+    replication_->GetRepairer().RequestRepair(request.repair());
   } else {
     DescribeLog(response);
   }
-  if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
-  DescribeReplica(response);
-  message.header = response.SerializeAsString();
-  co_return message;
+  co_return net::Message();
 }
 
 Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urgency urgency,
@@ -126,7 +186,7 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
     v1::StoredObject& object = *change.mutable_put();
     Buffer content = payload.GetSlice(0, object.size());
     payload = payload.GetSlice(object.size());
-    if (HashName(object.name()) % kReplicaCount == slot_ &&
+    if (HashName(object.name()) % kReplicaCount == replication_->GetAssignment().slot &&
         IsPayload(GetObjectKind(object.name()))) {
       store_.GetPayloadCache().Insert(object, content, runtime_.GetTime());
     }
@@ -143,16 +203,17 @@ Task<absl::Status> Replica::RunUntilFailure() {
   static prometheus::Gauge& writable_bytes =
       GetGauge("store_writable_bytes", "Free disk space that inputs, keys and results may use");
   while (true) {
-    const PeerFollower::Progress& first = followers_[0].GetProgress();
-    const PeerFollower::Progress& second = followers_[1].GetProgress();
-    // A wrong sequence costs time only: a peer that finds its cursor trimmed compares every name.
-    const GroupState group{
-        .first_needed_sequence =
-            std::min(first.sequence_applied_by_peer, second.sequence_applied_by_peer),
-        .is_caught_up = IsCaughtUp(),
-        .has_rebuilt_peer = first.was_peer_rebuilding || second.was_peer_rebuilding};
+    GroupState group{.is_caught_up = IsCaughtUp()};
+    if (replication_) {
+      const PeerFollower::Progress& first = replication_->GetFollowers()[0].GetProgress();
+      const PeerFollower::Progress& second = replication_->GetFollowers()[1].GetProgress();
+      // A wrong sequence costs time only: a peer that finds its cursor trimmed compares every name.
+      group.first_needed_sequence =
+          std::min(first.sequence_applied_by_peer, second.sequence_applied_by_peer);
+      group.has_rebuilt_peer = first.was_peer_rebuilding || second.was_peer_rebuilding;
+    }
     KL_CO_ASSIGN_OR_RETURN(disk_report_, co_await store_.MaintainDisk(group));
-    repairer_.ReportLostSegments(disk_report_->lost_segments);
+    if (replication_) replication_->GetRepairer().ReportLostSegments(disk_report_->lost_segments);
     writable_bytes.Set(static_cast<double>(disk_report_->writable_bytes));
     co_await runtime_.Sleep(kMaintenanceInterval);
   }
@@ -163,14 +224,24 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     ReportProblem(status, fmt::format("the disk has not completed a write for {:.0f} s",
                                       ToSeconds(store_.GetOldestWriteAge())));
   }
-  for (const PeerFollower& follower : followers_) {
+  if (!replication_) {
+    status.set_is_spare(true);
+    return;
+  }
+  const Assignment& assignment = replication_->GetAssignment();
+  status.set_is_spare(assignment.is_candidate);
+  if (IsFenced(membership_, assignment.slot)) {
+    ReportProblem(status, fmt::format("{} is taking slot {}", membership_.candidate().node_name(),
+                                      assignment.slot));
+  }
+  for (const PeerFollower& follower : replication_->GetFollowers()) {
     const PeerFollower::Progress& progress = follower.GetProgress();
     if (progress.is_caught_up) continue;
     ReportProblem(status, fmt::format("catching up with slot {}{}{}", follower.GetPeerSlot(),
                                       progress.last_error.ok() ? "" : ": ",
                                       std::string(progress.last_error.message())));
   }
-  status.set_lacks_objects(repairer_.LacksObjects());
+  status.set_lacks_objects(replication_->GetRepairer().LacksObjects());
   if (!status.serving() || !disk_report_) return;
   status.set_is_degraded(disk_report_->is_full || status.lacks_objects());
   if (disk_report_->is_full) {
@@ -184,31 +255,40 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
   }
 }
 
-bool Replica::IsCaughtUp() const {
-  return followers_[0].GetProgress().is_caught_up && followers_[1].GetProgress().is_caught_up;
+bool Replica::CountsTowardQuorum() const {
+  return IsCaughtUp() && !IsFenced(membership_, replication_->GetAssignment().slot);
 }
 
-bool Replica::IsDiskStalled() const {
-  return store_.GetOldestWriteAge() > follower_context_.options.disk_timeout;
-}
+bool Replica::IsDiskStalled() const { return store_.GetOldestWriteAge() > options_.disk_timeout; }
 
 void Replica::DescribeLog(v1::StoreResponse& response) const {
+  if (!replication_) return;
   *response.mutable_log_head() = store_.GetIndex().GetLogHead();
-  response.set_is_rebuilding(!response.is_serving() && store_.HasLostData());
+  response.set_is_rebuilding(!IsCaughtUp() && store_.HasLostData());
+  response.set_has_copied(replication_->GetAssignment().is_candidate && IsCaughtUp() &&
+                          !replication_->GetRepairer().LacksObjects());
   response.mutable_applied_sequences()->Resize(kReplicaCount, 0);
-  for (const PeerFollower& follower : followers_) {
-    response.set_applied_sequences(static_cast<int>(follower.GetPeerSlot()),
-                                   follower.GetProgress().cursor.sequence());
+  response.mutable_unreachable_ms()->Resize(kReplicaCount, 0);
+  for (const PeerFollower& follower : replication_->GetFollowers()) {
+    const int slot = static_cast<int>(follower.GetPeerSlot());
+    const PeerFollower::Progress& progress = follower.GetProgress();
+    response.set_applied_sequences(slot, progress.cursor.sequence());
+    if (!progress.unreachable_since) continue;
+    response.set_unreachable_ms(slot, 1 + (runtime_.GetTime() - *progress.unreachable_since) /
+                                              std::chrono::milliseconds(1));
   }
 }
 
 void Replica::DescribeReplica(v1::StoreResponse& response) const {
-  response.mutable_incarnations()->Resize(kReplicaCount, follower_context_.incarnation);
-  for (const PeerFollower& follower : followers_) {
+  response.set_epoch(membership_.epoch());
+  if (disk_report_) response.set_writable_bytes(IsDiskStalled() ? 0 : disk_report_->writable_bytes);
+  response.mutable_incarnations()->Resize(kReplicaCount,
+                                          store_.GetIndex().GetLogHead().incarnation());
+  if (!replication_) return;
+  for (const PeerFollower& follower : replication_->GetFollowers()) {
     response.set_incarnations(static_cast<int>(follower.GetPeerSlot()),
                               follower.GetProgress().peer_incarnation);
   }
-  if (disk_report_) response.set_writable_bytes(IsDiskStalled() ? 0 : disk_report_->writable_bytes);
 }
 
 }  // namespace keylease::store

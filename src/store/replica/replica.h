@@ -1,36 +1,41 @@
 // One incarnation of a store: its data, its background work and its request handlers.
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "keylease/v1/node.pb.h"
-#include "store/replica/peer_follower.h"
+#include "net/identity.h"
+#include "store/replica/replication.h"
 
 namespace keylease::store {
-
-struct ReplicaConfig {
-  v1::StoreGroup group;
-  size_t slot = 0;
-  StoreOptions options;
-};
 
 // A replica cannot know whether its disk is old, and a write may be on either peer, so it serves
 // only after it has caught up with both. Until then it applies writes and responds to requests, but
 // marks its responses so that they count toward no quorum. Not thread-safe.
 class Replica {
  public:
-  Replica(Runtime& runtime, const ReplicaConfig& config, std::shared_ptr<LocalStore> store);
+  // `membership` is the one on the disk, or else the topology's.
+  Replica(Runtime& runtime, std::string node_name, v1::StoreGroup membership,
+          std::shared_ptr<LocalStore> store, const StoreOptions& options);
 
-  // `request` has passed the access check.
-  Task<net::Message> HandleRequest(v1::StoreRequest request, Buffer payload);
+  const v1::StoreGroup& GetMembership() const { return membership_; }
+  // `request` has passed the access check, and is for this group.
+  Task<net::Message> HandleRequest(Role caller, v1::StoreRequest request, Buffer payload);
   // Maintains the disk until that fails. The store must then be reopened.
   Task<absl::Status> RunUntilFailure();
   void FillStatus(v1::NodeStatus& status) const;
 
  private:
-  bool IsCaughtUp() const;
+  // Has no effect unless `membership` is later than the present one.
+  Task<absl::Status> AdoptMembership(v1::StoreGroup membership);
+  void StartReplication();
+  bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
+  bool CountsTowardQuorum() const;
   bool IsDiskStalled() const;
+  absl::Status CheckSlot(uint32_t slot) const;
+  // Returns the response's payload.
+  Task<absl::StatusOr<net::Message>> RunOperation(v1::StoreRequest request, Buffer payload,
+                                                  v1::StoreResponse& response);
   Task<absl::Status> Write(v1::WriteRequest request, Buffer payload, Urgency urgency,
                            v1::StoreResponse& response);
   // Sets the fields for a request without an operation.
@@ -39,14 +44,15 @@ class Replica {
   void DescribeReplica(v1::StoreResponse& response) const;
 
   Runtime& runtime_;
-  const size_t slot_;
+  const std::string node_name_;
+  const StoreOptions options_;
   AsyncStore store_;
   // Absent before the first maintenance.
   std::optional<DiskReport> disk_report_;
-  std::array<Peer, 2> peers_;
-  Repairer repairer_;
-  PeerFollower::Context follower_context_;
-  std::array<PeerFollower, 2> followers_;
+  v1::StoreGroup membership_;
+  Semaphore membership_lock_;
+  // Null on a spare.
+  std::unique_ptr<Replication> replication_;
 };
 
 }  // namespace keylease::store

@@ -8,6 +8,7 @@
 #include "net/frames/server.h"
 #include "net/node_host.h"
 #include "runtime/backoff.h"
+#include "store/client/membership.h"
 #include "store/disk/posix_disk.h"
 #include "store/replica/replica.h"
 
@@ -17,35 +18,40 @@ namespace {
 constexpr std::chrono::milliseconds kReleasePollInterval{10};
 constexpr Backoff::Options kReopenBackoff{std::chrono::milliseconds(100), std::chrono::seconds(2)};
 
-absl::StatusOr<ReplicaConfig> MakeReplicaConfig(const v1::NodeConfig& config,
-                                                const StoreOptions& options) {
-  ReplicaConfig replica{.options = options};
+// Returns the topology's membership of the node's group.
+absl::StatusOr<v1::StoreGroup> GetInitialMembership(const v1::NodeConfig& config) {
+  const v1::NodeDescription& node = config.node();
+  v1::StoreGroup membership;
   for (const v1::StoreGroup& group : GetStoreGroups(config)) {
-    if (group.index() == config.node().store_group()) replica.group = group;
+    if (group.index() == node.store_group()) membership = group;
   }
-  const auto& names = replica.group.node_names();
-  replica.slot = std::ranges::find(names, config.node().name()) - names.begin();
-  if (names.size() == kReplicaCount &&
-      std::set(names.begin(), names.end()).size() == kReplicaCount &&
-      replica.slot < kReplicaCount) {
-    return replica;
+  if (IsValidGroup(membership) &&
+      node.is_spare() != FindHeldSlot(membership, node.name()).has_value()) {
+    return membership;
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    fmt::format("peers lists [{}] as the stores of group {}, but must list {} "
-                               "different ones, among them {}",
-                               fmt::join(names, ", "), config.node().store_group(), kReplicaCount,
-                               config.node().name()));
+                               "different ones, among them {} unless it is a spare",
+                               fmt::join(membership.node_names(), ", "), node.store_group(),
+                               kReplicaCount, node.name()));
 }
+
+struct OpenedStore {
+  std::shared_ptr<LocalStore> store;
+  std::optional<v1::StoreGroup> membership;
+};
 
 // Serves requests from a Replica, and replaces it with a new incarnation when its storage fails.
 class StoreNode final : public HostedNode {
  public:
-  StoreNode(Runtime& runtime, const v1::NodeDescription& description, ReplicaConfig config,
-            DataDirectory directory)
-      : HostedNode(description),
+  StoreNode(Runtime& runtime, v1::NodeConfig config, v1::StoreGroup initial_membership,
+            std::shared_ptr<Disk> disk, const StoreOptions& options)
+      : HostedNode(config.node()),
         runtime_(runtime),
         config_(std::move(config)),
-        directory_(std::move(directory)) {}
+        initial_membership_(std::move(initial_membership)),
+        options_(options),
+        directory_(std::move(disk), config_.data_directory()) {}
 
   Task<absl::Status> Start(std::unique_ptr<Listener> listener) {
     co_await OpenReplica(/*is_index_corrupt=*/false);
@@ -69,15 +75,22 @@ class StoreNode final : public HostedNode {
   // Sets `replica_` or `failure_`.
   Task<void> OpenReplica(bool is_index_corrupt) {
     const uint64_t incarnation = std::max<uint64_t>(runtime_.GenerateRandom(), 1);
-    auto store = co_await RunOnPool(
-        runtime_, Pool::kDisk,
-        [directory = directory_, group = config_.group.index(), incarnation, is_index_corrupt] {
-          return LocalStore::Open(directory, group, incarnation, is_index_corrupt);
-        });
-    failure_ = store.status();
-    if (!store.ok()) co_return;
-    store_ = *std::move(store);
-    replica_ = std::make_shared<Replica>(runtime_, config_, store_);
+    const auto open_store = [directory = directory_, group = initial_membership_.index(),
+                             incarnation, is_index_corrupt]() -> absl::StatusOr<OpenedStore> {
+      OpenedStore opened;
+      KL_ASSIGN_OR_RETURN(opened.store,
+                          LocalStore::Open(directory, group, incarnation, is_index_corrupt));
+      KL_ASSIGN_OR_RETURN(opened.membership, directory.ReadMembership());
+      return opened;
+    };
+    const absl::StatusOr<OpenedStore> opened =
+        co_await RunOnPool(runtime_, Pool::kDisk, open_store);
+    failure_ = opened.status();
+    if (!opened.ok()) co_return;
+    store_ = opened->store;
+    replica_ = std::make_shared<Replica>(runtime_, config_.node().name(),
+                                         opened->membership.value_or(initial_membership_), store_,
+                                         options_);
   }
 
   Task<void> CloseReplica() {
@@ -102,23 +115,29 @@ class StoreNode final : public HostedNode {
     }
   }
 
+  // A spare may have been added after this node read its configuration.
+  bool IsInGroup(const std::string& name) const {
+    const auto peer = std::ranges::find(config_.peers(), name, &v1::NodeDescription::name);
+    return (peer != config_.peers().end() && peer->store_group() == initial_membership_.index()) ||
+           FindHeldSlot(replica_->GetMembership(), name) ||
+           IsCandidate(replica_->GetMembership(), name);
+  }
+
   absl::Status CheckRequest(const Identity& caller, const v1::StoreRequest& request) const {
-    if (request.group() != config_.group.index() || request.slot() != config_.slot) {
-      return MakeError(
-          ErrorCode::kUnavailable,
-          fmt::format("a request for slot {} of store group {} reached slot {} of group {}",
-                      request.slot(), request.group(), config_.slot, config_.group.index()));
+    if (request.group() != initial_membership_.index()) {
+      return MakeError(ErrorCode::kUnavailable,
+                       fmt::format("a request for store group {} reached a store of group {}",
+                                   request.group(), initial_membership_.index()));
     }
-    if (caller.role == Role::kStore &&
-        std::ranges::count(config_.group.node_names(), caller.name) == 0) {
-      return MakeError(ErrorCode::kPermissionDenied,
-                       fmt::format("{} is not in store group {}", caller.name, request.group()));
+    KL_RETURN_IF_ERROR(options_.check_access(caller, request));
+    if (!replica_) {
+      const bool is_disk_full = HasErrorCode(failure_, ErrorCode::kDiskFull);
+      return MakeError(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
+                       std::string(failure_.message()));
     }
-    KL_RETURN_IF_ERROR(config_.options.check_access(caller, request));
-    if (replica_) return absl::OkStatus();
-    const bool is_disk_full = HasErrorCode(failure_, ErrorCode::kDiskFull);
-    return MakeError(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
-                     std::string(failure_.message()));
+    if (caller.role != Role::kStore || IsInGroup(caller.name)) return absl::OkStatus();
+    return MakeError(ErrorCode::kPermissionDenied,
+                     fmt::format("{} is not in store group {}", caller.name, request.group()));
   }
 
   Task<net::Message> HandleRequest(const Identity& caller, net::Message message) const {
@@ -130,7 +149,8 @@ class StoreNode final : public HostedNode {
                         fmt::format("a request of {} bytes is malformed", message.header.size()));
     if (status.ok()) {
       const std::shared_ptr<Replica> replica = replica_;
-      co_return co_await replica->HandleRequest(std::move(request), std::move(message.payload));
+      co_return co_await replica->HandleRequest(caller.role, std::move(request),
+                                                std::move(message.payload));
     }
     v1::StoreResponse response;
     *response.mutable_error() = ToErrorProto(status);
@@ -139,7 +159,9 @@ class StoreNode final : public HostedNode {
   }
 
   Runtime& runtime_;
-  const ReplicaConfig config_;
+  const v1::NodeConfig config_;
+  const v1::StoreGroup initial_membership_;
+  const StoreOptions options_;
   const DataDirectory directory_;
   std::shared_ptr<LocalStore> store_;
   // Null while the store is closed, because of `failure_`.
@@ -155,12 +177,12 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateStore(Runtime& runtime,
                                                               v1::NodeConfig config,
                                                               std::shared_ptr<Disk> disk,
                                                               StoreOptions options) {
-  KL_CO_ASSIGN_OR_RETURN(ReplicaConfig replica_config, MakeReplicaConfig(config, options));
+  KL_CO_ASSIGN_OR_RETURN(v1::StoreGroup membership, GetInitialMembership(config));
   // The port is bound first, so that a second process never touches the data directory.
   KL_CO_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
                          runtime.Listen(GetBindAddress(config, config.node().address())));
-  auto node = std::make_unique<StoreNode>(runtime, config.node(), std::move(replica_config),
-                                          DataDirectory(std::move(disk), config.data_directory()));
+  auto node = std::make_unique<StoreNode>(runtime, std::move(config), std::move(membership),
+                                          std::move(disk), options);
   KL_CO_RETURN_IF_ERROR(co_await node->Start(std::move(listener)));
   co_return node;
 }

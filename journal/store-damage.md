@@ -1,0 +1,74 @@
+# A store with a damaged, full or frozen disk
+
+## Problem
+
+Release 0.3.0 lost or misreported data in these cases, although it survived crashes and empty disks:
+
+| Case | What happened |
+|---|---|
+| An open segment file is removed | The store repaired into the unlinked file. After all three stores in turn, no result remained |
+| An open file of the index is removed | Nothing noticed until the next start |
+| The index is corrupt | The intact segments were erased before the peers were asked |
+| One bit flips in `replica.json` | The store erased itself or refused to start, depending on the bit |
+| One bit flips in a cached payload | Readers skipped the digest for such a copy |
+| Full stores restart | Catch-up waited for space, and only a serving store can delete |
+| A group is full | The choice of a group ignored space, so adding one did not help. The store said `serving` |
+| Any server's certificate | It could delete everything. One store at two addresses was a quorum |
+
+## Decisions
+
+**A write checks its file's name.** After `fdatasync`, one `stat` must find the same inode. The link
+count would miss a file that was renamed or replaced by a copy. The maintenance also examines 256
+segments, and the index's files, twice a second, so a loss is repaired without a read.
+
+**Salvage the index, instead of erasing or moving the directory.**
+
+| Option | Outcome |
+|---|---|
+| Erase, after checking the peers | They may be down, and "serving" does not say that they have everything |
+| Move the directory aside, and remove it after catch-up | Needs twice the space, and still loses an object whose other copy was on an emptied peer |
+| `rocksdb::RepairDB` | Not tried. It rewrites the directory in place, and would keep cursors beside lost rows |
+| **Copy the rows with valid checksums into a new index** | Chosen. The segments stay where they are |
+
+Any subset of the objects and tombstones that a store ever committed is a valid old disk, provided
+that it has no cursors. Extents are never reused, so a stale row at worst names a hole, which fails
+verification. Content that no row names is returned only after catch-up, and not even then if a peer
+was rebuilding too.
+
+**The identity file has a checksum, but the test is a distance of one bit** from the expected bytes.
+A checksum alone cannot tell a corrupt version number from a later release's file.
+
+**A full store catches up with names alone**, as it already did for corrupt objects, lists them under
+segment 0 of the extents table, and fetches them when there is space. It reports that it lacks objects,
+which stops `replace-store` on its peers.
+
+**Two reserves.** Inputs, keys and results stop first and go to another group. Plans, manifests and
+job records cannot, since readers look for them in the tenant's home group, so they may go on for up
+to 768 MiB more. A home group that another program fills still stops them; moving one is not built.
+
+**A stalled disk changes the status, not the quorum.** Three equally slow disks would otherwise stop
+the group. Its responses report no space, so clients prefer other groups.
+
+**Every read is hashed.** That takes back the saving of 0.2.0 for the first read of a payload.
+
+## What went wrong
+
+- **One flipped bit hid committed rows.** In a run that flipped every ninth bit of RocksDB's manifest,
+  at least 4 of about 550 flips enlarged a record's size past the end of the file. RocksDB takes that for
+  a torn write, forgets the later tables and replays its log, so the cursor was ahead of the data and
+  no catch-up would have filled the gap. A torn tail is no corruption, and salvage needs space that a
+  full disk lacks, so the store checks whether changing one bit of that size ends the file exactly. All
+  128 bits of `CURRENT` and the last 430 of a table were harmless. A test that flipped three random bits
+  per file had passed, on the old code too.
+- **`cluster status` called a healthy node `recovering`** once in 450 runs. We suspected a reopened
+  store. The hidden error was gRPC's "Failed to create security handshaker", apparently from a handshake
+  that starts while another channel loads the shared certificates. The status now travels in frames.
+- Never flushing at recovery, to let a full disk start, left a restarted store without table files. It
+  now applies only below 128 MiB of free space.
+
+## Tests
+
+Six tests of `damaged_disk_test.cc` were run on the earlier code and did not pass: removed segments,
+replaced segments, removed index files, a corrupt index beside empty peers, quarantine, and the cached
+payload. The tests of the identity file, access, full and frozen disks, the paused peer, topologies and
+the misdirected address were written with their fixes, and not run before them.

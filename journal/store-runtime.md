@@ -1,0 +1,61 @@
+# The store on the runtime
+
+## Problem
+
+A store had a thread per connection and seven of its own, and its handlers blocked on the disk. No
+failure could be replayed. A small job made 13 store calls, six of them deletions, and the stores took
+a third of its CPU time outside arithmetic.
+
+## Structure
+
+The index and the segments stay synchronous code, which the loop calls on a pool of eight threads. The
+interface to the disk is below them: files, directories and an ordered database. So a simulation runs
+the real tombstone, extent, salvage and commit logic, and replaces only the kernel and RocksDB. An
+interface above the index would have needed a second implementation of exactly the code that matters.
+
+Every write is a list of changes, each with its own outcome. A background client collects its changes
+for 5 ms, so the coordinator batches without knowing of it.
+
+## Simulation
+
+A history has 36 faults in three phases: crashes, power loss, pauses, blocked and slow links, wrong
+addresses, and slow, failing or full disks on any store; and empty, old, corrupt or removed data on one
+store per phase. 2,000 seeds with 396,655 acknowledged writes had no violation, at 10 histories a second.
+
+| Planted mistake | Seeds of 100 that caught it |
+|---|---|
+| The index is not synchronized | 100 |
+| One acknowledgment suffices | 79 |
+| Segments are not synchronized | 37 |
+| A new segment's directory is not synchronized | 20 |
+| A store serves after catching up with one peer | 10 |
+| Neither the name nor the slot is checked | 6 |
+| Readers skip the digest | 3 |
+| Incarnations are not compared | 2 |
+| Catch-up skips an object that it cannot copy | 1 |
+
+## Cost per job
+
+Rolling sums at `model-512`, 60,000 a minute, 20 tenants, 4 workers, one group, on a shared machine at
+load averages of 25 to 35. Core-ms of the three stores per job, in alternating runs of 4 s:
+
+| Variant | Core-ms | Kept |
+|---|---|---|
+| Commit as soon as the last one ends | 1.12, 1.18, 1.40 | |
+| **8 ms between commits while writes share them** | 0.87, 0.88, 0.89 | Yes |
+| Payloads of up to 16 KiB in the index, which saves two synchronizations and the extent rows | 1.21, 1.50, 1.57 | No |
+| Both | 0.93, 0.96, 0.98 | No |
+| Payloads in the index, and 4 ms | 1.13, 1.16, 1.22 | No |
+| In a later series: 8 ms, and 16 ms | 0.80 to 0.85; 0.68 to 0.70 | 16 ms doubles the wait of both writes of a job |
+
+We expected most from payloads in the index. Commits became shorter and so more numerous, and each
+costs its wake-ups. For an idle job, the medians were 25, 30 and 31 ms against 25, 31 and 35, which is
+within the noise. The profile before the spacing was half kernel, led by context switches and the
+disk's doorbell; RocksDB was 16% and the allocator about 9%.
+
+A write that arrives alone never waits: the spacing starts only after a commit that two urgent
+requests have shared. The port and the batching were not measured apart.
+
+A payload is received into one buffer, which the payload cache and the responses share. One copy
+remains, into the buffer for direct I/O. It was 2% of all samples of `store_benchmark jobs --size
+1000000 --rate 100`, client included, so writing from the received buffer was not built.

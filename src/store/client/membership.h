@@ -1,0 +1,37 @@
+// Questions about a group's membership, which is a v1::StoreGroup.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "keylease/v1/common.pb.h"
+#include "store/client/protocol.h"
+
+namespace keylease::store {
+
+// A group that was recorded without node names is valid too.
+inline bool IsValidGroup(const v1::StoreGroup& group) {
+  const std::set names(group.node_names().begin(), group.node_names().end());
+  const bool has_names = names.size() == kReplicaCount && group.node_names_size() == kReplicaCount;
+  return group.addresses_size() == kReplicaCount && group.candidate().slot() < kReplicaCount &&
+         (has_names || (names.empty() && group.epoch() == 0));
+}
+
+inline std::optional<size_t> FindHeldSlot(const v1::StoreGroup& group, std::string_view node_name) {
+  const auto name = std::ranges::find(group.node_names(), node_name);
+  if (name == group.node_names().end()) return std::nullopt;
+  return name - group.node_names().begin();
+}
+
+inline bool IsCandidate(const v1::StoreGroup& group, std::string_view node_name) {
+  return group.has_candidate() && group.candidate().node_name() == node_name;
+}
+
+// A slot with a candidate counts toward no quorum.
+inline bool IsFenced(const v1::StoreGroup& group, size_t slot) {
+  return group.has_candidate() && group.candidate().slot() == slot;
+}
+
+}  // namespace keylease::store

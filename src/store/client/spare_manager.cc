@@ -1,0 +1,151 @@
+#include "store/client/spare_manager.h"
+
+#include "base/logging.h"
+#include "runtime/combinators.h"
+#include "store/client/membership.h"
+
+namespace keylease::store {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{500};
+constexpr std::chrono::seconds kPollTimeout{1};
+constexpr int kEpochBitsPerTerm = 24;
+
+// Returns how long the serving holder of `observer_slot` has been unable to reach `slot`: zero if
+// it reaches it, and nothing if that is unknown.
+std::optional<Duration> GetUnreachableTime(
+    const v1::StoreGroup& group, const std::map<std::string, v1::StoreResponse>& responses,
+    size_t observer_slot, int slot) {
+  const auto response = responses.find(group.node_names(static_cast<int>(observer_slot)));
+  if (response == responses.end() || !response->second.is_serving() ||
+      response->second.unreachable_ms_size() != kReplicaCount) {
+    return std::nullopt;
+  }
+  const uint64_t milliseconds = response->second.unreachable_ms(slot);
+  if (milliseconds == 0 && response->second.incarnations(slot) == 0) return std::nullopt;
+  return std::chrono::milliseconds(milliseconds);
+}
+
+}  // namespace
+
+SpareManager::SpareManager(Runtime& runtime, Options options)
+    : runtime_(runtime), options_(std::move(options)) {
+  std::set<uint32_t> indexes;
+  for (const v1::NodeDescription& store : options_.stores) {
+    if (store.is_spare()) indexes.insert(store.store_group());
+  }
+  for (const uint32_t index : indexes) tasks_.Spawn(ManageGroup(index));
+}
+
+Task<void> SpareManager::ManageGroup(uint32_t index) {
+  for (TimePoint last_usable_time = runtime_.GetTime();;) {
+    co_await runtime_.Sleep(kPollInterval);
+    const std::vector<v1::StoreGroup> groups = options_.get_groups();
+    const auto group = std::ranges::find(groups, index, &v1::StoreGroup::index);
+    if (group == groups.end() || group->node_names_size() != kReplicaCount) continue;
+    const Responses responses = co_await PollStores(*group);
+    if (!group->has_candidate()) last_usable_time = runtime_.GetTime();
+
+    // The stores know a later membership only if the metadata was restored from an old copy.
+    std::optional<v1::StoreGroup> next;
+    for (const auto& [name, response] : responses) {
+      if (response.membership().epoch() > next.value_or(*group).epoch())
+        next = response.membership();
+    }
+    if (!next) {
+      next = group->has_candidate() ? JudgeCandidate(*group, responses, last_usable_time)
+                                    : ChooseCandidate(*group, responses);
+      if (!next) continue;
+      next->set_epoch(std::max(group->epoch() + 1, options_.term << kEpochBitsPerTerm));
+    }
+    const absl::Status status = co_await options_.commit_group(*next);
+    LogEvent(LogLevel::kWarning, "store_membership_changed",
+             {{"membership", next->ShortDebugString()}, {"error", status}});
+  }
+}
+
+Task<SpareManager::Responses> SpareManager::PollStores(v1::StoreGroup group) {
+  std::map<std::string, std::string> addresses_by_name;
+  for (const v1::NodeDescription& store : options_.stores) {
+    if (store.store_group() == group.index()) addresses_by_name[store.name()] = store.address();
+  }
+  for (int slot = 0; slot < group.node_names_size(); ++slot) {
+    addresses_by_name[group.node_names(slot)] = group.addresses(slot);
+  }
+  v1::StoreRequest request;
+  request.set_epoch(group.epoch());
+  *request.mutable_membership() = group;
+  std::vector<Task<Reply>> calls;
+  for (const auto& [name, address] : addresses_by_name) {
+    ReplicaChannel& channel =
+        channels_.try_emplace(name, runtime_, Endpoint{address, Role::kStore, name}, group.index())
+            .first->second;
+    calls.push_back(WhenAny(
+        runtime_, channel.Call(request),
+        ReturnAfter(runtime_, kPollTimeout, Reply{.status = MakeTimeoutError(kPollTimeout)})));
+  }
+  std::vector<Reply> replies = co_await WhenAll(runtime_, std::move(calls));
+  Responses responses;
+  auto reply = replies.begin();
+  for (const auto& [name, address] : addresses_by_name) {
+    if (reply->status.ok() && reply->response.epoch() >= group.epoch()) {
+      responses[name] = std::move(reply->response);
+    }
+    ++reply;
+  }
+  co_return responses;
+}
+
+std::optional<v1::StoreGroup> SpareManager::ChooseCandidate(v1::StoreGroup group,
+                                                            const Responses& responses) const {
+  const v1::NodeDescription* spare = nullptr;
+  uint64_t greatest_writable_bytes = 0;
+  for (const v1::NodeDescription& store : options_.stores) {
+    const auto response = responses.find(store.name());
+    if (response != responses.end() && !FindHeldSlot(group, store.name()) &&
+        response->second.writable_bytes() > greatest_writable_bytes) {
+      spare = &store;
+      greatest_writable_bytes = response->second.writable_bytes();
+    }
+  }
+  for (int slot = 0; spare != nullptr && slot < group.node_names_size(); ++slot) {
+    const auto is_lost_for = [&](size_t distance) {
+      return GetUnreachableTime(group, responses, (slot + distance) % kReplicaCount, slot) >=
+             options_.timeout;
+    };
+    if (!is_lost_for(1) || !is_lost_for(2)) continue;
+    group.mutable_candidate()->set_node_name(spare->name());
+    group.mutable_candidate()->set_address(spare->address());
+    group.mutable_candidate()->set_slot(slot);
+    return group;
+  }
+  return std::nullopt;
+}
+
+std::optional<v1::StoreGroup> SpareManager::JudgeCandidate(v1::StoreGroup group,
+                                                           const Responses& responses,
+                                                           TimePoint& last_usable_time) const {
+  const v1::StoreCandidate candidate = group.candidate();
+  const int slot = static_cast<int>(candidate.slot());
+  const auto response = responses.find(candidate.node_name());
+  group.clear_candidate();
+  if (response != responses.end() && response->second.has_copied()) {
+    group.set_node_names(slot, candidate.node_name());
+    group.set_addresses(slot, candidate.address());
+    return group;
+  }
+  if (response != responses.end() && response->second.writable_bytes() > 0) {
+    last_usable_time = runtime_.GetTime();
+  }
+  const auto is_back_for = [&](size_t distance) {
+    return GetUnreachableTime(group, responses, (slot + distance) % kReplicaCount, slot) ==
+           Duration();
+  };
+  if (is_back_for(1) || is_back_for(2) ||
+      runtime_.GetTime() - last_usable_time > options_.timeout) {
+    return group;
+  }
+  return std::nullopt;
+}
+
+}  // namespace keylease::store

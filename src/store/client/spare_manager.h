@@ -1,0 +1,58 @@
+// Gives the slot of a lost store to a spare of its group. The active coordinator runs it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "keylease/v1/node.pb.h"
+#include "store/client/replica_channel.h"
+
+namespace keylease::store {
+
+inline Duration GetSpareTimeout(const v1::ClusterSettings& settings) {
+  return std::chrono::seconds(settings.spare_timeout_s() == 0 ? 60 : settings.spare_timeout_s());
+}
+
+// It polls the stores of a group with the committed membership, which they adopt, and commits:
+// 1. a candidate for a slot that both other holders have been unable to reach for the timeout;
+// 2. the candidate as holder, once it has copied from both of them; or no candidate, if the holder
+//    responds again or the candidate fails.
+// tests/models/spare_store.pml checks the protocol. Not thread-safe.
+class SpareManager {
+ public:
+  struct Options {
+    // The holders and the spares of the topology.
+    std::vector<v1::NodeDescription> stores;
+    Duration timeout;
+    // Of the coordinator's leadership. Epochs start from it, so that none is used twice after
+    // metadata was lost.
+    uint64_t term = 0;
+    // Returns the committed memberships.
+    std::function<std::vector<v1::StoreGroup>()> get_groups;
+    // Finishes once the membership is durable.
+    std::function<Task<absl::Status>(v1::StoreGroup)> commit_group;
+  };
+
+  SpareManager(Runtime& runtime, Options options);
+
+ private:
+  // By node name. A store that did not respond at the present epoch or a later one is absent.
+  using Responses = std::map<std::string, v1::StoreResponse>;
+
+  Task<void> ManageGroup(uint32_t index);
+  Task<Responses> PollStores(v1::StoreGroup group);
+  // These two return the next membership without its epoch, or nothing.
+  std::optional<v1::StoreGroup> ChooseCandidate(v1::StoreGroup group,
+                                                const Responses& responses) const;
+  std::optional<v1::StoreGroup> JudgeCandidate(v1::StoreGroup group, const Responses& responses,
+                                               TimePoint& last_usable_time) const;
+
+  Runtime& runtime_;
+  const Options options_;
+  // By node name.
+  std::map<std::string, ReplicaChannel> channels_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::store

@@ -64,7 +64,9 @@ std::vector<int64_t> ListSealSteps(Client& client, const ckks::Parameters& param
     if (slice.role() != v1::KEY_ROLE_ROTATION) continue;
     steps.push_back(Unwrap(parameters.GetRotationSteps(slice.galois_element())));
   }
+  // Several hybrid keys may be summed from one of SEAL's.
   std::sort(steps.begin(), steps.end());
+  steps.erase(std::unique(steps.begin(), steps.end()), steps.end());
   return steps;
 }
 

@@ -16,8 +16,11 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND CMAKE_SYSTEM_PROCESSOR MATCHES "x86_
   target_compile_options(keylease_ckks PRIVATE -mllvm=-x86-cmov-converter=false)
 endif()
 
-# Without this, Clang leaves calls inside the NTT passes, which then take up to 1.6 times as long.
-if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
-  set_property(SOURCE kernels/avx2_kernels.cc kernels/avx512_kernels.cc kernels/portable_kernels.cc
-    APPEND PROPERTY COMPILE_OPTIONS -mllvm=-inline-threshold=10000)
+# Without the threshold, Clang leaves calls inside the NTT passes, which then take up to 1.6 times as
+# long. With a sanitizer, optimizing the inlined passes would take many minutes.
+set(kernel_sources kernels/avx2_kernels.cc kernels/avx512_kernels.cc kernels/portable_kernels.cc)
+if(KEYLEASE_SANITIZER)
+  set_property(SOURCE ${kernel_sources} APPEND PROPERTY COMPILE_OPTIONS -O1)
+elseif(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  set_property(SOURCE ${kernel_sources} APPEND PROPERTY COMPILE_OPTIONS -mllvm=-inline-threshold=10000)
 endif()

@@ -1,7 +1,7 @@
 # The comparison with SEAL and OpenFHE, repeated on idle guests
 
-[The last section](#after-two-prime-digits-and-the-new-key-digest) has the current comparison. The others
-describe release 0.1.0.
+[The last section](#with-hybrid-keys) has the current comparison, and the one before it release 0.3.0's. The
+others describe release 0.1.0.
 
 The first comparison, whose tables are at the end, ran on a 32-vCPU guest at a load of over 100. It
 missed two targets, and the guess was that contention for memory bandwidth explained the misses. It
@@ -222,3 +222,21 @@ SEAL could not produce them, and a slice would no longer be as small.
 Nothing was done for AVX2 specifically. It gains more from two-prime digits than AVX-512 does, because its
 transforms cost more. Its key generation, at 3.8 times SEAL, has neither vector bit-packing nor the
 16-lane digest.
+
+## With hybrid keys
+
+The comparison is at equal ring, data primes and security, so [hybrid keys](hybrid-keys.md) get the three special
+primes that `full` leaves room for: six digits and 152 transforms, against 306. The target was 2.5 times the faster
+peer. No idle guest was available. Each cell is the median of three runs, with their range.
+
+| The faster peer's time over ours at `full`, top level | Rotation | Product | 64 × 64 matrix |
+|---|---|---|---|
+| 0.3.0, idle | 1.6 | 2.0 | 2.9 |
+| Wall time, load 50 to 95 on 32 vCPUs | 2.7 (2.6–2.9) | 3.7 (3.7–5.6) | 5.8 (4.2–6.1) |
+| Thread CPU time, load 70 to 100 | 3.2 (**2.4**–3.9) | 3.5 (3.0–4.0) | 4.5 (4.5–5.3) |
+
+Wall time on an oversubscribed guest counts preemptions mostly against the slower library, so the benchmark now reads
+the thread's CPU clock. Load still seems to favour us: our chain keys, with new kernels, are at about 2.2 times OpenFHE here.
+
+Where a set has no spare primes, hybrid and chain keys are equally fast, and the hybrid matrix product at `small` is
+slower: the benchmark gives its giant steps the digits of its baby steps, while a chain key can pair them.

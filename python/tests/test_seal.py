@@ -3,6 +3,8 @@
 TenSEAL's binding is used because it can save SEAL's seeded forms. It compresses with Zstandard.
 """
 
+import re
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -79,7 +81,9 @@ class TensealSecret:
 def set_up_secret(client, parameters, directory, **options):
     client.seal_secret = TensealSecret(parameters, directory, **options)
     client.register_circuit(POWER)
-    return client.seal_secret.create_keys(client.list_seal_steps(parameters))
+    steps = client.list_seal_steps(parameters)
+    assert steps == sorted(set(steps))
+    return client.seal_secret.create_keys(steps)
 
 
 def assert_runs_within_bound(client, circuit=POWER):
@@ -107,7 +111,7 @@ def test_row_labels_are_bound_without_a_secret_outside_seal(client, tmp_path):
     assert not (client.home / "secrets").exists()
 
 
-def test_seal_keys_serve_several_digits_of_two_primes(client, tmp_path):
+def test_hybrid_keys_are_summed_from_the_keys_of_seal(client, tmp_path):
     parameters = Parameters.from_name("medium")
     power = SPECTRUM * SPECTRUM.conjugate()
     square = power * power
@@ -115,6 +119,11 @@ def test_seal_keys_serve_several_digits_of_two_primes(client, tmp_path):
     client.register_circuit(circuit)
     client.import_seal_keys(parameters, set_up_secret(client, parameters, tmp_path))
     assert_runs_within_bound(client, circuit)
+    # The report's table of keys has the limbs, special primes and digits of each.
+    shapes = re.findall(
+        r"ation[ by\d]* (\d+) +(\d+) +(\d+) +[\d.]+ .B", str(client.get_plan(circuit))
+    )
+    assert any(int(special) > 1 and int(digits) < int(limbs) for limbs, special, digits in shapes)
 
 
 def test_seeds_of_shake256_expand(client, tmp_path):

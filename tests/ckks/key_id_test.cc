@@ -106,6 +106,17 @@ TEST(CatalogTest, PoolsAreWithinTheGuidelinesOf2024) {
   EXPECT_EQ(degrees.size(), limit_by_degree.size());
 }
 
+// Stored keys, plans and ciphertexts name their pool by its digest. Pools can only be added.
+TEST(CatalogTest, PoolsAreStable) {
+  Hasher hasher;
+  for (const size_t degree : {4096, 8192, 16384, 32768, 65536}) {
+    hasher.Update(Parameters::FromName("pool-" + std::to_string(degree)).value().GetDigest());
+  }
+  hasher.Update(ParameterChoice().GetDigest());
+  EXPECT_EQ(EncodeHex(hasher.Finish()),
+            "c4c0e6c6b4cc00cf1e437cbd047b88db89bc2cab957a3330f1abd681f793b620");
+}
+
 TEST(ParameterChoiceTest, AutoHasHybridKeysInCatalogPoolsOnly) {
   const ParameterChoice choice = ParameterChoice::FromName("auto").value();
   EXPECT_EQ(ParameterChoice::FromProto(choice.ToProto()).value(), choice);

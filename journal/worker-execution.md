@@ -108,3 +108,18 @@ instructions, until it is parsed.
 The worker's tests now run on the simulator. They found that a task which joined a failing transfer failed with it,
 although the stores had recovered; it now gets a transfer of its own.
 The test of the frozen disk was written with the port, so it never ran against the old code.
+
+## Time outside arithmetic
+
+`full-size` at `full`, one tenant, one 4-core worker, 900 jobs/min. Both versions ran at the same time at a machine load
+of 60 to 70. The figure counts `perf` samples over 10 s: all non-compute threads, plus cryptographic hashing, protobuf
+and sockets on the compute threads.
+
+| Version | Core-ms per job, three runs |
+|---|---|
+| 0.3.0 | 4.05, 3.85, 3.37 |
+| After the port | 3.79, 3.15, 3.10 |
+
+**The target of 2.4 is missed.** No key scrub fell into these windows; at a 30 s interval (now 45 s) it took about 2% of
+the worker's CPU. What remains, in core-ms: kernel sockets and wake-ups 0.8, SHA-256 of the inputs 0.7, TLS 0.55,
+libc 0.4, the worker's own code 0.4.

@@ -9,7 +9,22 @@ with passes that know no circuit.
 
 ## Each gain by itself
 
-MEASURED
+`measure_compiler forms --seed 3 --count 7` adds one form at a time and runs the plans alternately, on 256 records
+of the risk score and 64 of the deep network. The machine had a load of 70 on 32 cores, so the table has the best
+and the median ms of processor time. The chain keys' kernels are already about 1.12 times faster than in 0.3.0.
+
+| Step | Risk score | Estimated | Key MB | Deep network | Estimated | Key MB |
+|---|---|---|---|---|---|---|
+| Chain keys at `full` | 60, 79 | 47 | 112 | 382, 480 | 314 | 1,694 |
+| Hybrid keys | 53, 79 | 47 | 48 | 301, 349 | 229 | 1,402 |
+| Hoisted sums, with one rescale after them | 42, 56 | 34 | 59 | The same plan | | |
+| Fitted scales, with one rescale per cubic | 41, 62 | 33 | 62 | 169, 209 | 143 | 644 |
+| Lanes | 32, 38 | 22 | 56 | The same plan | | |
+| A pool of the catalog | 21, 33 | 20 | 40 | 99, 110 | 97 | 525 |
+| Pairs | 12, 16 | 10 | 40 | The same plan | | |
+
+Hybrid keys alone gain less than the prototypes' 1.5 and 1.6. Under a fixed set the charge for key bytes makes the
+risk score reuse one large shape on all levels, and the deep network's top levels leave no prime to borrow.
 
 ## Options, from the prototypes
 

@@ -10,6 +10,9 @@ namespace {
 
 // Existing keys serve a circuit well if its plan takes at most this many times its best time.
 constexpr double kAcceptableSlowdown = 1.25;
+// Its keys are selected first. Its layout is dense, and one that the compiler tries for every
+// class.
+constexpr uint64_t kFirstBatchClass = 1024;
 
 // A circuit's plan when it alone chooses its keys.
 struct StandalonePlan {
@@ -73,12 +76,13 @@ absl::Status AddKeysForFixedSet(std::span<const Circuit> circuits,
   return absl::OkStatus();
 }
 
-// Zero, and all other classes from the largest to the smallest.
+// kFirstBatchClass, the others from the largest to the smallest, and zero.
 std::vector<uint64_t> ListBatchClasses() {
-  std::vector<uint64_t> classes = {0, plan::kUnboundedBatchClass};
+  std::vector<uint64_t> classes = {kFirstBatchClass, plan::kUnboundedBatchClass};
   for (uint64_t count = plan::kLargestBatchClass; count >= plan::kSmallestBatchClass; count /= 2) {
-    classes.push_back(count);
+    if (count != kFirstBatchClass) classes.push_back(count);
   }
+  classes.push_back(0);
   return classes;
 }
 
@@ -97,7 +101,7 @@ absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoi
       return EstimateJobMicroseconds(plan, record_count) <= max_cost;
     };
     // A sum over the batch has other keys if the batch size is unknown.
-    if (circuit.IsPerBatch() && record_count == plan::kUnboundedBatchClass) selected.clear();
+    if (circuit.IsPerBatch() && record_count == 0) selected.clear();
     if (std::any_of(selected.begin(), selected.end(), is_acceptable)) continue;
     absl::StatusOr<v1::Plan> served;
     if (has_keys) served = restricted_compiler.CompilePlan(record_count);

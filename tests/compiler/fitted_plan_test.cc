@@ -34,6 +34,32 @@ TEST(Auto, LanesNeedNoMatrixBeforeThem) {
   EXPECT_GT(VerifyCircuit(circuit, kAuto, {.record_count = 1}).plan.outputs(0).lane_period(), 0);
 }
 
+// The random circuits seldom end with a function that qualifies.
+TEST(Auto, LanesHoldForEveryFunctionAndShape) {
+  std::mt19937_64 random(1);
+  size_t lane_count = 0;
+  for (size_t index = 0; index < 18; ++index) {
+    const char* function = std::array{"sigmoid", "tanh", "exp"}[index % 3];
+    const size_t length = 2 + random() % 100;
+    Json matrix = MakeDenseNode(1 + random() % 3, length, index % 3 == 0 ? 3.0 + index : 2.5);
+    matrix["bias"] = index % 5 - 2.0;
+    const Circuit circuit = MakeChain(length, -1, 0.5, {matrix, MakeNode(function)});
+    SCOPED_TRACE(index);
+    const ckks::ParameterChoice choice = index % 2 == 0 ? kAuto : GetParameters("model-2048");
+    lane_count +=
+        VerifyCircuit(circuit, choice, {.record_count = 1}).plan.outputs(0).lane_period() > 0;
+  }
+  EXPECT_GE(lane_count, 9);
+}
+
+TEST(Auto, PolynomialsWithoutLanesGetFittedChainsToo) {
+  const Circuit circuit = MakeChain(
+      60, -1, 1, {MakeDenseNode(1, 60, 16), MakeNode("sigmoid"), {{"op", "add"}, {"constant", 1}}});
+  const v1::Plan plan = VerifyCircuit(circuit, kAuto).plan;
+  EXPECT_EQ(plan.parameters().ring_degree(), 16384);
+  EXPECT_LE(plan.inputs(0).limb_count(), 7);
+}
+
 TEST(Auto, ALogitThatIsAlsoAnOutputKeepsItsOwnBound) {
   VerifyCircuit(MakeChain(32, -1, 1, {MakeDenseNode(1, 32, 6), MakeNode("sigmoid")},
                           {{"outputs", {"n0", "n1"}}}),
@@ -66,6 +92,7 @@ TEST(Auto, TheRingGrowsWithTheDepthUntilTheCatalogEnds) {
 TEST(Auto, SelectedKeysServeEveryBatchSize) {
   std::vector<Circuit> circuits = GenerateBenchmarkCircuits(2);
   circuits.back() = MakeChain(3, 0, 1, {MakeNode("sum_records")}, {{"max_records", 64}});
+  circuits.push_back(MakeRiskScore(2, 4));
   const std::vector<v1::KeySlice> keys = SelectKeys(circuits, kAuto).value();
   for (const Circuit& circuit : circuits) {
     for (const uint64_t record_count : {0, 1, 300, 100000}) {

@@ -44,6 +44,22 @@ TEST(Noise, StatedDeviationMatchesTheMeasuredOne) {
   }
 }
 
+// These plans are near the least safe output count, so an understated deviation would matter.
+TEST(Noise, StatedDeviationOfAFittedPlanBoundsTheMeasuredOne) {
+  const Json cubic = MakePolynomial({0, 1.5, 0, -0.5});
+  const std::vector<std::pair<Circuit, double>> cases = {
+      {MakeChain(30, -1, 1, {MakeDenseNode(1, 30, 16), MakeNode("sigmoid")}), 0.1},
+      {MakeChain(4, -1, 1, {MakeDenseNode(4, 4, 1), cubic, MakeDenseNode(4, 4, 1), cubic}), 0.3}};
+  for (const auto& [circuit, min_ratio] : cases) {
+    const v1::Plan plan = Compile(circuit, {}).value();
+    const Records zeros(plan.records_per_chunk() * circuit.nodes[0].length);
+    const double ratio =
+        MeasureNoiseStddev(circuit, plan, {zeros}) / plan.outputs(0).decryption_noise_stddev();
+    EXPECT_THAT(ratio, testing::AllOf(testing::Gt(min_ratio), testing::Lt(1.1)));
+    EXPECT_GE(plan::GetSafeOutputCount(plan), plan::kMinSafeOutputCount);
+  }
+}
+
 TEST(Noise, DeviationOfABatchSumGrowsWithTheRootOfItsSize) {
   const Circuit circuit = MakeChain(64, -1, 1, {MakeNode("sum_records")}, {{"max_records", 160}});
   const v1::Plan plan = Compile(circuit, GetParameters("model-2048")).value();

@@ -5,7 +5,7 @@
 #include <chrono>
 
 #include "base/file_io.h"
-#include "compiler/compiler.h"
+#include "compiler/slot_planner.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "tests/compiler_support/local_runner.h"
@@ -106,6 +106,37 @@ void CompareKeyForms(const ckks::Parameters& parameters, uint64_t seed, size_t r
   }
 }
 
+// Adds one form at a time to the risk score and the deep network, on the records of one ciphertext
+// of `full`.
+void CompareForms(uint64_t seed, size_t round_count) {
+  const std::vector<Circuit> circuits = GenerateBenchmarkCircuits(seed);
+  const ckks::Parameters full = ckks::Parameters::FromName("full").value();
+  for (const Circuit& circuit : {circuits.front(), circuits.back()}) {
+    PreparedCircuit prepared(circuit, UINT64_MAX);
+    Layout layout = GetPlainLayout(prepared, full, 0).value();
+    const uint64_t count = layout.record_capacity;
+    std::vector<Contender> contenders;
+    const auto add_plan = [&](const char* label, const ckks::Parameters& ring, KeyForm key_form) {
+      bool depends_on_parameters = false;
+      auto plan = PlanSlots(prepared, ring, layout, {.key_form = key_form}, depends_on_parameters);
+      if (plan.ok()) contenders.push_back({label, circuit, *std::move(plan), count});
+    };
+    add_plan("chain keys", full, KeyForm::kChain);
+    add_plan("hybrid keys", full, KeyForm::kHybrid);
+    layout.sum_radix = kHoistedSumRadix;
+    add_plan("hoisted sums", full, KeyForm::kHybrid);
+    layout.has_fitted_scales = true;
+    add_plan("fitted scales", full, KeyForm::kHybrid);
+    layout.uses_lanes = true;
+    add_plan("lanes", full, KeyForm::kHybrid);
+    const v1::Plan best = Compile(circuit, {}, {.record_count = count}).value();
+    layout = ResizeLayout(circuit, GetRing(best), layout, layout.record_period, 0);
+    add_plan("pool", GetRing(best), KeyForm::kHybrid);
+    contenders.push_back({"pairs", circuit, best, count});
+    PrintComparison(contenders, round_count);
+  }
+}
+
 // The plans of `auto` for each kind of batch.
 void CompareBatchSizes(uint64_t seed, size_t round_count) {
   for (const Circuit& circuit : GenerateBenchmarkCircuits(seed)) {
@@ -190,8 +221,8 @@ int RunMeasurement(int argument_count, char** arguments) {
   CLI::App application("Measures the compiler");
   application.add_option("measurement", measurement)
       ->required()
-      ->check(CLI::IsMember({"objectives", "key-forms", "circuit", "batch-sizes", "variants",
-                             "compile-time", "random", "print-circuits"}));
+      ->check(CLI::IsMember({"objectives", "key-forms", "forms", "circuit", "batch-sizes",
+                             "variants", "compile-time", "random", "print-circuits"}));
   const CLI::Option* parameters_option = application.add_option(
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   std::string path;
@@ -215,6 +246,7 @@ int RunMeasurement(int argument_count, char** arguments) {
   if (measurement == "objectives") CompareObjectives(parameters, seed, count);
   if (measurement == "key-forms") CompareKeyForms(parameters, seed, count);
   if (measurement == "batch-sizes") CompareBatchSizes(seed, count);
+  if (measurement == "forms") CompareForms(seed, count);
   if (measurement == "variants") CompareVariants(parameters, count);
   if (measurement == "compile-time") TimeCompilation(parameters, count);
   for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {

@@ -1,4 +1,4 @@
-// Pass 1: rewrites the circuit so that it needs fewer rotations and limbs.
+// Rewrites the circuit so that it needs fewer rotations and limbs.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-// Pass 2: turns a circuit into operations on slots.
+// Turns a circuit into operations on slots.
 #pragma once
 
 #include "absl/status/statusor.h"

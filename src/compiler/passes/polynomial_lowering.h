@@ -1,4 +1,4 @@
-// Part of pass 2: expands polynomial, sigmoid, tanh and exp into products of the least depth.
+// Part of the lowering: expands polynomial, sigmoid, tanh and exp into products of the least depth.
 #pragma once
 
 #include "absl/status/statusor.h"

@@ -1,4 +1,4 @@
-// Part of pass 4: composes a set of rotations from a set of keys.
+// Part of the rotation scheduling: composes a set of rotations from a set of keys.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// Part of pass 4: baby and giant steps for a few scattered diagonals.
+// Part of the rotation scheduling: baby and giant steps for a few scattered diagonals.
 //
 // No stride helps such a matrix, but its offsets have repeated differences. With a giant step equal
 // to such a difference, two diagonals share one baby step and so one key.

@@ -1,4 +1,4 @@
-// Pass 7: cuts the instructions into stages and states what each one needs.
+// Cuts the instructions into stages and states what each one needs.
 #pragma once
 
 #include "compiler/frontend/circuit.h"

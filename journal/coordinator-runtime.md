@@ -44,3 +44,21 @@ acceptance" in five components. Its last version is in release 0.3.0.
 | One identifier from the future sent all later admissions to the archive, and escaped retention | Such identifiers are a separate range, and the sweep continues after the present | |
 | Retention of 320,000 jobs filled the table of recent jobs, and other tenants were refused | A sweep holds one page of 500, and the limit refuses only tenants above an equal share | |
 | 400 `GetPlan` calls a second copied 1,024 circuits each | The response has the one circuit | |
+
+## Do the tests fail without the fixes?
+
+The simulated tests were written after the port and cannot run on the earlier coordinator. Instead, one
+temporary build disabled 22 mechanisms, one per run of the 36 tests. A test failed for 21.
+
+| Disabled | Detected |
+|---|---|
+| The handover; its hold-down | Both |
+| Dropping a plan's constants; one circuit per response | Both |
+| The reservation of a batch; ending a retry's admission; the default quota's limit; input bytes after a takeover | All 4 |
+| The watermark's clock; the range of future identifiers; their retention; one page per sweep | All 4 |
+| The checks of result names, retired secrets and published outputs; spending the noise budget; committing usage | All 5 |
+| Merging keeps results; merging waits for archival | Both |
+| A takeover applies log segments; a checkpoint writes job records | Both |
+| A checkpoint deletes removed records | No, but `CommitLogTest.EveryTakeoverReadsTheCommittedState` fails |
+
+The tests of metadata checksums and alarms were not run with their fixes disabled.

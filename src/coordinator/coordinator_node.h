@@ -1,6 +1,8 @@
 // The coordinator role.
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <memory>
 
 #include "absl/status/statusor.h"

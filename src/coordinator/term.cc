@@ -182,6 +182,7 @@ Task<absl::StatusOr<v1::CellRecord>> Term::SetWorkerDraining(v1::SetWorkerDraini
 
 Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest /*request*/) {
   std::vector<Task<v1::GetCellResponse>> calls;
+  calls.reserve(shards_.size());
   for (ShardHost& host : shards_) {
     calls.push_back(host.Call([](Shard& shard) { return shard.DescribeTenants(); }));
   }

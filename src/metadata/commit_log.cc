@@ -147,8 +147,9 @@ absl::StatusOr<size_t> CommitLog::CopyLiveRecords(Clock::time_point now, WriteSe
       live_bytes += key.size() + latest->second.value->size();
     }
     if (live_records.size() < kMinCopiedRecordCount || live_bytes > kMaxCopiedBytes) continue;
+    byte_count += live_bytes;
     // The next transaction continues here.
-    if ((byte_count += live_bytes) > 2 * kMaxCopiedBytes) break;
+    if (byte_count > 2 * kMaxCopiedBytes) break;
     std::vector<Mutation> copies;
     copies.reserve(live_records.size());
     for (auto* record : live_records)

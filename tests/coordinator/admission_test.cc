@@ -155,6 +155,7 @@ TEST_F(AdmissionTest, SucceededJobsSpendTheNoiseBudgetOfTheirSecret) {
   cell_.StartWorkers();
   ASSERT_EQ(cell_.CheckOutcome(resumed), absl::OkStatus());
   cell_.RestartCoordinators();
+  ASSERT_EQ(cell_.ReadTenant().secret_usage_size(), 1);
   EXPECT_DOUBLE_EQ(cell_.ReadTenant().secret_usage(0).budget_fraction(), 2 * job_fraction);
   cell_.RegenerateKeys();
   EXPECT_EQ(cell_.ReadTenant().secret_usage_size(), 0);

@@ -12,7 +12,7 @@ class LeadershipTest : public testing::Test {
   LeadershipTest() { cell_.simulator.RunFor(seconds(5)); }
 
   void ExpectHandoverWithin(Duration limit) {
-    const std::string standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
+    const std::string& standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
     EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby).leader(); }, limit));
     EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
     // The former leader does not take the lead back while the fault lasts.
@@ -48,7 +48,7 @@ TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {
 
 TEST_F(LeadershipTest, ALeaderWithoutEtcdIsReplacedAndReportsIt) {
   cell_.etcd.SetReachable(leader_, false);
-  const std::string standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
+  const std::string& standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
   cell_.simulator.RunFor(seconds(20));
   EXPECT_EQ(cell_.WaitForLeader(), standby);
   EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());

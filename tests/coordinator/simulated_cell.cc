@@ -273,7 +273,7 @@ v1::GenerationIdentity SimulatedCell::MakeNextIdentity(const std::string& tenant
 
 Task<absl::Status> SimulatedCell::CommitGeneration(v1::GenerationIdentity identity,
                                                    bool is_immediate) {
-  const std::string tenant = identity.tenant();
+  const std::string& tenant = identity.tenant();
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
   KL_CO_ASSIGN_OR_RETURN(const auto upload, co_await SendUntilAvailable(tenant, request));

@@ -278,7 +278,7 @@ absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& t
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("the admission of job {} has ended", request.header().job_id()));
   }
-  const JobPointer job = entry->second.job;
+  JobPointer job = entry->second.job;
   absl::Status status = CheckGeneration(tenant, job->header());
   status.Update(parts_.table.CheckWatermark(tenant.name(), job->header().job_id()));
   status.Update(CheckPublishedOutputs(tenant, entry->second.noise_charges));

@@ -108,6 +108,14 @@ TEST(LayoutTest, AFixedSetSendsOneRepetitionOfAResultAtFewerBits) {
   EXPECT_LT(compact.report.result_bytes, 0.45 * whole.report.result_bytes);
 }
 
+TEST(LayoutTest, ASmallResultKeepsAScaleThatSealDecodes) {
+  const Circuit circuit = MakeChain(4, 0, 0.001, {MakeNode("sum")}, {{"max_error", 1e-6}});
+  const ckks::Parameters parameters = GetParameters();
+  const v1::Plan plan = RunBatch(circuit, parameters, {.record_count = 1}, 1).plan;
+  ASSERT_TRUE(plan.outputs(0).has_compact_format());
+  EXPECT_LT(plan::GetWireHeader(plan, plan.outputs(0), 1).scale, parameters.GetPrime(0));
+}
+
 TEST(LayoutTest, TheStatedDeviationCoversTheRoundingOfAResultInSlots) {
   const Circuit circuit = MakeChain(1, -1, 1, {{{"op", "add"}, {"constant", 1}}});
   const VerifiedPlan result =

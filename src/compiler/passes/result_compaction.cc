@@ -44,7 +44,7 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
 }
 
 OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& parameters,
-                              const v1::Plan& plan, const OutputError& output,
+                              const v1::Plan& plan, OutputError output,
                               size_t repetition_count, v1::PlanOutput& block) {
   const ckks::PrimeSet primes = plan::GetPrimes(plan, block);
   if (primes.GetCount() > 1) return output;
@@ -53,6 +53,8 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
   if (const auto& weights = block.lane_weights(); !weights.empty()) {
     shape.variance_gain = std::inner_product(weights.begin(), weights.end(), weights.begin(), 0.0);
   }
+  // SEAL decodes only at a scale below the modulus, which limits the multiplier.
+  if (!parameters.IsCatalogPool()) output.magnitude = std::max(output.magnitude, 1.0);
   v1::CompactFormat repeated;
   // The decoder needs two slots.
   repeated.set_repetition_count(std::min(repetition_count, degree / 4));

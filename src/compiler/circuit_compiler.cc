@@ -7,6 +7,7 @@
 #include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/column_layout.h"
+#include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
 #include "plan/plan.h"
 
@@ -127,6 +128,11 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters&
   for (const Layout& layout : layouts) {
     KeepBetter(PlanWithAvailableKeys(pool, layout), record_count, best);
   }
+  if (pool.IsCatalogPool() && !is_column_compiler_ && (best.ok() || LacksKey(best))) {
+    if (auto plan = CompileRepetitions(pool, layouts.front().record_period, record_count)) {
+      KeepBetter(*std::move(plan), record_count, best);
+    }
+  }
   if (best.ok() || prepared_.budget.IsExhausted()) return best;
   // Scales of one prime each take more limbs, but suit any graph.
   absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, pool, record_count);
@@ -150,19 +156,48 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_coun
   return best;
 }
 
+std::unique_ptr<CircuitCompiler::Rewrite> CircuitCompiler::MakeRewrite(
+    std::optional<Circuit> circuit) const {
+  if (!circuit) return nullptr;
+  auto rewrite = std::make_unique<Rewrite>(Rewrite{*std::move(circuit)});
+  CompileOptions options = options_;
+  options.max_work_units /= 4;
+  rewrite->compiler = std::make_unique<CircuitCompiler>(rewrite->circuit, choice_, options);
+  rewrite->compiler->affine_.reset();
+  return rewrite;
+}
+
 std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
-  if (!column_compiler_) {
-    column_circuit_ = SplitIntoColumns(prepared_.circuit);
-    if (!column_circuit_) return std::nullopt;
-    CompileOptions options = options_;
-    options.max_work_units /= 4;
-    column_compiler_ = std::make_unique<CircuitCompiler>(*column_circuit_, choice_, options);
-    column_compiler_->is_column_compiler_ = true;
-    column_compiler_->affine_.reset();
-  }
-  Attempt plan = column_compiler_->CompilePlan(record_count);
+  if (!columns_) columns_ = MakeRewrite(SplitIntoColumns(prepared_.circuit));
+  if (!columns_) return std::nullopt;
+  columns_->compiler->is_column_compiler_ = true;
+  Attempt plan = columns_->compiler->CompilePlan(record_count);
   if (!plan.ok()) return std::nullopt;
   return JoinColumns(prepared_.circuit, *std::move(plan));
+}
+
+std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Parameters& pool,
+                                                            size_t record_period,
+                                                            uint64_t record_count) {
+  // One more step of the hoisted sum, so that the other steps keep their keys. A second one would
+  // take about as long as the bytes that it saves.
+  if (GetPlannedRecordCount(record_count) * record_period * kHoistedSumRadix <=
+      pool.GetSlotCount()) {
+    record_period *= kHoistedSumRadix;
+  }
+  std::unique_ptr<Rewrite>& rewrite = repetitions_[record_period];
+  if (!rewrite) rewrite = MakeRewrite(RepeatInputs(prepared_.circuit, record_period));
+  if (!rewrite) return std::nullopt;
+  CircuitCompiler& compiler = *rewrite->compiler;
+  compiler.prepared_.budget.Reset();
+  Attempt best;
+  for (const Layout& layout : ListFittedLayouts(compiler.prepared_, pool, record_count)) {
+    if (layout.pairs_elements && layout.record_period == record_period) {
+      KeepBetter(compiler.PlanWithAvailableKeys(pool, layout), record_count, best);
+    }
+  }
+  if (!best.ok()) return std::nullopt;
+  return OmitRepetitions(prepared_.circuit, pool, record_period, *std::move(best));
 }
 
 std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {

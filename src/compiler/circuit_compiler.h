@@ -23,6 +23,11 @@ class CircuitCompiler {
 
  private:
   using Attempt = absl::StatusOr<v1::Plan>;
+  // A circuit with the same function, and its compiler.
+  struct Rewrite {
+    Circuit circuit;
+    std::unique_ptr<CircuitCompiler> compiler;
+  };
 
   // With any keys, or with only the available ones.
   const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
@@ -34,6 +39,12 @@ class CircuitCompiler {
   Attempt CompileForCatalog(uint64_t record_count);
   // The plan with one element per ciphertext, if the circuit has one.
   std::optional<v1::Plan> CompileColumns(uint64_t record_count);
+  // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
+  // give a record `record_period` slots.
+  std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
+                                             uint64_t record_count);
+  // Null for a rewrite that does not apply.
+  std::unique_ptr<Rewrite> MakeRewrite(std::optional<Circuit> circuit) const;
   std::string SuggestParameters(uint64_t record_count);
 
   const ckks::ParameterChoice choice_;
@@ -41,9 +52,9 @@ class CircuitCompiler {
   PreparedCircuit prepared_;
   // Set if the circuit is affine and the parameters are from the catalog.
   std::optional<AffineCircuit> affine_;
-  // From SplitIntoColumns, once a batch is large enough, and its compiler.
-  std::optional<Circuit> column_circuit_;
-  std::unique_ptr<CircuitCompiler> column_compiler_;
+  // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.
+  std::unique_ptr<Rewrite> columns_;
+  std::map<size_t, std::unique_ptr<Rewrite>> repetitions_;
   bool is_column_compiler_ = false;
   std::map<std::tuple<std::string, Layout, bool>, Attempt> attempts_;
   bool depends_on_parameters_ = false;

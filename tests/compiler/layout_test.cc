@@ -95,6 +95,21 @@ TEST(LayoutTest, ALargeBatchOfScoresTakesPairsOfColumnsAndNoRotation) {
   EXPECT_LT(EstimateJobMicroseconds(small.plan, 5), EstimateJobMicroseconds(large.plan, 5));
 }
 
+TEST(LayoutTest, ASmallBatchOfScoresSendsAQuarterOfItsInputOrLess) {
+  for (const size_t length : {21, 64}) {
+    const Circuit circuit =
+        MakeChain(length, -3, 3, {MakeDenseLayer(1, length), MakeNode("sigmoid")});
+    const VerifiedPlan small = RunAutoBatch(circuit, 15);
+    ASSERT_GE(small.plan.inputs(0).compact_format().repetition_count(), 4);
+    ckks::CiphertextShape whole = plan::GetWireHeader(small.plan, small.plan.inputs(0), 15).shape;
+    whole.compaction.reset();
+    const auto ring = ckks::Parameters::FromProto(small.plan.parameters()).value();
+    EXPECT_LT(small.report.input_bytes, 0.26 * ckks::GetSerializedCiphertextBytes(ring, whole));
+    // The same plan serves a batch of several chunks.
+    RunBatch(circuit, {}, {.record_count = 15}, 2 * small.plan.records_per_chunk() + 1);
+  }
+}
+
 TEST(LayoutTest, AFixedSetSendsOneRepetitionOfAResultAtFewerBits) {
   const Circuit circuit = MakeChain(16, -1, 1, {MakeNode("sum")});
   const ckks::Parameters parameters = GetParameters("model-2048");

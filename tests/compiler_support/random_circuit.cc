@@ -26,8 +26,8 @@ struct Value {
 
 class CircuitGenerator {
  public:
-  CircuitGenerator(uint64_t seed, size_t max_length, bool is_affine)
-      : random_(seed), max_length_(max_length), is_affine_(is_affine) {}
+  CircuitGenerator(uint64_t seed, size_t max_length, CircuitKind kind)
+      : random_(seed), max_length_(max_length), kind_(kind) {}
 
   Json Generate() {
     Json circuit = {
@@ -37,6 +37,7 @@ class CircuitGenerator {
     for (size_t count = DrawCount(1, 3); count > 0; --count) {
       circuit["inputs"].push_back(DrawInput(DrawChance(0.7) ? length : DrawLength()));
     }
+    if (kind_ == CircuitKind::kDotProducts) ReplaceInputsByDotProducts();
     for (size_t count = DrawCount(1, 8); count > 0; --count) AddNode(DrawOperand());
     if (!is_affine_ && DrawChance(0.2)) {
       circuit["max_records"] = DrawChance(0.2) ? DrawCount(1, 3) : DrawCount(1, 600);
@@ -153,6 +154,17 @@ class CircuitGenerator {
     }
   }
 
+  void ReplaceInputsByDotProducts() {
+    for (Value value : std::exchange(values_, {})) {
+      const Json node = {{"op", "affine"},
+                         {"inputs", {value.name}},
+                         {"bias", DrawNumber()},
+                         {"weights", Json::array({DrawNumbers(value.length, 2.0 / value.length)})}};
+      value.length = 1;
+      AppendNode(node, value);
+    }
+  }
+
   std::vector<double> DrawCoefficients() {
     std::vector<double> coefficients = DrawNumbers(DrawCount(1, DrawChance(0.8) ? 5 : 18));
     for (size_t degree = 3; degree < coefficients.size(); ++degree) {
@@ -216,7 +228,8 @@ class CircuitGenerator {
 
   std::mt19937_64 random_;
   const size_t max_length_;
-  const bool is_affine_;
+  const CircuitKind kind_;
+  const bool is_affine_ = kind_ == CircuitKind::kAffine;
   const bool has_extreme_numbers_ = DrawChance(0.15);
   std::vector<Value> values_;
   Json nodes_ = Json::array();
@@ -292,8 +305,10 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     if (is_present) features.insert(name);
   };
   add_feature("a reserved known answer", plan.reserves_known_answer());
-  for (const auto* input : plan::ListBlocks(plan.inputs()))
+  for (const auto* input : plan::ListBlocks(plan.inputs())) {
     add_feature("pairs", input->has_paired_elements());
+    add_feature("repeated inputs", input->compact_format().repetition_count() > 1);
+  }
   for (const auto* output : plan::ListBlocks(plan.outputs())) {
     add_feature("lanes", output->lane_period() > 0);
     add_feature("compact results", output->has_compact_format());
@@ -348,8 +363,8 @@ absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt1993
 
 }  // namespace
 
-std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, bool is_affine) {
-  return CircuitGenerator(seed, max_length, is_affine).Generate().dump();
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, CircuitKind kind) {
+  return CircuitGenerator(seed, max_length, kind).Generate().dump();
 }
 
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
@@ -357,14 +372,15 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   std::mt19937_64 random(~seed);
   KL_ASSIGN_OR_RETURN(const ckks::Parameters drawn_parameters, DrawParameters(random));
   const ckks::ParameterChoice choice = fixed_choice.value_or(drawn_parameters);
-  // Only `auto` has the layouts in coefficients and in columns. The second suits short vectors.
-  const bool is_affine = !choice.GetFixed() && seed % 4 == 1;
+  // Only `auto` has the layouts that these kinds take, and the columns that suit short vectors.
+  constexpr std::array kKinds = {CircuitKind::kAny, CircuitKind::kAffine, CircuitKind::kAny,
+                                 CircuitKind::kDotProducts};
+  const CircuitKind kind = choice.GetFixed() ? CircuitKind::kAny : kKinds[seed % 4];
   const bool is_large_batch = !choice.GetFixed() && seed % 4 == 2;
   const size_t max_length = choice.GetFixed() ? choice.GetFixed()->GetSlotCount()
                             : is_large_batch  ? 6
                                               : 256;
-  const std::string json =
-      GenerateRandomCircuit(seed, std::min<size_t>(256, max_length), is_affine);
+  const std::string json = GenerateRandomCircuit(seed, std::min<size_t>(256, max_length), kind);
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};

@@ -11,9 +11,18 @@
 
 namespace keylease::compiler::test {
 
+enum class CircuitKind {
+  kAny,
+  // Real inputs, and only operations that are linear in each record.
+  kAffine,
+  // Each input is read by one dot product only.
+  kDotProducts,
+};
+
 // The JSON text of a valid circuit. Its values may be too large or its depth too great to compile.
-// An affine one has real inputs, and only operations that are linear in each record.
-std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, bool is_affine = false);
+
+std::string GenerateRandomCircuit(uint64_t seed, size_t max_length,
+                                  CircuitKind kind = CircuitKind::kAny);
 
 struct RandomCircuitOutcome {
   // Empty if the circuit compiled and ran. Otherwise, why the compiler refused it.

@@ -44,8 +44,8 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
 }
 
 OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& parameters,
-                              const v1::Plan& plan, OutputError output,
-                              size_t repetition_count, v1::PlanOutput& block) {
+                              const v1::Plan& plan, OutputError output, size_t repetition_count,
+                              v1::PlanOutput& block) {
   const ckks::PrimeSet primes = plan::GetPrimes(plan, block);
   if (primes.GetCount() > 1) return output;
   const size_t degree = parameters.GetRingDegree();

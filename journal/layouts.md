@@ -1,0 +1,86 @@
+# What a job carries
+
+## Problem
+
+With hybrid keys and fitted scales, a job's bytes cost about as much as its arithmetic, and on separate machines the
+links were full before the workers were. The mean job of the benchmark carried 1,025 kB in and 410 kB out. The target
+was 550 kB together, and ten times the records per core-second for a risk score on a million records.
+
+## Gains, each by itself
+
+Kilobytes in + out, calculated from compiled plans under the benchmark's distribution of record counts. The serialized
+sizes equal the calculated ones in the tests.
+
+| Step | Risk | Matrix | Rolling | Deep | Mean job |
+|---|---|---|---|---|---|
+| `full`, whole results | 1,311 + 410 | 389 + 410 | 205 + 410 | 2,970 + 410 | 1,025 + 410 |
+| Compact results alone, at `full` | 1,311 + 139 | 389 + 227 | 205 + 292 | 2,970 + 250 | 1,025 + 203 |
+| `auto` with compact results and coefficients | 600 + 130 | 42 + 69 | 33 + 73 | 2,253 + 258 | 512 + 116 |
+| With repeated inputs | 423 + 119 | 42 + 69 | 33 + 73 | 2,253 + 254 | 433 + 111 |
+| The same, on 20 of the benchmark's own tenants | 432 + 122 | 42 + 81 | 33 + 73 | 2,253 + 254 | 437 + 115 |
+
+The first four rows are for six seeds of the compiler's sample circuits. Lanes, which came to `full` later, raise the
+risk score's result there from 139 to 221 kB, because its slots then no longer repeat.
+
+## Compact results
+
+The search takes the fewest bytes over both bit counts. An error of c1 is multiplied by the secret, so c1 keeps about
+6 more bits at N = 4096. A result rarely fills its prime, so the worker first multiplies it by an integer.
+
+- Wrong at first: that multiplier took the scale of a result below 1 above the prime, where SEAL refuses to decode. It
+  is now limited outside the catalog. This was found by reading, and the test checks the scale, not SEAL.
+- A client of 0.3.0 cannot parse the format, and states no batch size. Such a request keeps whole results.
+- Results on several primes stay whole, and inputs in slots are not rounded: that saves 1 to 2% on several primes.
+- In slots, a flipped bit of coefficient 0 of a serialized c0 shifts every slot by one real number. Only a known answer
+  or the range shows it. Every other coefficient also changes the imaginary parts.
+
+## Coefficients
+
+| Option for an R x R block | Keys at R = 16 | Outcome |
+|---|---|---|
+| Hoisted automorphisms, then the weights (prototype) | 15, 1.5 MB | Key noise limits the safe output count to 2^19 |
+| Weights, then one automorphism each (prototype) | 15, 1.5 MB | 5.5 times faster than slots at `full` |
+| Weights, then Horner's rule (chosen) | 1, 0.1 MB | One more division per step. 2.5 to 3.5 ms for the benchmark's matrix |
+
+One key per stride lets each batch class take its own stride: a tenant's matrix has 0.3 MB of keys over all classes.
+A plaintext of one step has up to R² nonzero coefficients, so the plan stores each block of weights once and the worker
+derives the R plaintexts.
+
+The notes proposed a known-answer record as the check. It would miss a flipped bit in c0, which in this layout changes
+one record and no other. The checksum record costs the same one index and covers all records. Three details:
+
+- The sum is modulo the prime, so it needs no headroom.
+- Without the pseudorandom signs, the sum over 4,095 records would read mostly one frequency of the secret, and its
+  noise would have the tail of a product of two Gaussians.
+- The tolerance grows with the root of the record count, up to about 1.6 deviations of the added noise at 4,095
+  records. A smaller change passes.
+
+The checksum record makes 256 records take a stride of 8 instead of 16, and twice the bytes of c1.
+
+## Repeated inputs
+
+The prototype omitted coefficients and extended the trace by hand. Here a rewrite repeats the input and divides the
+weights, so the existing planner emits the longer sum and the existing verifier bounds it. Up to 64 records of a risk
+score take 147 kB instead of 586, for 1.7 ms more by the cost model (5 ms of 16 on a heavily loaded machine).
+Only steps of four are tried, which share their other keys with the full layout.
+
+It does not help the deep network, whose steps would all change with the record capacity: 500 MB of keys per class.
+
+## Columns
+
+Also a rewrite, into nodes of length 1. One feature per ciphertext wastes the imaginary parts, and bytes are what
+limit a large batch. A pair per ciphertext halves them for one conjugation. The first version lost its pairs whenever
+no fitted chain was found, and carried 2,275 bytes per record of 26 features; pairs made it 1,138, and a fitted chain at
+N = 16384 made it 975.
+
+One job of 262,128 records of 60 features on a local cluster, alternating with 0.3.0 at `full`, on a machine with a load
+of 80 to 90 on 32 cores, before the fitted chain. Core-seconds include starting from empty caches.
+
+| | Workers | Stores | Gateways | etcd and coordinators | All servers |
+|---|---|---|---|---|---|
+| 0.3.0 | 121.7, 120.2 | 16.4, 19.1 | 8.0, 7.6 | 18.2, 19.4 | 164, 166 |
+| Columns | 8.2, 11.5 | 6.2, 13.7 | 3.5, 3.2 | 3.3, 4.1 | 21.2, 32.6 |
+
+That is 7.8 and 5.1 times, short of ten. The workers gained 15 and 10 times; the rest is the cost of 688 MB.
+
+Not built: folding the weights into the inputs' scales. It would save a prime, but leave the server only additions.

@@ -82,7 +82,7 @@ in the kernel, 14% in the allocator, 11% in gRPC, and no function of ours above 
 
 A history has 20 faults, then a power loss of all machines with the loss of one store's disk, and about 118 verified jobs, 6 generations and 70,000 events.
 It takes about 0.2 core-seconds. The tenants' secrets and ciphertexts come from a seeded `RAND_METHOD`, so the client library needed no change.
-The first 1,000 seeds found no violation.
+The first 1,000 seeds found no violation, and 30 under AddressSanitizer and UndefinedBehaviorSanitizer no report. 100,000 have not been run.
 
 | Broken build, from `tests/faults/patches` | Seeds of 100 that catch it |
 |---|---|

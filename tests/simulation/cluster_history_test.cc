@@ -22,7 +22,8 @@ constexpr int kFaultCount = 20;
 constexpr int kJobLoopsPerTenant = 2;
 constexpr std::chrono::seconds kRecoveryTimeout{120};
 constexpr uint64_t kShardCount = 10;
-constexpr uint64_t kSeedsPerShard = 100;
+// A sanitizer makes a history about ten times slower.
+constexpr uint64_t kSeedsPerShard = KEYLEASE_HAS_SANITIZER ? 5 : 100;
 
 // Makes the tenants' secrets, keys and ciphertexts, which come from OpenSSL, depend on a seed.
 class SeededOpenSsl {

@@ -72,7 +72,7 @@ class SimulatedTenant {
   template <typename Response, typename... Arguments>
   Task<absl::StatusOr<GatewayResponse<Response>>> Call(
       Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
-      std::type_identity_t<Arguments>... arguments) {
+      const std::type_identity_t<Arguments>&... arguments) {
     return Retry([=, this] { return cluster_.CallGateway(name_, handle, arguments...); });
   }
   template <typename StartAttempt>

@@ -54,6 +54,8 @@ struct Algorithm {
 std::array<Algorithm, 2> algorithms;
 std::array<std::array<OSSL_DISPATCH, 10>, 2> dispatch_tables;
 std::array<OSSL_ALGORITHM, 3> provided_algorithms;
+// Never unloaded. This reference tells a leak checker so.
+[[gnu::used]] std::array<const OSSL_PROVIDER*, 2> loaded_providers;
 
 // Processes messages with a 12-byte nonce, as TLS 1.3 does. A context of the default provider gets
 // the same key and parameters, and takes over for another nonce size or the records of TLS 1.2.
@@ -297,8 +299,9 @@ bool LoadProvider() {
       provided_algorithms[1].implementation == nullptr) {
     return false;
   }
-  return OSSL_PROVIDER_add_builtin(nullptr, kProviderName, InitializeProvider) == 1 &&
-         OSSL_PROVIDER_try_load(nullptr, kProviderName, 1) != nullptr &&
+  if (OSSL_PROVIDER_add_builtin(nullptr, kProviderName, InitializeProvider) != 1) return false;
+  loaded_providers = {default_provider, OSSL_PROVIDER_try_load(nullptr, kProviderName, 1)};
+  return loaded_providers[1] != nullptr &&
          EVP_set_default_properties(nullptr, "?provider=keylease") == 1;
 }
 

@@ -60,5 +60,5 @@ interleaved by tile.
 
 The deep network's schedule reads about 520 MB in its weighted key products, which take 37% of about 100 ms: 13 GB/s, the
 bandwidth that a thread gets on this guest. NTTs take 29%, at about twice their port limit alone and three times under load.
-AVX2 takes 2.3 to 2.5 times as long as AVX-512. Its key product needs about 110 instructions per four residues, and runs at
-that rate with a busy sibling.
+AVX2 takes 2.3 to 2.5 times as long as AVX-512. Its key product needs about 110 instructions per four residues, by count, and runs near
+that rate with a busy sibling. Unpacked keys save it 5%, and seeded ones cost 12 to 22% more.

@@ -41,23 +41,17 @@ TEST_F(CompactionTest, APlaintextProductConvolvesCoefficients) {
 
 TEST_F(CompactionTest, ATraceWithAnExactDivisionRemovesTheOmittedCoefficients) {
   const BoundKey key = scheme_.MakeHybridKey(v1::KEY_ROLE_ROTATION, kDegree + 1, {{{0}, {1}}, {2}});
-  Ciphertext inputs[] = {SendCompact(Encrypt({0, 1}, 0x1p40), {{2, 1, kDegree}}), {}};
+  const Ciphertext input = SendCompact(Encrypt({0, 1}, 0x1p40), {{2, 1, kDegree}});
   const double one[] = {1};
-  inputs[1] = evaluator_
-                  .MultiplyPlaintext(
-                      inputs[0], EncodeCoefficients(
-                                     *context_, one,
-                                     {.scale = 1, .basis = {.data = {0, 1}}, .exact_divisor = 2})
-                                     .value())
-                  .value();
-  ASSERT_EQ(evaluator_.DivideExactlyInPlace(inputs[0], 2), absl::OkStatus());
+  const Plaintext half =
+      EncodeCoefficients(*context_, one,
+                         {.scale = 1, .basis = input.GetBasis(), .exact_divisor = 2})
+          .value();
   const RotationTerm terms[] = {{}, {&key}};
-  for (const Ciphertext& input : inputs) {
-    const std::vector<double> actual =
-        scheme_.DecryptCoefficients(evaluator_.SumRotations(input, terms).value()[0]);
-    for (size_t index = 0; index < kDegree; ++index) {
-      ASSERT_NEAR(actual[index], index % 2 == 0 ? values_[index] : 0, 1e-9);
-    }
+  const std::vector<double> actual = scheme_.DecryptCoefficients(
+      evaluator_.SumRotations(evaluator_.MultiplyPlaintext(input, half).value(), terms).value()[0]);
+  for (size_t index = 0; index < kDegree; ++index) {
+    ASSERT_NEAR(actual[index], index % 2 == 0 ? values_[index] : 0, 1e-9);
   }
 }
 

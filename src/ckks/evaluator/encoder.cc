@@ -72,7 +72,8 @@ void TransformDigits(const LimbKernels& kernels, const std::vector<SecretArray<i
 absl::Status ValidateOptions(const Parameters& parameters, const EncodingOptions& options) {
   KL_RETURN_IF_ERROR(parameters.ValidateBasis(options.basis));
   KL_RETURN_IF_ERROR(ValidateScale(options.scale));
-  return ValidateExactDivisor(options.exact_divisor);
+  if (std::has_single_bit(options.exact_divisor)) return absl::OkStatus();
+  return MakeArgumentError("exact_divisor {} is not a power of two", options.exact_divisor);
 }
 
 // Rounds and transforms coefficients that are already multiplied by the scale.
@@ -155,11 +156,6 @@ void CheckSlotCount(const Context& context, size_t slot_count) {
 }
 
 }  // namespace
-
-absl::Status ValidateExactDivisor(uint64_t divisor) {
-  if (std::has_single_bit(divisor)) return absl::OkStatus();
-  return MakeArgumentError("the exact divisor {} is not a power of two", divisor);
-}
 
 absl::Status ValidateScale(double scale) {
   if (std::isnormal(scale) && scale > 0) return absl::OkStatus();

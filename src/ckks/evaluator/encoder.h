@@ -33,14 +33,14 @@ struct EncodingOptions {
   // Empty, or one integer to add to each rounded coefficient: the error of an encryption, which
   // then needs no NTT of its own.
   std::span<const int8_t> errors;
-  // See Evaluator::DivideExactlyInPlace, which a product with the plaintext then includes.
+  // A power of two, by whose inverse modulo each prime the plaintext is multiplied. That divides a
+  // product exactly once a trace has made all its coefficients multiples of the divisor. The key
+  // switches of the trace add their noise undivided.
   uint64_t exact_divisor = 1;
 };
 
 // Returns INVALID_ARGUMENT unless `scale` is positive and finite.
 absl::Status ValidateScale(double scale);
-// The same unless `divisor` is a power of two, which every prime can invert.
-absl::Status ValidateExactDivisor(uint64_t divisor);
 
 // Fills the first slots with `values` and the rest with zeros, and rounds each coefficient to the
 // nearest integer. Fails if a value is not finite or a coefficient reaches half the modulus Q.

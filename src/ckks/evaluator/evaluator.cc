@@ -89,19 +89,6 @@ absl::StatusOr<double> RoundScalar(double value, double scale) {
   return MakeArgumentError("the scalar {} is not finite at scale {}", value, scale);
 }
 
-// Multiplies each limb by get_factor(its modulus).
-template <typename GetFactor>
-void MultiplyLimbs(const Context& context, Ciphertext& target, const GetFactor& get_factor) {
-  for (const size_t index : target.GetBasis().GetPrimes()) {
-    const LimbKernels& kernels = context.GetKernels(index);
-    const uint64_t factor = get_factor(kernels.GetModulus());
-    for (Polynomial& polynomial : target.polynomials) {
-      const std::span<uint64_t> limb = polynomial.GetLimb(index);
-      kernels.Scale(limb.data(), factor, 0, limb.size(), limb.data());
-    }
-  }
-}
-
 }  // namespace
 
 double GetScaleFactor(const Parameters& parameters, PrimeSet data, PrimeSet kept) {
@@ -155,17 +142,15 @@ absl::Status Evaluator::MultiplyScalarInPlace(Ciphertext& target, double value,
                                               double scale) const {
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, scale));
-  MultiplyLimbs(*context_, target,
-                [integer](const Modulus& modulus) { return modulus.ReduceDouble(integer); });
+  for (const size_t index : target.GetBasis().GetPrimes()) {
+    const LimbKernels& kernels = context_->GetKernels(index);
+    const uint64_t factor = kernels.GetModulus().ReduceDouble(integer);
+    for (Polynomial& polynomial : target.polynomials) {
+      const std::span<uint64_t> limb = polynomial.GetLimb(index);
+      kernels.Scale(limb.data(), factor, 0, limb.size(), limb.data());
+    }
+  }
   target.scale *= scale;
-  return absl::OkStatus();
-}
-
-absl::Status Evaluator::DivideExactlyInPlace(Ciphertext& target, uint64_t divisor) const {
-  KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
-  KL_RETURN_IF_ERROR(ValidateExactDivisor(divisor));
-  MultiplyLimbs(*context_, target,
-                [divisor](const Modulus& modulus) { return modulus.Invert(divisor); });
   return absl::OkStatus();
 }
 

@@ -81,11 +81,6 @@ class Evaluator {
   // Multiplies by the integer round(value * scale), and the target's scale by `scale`.
   absl::Status MultiplyScalarInPlace(Ciphertext& target, double value, double scale) const;
 
-  // Multiplies by the inverse of `divisor` modulo each prime. That divides a message whose
-  // coefficients, noise included, are all multiples of it, as they are after a trace. It may also
-  // precede the trace, whose key switches then add their noise undivided.
-  absl::Status DivideExactlyInPlace(Ciphertext& target, uint64_t divisor) const;
-
   // The plaintext must cover the ciphertext's primes. The scales multiply.
   absl::StatusOr<Ciphertext> MultiplyPlaintext(const Ciphertext& ciphertext,
                                                const Plaintext& plaintext) const;

@@ -15,7 +15,7 @@ namespace keylease::ckks {
 // How a resident key holds its residues. All forms give identical results. See
 // journal/resident-key-storage.md.
 enum class KeyStorage {
-  // One 64-bit word per residue, as in SEAL. Gains: hoisted rotations are up to 13% faster with
+  // One 64-bit word per residue, as in SEAL. Gains: key switches are about 5% faster with
   // AVX2. Off because it takes 1.4 times the memory. Use it without AVX-512 if every key fits.
   kWords,
   // Both halves bit-packed, and unpacked in registers.

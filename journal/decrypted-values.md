@@ -64,4 +64,5 @@ output for the known answers of `sum_records` would double the result, so they t
 part. After a nonlinear per-batch node that is impossible, and the worker's checksums remain.
 
 The tests for the added noise, the swap and the missing chunk need the new interfaces, so they were not run
-against 0.3.0.
+against 0.3.0, and neither was that of the locale. Its program states the bounds 6e-28 and 5.9e-4 for the two
+circuits of the floating-point test, which are now refused.

@@ -95,3 +95,14 @@ switches as they save.
 Noise that differs between lanes has a gain of about 2,000, where the polynomial's slope is 4. Errors from before a
 sum over all of a record's slots are equal in every lane, and the verifier takes the slope for those. Without that,
 the input and the weights would each need 9 more bits.
+
+## Random circuits
+
+22,762 ran under encryption, and none exceeded its bound. The seeds started at 30000, 40000, 120000, 130000 and 140000
+for drawn parameters, at 50000 with AVX2 and 60000 with the portable kernels; at 20000, 70000 and 80000 (AVX2) for
+`auto`; and at 100000, 110000 and 90000 for `small`, `medium` and `full`. Fewer than 50 had lanes or a key for s³, so
+both have tests of their own. Two more seeds failed other checks, and are now tests:
+
+- 120891 has a constant output. Its deviation of zero was taken for that of a stored plan, which states none.
+- 131070 needs no key and compiles only with fitted scales. An empty keyset counted as one of chain keys, so the
+  gateway would have refused what `circuit compile` accepted.

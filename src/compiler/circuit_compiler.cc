@@ -48,14 +48,15 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
     : choice_(std::move(choice)),
       options_(std::move(options)),
       prepared_(circuit, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
-  if (options_.available_keys &&
-      std::none_of(options_.available_keys->begin(), options_.available_keys->end(),
-                   std::mem_fn(&v1::KeySlice::has_shape))) {
-    options_.key_form = KeyForm::kChain;
-  }
   if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
     affine_ = ComposeAffineCircuit(circuit, prepared_.budget);
   }
+}
+
+bool CircuitCompiler::HasOnlyChainKeys() const {
+  return options_.available_keys &&
+         std::none_of(options_.available_keys->begin(), options_.available_keys->end(),
+                      std::mem_fn(&v1::KeySlice::has_shape));
 }
 
 const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Parameters& parameters,
@@ -65,6 +66,8 @@ const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Paramete
       attempts_.try_emplace({parameters.GetDigest(), layout, is_restricted});
   if (is_new) {
     CompileOptions options = options_;
+    if (HasOnlyChainKeys() && layout.sum_radix != kHoistedSumRadix)
+      options.key_form = KeyForm::kChain;
     if (!is_restricted) options.available_keys.reset();
     entry->second = PlanSlots(prepared_, parameters, layout, options, depends_on_parameters_);
   }
@@ -94,8 +97,10 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
   }
   Layout layout = *plain;
   Attempt plan;
-  if (options_.UsesHybridKeys()) {
-    plan = CompileForPool(parameters, record_count);
+  // Some circuits compile only with fitted scales. They then need no key, or `keys extend`.
+  const bool suits_chain_keys = HasOnlyChainKeys() && PlanLayout(parameters, layout, false).ok();
+  if (options_.UsesHybridKeys() && !suits_chain_keys) {
+    plan = CompileForRing(parameters, record_count);
     if (plan.ok() || prepared_.budget.IsExhausted()) return plan;
   }
   KeepBetter(PlanWithAvailableKeys(parameters, layout), record_count, plan);
@@ -108,17 +113,17 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
   return plan;
 }
 
-CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters& pool,
+CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters& ring,
                                                          uint64_t record_count) {
-  if (affine_ && pool.IsCatalogPool()) {
+  if (affine_ && ring.IsCatalogPool()) {
     // Slots would take more limbs, more keys and twice the coefficients.
     CompileOptions options = options_;
     options.record_count = record_count;
     std::optional<v1::Plan> plan =
-        PlanInCoefficients(prepared_.circuit, *affine_, pool, options, prepared_.budget);
+        PlanInCoefficients(prepared_.circuit, *affine_, ring, options, prepared_.budget);
     if (plan) return *std::move(plan);
   }
-  std::vector<Layout> layouts = ListFittedLayouts(prepared_, pool, record_count);
+  std::vector<Layout> layouts = ListFittedLayouts(prepared_, ring, record_count);
   if (is_column_compiler_) {
     // Columns have no idle slots for lanes, and take their pairs if they have any.
     std::erase_if(layouts, std::mem_fn(&Layout::uses_lanes));
@@ -126,22 +131,22 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters&
   }
   Attempt best;
   for (const Layout& layout : layouts) {
-    KeepBetter(PlanWithAvailableKeys(pool, layout), record_count, best);
+    KeepBetter(PlanWithAvailableKeys(ring, layout), record_count, best);
   }
-  if (pool.IsCatalogPool() && !is_column_compiler_ && (best.ok() || LacksKey(best))) {
-    if (auto plan = CompileRepetitions(pool, layouts.front().record_period, record_count)) {
+  if (ring.IsCatalogPool() && !is_column_compiler_ && (best.ok() || LacksKey(best))) {
+    if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
     }
   }
   if (best.ok() || prepared_.budget.IsExhausted()) return best;
   // Scales of one prime each take more limbs, but suit any graph.
-  absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, pool, record_count);
+  absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, ring, record_count);
   if (layout.ok() && is_column_compiler_ && !layouts.empty()) {
     layout = layouts.front();
     layout->has_fitted_scales = false;
   }
   if (layout.ok()) layout->sum_radix = kHoistedSumRadix;
-  KeepBetter(layout.ok() ? PlanWithAvailableKeys(pool, *layout) : layout.status(), record_count,
+  KeepBetter(layout.ok() ? PlanWithAvailableKeys(ring, *layout) : layout.status(), record_count,
              best);
   return best;
 }
@@ -150,7 +155,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForPool(const ckks::Parameters&
 CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_count) {
   Attempt best;
   for (const ckks::Parameters& pool : ckks::GetCatalog()) {
-    KeepBetter(CompileForPool(pool, record_count), record_count, best);
+    KeepBetter(CompileForRing(pool, record_count), record_count, best);
     if (best.ok() || prepared_.budget.IsExhausted()) break;
   }
   return best;
@@ -219,7 +224,7 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   const uint64_t batch_class = plan::GetBatchClass(record_count);
   const ckks::Parameters* fixed = choice_.GetFixed();
   Attempt plan = !fixed                   ? CompileForCatalog(batch_class)
-                 : fixed->IsCatalogPool() ? CompileForPool(*fixed, batch_class)
+                 : fixed->IsCatalogPool() ? CompileForRing(*fixed, batch_class)
                                           : CompileForFixedSet(*fixed, batch_class);
   if (!fixed && !is_column_compiler_ && batch_class >= kMinColumnRecordCount &&
       (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan))) {

@@ -29,13 +29,14 @@ class CircuitCompiler {
     std::unique_ptr<CircuitCompiler> compiler;
   };
 
+  bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
   const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
                             bool is_restricted);
   // The free choice if the available keys cover it, and otherwise a plan that they do.
   Attempt PlanWithAvailableKeys(const ckks::Parameters& parameters, const Layout& layout);
   Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);
-  Attempt CompileForPool(const ckks::Parameters& pool, uint64_t record_count);
+  Attempt CompileForRing(const ckks::Parameters& ring, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
   // The plan with one element per ciphertext, if the circuit has one.
   std::optional<v1::Plan> CompileColumns(uint64_t record_count);

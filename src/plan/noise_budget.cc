@@ -54,9 +54,6 @@ absl::Status DeriveOutputNoise(double max_error, v1::PlanOutput& output) {
         fmt::format("output {} has the error bound {}, which is not below max_error {}",
                     QuoteText(output.name()), output.unrounded_error_bound(), max_error));
   }
-  if (output.decryption_noise_stddev() == 0) {
-    output.set_decryption_noise_stddev(EstimateNoiseStddev(output));
-  }
   output.set_added_noise_stddev(noise.stddev);
   output.set_rounding_grid(noise.rounding_grid);
   output.set_error_bound(max_error);
@@ -120,6 +117,9 @@ double GetFloodingFactor(uint64_t max_published_outputs) {
 
 absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
   for (v1::PlanOutput& output : *plan.mutable_outputs()) {
+    if (plan.max_error() == 0 && output.decryption_noise_stddev() == 0) {
+      output.set_decryption_noise_stddev(EstimateNoiseStddev(output));
+    }
     KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, output));
   }
   plan.set_error_bound(max_error);

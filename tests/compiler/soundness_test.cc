@@ -209,6 +209,15 @@ TEST(Soundness, BoundIncludesTheNoiseOfATwoPrimeDigit) {
   EXPECT_NEAR(bound / expected_bound, 1, 0.01);
 }
 
+// An output without any noise, and a circuit without keys that compiles only with fitted scales.
+TEST(Soundness, RandomCircuitsThatOnceFailed) {
+  for (const uint64_t seed : {120891, 131070}) {
+    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed);
+    ASSERT_TRUE(outcome.ok()) << "seed " << seed << ": " << outcome.status();
+    EXPECT_EQ(outcome->refusal, "");
+  }
+}
+
 class RandomCircuits : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomCircuits, StayWithinTheirBoundsAndRequirements) {

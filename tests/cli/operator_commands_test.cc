@@ -1,9 +1,11 @@
 #include <arpa/inet.h>
 #include <netinet/in.h>
+#include <sys/mount.h>
 
 #include <array>
 #include <csignal>
 
+#include "absl/cleanup/cleanup.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
 #include "net/pki.h"
@@ -168,6 +170,36 @@ TEST_F(OperatorCommandTest, AStoreGroupThatFailedToStartIsNeverUsedAndCanBeRemov
   RunJob();
   RunJson("cluster up c --store-groups 1");
   EXPECT_THAT(RunText("cluster status c"), ::testing::Not(HasSubstr("store-3")));
+}
+
+TEST_F(OperatorCommandTest, AddingAStoreGroupCuresAFullOne) {
+  namespace fs = std::filesystem;
+  const fs::path disk = GetPath("small-disk");
+  fs::create_directory(disk);
+  if (mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=128m") != 0) {
+    GTEST_SKIP() << "mounting a small file system needs CAP_SYS_ADMIN";
+  }
+  const absl::Cleanup unmount = [&] { umount2(disk.c_str(), MNT_DETACH); };
+  PrepareJobs();
+  RunJson("cluster down c store-0 store-1 store-2");
+  for (const std::string name : {"store-0", "store-1", "store-2"}) {
+    const fs::path directory = GetPath("c/data/" + name);
+    for (const char* file : {"reserve", "startup-reserve"}) fs::remove(directory / file);
+    fs::copy(directory, disk / name, fs::copy_options::recursive);
+    fs::remove_all(directory);
+    fs::create_directory_symlink(disk / name, directory);
+  }
+  RunJson("cluster up c");
+  const std::string job_id = RunJob();
+  // Inputs, keys and results need 16 MiB free on this disk, and other objects 8 MiB.
+  WriteText("small-disk/filler", std::string(fs::space(disk).available - (14 << 20), 'x'));
+  ASSERT_TRUE(test::WaitUntil([&] { return GetNode("store-0")["state"] == "degraded"; }));
+  ExpectFailure("run score --input x=in.csv --output out.csv", "DISK_FULL");
+
+  RunJson("cluster up c --store-groups 2");
+  RunJson("keys generate --parameters model-256");
+  for (int count = 0; count < 6; ++count) RunJob();
+  RunJson("job result --output old.csv " + job_id);
 }
 
 TEST_F(OperatorCommandTest, AStoreIsNotReplacedWhileItsPeersLackObjects) {

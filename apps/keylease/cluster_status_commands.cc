@@ -202,6 +202,7 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
                        {"resident_key_bytes", totals.key_bytes},
                        {"worker_count", totals.worker_count}});
     std::vector<std::string> rings;
+    rings.reserve(totals.key_bytes_by_ring_degree.size());
     for (const auto& [ring_degree, key_bytes] : totals.key_bytes_by_ring_degree) {
       rings.push_back(fmt::format("N={}: {}", ring_degree, FormatByteSize(key_bytes)));
     }

@@ -20,7 +20,7 @@ absl::Status GetChangeStatus(const Reply& reply, int index) {
 
 // Returns the outcome of change `index` if `latest` decides it, together with an earlier reply.
 std::optional<absl::Status> DecideChange(const Replies& replies, const Reply& latest, int index) {
-  const absl::Status status = GetChangeStatus(latest, index);
+  absl::Status status = GetChangeStatus(latest, index);
   if (HasErrorCode(status, ErrorCode::kDeleted)) return status;
   for (const std::optional<Reply>& other : replies) {
     if (!other || other->slot == latest.slot) continue;
@@ -160,7 +160,8 @@ Task<std::vector<absl::Status>> WriteToQuorum(ReplicaGroup& group, QuorumCall::R
         call.SetRetryExempt(other->slot, false);
       }
     }
-    replies[reply->slot] = *std::move(reply);
+    const size_t slot = reply->slot;
+    replies[slot] = *std::move(reply);
   }
   co_return statuses;
 }

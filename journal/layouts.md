@@ -73,14 +73,17 @@ limit a large batch. A pair per ciphertext halves them for one conjugation. The 
 no fitted chain was found, and carried 2,275 bytes per record of 26 features; pairs made it 1,138, and a fitted chain at
 N = 16384 made it 975.
 
-One job of 262,128 records of 60 features on a local cluster, alternating with 0.3.0 at `full`, on a machine with a load
-of 80 to 90 on 32 cores, before the fitted chain. Core-seconds include starting from empty caches.
+One job of 262,128 records of 60 features on a local cluster, alternating twice with 0.3.0 at `full`. The figures are
+core-seconds from empty caches, on a shared machine of 32 cores.
 
-| | Workers | Stores | Gateways | etcd and coordinators | All servers |
-|---|---|---|---|---|---|
-| 0.3.0 | 121.7, 120.2 | 16.4, 19.1 | 8.0, 7.6 | 18.2, 19.4 | 164, 166 |
-| Columns | 8.2, 11.5 | 6.2, 13.7 | 3.5, 3.2 | 3.3, 4.1 | 21.2, 32.6 |
+| | Load | Workers | Stores | Gateways | etcd and coordinators | All servers |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 80 to 90 | 121.7, 120.2 | 16.4, 19.1 | 8.0, 7.6 | 18.2, 19.4 | 164, 166 |
+| Columns at N = 32768, 688 MB | | 8.2, 11.5 | 6.2, 13.7 | 3.5, 3.2 | 3.3, 4.1 | 21.2, 32.6 |
+| 0.3.0 | 50 | 81.9, 79.1 | 11.7, 12.2 | 5.9, 5.8 | 8.9, 8.7 | 108, 106 |
+| Columns on the fitted chain, 608 MB | | 6.2, 5.6 | 6.9, 6.4 | 2.4, 2.1 | 1.7, 1.5 | 17.2, 15.6 |
 
-That is 7.8 and 5.1 times, short of ten. The workers gained 15 and 10 times; the rest is the cost of 688 MB.
+The last pair gains 6.3 and 6.8 times, short of ten. The workers gain 13 to 14 times, but stores and gateways now take
+over half of the time, at 14 to 15 ms per MB.
 
 Not built: folding the weights into the inputs' scales. It would save a prime, but leave the server only additions.

@@ -23,7 +23,7 @@ Json ExecuteStep(Load& load, const Json& request) {
   const std::string tenant = request.value("tenant", "");
   if (step == "submit_jobs") {
     load.SubmitJobs(tenant, request.at("circuit"), request.at("job_count"),
-                    {request.at("has_several_parts"), request.at("job_timeout_s")});
+                    {request.at("has_several_parts"), request.at("job_timeout_s"), request.at("record_count")});
   } else if (step == "submit_burst") {
     load.SubmitBurst(tenant, request.at("circuit"), request.at("job_count"));
   } else if (step == "get_overloaded_count") {
@@ -138,13 +138,15 @@ int RunProgram(int argument_count, char** arguments) {
 
   std::filesystem::path home_directory;
   std::string circuit_name;
+  uint64_t record_count = 0;
   CLI::App* sample =
       app.add_subcommand("sample-cached-bytes", "Sample a circuit's keys and constants");
   sample->add_option("--cluster", options.cluster_directory)->required();
   sample->add_option("--home", home_directory)->required();
   sample->add_option("--circuit", circuit_name)->required();
+  sample->add_option("--records", record_count, "Selects the plan")->required();
   sample->callback([&] {
-    PrintLine(SampleCachedBytes(options.cluster_directory, home_directory, circuit_name));
+    PrintLine(SampleCachedBytes(options.cluster_directory, home_directory, circuit_name, record_count));
   });
 
   SubstitutionOptions substitution;

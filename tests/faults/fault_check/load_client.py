@@ -62,7 +62,9 @@ class LoadClient:
         *,
         has_several_parts: bool = False,
         job_timeout_s: int = 0,
+        record_count: int = 0,
     ) -> Future[Any]:
+        """A `record_count` of 0 draws one for each job. Equal counts select the same plan."""
         return self.start_step(
             "submit_jobs",
             tenant=tenant,
@@ -70,6 +72,7 @@ class LoadClient:
             job_count=job_count,
             has_several_parts=has_several_parts,
             job_timeout_s=job_timeout_s,
+            record_count=record_count,
         )
 
     def run_jobs(self, tenant: str, circuit: str, job_count: int, **options: Any) -> list[Event]:
@@ -126,11 +129,12 @@ class LoadClient:
         )
         return sum(sum(report["matches"].values()) for report in reports)
 
-    def sample_cached_bytes(self, tenant: str, circuit: str) -> dict[str, list[str]]:
+    def sample_cached_bytes(self, tenant: str, circuit: str, record_count: int) -> dict[str, list[str]]:
         """Returns hexadecimal samples of "resident_key", "plan_constant" and "encoded_constant"."""
         return self._run_search(
             *("sample-cached-bytes", "--cluster", self._cluster_directory),
             *("--home", self._homes_directory / tenant, "--circuit", circuit),
+            *("--records", record_count),
         )[0]
 
     def search_bytes(self, sample: str, location: object, replacement: str = "") -> int:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from functools import partial
 
 from fault_check.cluster import list_nodes
 from fault_check.events import MEMORY_REPAIR_TIMEOUT_S, wait_until
@@ -11,14 +12,16 @@ from fault_check.testbed import STORES, WORKERS, Testbed, drain_workers
 # The retention and submission window of the tenant `retained`, in protobuf's encoding.
 RETENTION_OF_24_DAYS = "18858080012080f524"
 RETENTION_OF_5_SECONDS = "18858080002080f524"
+# A multiple of the records in a ciphertext, so that a plan can leave no room for a known answer.
+RECORD_COUNT = 32
 # Of a little-endian double, these bits change the value by 0.4% to 50%.
 HIGH_MANTISSA_BITS = range(44, 52)
 # In a residue of any prime, or in a ciphertext.
 LOW_BITS = range(24)
 
 
-def flip_bit(testbed: Testbed, samples: Iterable[str], location: object, bits: range) -> None:
-    """Flips one of `bits` in each copy of the first sample that is found."""
+def flip_bit(testbed: Testbed, samples: Iterable[str], location: object, bits: range) -> bool:
+    """Flips one of `bits` in each copy of the first sample that is found, if there is one."""
     for sample in samples:
         content = bytearray.fromhex(sample)
         # A sample with few distinct bytes could match unrelated memory.
@@ -27,8 +30,8 @@ def flip_bit(testbed: Testbed, samples: Iterable[str], location: object, bits: r
         bit_index = testbed.generator.choice(bits)
         content[bit_index // 8] ^= 1 << bit_index % 8
         if testbed.load.search_bytes(sample, location, content.hex()) > 0:
-            return
-    raise RuntimeError(f"no sample was found in {location}")
+            return True
+    return False
 
 
 def flip_worker_bit(testbed: Testbed, content: str, bits: range) -> None:
@@ -36,17 +39,20 @@ def flip_worker_bit(testbed: Testbed, content: str, bits: range) -> None:
     cluster, load, tenant = testbed.cluster, testbed.load, "flipped"
     target, *others = testbed.generator.sample(WORKERS, len(WORKERS))
 
+    run_jobs = partial(load.run_jobs, tenant, "matrix_product", 2, record_count=RECORD_COUNT)
+
     def run_jobs_and_check_detection() -> bool:
-        load.run_jobs(tenant, "matrix_product", 2)
+        run_jobs()
         return cluster.get_counter(target, "worker_corruptions_total") > corruption_count
 
     # The background traffic would evict the content before its next use.
     with load.reduce_traffic("none"), drain_workers(cluster, others):
-        samples = load.sample_cached_bytes(tenant, "matrix_product")[content]
-        load.run_jobs(tenant, "matrix_product", 2)
+        samples = load.sample_cached_bytes(tenant, "matrix_product", RECORD_COUNT)[content]
+        run_jobs()
         corruption_count = cluster.get_counter(target, "worker_corruptions_total")
         with cluster.pause_nodes([target]):
-            flip_bit(testbed, samples, f"pid:{cluster.get_process_id(target)}", bits)
+            if not flip_bit(testbed, samples, f"pid:{cluster.get_process_id(target)}", bits):
+                raise RuntimeError(f"no {content} was found in the memory of {target}")
             testbed.record_fault(f"flip_{content}", target, tenant=tenant, is_in_memory=True)
         testbed.expect_condition(
             run_jobs_and_check_detection,
@@ -54,7 +60,7 @@ def flip_worker_bit(testbed: Testbed, content: str, bits: range) -> None:
             MEMORY_REPAIR_TIMEOUT_S,
         )
         with testbed.record_window("required_success", tenant=tenant):
-            load.run_jobs(tenant, "matrix_product", 4)
+            run_jobs()
 
 
 def flip_resident_key(testbed: Testbed) -> None:
@@ -80,12 +86,10 @@ def flip_cached_inputs(testbed: Testbed) -> None:
                 with load.collect_calls(tenant) as calls:
                     load.start_submissions(tenant, "matrix_product", 6).result(STEP_TIMEOUT_S)
                 samples = [call["input_sample"] for call in calls if "input_sample" in call]
-                try:
-                    flip_bit(testbed, samples, f"pid:{cluster.get_process_id(name)}", LOW_BITS)
-                except RuntimeError:
-                    continue  # Inputs go to two stores, and only one of them caches each.
-                testbed.record_fault("flip_cached_input", name)
-                damaged_count += 1
+                # Inputs go to two stores, and only one of them caches each.
+                if flip_bit(testbed, samples, f"pid:{cluster.get_process_id(name)}", LOW_BITS):
+                    testbed.record_fault("flip_cached_input", name)
+                    damaged_count += 1
         load.run_step("wait_for_jobs", tenant=tenant)
     if damaged_count == 0:
         raise RuntimeError("no store had an input in its memory")
@@ -118,7 +122,8 @@ def flip_stored_result(testbed: Testbed) -> None:
     sample = store_result_everywhere(testbed)
     for name in STORES:
         testbed.record_fault("flip_stored_result", name)
-        flip_bit(testbed, [sample], cluster.disks[name].path / "segments", LOW_BITS)
+        if not flip_bit(testbed, [sample], cluster.disks[name].path / "segments", LOW_BITS):
+            raise RuntimeError(f"the result was not found on the disk of {name}")
         # Only the damaged store can answer the first attempt, so no pass of the scrubber is needed.
         with cluster.network.partition_nodes(
             list_nodes("gateway"), [n for n in STORES if n != name]

@@ -45,14 +45,14 @@ def submit_without_store_quorum(testbed: Testbed) -> None:
     with load.reduce_traffic("none"):
         # A gateway needs two stores to load the plan, and each retry selects another gateway.
         for _ in range(4):
-            load.run_jobs(tenant, "risk_score", 1)
+            load.run_jobs(tenant, "risk_score", 1, record_count=1)
         time.sleep(1)  # The background jobs in flight end.
         testbed.record_fault("submit_without_store_quorum", survivor)
         with cluster.kill_nodes([name for name in STORES if name != survivor]):
             begin = time.monotonic()
             submissions = []
             for _ in range(4):
-                submissions.append(load.start_submissions(tenant, "risk_score", 1))
+                submissions.append(load.start_submissions(tenant, "risk_score", 1, record_count=1))
                 time.sleep(0.3)
             reads = load.start_step("read_open_jobs", tenant=tenant)
             time.sleep(1)

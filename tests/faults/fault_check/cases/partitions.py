@@ -67,7 +67,7 @@ def misdirect_stores_to_survivor(testbed: Testbed) -> None:
     first, second = (name for name in STORES if name != survivor)
     begin = time.monotonic()
     with cluster.pause_nodes(WORKERS):
-        load.start_submissions(tenant, "risk_score", 20).result(STEP_TIMEOUT_S)
+        load.start_submissions(tenant, "risk_score", 20, record_count=1).result(STEP_TIMEOUT_S)
         testbed.record_fault("misdirect_stores", survivor)
         cluster.kill_node(first)
         cluster.kill_node(second)
@@ -76,7 +76,7 @@ def misdirect_stores_to_survivor(testbed: Testbed) -> None:
         cluster.network.misdirect_address(second, survivor),
     ):
         with testbed.record_window("no_input_quorum", tenant=tenant):
-            submissions = load.start_submissions(tenant, "risk_score", 8)
+            submissions = load.start_submissions(tenant, "risk_score", 8, record_count=1)
             outcomes = load.start_step("wait_for_jobs", tenant=tenant)
             testbed.expect_unready_node(first, f"its address reaches {survivor}")
             time.sleep(RECONNECTION_DURATION_S)
@@ -100,7 +100,7 @@ def misdirect_metadata_to_old_disk(testbed: Testbed) -> None:
     survivor, first, second = testbed.generator.sample(list_nodes("metadata"), 3)
     with cluster.pause_nodes([survivor]):
         cluster.disks[survivor].save_snapshot()
-    load.run_jobs(tenant, "risk_score", 8)
+    load.run_jobs(tenant, "risk_score", 8, record_count=1)
     testbed.record_fault("misdirect_metadata", survivor)
     with (
         cluster.kill_nodes([first, second]),
@@ -110,7 +110,7 @@ def misdirect_metadata_to_old_disk(testbed: Testbed) -> None:
         with cluster.kill_nodes([survivor]):
             cluster.disks[survivor].restore_snapshot()
         with testbed.record_window("no_input_quorum", tenant=tenant):
-            submissions = load.start_submissions(tenant, "risk_score", 8)
+            submissions = load.start_submissions(tenant, "risk_score", 8, record_count=1)
             time.sleep(2 * RECONNECTION_DURATION_S)
             testbed.expect_unready_node(survivor, "its peers are down")
     submissions.result(STEP_TIMEOUT_S)

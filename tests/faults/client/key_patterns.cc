@@ -203,7 +203,8 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
 Json SampleCachedBytes(const fs::path& cluster_directory, const fs::path& home_directory,
                        const std::string& circuit_name, uint64_t record_count) {
   const auto client = RequireValue(client::Client::Open(home_directory));
-  const client::BoundPlan bound = RequireValue(client->GetBatchPlan(RequireValue(client->GetPlan(circuit_name)), record_count));
+  const client::BoundPlan bound =
+      RequireValue(client->GetBatchPlan(RequireValue(client->GetPlan(circuit_name)), record_count));
   const v1::Manifest manifest = RequireValue(client->GetKeyService().GetManifest());
   const auto stores = OpenStores(cluster_directory);
   Json samples;

@@ -30,7 +30,7 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
 // Returns lists of SampleBytes, one for each key of the tenant and each constant of the circuit's
 // plan for `record_count` records, under "resident_key", "plan_constant" and "encoded_constant".
 Json SampleCachedBytes(const std::filesystem::path& cluster_directory,
-                       const std::filesystem::path& home_directory,
-                       const std::string& circuit_name, uint64_t record_count);
+                       const std::filesystem::path& home_directory, const std::string& circuit_name,
+                       uint64_t record_count);
 
 }  // namespace keylease::faults

@@ -22,8 +22,9 @@ Json ExecuteStep(Load& load, const Json& request) {
   const std::string step = request.at("step");
   const std::string tenant = request.value("tenant", "");
   if (step == "submit_jobs") {
-    load.SubmitJobs(tenant, request.at("circuit"), request.at("job_count"),
-                    {request.at("has_several_parts"), request.at("job_timeout_s"), request.at("record_count")});
+    load.SubmitJobs(
+        tenant, request.at("circuit"), request.at("job_count"),
+        {request.at("has_several_parts"), request.at("job_timeout_s"), request.at("record_count")});
   } else if (step == "submit_burst") {
     load.SubmitBurst(tenant, request.at("circuit"), request.at("job_count"));
   } else if (step == "get_overloaded_count") {
@@ -146,7 +147,8 @@ int RunProgram(int argument_count, char** arguments) {
   sample->add_option("--circuit", circuit_name)->required();
   sample->add_option("--records", record_count, "Selects the plan")->required();
   sample->callback([&] {
-    PrintLine(SampleCachedBytes(options.cluster_directory, home_directory, circuit_name, record_count));
+    PrintLine(
+        SampleCachedBytes(options.cluster_directory, home_directory, circuit_name, record_count));
   });
 
   SubstitutionOptions substitution;

@@ -129,7 +129,9 @@ class LoadClient:
         )
         return sum(sum(report["matches"].values()) for report in reports)
 
-    def sample_cached_bytes(self, tenant: str, circuit: str, record_count: int) -> dict[str, list[str]]:
+    def sample_cached_bytes(
+        self, tenant: str, circuit: str, record_count: int
+    ) -> dict[str, list[str]]:
         """Returns hexadecimal samples of "resident_key", "plan_constant" and "encoded_constant"."""
         return self._run_search(
             *("sample-cached-bytes", "--cluster", self._cluster_directory),

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <future>
+#include <span>
 
 #include "base/interruptible_sleep.h"
 #include "client/parallel.h"
@@ -89,6 +90,8 @@ void Load::CreateTenants() {
     std::string name;
     std::string parameters_name;
     std::vector<Circuit> circuits;
+    // Hybrid keys of the same circuits are about a fifth as large, and would all stay resident.
+    compiler::KeyForm key_form = compiler::KeyForm::kChain;
     v1::TenantSettings settings = {};
   };
   Random random = MakeRandom();
@@ -119,6 +122,7 @@ void Load::CreateTenants() {
   for (const char* name : {"expanding-0", "expanding-1"}) {
     definitions.push_back({name, "model-4096", {GenerateDeepNetwork(random, 256)}});
   }
+  const size_t first_hybrid_index = definitions.size();
   definitions.push_back({"probe", "model-256", {GenerateRiskScore(random)}});
   definitions.push_back(
       {"flipped", "model-2048", {GenerateMatrixProduct(random), MakeElementProduct()}});
@@ -132,6 +136,10 @@ void Load::CreateTenants() {
                            {GenerateRiskScore(random), GenerateMatrixProduct(random),
                             GenerateRollingSum(random, 256), MakeElementProduct()}});
   }
+  definitions.push_back({"oversized-hybrid", "model-8192", {GenerateDeepNetwork(random, 256)}});
+  for (Definition& definition : std::span(definitions).subspan(first_hybrid_index)) {
+    definition.key_form = compiler::KeyForm::kHybrid;
+  }
   for (const Definition& definition : definitions) tenants_[definition.name] = nullptr;
   VisitIndexes(definitions.size(), [&](size_t index) {
     Definition& definition = definitions[index];
@@ -144,7 +152,8 @@ void Load::CreateTenants() {
     event["input_quota_bytes"] = definition.settings.input_quota_bytes();
     history_.AppendEvent(event);
     tenants_.at(definition.name) = std::make_unique<RecordedTenant>(
-        home_directory, definition.parameters_name, std::move(definition.circuits), history_);
+        home_directory, definition.parameters_name, definition.key_form,
+        std::move(definition.circuits), history_);
   });
 }
 

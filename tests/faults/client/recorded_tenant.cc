@@ -78,6 +78,22 @@ double MeasureError(const std::vector<double>& values, const std::vector<double>
   return error;
 }
 
+std::vector<v1::KeySlice> SelectChainKeys(const std::vector<Circuit>& circuits,
+                                          const ckks::ParameterChoice& parameters) {
+  std::vector<compiler::Circuit> parsed_circuits;
+  parsed_circuits.reserve(circuits.size());
+  for (const Circuit& circuit : circuits)
+    parsed_circuits.push_back(RequireValue(compiler::ParseCircuit(circuit.json)));
+  return RequireValue(compiler::SelectKeys(
+      parsed_circuits, parameters, {}, compiler::Objective::kKeyAware, compiler::KeyForm::kChain));
+}
+
+uint64_t SumKeyBytes(const v1::Manifest& manifest) {
+  uint64_t byte_count = 0;
+  for (const v1::ManifestEntry& entry : manifest.keys()) byte_count += entry.object().size();
+  return byte_count;
+}
+
 std::string ComputeShortDigest(std::string_view bytes) {
   return EncodeHex(ComputeDigest(bytes)).substr(0, 16);
 }
@@ -119,8 +135,8 @@ Json DescribeRecord(const v1::JobRecord& record) {
 }  // namespace
 
 RecordedTenant::RecordedTenant(const std::filesystem::path& home_directory,
-                               const std::string& parameters_name, std::vector<Circuit> circuits,
-                               History& history)
+                               const std::string& parameters_name, compiler::KeyForm key_form,
+                               std::vector<Circuit> circuits, History& history)
     : name_(home_directory.filename()),
       parameters_(RequireValue(ckks::ParameterChoice::FromName(parameters_name))),
       circuits_(std::move(circuits)),
@@ -129,6 +145,7 @@ RecordedTenant::RecordedTenant(const std::filesystem::path& home_directory,
   for (const Circuit& circuit : circuits_) {
     RetryUntilValue([&] { return client_->RegisterCircuit(circuit.json); });
   }
+  if (key_form == compiler::KeyForm::kChain) key_slices_ = SelectChainKeys(circuits_, parameters_);
   GenerateKeys(/*immediate=*/false);
 }
 
@@ -407,11 +424,13 @@ std::optional<uint64_t> RecordedTenant::GenerateKeys(bool immediate) {
   RepeatUntilFinal([&] {
     Json event = History::BeginEvent("generate_keys", name_);
     event["immediate"] = immediate;
-    const auto report = client_->GetKeyService().Generate(parameters_, {.immediate = immediate});
+    const auto report = client_->GetKeyService().Generate(
+        parameters_, {.slices = key_slices_, .immediate = immediate});
     History::EndEvent(event, report.status());
     if (report.ok()) {
       generation = report->manifest.identity().generation();
       event["generation"] = *generation;
+      event["key_bytes"] = SumKeyBytes(report->manifest);
       event["secret_key_id"] = EncodeHex(report->manifest.identity().secret_key_id());
     }
     history_.AppendEvent(event);

@@ -50,7 +50,7 @@ class RecordedTenant {
  public:
   // Registers the circuits and generates the first keys.
   RecordedTenant(const std::filesystem::path& home_directory, const std::string& parameters_name,
-                 std::vector<Circuit> circuits, History& history);
+                 compiler::KeyForm key_form, std::vector<Circuit> circuits, History& history);
 
   const std::string& GetName() const { return name_; }
   const std::vector<Circuit>& GetCircuits() const { return circuits_; }
@@ -105,6 +105,8 @@ class RecordedTenant {
   const std::string name_;
   const ckks::ParameterChoice parameters_;
   const std::vector<Circuit> circuits_;
+  // Without a value, the client selects the keys, which are then hybrid.
+  std::optional<std::vector<v1::KeySlice>> key_slices_;
   History& history_;
   const std::unique_ptr<client::Client> client_;
 

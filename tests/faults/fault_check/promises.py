@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from fault_check.cluster import KEY_BUDGET_BYTES
 from fault_check.events import MEMORY_REPAIR_TIMEOUT_S, Event
 from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, Job, get_first_end
 
@@ -15,6 +16,8 @@ COMPRESSED_IDENTIFIER_LABEL = f"{PUBLIC_IDENTIFIER_LABEL} in a Zstandard frame"
 # What one change of coordinator may do to the counted result bytes, as a fraction of the quota.
 MAX_QUOTA_ERROR = 0.001
 JOB_OVERHEAD_BYTES = 1000
+# The least sum of their stored keys, in key budgets of one worker.
+MIN_BUDGET_COUNTS_BY_TENANT_PREFIX = {"tenant-": 2, "expanding-": 7, "oversized-hybrid": 1.5}
 # Bounds how long a node runs with a skewed clock.
 MAX_SKEW_DURATION_S = 30
 
@@ -207,6 +210,15 @@ def check_key_budgets(history: History) -> Violations:
     for budget_bytes, peak in history.get_peak_bytes("reported_key_bytes").items():
         if peak > budget_bytes:
             yield f"a worker reports {peak} key bytes; its budget is {budget_bytes}"
+
+
+def check_keys_exceed_budgets(history: History) -> Violations:
+    """Smaller keys would let the check pass without an eviction or a streamed task."""
+    key_bytes = {event["tenant"]: event["key_bytes"] for event in history.acknowledged_generations}
+    for prefix, budget_count in MIN_BUDGET_COUNTS_BY_TENANT_PREFIX.items():
+        byte_count = sum(count for name, count in key_bytes.items() if name.startswith(prefix))
+        if byte_count < budget_count * KEY_BUDGET_BYTES:
+            yield f"the tenants {prefix}* have only {byte_count} key bytes, too few to test budgets"
 
 
 def check_resident_sets(history: History) -> Violations:
@@ -456,7 +468,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     ],
     "P3": [check_servers_hold_no_secret, check_decryptions_agree],
     "P4": [check_old_generations_end, check_mixed_generations_are_refused],
-    "P5": [check_key_budgets, check_resident_sets],
+    "P5": [check_key_budgets, check_keys_exceed_budgets, check_resident_sets],
     "G1": [check_retries_make_no_second_job],
     "G2": [check_outcomes_are_final],
     "G3": [check_deletions_are_permanent, check_deleted_answers_have_a_cause, check_job_lists],

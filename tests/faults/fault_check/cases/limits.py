@@ -24,9 +24,9 @@ EXPANSION_JOB_COUNT = 20
 
 def exceed_key_budgets(testbed: Testbed) -> None:
     """Adds jobs whose keys are several times a worker's budget to the background traffic."""
-    begin = time.monotonic()
-    testbed.load.run_jobs("oversized", "deep_network", 4)
-    testbed.cluster.log.append_event("required_success", begin=begin, tenant="oversized")
+    for tenant in ("oversized", "oversized-hybrid"):
+        with testbed.record_window("required_success", tenant=tenant):
+            testbed.load.run_jobs(tenant, "deep_network", 4)
 
 
 def get_peak_key_bytes(cluster: Cluster, name: str) -> int:

@@ -156,7 +156,7 @@ def upload_keys(testbed: Testbed, tenant: str, circuit: str, megabits_per_second
 
 
 def upload_small_keys_slowly(testbed: Testbed) -> None:
-    upload_keys(testbed, "flipped", "matrix_product", 3)
+    upload_keys(testbed, "draining", "risk_score", 3)
 
 
 def upload_large_keys_slowly(testbed: Testbed) -> None:

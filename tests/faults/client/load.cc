@@ -116,7 +116,7 @@ void Load::CreateTenants() {
   definitions.back().settings.set_open_job_quota(4);
   definitions.push_back({"throttled", "model-512", {MakeElementProduct()}});
   definitions.back().settings.set_input_quota_bytes(kInputQuotaBytes);
-  for (const char* name : {"checkpointed", "dominant"}) {
+  for (const char* name : {"checkpointed", "bursting"}) {
     definitions.push_back({name, "model-256", {MakeElementProduct()}});
   }
   for (const char* name : {"expanding-0", "expanding-1"}) {
@@ -273,15 +273,17 @@ void Load::SubmitJobs(const std::string& tenant_name, const std::string& circuit
   });
 }
 
-void Load::SubmitBurst(const std::string& tenant_name, const std::string& circuit_name,
-                       size_t job_count) {
+void Load::EncryptBurst(const std::string& tenant_name, const std::string& circuit_name,
+                        size_t job_count) {
   RecordedTenant& tenant = GetTenant(tenant_name);
   Random random = MakeRandom();
-  std::vector<Submission> submissions;
-  while (submissions.size() < job_count) {
-    submissions.push_back(tenant.Encrypt(tenant.FindCircuit(circuit_name), random));
+  while (burst_.size() < job_count) {
+    burst_.push_back(tenant.Encrypt(tenant.FindCircuit(circuit_name), random));
   }
-  tenant.SubmitConcurrently(submissions);
+}
+
+void Load::SubmitBurst(const std::string& tenant_name) {
+  GetTenant(tenant_name).SubmitConcurrently(std::exchange(burst_, {}));
 }
 
 void Load::WaitForJobs(const std::string& tenant_name) {

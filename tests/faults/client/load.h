@@ -39,9 +39,10 @@ class Load {
   // Returns once the jobs are accepted or refused.
   void SubmitJobs(const std::string& tenant_name, const std::string& circuit_name, size_t job_count,
                   BatchOptions options);
-  // Sends all jobs at once. GetAcceptedCount does not count them.
-  void SubmitBurst(const std::string& tenant_name, const std::string& circuit_name,
-                   size_t job_count);
+  // Must return before SubmitBurst, which sends its jobs at once. GetAcceptedCount omits them.
+  void EncryptBurst(const std::string& tenant_name, const std::string& circuit_name,
+                    size_t job_count);
+  void SubmitBurst(const std::string& tenant_name);
   void WaitForJobs(const std::string& tenant_name);
   // Reads each job that has no known outcome once, without waiting for one.
   void ReadOpenJobs(const std::string& tenant_name);
@@ -90,6 +91,7 @@ class Load {
   std::atomic<uint64_t> accepted_count_ = 0;
   std::atomic<TrafficLevel> traffic_level_ = TrafficLevel::kFull;
   std::unique_ptr<LightTraffic> light_traffic_;
+  std::vector<Submission> burst_;
 
   std::mutex mutex_;
   // A sample of the batches, for later retries. Guarded by mutex_.

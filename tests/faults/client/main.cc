@@ -25,8 +25,10 @@ Json ExecuteStep(Load& load, const Json& request) {
     load.SubmitJobs(
         tenant, request.at("circuit"), request.at("job_count"),
         {request.at("has_several_parts"), request.at("job_timeout_s"), request.at("record_count")});
+  } else if (step == "encrypt_burst") {
+    load.EncryptBurst(tenant, request.at("circuit"), request.at("job_count"));
   } else if (step == "submit_burst") {
-    load.SubmitBurst(tenant, request.at("circuit"), request.at("job_count"));
+    load.SubmitBurst(tenant);
   } else if (step == "get_overloaded_count") {
     return load.GetTenant(tenant).GetOverloadedCount();
   } else if (step == "wait_for_jobs") {

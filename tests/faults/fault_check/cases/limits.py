@@ -13,8 +13,10 @@ MAX_QUOTA_JOB_COUNT = 100
 FAILOVER_RESULT_BYTES = 30 << 20
 # They have about as many outputs as the circuit `published_sum` may publish.
 PUBLISHED_JOB_COUNT = 48
-# Exceeds the 4,096 inputs of one tenant that may wait in a gateway.
+# Far more than a gateway has in progress, so most of them wait in its queue.
 BURST_JOB_COUNT = 5000
+# Exceeds the 2 s of waiting after which a gateway refuses the tenant's further inputs.
+QUEUE_DURATION_S = 3
 # Each of EXPANDING_TENANTS has 100 MiB of seeded keys, and as many bytes of expansions.
 LARGE_KEY_BUDGET_BYTES = 256 << 20
 EXPANDING_TENANTS = ["oversized", "expanding-0", "expanding-1"]
@@ -110,21 +112,25 @@ def exhaust_published_outputs(testbed: Testbed) -> None:
 
 def interrupt_burst(testbed: Testbed) -> None:
     """Fills a tenant's queue in a gateway, and kills the leader and each gateway as it drains."""
-    cluster, load, tenant = testbed.cluster, testbed.load, "dominant"
+    cluster, load, tenant = testbed.cluster, testbed.load, "bursting"
     leader = cluster.find_leader("coordinator")
     begin = time.monotonic()
     load.run_jobs(tenant, "element_product", 1)
+    load.run_step(
+        "encrypt_burst", tenant=tenant, circuit="element_product", job_count=BURST_JOB_COUNT
+    )
     testbed.record_fault("pause_quorum", "store")
     with cluster.pause_nodes(STORES[1:]):
-        burst = load.start_step(
-            "submit_burst", tenant=tenant, circuit="element_product", job_count=BURST_JOB_COUNT
-        )
-        time.sleep(3)
+        burst = load.start_step("submit_burst", tenant=tenant)
+        time.sleep(QUEUE_DURATION_S)
+        late_submissions = load.start_submissions(tenant, "element_product", 16)
+        time.sleep(0.5)
     for name in [leader, *list_nodes("gateway")]:
         time.sleep(0.5)
         testbed.record_fault("kill_during_burst", name)
         cluster.restart_nodes([name])
     burst.result(STEP_TIMEOUT_S)
+    late_submissions.result(STEP_TIMEOUT_S)
     load.run_step("wait_for_jobs", tenant=tenant)
     cluster.log.append_event("required_success", begin=begin, tenant=tenant)
     overloaded_count = load.run_step("get_overloaded_count", tenant=tenant)

@@ -45,7 +45,9 @@ def run_clusters(arguments: argparse.Namespace, output_directory: Path) -> bool:
         return not undetected_names
     profile = dataclasses.replace(PROFILES[arguments.profile], is_sanitized=arguments.sanitized)
     if arguments.cases is not None:
-        profile = dataclasses.replace(profile, case_names=arguments.cases, divided_case_names=[])
+        profile = dataclasses.replace(
+            profile, case_names=arguments.cases, divided_case_names=[], final_case_names=[]
+        )
     if arguments.half is not None:
         profile = dataclasses.replace(profile, case_names=profile.case_names[arguments.half :: 2])
     return not run_profile(profile, arguments.programs.resolve(), output_directory, arguments.seed)

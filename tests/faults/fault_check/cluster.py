@@ -26,6 +26,9 @@ METRICS_PORTS = {
     "store": 7431,
     "metadata": 7441,
 }
+# Has a host and a disk from the start, but joins the topology only with add_spare_store.
+SPARE_STORE = "store-3"
+SPARE_TIMEOUT_S = 5
 KEY_BUDGET_BYTES = 24 << 20
 WORKSPACE_BUDGET_BYTES = 64 << 20
 
@@ -40,13 +43,18 @@ def get_role(name: str) -> str:
 
 
 class Cluster:
-    def __init__(self, programs: Path, output_directory: Path, log: EventLog) -> None:
+    def __init__(
+        self, programs: Path, output_directory: Path, log: EventLog, shard_count: int
+    ) -> None:
         self.programs = programs
         self.directory = output_directory / "cluster"
         self.log_directory = output_directory / "logs"
         self.log = log
-        self.network = Network(list_nodes())
-        self.disks = {name: Disk(output_directory / "data" / name) for name in list_nodes()}
+        host_names = [*list_nodes(), SPARE_STORE]
+        self.network = Network(host_names)
+        self.disks = {name: Disk(output_directory / "data" / name) for name in host_names}
+        self.node_names = list_nodes()
+        self._shard_count = shard_count
         # A node may exit by itself only while its disk is full or damaged.
         self.nodes_with_bad_disks: set[str] = set()
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -70,8 +78,10 @@ class Cluster:
     def _configure_nodes(self) -> None:
         nodes: dict[str, dict[str, object]] = {
             name: {"name": name, "role": get_role(name), "host": self.network.addresses[name]}
-            for name in list_nodes()
+            for name in self.node_names
         }
+        if SPARE_STORE in nodes:
+            nodes[SPARE_STORE]["spare"] = True
         for name, budget_bytes in self._key_budgets.items():
             nodes[name]["resources"] = {
                 "key_budget": str(budget_bytes),
@@ -81,7 +91,11 @@ class Cluster:
         topology = {
             "format_version": 1,
             "data_root": str(self._output_directory / "data"),
-            "settings": {"allow_insecure_parameters": True},
+            "settings": {
+                "allow_insecure_parameters": True,
+                "shard_count": self._shard_count,
+                "spare_timeout_s": SPARE_TIMEOUT_S,
+            },
             "nodes": list(nodes.values()),
         }
         path = self._output_directory / "topology.json"
@@ -93,6 +107,13 @@ class Cluster:
         with self.kill_nodes([name]):
             self._key_budgets[name] = budget_bytes
             self._configure_nodes()
+        self.wait_until_serving()
+
+    def add_spare_store(self) -> None:
+        self.node_names.append(SPARE_STORE)
+        self._configure_nodes()
+        self.start_node(SPARE_STORE)
+        self.restart_nodes(list_nodes("coordinator"))
         self.wait_until_serving()
 
     def run_operator_command(self, command: str, *arguments: object) -> str:

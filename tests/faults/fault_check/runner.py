@@ -4,7 +4,7 @@ import dataclasses
 import subprocess
 from pathlib import Path
 
-from fault_check.cases import LONG_CASES, SHORT_CASES
+from fault_check.cases import FINAL_CASES, LONG_CASES, SHORT_CASES
 from fault_check.report import check_runs
 from fault_check.single_cluster import Profile, build_command
 
@@ -19,6 +19,8 @@ PROFILES = {
         progress_job_count=250,
         case_names=list(SHORT_CASES),
         divided_case_names=list(LONG_CASES),
+        final_case_names=list(FINAL_CASES),
+        shard_counts=[1, 3],
     ),
 }
 

@@ -8,7 +8,7 @@ import traceback
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from fault_check.cases import CASES
+from fault_check.cases import CASES, FINAL_CASES, Case
 from fault_check.cases.keys import search_secrets
 from fault_check.cluster import Cluster
 from fault_check.events import INJECTOR_LOG_NAME, EventLog
@@ -35,6 +35,10 @@ class Profile:
     # Every cluster runs `case_names`. Each of `divided_case_names` runs on one cluster.
     case_names: list[str] = field(default_factory=list)
     divided_case_names: list[str] = field(default_factory=list)
+    # These run after the random faults, because they change which nodes hold the data.
+    final_case_names: list[str] = field(default_factory=list)
+    # The clusters take these in turn.
+    shard_counts: list[int] = field(default_factory=lambda: [1])
     is_sanitized: bool = False
 
 
@@ -43,17 +47,21 @@ def build_command(profile: Profile, programs: Path, output_directory: Path, seed
     return [*ISOLATION_COMMAND, sys.executable, "-m", __name__, *arguments]
 
 
+def run_cases(cases: dict[str, Case], profile: Profile, testbed: Testbed) -> None:
+    for name, run_case in cases.items():
+        testbed.cluster.log.append_event("case", name=name)
+        run_case(testbed)
+        testbed.cluster.wait_until_serving()
+        testbed.load.wait_for_progress(profile.progress_job_count)
+
+
 def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) -> None:
     cluster, load = testbed.cluster, testbed.load
     load.wait_for_progress(profile.progress_job_count)
     # Later cases need archived jobs of these tenants.
     load.run_jobs("probe", "risk_score", PROBE_JOB_COUNT)
     load.run_jobs("retained", "element_product", PROBE_JOB_COUNT)
-    for name in profile.case_names:
-        cluster.log.append_event("case", name=name)
-        CASES[name](testbed)
-        cluster.wait_until_serving()
-        load.wait_for_progress(profile.progress_job_count)
+    run_cases({name: CASES[name] for name in profile.case_names}, profile, testbed)
     cluster.log.append_event("case", name="random_faults")
     schedule = FaultSchedule(cluster, generator)
     while (
@@ -67,13 +75,19 @@ def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) 
         while schedule.fault_count < final_fault_count:
             schedule.run_round()
             load.wait_for_progress(LIGHT_PROGRESS_JOB_COUNT)
+    run_cases({name: FINAL_CASES[name] for name in profile.final_case_names}, profile, testbed)
 
 
 def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: int) -> None:
     log = EventLog(output_directory / INJECTOR_LOG_NAME)
     generator = random.Random(seed)
     try:
-        cluster = Cluster(programs, output_directory, log)
+        cluster = Cluster(
+            programs,
+            output_directory,
+            log,
+            profile.shard_counts[(seed - 1) % len(profile.shard_counts)],
+        )
         load = LoadClient(cluster, output_directory, seed, profile.jobs_per_second)
         # Consecutive seeds cover all mismatches.
         mismatch = MISMATCHES[seed % len(MISMATCHES)]

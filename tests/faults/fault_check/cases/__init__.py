@@ -72,3 +72,4 @@ LONG_CASES = index_by_name(
     outages.restart_nodes_in_turn,
 )
 CASES = SHORT_CASES | LONG_CASES
+FINAL_CASES = index_by_name(durability.replace_store_by_spare)

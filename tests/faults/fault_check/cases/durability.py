@@ -3,7 +3,8 @@
 import contextlib
 import time
 
-from fault_check.cluster import list_nodes
+from fault_check.cluster import SPARE_STORE, SPARE_TIMEOUT_S, list_nodes
+from fault_check.events import wait_until
 from fault_check.load_client import STEP_TIMEOUT_S
 from fault_check.testbed import (
     ARCHIVAL_DURATION_S,
@@ -143,3 +144,27 @@ def replace_leader_across_checkpoints(testbed: Testbed) -> None:
 def kill_cluster(testbed: Testbed) -> None:
     testbed.record_fault("kill_cluster", "all")
     testbed.cluster.restart_nodes(list_nodes())
+
+
+def replace_store_by_spare(testbed: Testbed) -> None:
+    """Loses a store, and the leader during its replacement. Then another store loses its disk."""
+    cluster = testbed.cluster
+    lost_store = list_replaceable_stores(cluster)[0]
+    emptied_store, paused_store = (name for name in STORES if name != lost_store)
+
+    def has_spare_taken_slot() -> bool:
+        report = next(r for r in cluster.get_node_reports() if r["name"] == SPARE_STORE)
+        return report["state"] == "serving" and not report.get("spare")
+
+    cluster.add_spare_store()
+    testbed.record_fault("lose_store", lost_store)
+    with cluster.kill_nodes([lost_store]):
+        time.sleep(SPARE_TIMEOUT_S + testbed.generator.uniform(0, 3))
+        replace_leader(testbed, "kill_during_replacement")
+        wait_until(has_spare_taken_slot, f"{SPARE_STORE} to replace {lost_store}")
+        testbed.record_fault("empty_disk", emptied_store)
+        with cluster.kill_nodes([emptied_store]):
+            cluster.disks[emptied_store].delete_files()
+        wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_store}, "the others to serve")
+        with cluster.pause_nodes([paused_store]):
+            testbed.probe_service("only the spare and an emptied store have the data")

@@ -3,7 +3,6 @@
 import time
 from functools import partial
 
-from fault_check.cluster import list_nodes
 from fault_check.testbed import STORES, WORKERS, Testbed, drain_workers, repeat_until_effective
 
 
@@ -73,7 +72,7 @@ def search_secrets(testbed: Testbed) -> None:
     """Searches every node's disk, log and memory, etcd's included."""
     cluster = testbed.cluster
     locations = {str(cluster.log_directory): "logs", str(cluster.directory): "configuration"}
-    for name in list_nodes():
+    for name in cluster.node_names:
         locations[str(cluster.disks[name].path)] = f"disk of {name}"
         for process_id in cluster.network.list_process_ids(name) if testbed.searches_memory else []:
             locations[f"pid:{process_id}"] = f"memory of {name}"

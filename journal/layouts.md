@@ -87,3 +87,8 @@ The last pair gains 6.3 and 6.8 times, short of ten. The workers gain 13 to 14 t
 over half of the time, at 14 to 15 ms per MB.
 
 Not built: folding the weights into the inputs' scales. It would save a prime, but leave the server only additions.
+
+## Implementation details
+
+`measure_compiler random --parameters auto` draws a quarter of its circuits affine, starts a quarter with
+dot products, and plans a quarter for a million records. It counts the circuits that ran in each layout.

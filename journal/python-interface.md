@@ -42,3 +42,17 @@ The records are therefore copied first, and a test does exactly that.
 
 The first wheel build got no hits from ccache. scikit-build-core selects Python's compiler, `g++`,
 while CMake selects `c++`, and ccache hashes the name. The test script now sets `CXX`.
+
+## Timings of release 0.1.0
+
+`python bench/measure_python.py` times a 30-feature risk score at `medium` on a local cluster of four
+workers. These are medians of three runs, with the worst in parentheses, on a 32-core AMD EPYC (Zen
+5) guest that was shared with other work, with release 0.1.0. The cluster's evaluation takes most of each time.
+
+| Records | `run`, array | `run`, data frame | `keylease run`, CSV | `encrypt` alone |
+|---|---|---|---|---|
+| 1 | 0.13 s (0.38) | 0.11 s (0.16) | 0.29 s (0.32) | 0.012 s (0.013) |
+| 1,000 | 0.39 s (0.49) | 0.35 s (0.39) | 0.59 s (0.59) | 0.017 s (0.017) |
+| 100,000 | 4.2 s (4.5) | 4.1 s (4.4) | 4.6 s (5.7) | 0.43 s (0.45) |
+
+100 jobs of 10 records take 12.3 s (12.7) with `run` in a loop, and 0.95 s (1.1) with `run_many`.

@@ -84,3 +84,8 @@ series whose name matches the column is searched for the exact name only.
 The new Python tests ran against the 0.3.0 wheel: 88 failed, some only for a new argument or message,
 and the rest are controls. The test of an inherited client was not run there, because it hangs. The
 C++ tests of labels use new interfaces, so they were not seen to fail.
+
+## Implementation details
+
+Listing jobs checks every
+file, and saving labels checks a random 16.

@@ -40,3 +40,15 @@ is replaced within 2.2 s, set-up included.
 
 Spreading calls by outstanding bytes came with the same change and was not measured alone. In
 0.3.0's runs on separate machines, the busiest of four gateways sent 400 MB/s and the least busy 220 to 245.
+
+## The client's retry rules
+
+| Event | Response | Default limit |
+|---|---|---|
+| `OVERLOADED` | Waits 1 to 1.5 times the service's hint. Other submissions [back off](../docs/architecture.md#fair-shares) too | 5 minutes |
+| `UNAVAILABLE`, or no connection | Tries the next gateway, with backoff from 10 to 400 ms | 30 s |
+| No response for 0.4 s | Pings the connection, and 0.4 s later probes its gateway and another on separate connections. If only the other responds, the calls move there | 10 s if none responds |
+| The gateway responds, but the connection does not | Replaces the connection. The timeout grows with the bytes ahead of the ping, and doubles with each expiry | 1.5 s for a connection that was idle |
+| A gateway reports that it cannot reach the coordinator or the stores | Its calls move to one that can | |
+| `PERMISSION_DENIED` after `identity.pem` was renewed | Repeats the call with the new certificate | |
+| Upload tokens expired | Uploads the parts again | 5 uploads |

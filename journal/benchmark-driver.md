@@ -98,3 +98,27 @@ test what a cut-off leader does meanwhile.
   variants, and in the middle of the second the machine became almost twice as fast, which spoiled that
   seed's comparison with the release. Only the workers' core time per job revealed it. Alternating single
   full-length runs of two versions would bound such a change to 75 s; the suite does not do that.
+
+## Rules of the search and the report
+
+- **Record counts do not follow the plan.** The batches have one record, a full batch, and two uniform
+  draws between those. A full batch is the slot count of the scenario's parameters (`full` for `auto`)
+  over the circuit's longest value, padded to a power of two: 64 to 512 records at `full`.
+- **Each worker has its own cores** if the machine has two more for the other roles and the driver.
+  Otherwise nothing is pinned, and `workers_pinned` is false.
+- **A run meets the limit** if no result is wrong, p99 after the warm-up is within the limit, and the
+  backlog does not grow: the median latency of the last fifth exceeds that of the first fifth by at
+  most a quarter of the limit.
+- **`--find-max-rate`** estimates the rate with 10-second probes, and then brackets it to 5% with runs
+  of the scenario's full length, with three hot-set shifts. The highest that passes is the report. With
+  `--probe-duration 65` every probe has full length. A probe stops once more than 1% of its jobs are
+  late. `--rate` is where the search starts, and may give one rate per policy.
+- **The highest rate is a steady-state figure.** A short run at half the starting rate fills the caches,
+  and they stay warm. Each probe has other arrivals and shifts, so no shift finds its keys prepared.
+- **If no rate passes** down to 1,000 jobs a minute, or a sixteenth of the starting rate if that is
+  lower, `max_rate` is zero and the report is of a complete run at the last rate.
+
+In a report, `resubmitted_count` counts resubmissions after a new generation, and `overloaded_count` attempts that got
+`OVERLOADED`. `driver_lag_p99_s` runs from scheduled arrival to submission, and is part of the latency. In `circuits`,
+`service_s` runs from acceptance to outcome and `dispatch_s` to the first task. `time_series` has resident keys only
+for clusters of up to 100 nodes.

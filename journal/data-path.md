@@ -286,3 +286,16 @@ The small job waits for four durable steps in turn. On that machine a write to a
 3.7 ms and an etcd transaction 3 to 5 ms, which is over 10 ms together. One `fdatasync` takes only 0.44 ms:
 the rest is threads and processes waking each other. [The journal](small-job-latency.md) has the
 designs that would remove a step.
+
+## Connections and copies on the runtime
+
+A client opens up to four connections per server for
+small calls and four for transfers of 512 KiB or more, each only when the others are busy. All but
+the first close after 30 s without a call.
+
+Inside a process a payload is one reference-counted buffer. A gateway copies an input out of gRPC's buffers, and once
+more to validate it. It passes a result to gRPC without a copy.
+
+Each end of a frame link copies a byte three times: to or from OpenSSL's record buffer, a 256 KiB
+ciphertext buffer, and the socket. A store copies a payload once
+more, into an aligned buffer for the disk. A receiver sleeps until most of a large frame has arrived.

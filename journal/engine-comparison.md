@@ -240,3 +240,70 @@ the thread's CPU clock. Load still seems to favour us: our chain keys, with new 
 
 Where a set has no spare primes, hybrid and chain keys are equally fast, and the hybrid matrix product at `small` is
 slower: the benchmark gives its giant steps the digits of its baby steps, while a chain key can pair them.
+
+## Method and floors
+
+```
+keylease bench engine --parameters full
+```
+
+measures the CPU time of each operation on one thread, and decrypts the result of each homomorphic one. If CMake finds
+SEAL or OpenFHE through `CMAKE_PREFIX_PATH`, it also builds a program in which the libraries take
+turns:
+
+```
+GLIBC_TUNABLES=glibc.malloc.hugetlb=1 build/bin/keylease_compare_engines full
+```
+
+The peers are SEAL 4.7.3 and OpenFHE 1.6.1, both with HEXL 1.2.6 and built by Clang 19 with
+`-march=native`. `full` needs more than 8 GB of memory. The figures are from a 32-vCPU KVM guest (AMD EPYC,
+Zen 5) at a load of 80 to 100. Each is the median of three runs of five rounds, and brackets give the runs' range.
+Compare times only within a row.
+
+- All libraries have the same ring degree and data primes. Hybrid keys also get the special primes that the
+  security limit leaves: three at `full`, and the set's one at `medium` and `small`. At lower levels they use
+  the dropped primes too.
+- A hybrid rotation adds at most the noise of a chain key, and a relinearization at most that of its rescale.
+- A product includes relinearization and rescaling. The matrix product uses 64 encoded diagonals and
+  Horner giant steps; it is double-hoisted in Keylease and OpenFHE.
+- The three circuits are a window of 32 on 2 limbs; a weighted sum of 32 features and a cubic on 4 limbs; and a
+  64 × 64 matrix and a cubic on 4 limbs. Keylease sums windows at radix 4, and the peers at radix 2.
+- The OpenFHE column is the faster of one digit per prime and four digits, which need four special primes at `full`.
+- Encryption includes encoding. Keylease's encryption and key generation also include serialization,
+  and its key generation the segment digests.
+- The NTT floor is the number of transforms with hybrid keys times one cached transform, timed in the same
+  rounds. The memory floor is the bytes of keys and diagonals over the read bandwidth.
+
+| ms at `full` | Hybrid keys | Chain keys | Hybrid, AVX2 | SEAL | OpenFHE | NTT floor | Memory floor |
+|---|---|---|---|---|---|---|---|
+| Rotation, top level | 18.8 | 27.2 | 43.9 | 83.3 | 59.6 | 6.87 | 2.75 |
+| Rotation, 3 limbs | 2.07 | 2.20 | 5.33 | 7.14 | 8.95 | 1.04 | 0.352 |
+| Product, top level | 17.5 | 31.1 | 38.9 | 90.9 | 64.0 | 5.47 | 1.60 |
+| Product, 3 limbs | 2.13 | 2.30 | 4.97 | 9.24 | 9.52 | 0.773 | 0.222 |
+| 64 × 64 matrix, top level | 149 | 250 | 281 | 1,205 | 781 | 22.6 | 45.6 |
+| 64 × 64 matrix, 3 limbs | 26.0 | 23.9 | 36.5 | 86.2 | 98.7 | 2.55 | 8.32 |
+| Rolling sum | 3.41 | 3.07 | 7.32 | 13.0 | 20.4 | |  |
+| Risk score | 10.8 | 10.8 | 20.4 | 31.6 | 42.6 | |  |
+| Network layer | 31.9 | 32.9 | 50.0 | 123 | 124 | |  |
+| Encoding, top level | 1.07 | 1.07 | 2.06 | 4.33 | 3.09 | |  |
+| Encryption, top level | 2.99 | 3.05 | 5.24 | 30.6 | 37.3 | |  |
+| Decryption, 1 limb | 0.245 | 0.233 | 0.360 | 0.858 | 6.94 | |  |
+| Rotation key | 23.8 | 50.3 | 54.9 | 424 | 157 | |  |
+
+| The faster peer's time over Keylease's, with hybrid keys | `full` | `medium` | `small` |
+|---|---|---|---|
+| Rotation, top level | 3.2 (2.4–3.9) | 3.4 (3.4–3.7) | 4.1 (3.6–4.5) |
+| Rotation, 3 limbs | 3.4 (3.4–3.5) | 4.2 (3.6–5.2) | 3.8 (3.7–4.8) |
+| Product, top level | 3.5 (3.0–4.0) | 3.7 (3.4–3.7) | 6.3 (6.1–7.0) |
+| Product, 3 limbs | 4.3 (4.3–4.5) | 5.6 (5.6–5.9) | 5.4 (5.4–6.5) |
+| 64 × 64 matrix, top level | 4.5 (4.5–5.3) | 3.6 (2.9–3.7) | 3.3 (3.1–4.3) |
+| 64 × 64 matrix, 3 limbs | 4.0 (3.2–4.1) | 3.7 (3.6–4.8) | 3.7 (2.9–4.3) |
+| Rolling sum | 4.3 (3.6–4.4) | 5.3 (3.7–5.3) | 4.8 (4.2–5.5) |
+| Risk score | 3.1 (2.9–3.2) | 3.7 (2.3–3.7) | 3.9 (3.6–4.2) |
+| Network layer | 3.9 (3.8–5.4) | 4.3 (3.8–4.5) | 3.4 (3.4–4.8) |
+| Encoding, top level | 3.2 (2.9–3.5) | 2.9 (2.4–3.1) | 1.8 (1.7–1.9) |
+| Encryption, top level | 10.2 (7.4–10.8) | 12.0 (11.9–13.1) | 10.4 (8.7–10.8) |
+| Decryption, 1 limb | 3.5 (3.4–3.5) | 2.6 (2.6–2.7) | 2.4 (2.3–2.4) |
+| Rotation key | 6.6 (6.5–6.6) | 7.1 (5.9–8.1) | 9.0 (8.6–9.6) |
+
+`build/tests/bin/measure_compiler key-forms` times the benchmark's compiled circuits.

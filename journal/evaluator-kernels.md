@@ -55,3 +55,9 @@ GCC's `-fschedule-insns -fsched-pressure` made the NTT slower: 3.42 to 3.62 µs 
 
 Primes of 51 to 60 bits use scalar code. An AVX-512DQ arithmetic type would fit the templates, but
 only tenants with their own SEAL parameters have such primes, usually two.
+
+## Implementation details
+
+With
+`avx512-ifma` and VAES, seed expansion and segment digests use ipsec-mb; otherwise they use Libgcrypt
+and OpenSSL.

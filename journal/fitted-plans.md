@@ -106,3 +106,31 @@ both have tests of their own. Two more seeds failed other checks, and are now te
 - 120891 has a constant output. Its deviation of zero was taken for that of a stored plan, which states none.
 - 131070 needs no key and compiles only with fitted scales. An empty keyset counted as one of chain keys, so the
   gateway would have refused what `circuit compile` accepted.
+
+## Time, keys and bytes by key form
+
+| Circuit | Parameters | N | Limbs | Key MB | ms | Input kB | Result kB |
+|---|---|---|---|---|---|---|---|
+| Risk score | `full`, chain keys | 32768 | 7 | 112 | 54 | 1,311 | 410 |
+| | `full` | 32768 | 7 | 56 | 28 | 1,311 | 203 |
+| | `auto` | 16384 | 6 | 40 | 11 | 586 | 120 |
+| Matrix product | `full`, chain keys | 32768 | 2 | 20 | 14 | 389 | 410 |
+| | `full` | 32768 | 2 | 20 | 14 | 389 | 219 |
+| | `auto` | 4096 | 1 | 0.1 | 4.8 | 94 | 65 |
+| Rolling sum | `full`, chain keys | 32768 | 1 | 4.1 | 2.8 | 205 | 410 |
+| | `full` | 32768 | 1 | 3.9 | 2.7 | 205 | 287 |
+| | `auto` | 4096 | 1 | 0 | 0.05 | 62 | 133 |
+| Deep network | `full`, chain keys | 32768 | 16 | 1,694 | 402 | 2,970 | 410 |
+| | `full` | 32768 | 14 | 644 | 162 | 2,601 | 254 |
+| | `auto` | 32768 | 11 | 525 | 95 | 2,253 | 254 |
+
+## Random circuits by kernel and parameters
+
+Each cell has the number of random circuits that ran under encryption, of the number drawn. The compiler
+refused the rest as too deep, too precise or too wide in range. None exceeded its bound.
+
+| `KEYLEASE_INSTRUCTION_SET` | Drawn parameters | `auto` | `small` | `medium` | `full` |
+|---|---|---|---|---|---|
+| `avx512-ifma` | 14,982 of 18,500 | 691 of 800 | 393 of 700 | 150 of 200 | 101 of 120 |
+| `avx2` | 4,052 of 5,000 | 315 of 350 | | | |
+| `portable` | 2,078 of 2,500 | | | | |

@@ -58,3 +58,20 @@ Near the quota every upload lists, so the refusal comes where it did.
 ## Tests
 
 The tests of the queue, of cancellation and of the compilation bound run on the simulator, so they could not be run against the threaded gateway.
+
+## All rules and constants
+
+The scheduler shares [workers](../docs/placement.md) by weight. Gateways share the rest of a job's path, because
+stores and the coordinator serve in order of arrival.
+
+| Mechanism | Rule |
+|---|---|
+| Queue | A gateway has at most 192 inputs and results in progress, and each whole MiB of one counts once more. The next to start is that of the tenant with the least in progress per unit of weight, results before inputs. One tenant may use all of it |
+| Reserve | 64 more are for tenants with nothing in progress, so a light tenant does not wait behind a backlog |
+| Refusal | While an input of a tenant has been waiting for 2 s, its further ones get `OVERLOADED` at the call's headers, before the payload is received. Requests for admission alone get it from 1 s. Nothing waits longer than 5 s, and a cancelled call leaves the queue |
+| Compilation | Three at a time, and a fourth for a tenant that has none, shared in the same way. A call waits at most 20 s for its turn. Calls for one plan share one compilation |
+| Client | After `OVERLOADED` it asks for admission before each payload, until 2 s after the retry hint. After 8 refusals within 100 ms it refuses submissions itself for 100 ms |
+
+`gateway_queue_wait_seconds` shows the waits. Deletions and status calls are limited only by the call rate.
+A gateway that has reached no store group for 5 s reports it in `/health`, and refuses inputs with `UNAVAILABLE`.
+Its `Ping` fails about a second after the coordinator or any store group has stopped responding, so clients move to another gateway.

@@ -85,3 +85,14 @@ against 204 random key switches, divisions and tensor products in the four small
 guest at a load of 40. Least squares gave 0.083, 0.094, 0.0075 and 0.27 ns, against 0.095, 0.06, 0.007 and 0.3, with
 80% of the estimates between 0.75 and 1.16 of the measurement. The first constants fit as well, so they stayed.
 Key switches at N = 4096 are underestimated by 30%, because of fixed costs per call.
+
+## Cost and noise of a key switch
+
+With d digits D_j on n primes in all, `operation_figures.h` derives these, and the time and workspace:
+
+| | Figure |
+|---|---|
+| NTTs of a key switch and its division | (d + 2) n |
+| Key | 2 d n packed limbs; half of them on the wire |
+| Variance of a key switch, per coefficient | 10.5 N / 12 · Σ (D_j / P)². Outside the catalog each term is multiplied by its digit's prime count, which allows for [keys from SEAL](../docs/seal.md) |
+| Variance of a division, per coefficient | (1 + 2N / 3) / 12 |

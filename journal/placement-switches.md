@@ -142,3 +142,36 @@ seeds 1 to 3 with automatic key storage:
 
 The policy was not changed. The simulator omits the load on the driver, the gateways, the stores and etcd, and
 the first use of memory, so the live tail's cause remains unknown.
+
+## Summary for release 0.3.0
+
+Each row changes one switch on a live cluster, in three interleaved runs on different seeds. Every
+result was verified. The cluster is a scale model on one virtual machine with 8 AMD EPYC cores and
+AVX-512: 5 pinned workers, 13 tenants, `model-4096` (limit 1.2 s) and `packed` keys, unless the row says otherwise.
+The machines were shared and differ in speed, so compare within a row only.
+
+```
+keylease bench run --scenario starved --workers 5 --tenants 13 --gateways 1 --parameters model-4096 \
+    --rate 13068 --warmup 6 --duration 42 --seed 21 --repeat 3 \
+    --policy schedule:worker.key_storage=packed,schedule:worker.key_storage=packed:stage_splitting=off
+```
+
+| Switch | Scenario | Measure | Default | With the switch |
+|---|---|---|---|---|
+| `replication=off` | `scarce`, 90% of the highest rate | p99, s | 1.37, 0.75, 0.75 | 3.52, 2.60, 9.38 |
+| `late_binding=off` | The same | p99, s | 1.37, 0.75, 0.75 | 0.63, 1.15, 2.32 |
+| `stage_splitting=off` | `starved`, 90% of the highest rate | Key MB per job | 1.84, 1.84, 2.50 | 2.51, 3.16, 3.25 |
+| `eviction_cost=off` | The same | Key MB per job | 1.84, 1.84, 2.50 | 2.13, 2.27, 2.62 |
+| `worker.key_storage=seeded` | The same, with the same budget in bytes | Key MB per job | 1.84, 1.84, 2.50 | 0.09, 0.10, 0.08 |
+| `fair_queueing=off` | `noisy-tenant`, 3 workers, 8 tenants | The others' p99, s | 0.26, 0.40, 0.30 | 13.6, 17.3, 13.1 |
+| `hedging=off` | A worker is paused | Worst latency, s | 1.6, 2.1, 1.9 | 2.9, 3.3, 2.9 |
+| `oversized=stream` | `oversized`, 1 tenant | p99, s | 0.15, 0.13, 0.13 | 0.88, 0.42, 0.39 |
+| `prefetch=off` | A new generation; 4 workers, 1 tenant's deep jobs at `full`, `auto` keys; not interleaved | p99 of the next 10 s | 2.1, 2.8, 1.6 | 4.8, 4.5, 3.6 |
+
+With `auto` keys, `starved` on 4 workers and 10 tenants at 16,000 jobs a minute moves 3 to 23 kB of keys per
+job instead of 740 to 1,090, and p99 is 0.18 to 0.24 s instead of 0.33 to 1.17. In `scarce`, runs of 15 to 30 s
+take 0 to 9% more worker time per job than with `packed` keys.
+[The journal](automatic-key-storage.md) has the runs.
+
+`batching` matters only under overload, where it saves a fifth of the transfer time in the simulator. `key_source`
+and `short_tasks_first` make no difference beyond the noise at this size.

@@ -126,3 +126,15 @@ A stage per layer would make a whole layer's keys the smallest budget. A stage p
 the decomposition for each. We cut wherever a stage would exceed the plan's largest slice, and the
 executor fuses adjacent pieces of one hoisted operation again. A cut then costs time only when the
 scheduler uses it.
+
+## Variants of a matrix product
+
+| Variant | Keys for d dense diagonals | Selected when |
+|---|---|---|
+| Hoisted | d - 1 | There are few diagonals |
+| Double-hoisted | 2(√d - 1) | The giant steps are irregular |
+| Horner | √d | The matrix is dense or banded |
+| Power of two, two keys | log2 d, 2 | The tenant has only such keys |
+| Sparse | | Up to 24 scattered diagonals have repeated differences |
+
+Baby steps are fractions of the slot count where possible, so circuits of different lengths share them.

@@ -38,3 +38,8 @@ format has a different seed expansion, so imported keys store both halves.
 
 The reader decompresses only what it parses and keeps only the required slices, so a small file
 cannot make it allocate much, and unused Galois keys cost no seed expansion.
+
+## Tested builds
+
+The tests use the SEAL builds in `tenseal` (Zstandard, both seed types) and `seal-python`
+(uncompressed). Neither writes zlib, which is tested on objects that the tests compress.

@@ -48,6 +48,32 @@ reproduces. Pairs of runs that differed in key traffic gave 1.2 to 2 ns per wire
 had become cheaper; the default is 0.8 ns per resident byte, or 1.6 per wire byte. The cost of sending
 was scaled with it and not measured.
 
-[docs/placement.md](../docs/placement.md#accuracy-of-the-simulator) has the predictions for other seeds
+[The last section](#accuracy) has the predictions for other seeds
 and another ring degree. `scarce` was underestimated by 18 and 30%: those two machines took 22.7 and
 18.3 ms per job where the model charges 27.
+
+## Accuracy
+
+The simulator runs the real scheduler and lease cache on the real plans. Its two main costs were
+fitted to worker CPU times at `model-4096` on seeds 21 to 23. These predictions are for `model-8192`
+(limit 2.5 s) and seeds 41 to 43, on the same scale model, at full length with `--find-max-rate`.
+Keys are `packed` unless the row says otherwise.
+
+| Scenario, policy | Simulated, thousand jobs a minute | Live | Simulated, key MB per job | Live |
+|---|---|---|---|---|
+| `starved`, `schedule` | 6.8, 7.0, 7.0 | 6.7, 6.3, 7.1 | 4.8, 5.0, 4.4 | 3.7, 4.3, 4.3 |
+| `starved`, `bounded-hash-slices` | 3.9, 4.9, 4.3 | 4.7, 3.9, 5.0 | 11.8, 10.4, 11.1 | 9.8, 11.7, 10.9 |
+| `starved`, `schedule`, seeded keys | 9.6, 9.6, 9.9 | 9.5, 9.5, 10.1 | 0.2, 0.3, 0.4 | 0.1, 0.04, 0.2 |
+| `scarce`, `schedule` (seeds 41 and 43) | 9.8, 10.0 | 12.0, 14.3 | 0.08, 0.18 | 0.02, 0.005 |
+
+Rates are within 30% on every seed, and the means for `starved` within 4%. Gateways, stores and etcd
+are fixed delays, so the simulator overstates a pool whose other roles are short of cores. It also
+omits the first use of memory, which makes a cold start on a virtual machine several times slower.
+
+For the 16-worker scenarios it predicts the rates below, in thousands, with `--compute-factor 3 --key-cost 2 --seed 51`.
+They assume that the other roles keep up.
+
+| `bench simulate --find-max-rate` | `schedule` | `least-loaded-holder` | `bounded-hash-slices` |
+|---|---|---|---|
+| `scarce` | 78 | 76 | 65 |
+| `starved-seeded` | 56 | 44 | 24 |

@@ -42,3 +42,12 @@ final model, and both were refuted.
 
 Not checked by the model: liveness, two different slots, and a restore of old metadata. The simulator
 moves any slot, and a directed test covers the restore.
+
+## The steps of a replacement
+
+| Step | When | Effect |
+|---|---|---|
+| Fence | Both other stores serve, and have not reached the third for `spare_timeout_s` (60) | The spare becomes the slot's candidate. The slot counts toward no quorum |
+| Copy | Both other stores have stored that epoch | The candidate copies everything from both |
+| Promote | It lacks nothing | It holds the slot, and catches up like a restarted store |
+| Or cancel | The old store responds, or the candidate is down or full for `spare_timeout_s` | The slot is unchanged |

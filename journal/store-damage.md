@@ -72,3 +72,8 @@ Six tests of `damaged_disk_test.cc` were run on the earlier code and did not pas
 replaced segments, removed index files, a corrupt index beside empty peers, quarantine, and the cached
 payload. The tests of the identity file, access, full and frozen disks, the paused peer, topologies and
 the misdirected address were written with their fixes, and not run before them.
+
+## Reserve files
+
+If another program takes the free-space reserve too, the store removes its `reserve` file and reopens its index, so
+deletions still commit. `startup-reserve` goes if the index cannot be opened otherwise.

@@ -59,3 +59,18 @@ requests have shared. The port and the batching were not measured apart.
 A payload is received into one buffer, which the payload cache and the responses share. One copy
 remains, into the buffer for direct I/O. It was 2% of all samples of `store_benchmark jobs --size
 1000000 --rate 100`, client included, so writing from the received buffer was not built.
+
+## Implementation details
+
+A client sends to one more replica when one fails or is slow: after 25 ms plus 1 s per 64 MB, or four
+times the recent average latency if that is longer. Later operations try that replica last.
+
+The coordinator's job records and deletions of 5 ms travel as one request. They, and the third copy
+of an object of 256 KiB or more, wait up to 50 ms for another write's commit. A write that arrives alone
+commits at once. While concurrent writes share commits, a store starts at most one every 8 ms.
+
+Inputs and results below 8 MiB are written with direct I/O where the file system has it. The replica
+that clients read first keeps each in memory until its first read, for at most 10 s and 256 MiB in
+total. The scrubber also reads with direct I/O, so the page cache is left to keys.
+
+A store has one event loop, up to 8 threads for the disk, 2 for hashing, and RocksDB's.

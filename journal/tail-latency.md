@@ -82,3 +82,7 @@ bounds that, so placement can only avoid optional transfers, and it starts no pr
 loads read from the stores. Simulated on 20 workers at 20,000 jobs a minute, p99 was 6.1 to 6.7 s; an earlier
 run of `bounded-hash-slices` gave 14 to 18 s. Serving the most popular tenant's load first, instead of all at
 once, was not tried.
+
+## Size classes
+
+A tenant's jobs of up to 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately.

@@ -70,3 +70,8 @@ stores would have made a takeover wait for them. Instead the metadata node that 
 writes a random marker. A sole voter accepts that transaction of one operation but no coordinator's,
 so the marker precedes every later takeover. It is written at every such start, not only a forced
 one, so a crash between the override and the write cannot skip it.
+
+## What the quotas do not count
+
+Jobs that finished under release 0.1.0 are not counted. A new
+coordinator counts the inputs of open jobs, but not earlier repeated or abandoned uploads.

@@ -66,3 +66,8 @@ Of 8,000 random circuits, 6,539 compile, as many as before, and all stay within 
   score's rotations on 6 limbs then take 40 transforms instead of 49, but read 56 key limbs instead of
   42. A rotation at the top level has no prime to borrow, which is why OpenFHE's four digits remain
   close there.
+
+## The rule
+
+With a chain key, a digit has two primes in a relinearization or giant step if that adds at most 8 times the noise of the
+following rescale and the plan still meets `max_error`. Otherwise it has one.

@@ -99,3 +99,42 @@ verify keys. Receiving, decrypting and hashing the keys took about a tenth.
 
 Neither is in the product. The second needs idle cores, and the machine had a load of about 100 on 32, so its result
 says little. Measure it on a worker's own machine before rejecting it.
+
+## Rules of leases and expansions
+
+A lease pins a prefix of each key. A chain key has one segment per limb, and a hybrid key is one segment. Tasks share leased segments, and unleased ones stay until their
+memory is needed; the scheduler names the victims, and otherwise the least recently used go first. Only missing segments are fetched, with one transfer per key at a time and four
+per worker, for the task of the lowest rank first. A prefetch has the rank of a typical task, and ends
+when a task is waiting for memory.
+
+The scheduler may name a peer for a key. Whatever that peer does not deliver correctly comes from
+the stores. A peer that fails, or does not respond within 0.5 s plus 0.1 s per MB, is not asked for 5 s.
+
+Half of a key is uniform and can be expanded from a seed. Under `worker.key_storage=auto`, a key is loaded
+without that half, and each operation expands what it reads. The worker caches the **expansion** of a key in
+the part of the key budget that other keys do not need:
+
+| Event | Effect |
+|---|---|
+| Each key of a task has had four leases, and their expansions fit | The expansions are charged and leased with the keys. Each operation then caches one more segment |
+| They fit only without segments that were unused for 60 s | Those segments are evicted |
+| A lease needs memory | Unleased expansions are evicted before any key, least recently used first |
+| A lease has to wait, or evicts a segment that was used within 60 s | No task leases expansions for 10 s, so that all of them can be evicted |
+
+Streamed tasks and prefetches expand nothing, and peers receive the same bytes in every form. A worker's resident
+and peak key bytes include expansions. The sizes in a job's trace and the bytes per tenant in `cluster top` do not.
+
+## Shares of the workspace
+
+| Share | Use |
+|---|---|
+| 1/16, at most 64 MiB | Buffers of incoming keys |
+| 1/16, at most 64 MiB | Buffers of keys sent to peers. When they are full, the peer uses the stores |
+| 1/8, at most 512 MiB | Freed limbs kept for reuse |
+| What exceeds the minimums of the next section | Manifests, plans and tables |
+| The rest | Inputs, ciphertexts, results, intermediate values and encoded constants |
+
+A task that does not fit encodes its constants for each operation, and then splits its hoisted rotations and uses one thread.
+
+A task waits for room before it reads its manifest and plan or builds its tables. One that exceeds its
+limit is loaded when no other is in use, and its tasks charge the excess to the workspace as far as that has room.

@@ -21,8 +21,7 @@ absl::StatusOr<std::string> InjectFault(const deployment::LocalCluster& cluster,
   const bool is_kill = event.kind == EventKind::kKill;
   KL_RETURN_IF_ERROR(is_kill ? cluster.KillNodes({*name}) : cluster.SignalNode(*name, SIGSTOP));
   RunClock().SleepUntil(kFaultSeconds, stop);
-  const absl::Status status =
-      is_kill ? cluster.StartNodes({*name}) : cluster.SignalNode(*name, SIGCONT);
+  absl::Status status = is_kill ? cluster.StartNodes({*name}) : cluster.SignalNode(*name, SIGCONT);
   // An overlapping fault may have killed the paused node, and will restart it.
   if (is_kill && !status.ok()) return status;
   return *name;

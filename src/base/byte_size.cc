@@ -16,11 +16,10 @@ absl::StatusOr<uint64_t> ParseByteSize(std::string_view text) {
   static const std::map<std::string, double> kUnits = {
       {"", 1},      {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},
       {"tb", 1e12}, {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40}};
-  const char* const end = text.data() + text.size();
   double value = 0;
-  const auto [unit_begin, error] = std::from_chars(text.data(), end, value);
-  const auto unit = kUnits.find(absl::AsciiStrToLower(
-      absl::StripAsciiWhitespace({unit_begin, static_cast<size_t>(end - unit_begin)})));
+  const auto [unit_begin, error] = std::from_chars(text.begin(), text.end(), value);
+  const auto unit = kUnits.find(
+      absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(unit_begin, text.end()))));
   if (error == std::errc() && unit != kUnits.end() && value >= 0 && value * unit->second < 0x1p62) {
     return static_cast<uint64_t>(value * unit->second);
   }

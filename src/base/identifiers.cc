@@ -76,7 +76,7 @@ std::string QuoteText(std::string_view text) {
   size_t length = std::min(text.size(), kMaxLength);
   // A cut inside a UTF-8 sequence would make the message invalid in a protobuf string.
   while (length > 0 && length < text.size() && (text[length] & 0xC0) == 0x80) --length;
-  return fmt::format("\"{}{}\"", absl::Utf8SafeCEscape({text.data(), length}),
+  return fmt::format("\"{}{}\"", absl::Utf8SafeCEscape(std::string(text.substr(0, length))),
                      length < text.size() ? "..." : "");
 }
 

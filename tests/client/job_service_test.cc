@@ -147,7 +147,7 @@ class JobServiceTest : public testing::Test {
 
   static absl::StatusOr<JobResult> RunAsync(JobService& jobs, const MemoryBatch& batch) {
     return AwaitResult<absl::StatusOr<JobResult>>(
-        [&](auto done) { jobs.SubmitAndWaitAsync(batch, done); });
+        [&](auto done) { jobs.SubmitAndWaitAsync(batch, std::move(done)); });
   }
 
   const test::TestAuthority authority_{};

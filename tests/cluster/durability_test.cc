@@ -47,6 +47,7 @@ TEST(SpareStoreTest, ARestartAfterALostStoreIsNoOutage) {
   std::vector<v1::NodeDescription> nodes = cluster.GetDirectory().GetNodes();
   std::erase_if(nodes, [](const v1::NodeDescription& node) { return node.name() == "store-1"; });
   std::vector<std::string> names;
+  names.reserve(nodes.size());
   for (const v1::NodeDescription& node : nodes) names.push_back(node.name());
   ASSERT_EQ(cluster.GetProcesses().KillNodes(names), absl::OkStatus());
   ASSERT_EQ(cluster.GetProcesses().StartNodes(names), absl::OkStatus());

@@ -34,7 +34,7 @@ absl::Status CompareEngines(const EngineBenchmarkOptions& options) {
   }
 #endif
   KL_ASSIGN_OR_RETURN(const auto report, RunEngineBenchmark(options, std::move(peers)));
-  std::cout << report.dump(2) << std::endl;
+  std::cout << report.dump(2) << '\n' << std::flush;  // std::quick_exit does not flush.
   return absl::OkStatus();
 }
 

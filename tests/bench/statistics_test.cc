@@ -168,9 +168,9 @@ TEST(ShardTest, RefusesMissingRepeatedAndForeignShards) {
 }
 
 TEST(ShardTest, ATenantStaysOnOneShardUnlessItExceedsThatShardsPart) {
-  std::vector<Event> even;
+  std::vector<Event> even(3000);
   std::vector<Event> skewed(3000);
-  for (uint32_t i = 0; i < 3000; ++i) even.push_back({.tenant_index = i % 6});
+  for (uint32_t i = 0; i < even.size(); ++i) even[i].tenant_index = i % 6;
   for (uint32_t index = 0; index < 3; ++index) {
     for (const Event& event : SelectShardEvents(even, {index, 3})) {
       EXPECT_EQ(event.tenant_index % 3, index);

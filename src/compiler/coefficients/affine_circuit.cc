@@ -33,8 +33,9 @@ class MapComposer {
 
   bool AddNode(const CircuitNode& node) {
     std::optional<LinearMap> map = Compose(node);
-    if (map) maps_.push_back(*std::move(map));
-    return map.has_value();
+    if (!map) return false;
+    maps_.push_back(*std::move(map));
+    return true;
   }
 
   const LinearMap& GetMap(size_t node_index) const { return maps_[node_index]; }

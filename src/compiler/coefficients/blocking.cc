@@ -103,7 +103,8 @@ double EstimateCost(const AffineCircuit& circuit, const ckks::Parameters& parame
   }
   size_t row_count = 0;
   for (const LinearMap& map : circuit.outputs) row_count += map.bias.size();
-  const double chunk_count = std::ceil(static_cast<double>(record_count) / (degree / stride - 1));
+  const size_t records_per_chunk = degree / stride - 1;
+  const double chunk_count = std::ceil(static_cast<double>(record_count) / records_per_chunk);
   const double bit_count =
       (record_count + chunk_count) * (circuit.centers.size() * kInputBits + row_count * kC0Bits) +
       chunk_count * operand_counts.size() * degree * kC1Bits;

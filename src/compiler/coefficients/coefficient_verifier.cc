@@ -108,7 +108,8 @@ class CoefficientVerifier {
     const double step_variance =
         ckks::GetKeyNoiseVariance(parameters_, ckks::GetKeyShape(parameters_, product.key())) +
         ckks::GetRoundingVariance(parameters_);
-    return (product.constants_size() / instruction.operands_size() - 1) * step_variance;
+    const int step_count = product.constants_size() / instruction.operands_size();
+    return (step_count - 1) * step_variance;
   }
 
   OutputError VerifyRow(const v1::Instruction& instruction, const v1::PlanOutput& block,

@@ -57,6 +57,7 @@ class SparseSearch {
     for (size_t index = 1; index < best.giants.size(); ++index) TryGiants(index, candidates, best);
     CoverOffsets(best.giants);
     std::vector<size_t> giants;
+    giants.reserve(offsets_.size());
     for (size_t index = 0; index < offsets_.size(); ++index) {
       giants.push_back(Subtract(offsets_[index], babies_[index]));
     }

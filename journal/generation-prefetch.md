@@ -58,3 +58,14 @@ attempts all missed, which would have aborted the run.
 
 The misses come in runs because each attempt leaves the pool in the state that causes the next one. Both are faults of
 the system: a busy pool committed a generation with cold keys. With the case and its seed unchanged, 30 of 30 attempts then hit, against 19 of 30.
+
+## What etcd records of a new generation
+
+| Step | Recorded in etcd |
+|---|---|
+| The client uploads keys; the gateway validates them | The upload, before its first object |
+| Workers load the new keys, for at most 15 s (not with `--immediate`) | |
+| Commit: the new generation is admitted and the old one refused | `current`, `retiring`, whether it drains |
+| Old jobs finish or reach their own timeouts. With `--immediate` they fail with `STALE_GENERATION` | Their outcomes |
+| Workers drop the old keys and tasks; unresponsive ones get 1 s | |
+| Acknowledgment | `retiring` is cleared and its keys become collectable |

@@ -40,3 +40,8 @@ those tombstones.
 A job with no retry, hedge, cancellation or failover has no losing attempt and costs nothing here.
 Otherwise the ranges around its winning results are deleted. Listing and deleting the losers would
 miss a cut-off worker that writes later; a range tombstone refuses that write.
+
+## Range deletions
+
+A tenant's admission numbers increase, so one range deletion every 2 s covers most inputs. The results of losing
+attempts go by deleting the ranges around the winning results.

@@ -23,3 +23,8 @@ In the simulator, with eight workers of four threads at 60% of their capacity an
 | Two of four workers 3 times slower, at light load | 0.32 s | Below 0.15 s |
 
 None of this was run on separate machines.
+
+## Thresholds
+
+A worker is slow if it computes five times slower than the pool, or its inputs and results take 0.25 s plus five times
+the pool's delay. It gets no work for 3 s, doubling up to 24 s while it stays slow.

@@ -86,3 +86,7 @@ once, was not tried.
 ## Size classes
 
 A tenant's jobs of up to 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately.
+
+## Copies under load
+
+A copy is added once idle core time exceeds twice its cost. The multiple rises once a third of the workers are receiving keys.

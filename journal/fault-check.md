@@ -228,3 +228,60 @@ The build whose client sends its seed is now also caught inside the log segments
 - The run on several hosts was not repeated, so log segments have not been tested under power loss.
 - An expansion that is charged, but not freed at its eviction, has no broken build.
 - The new cases have not run under a sanitizer or on 2 cores. Sanitizer builds skip the one for expansions.
+
+## After the known faults of 0.3.0
+
+Model-checked: a model that wrote none of the servers' code took the promises from the design, the changelog
+and the manuals. It read server source only to write the broken builds and to diagnose results.
+
+The check of 0.3.0 passed although that release broke its promises in reproduced sequences. Its faults were
+total (a node was cut off from everything, or from a random half), lasted at most 4 s, and were undone before
+anything was required. A leader that served nobody for 4 s looked like any other pause.
+
+### Decisions
+
+**Hold the fault until a probe passes.** The alternative, longer random faults, costs their whole duration each
+time and still cannot tell a takeover from the end of the fault. A probe runs 12 new jobs, reads archived results
+and waits for the load's open jobs, within 60 s. Most take under 5 s, so partial partitions fit the short run.
+A missed probe is recorded and the run continues.
+
+**Flip chosen bits, and wait for the repair.** Random flips mostly hit free space or content that is never read
+again. They run too, but the directed cases find a sample of a key, constant, input, result or retention period
+in a process or on a disk, and fail if they find none. A repair is observed, not assumed: the original bytes
+are back on that disk, or the worker's counter has risen.
+
+**DNAT for wrong addresses, a token bucket for slow links.** Changing the topology would need restarts and would
+not reach open connections. The test machine's kernel has no `netem`, so links have a queue of 1 s, but no
+loss or fixed delay.
+
+**Long cases are divided among the four clusters,** and the short run keeps every earlier case. Each patch now
+names the cases that must expose it, instead of each promise, so a broken build runs one or two.
+
+| Stricter rule | Before |
+|---|---|
+| The client may reject a result only within 60 s after that worker's memory was damaged | For the rest of the run |
+| A job may fail with `STALE_GENERATION` only beside an immediate regeneration | Checked in one case |
+| No job may fail during a probe or a rolling restart | Any reported failure was permitted |
+| Repeated decryptions give equal values | Not checked; the client added no noise |
+
+### Cases that had become wrong
+
+| Case | What changed | Replacement |
+|---|---|---|
+| Overwritten resident keys | It repeated until a peer had fetched the wrong keys. A worker now verifies a key before a peer gets it, so it aborted after 10 attempts | The worker's refusal also proves that a peer asked. The peers' jobs must still succeed |
+| Submissions with one store left | Jobs no longer start early | The same requirement, renamed. Its jobs have one record count, because another count needs another plan, which cannot be fetched without a quorum |
+| The burst | The dominant tenant and the limit of 4,096 waiting inputs are gone. A gateway refuses after 2 s of waiting, and one of three runs had no refusal | The burst is encrypted before the stores pause, and 16 more jobs follow after 3 s |
+| Every case about key budgets | Fixed parameter sets got hybrid keys. The deep network at `model-4096` went from 217 to 52 MB, and at `model-512` from 27 to 4.8 MB, so the load's keys would have fitted one worker. **No test would have failed** | The earlier tenants ask for chain keys, a new one exceeds the budget with hybrid keys, and a rule fails if the keys shrink again |
+
+The load now repeats a call after `DISK_FULL`, which the checker already counted as indefinite, and after a failed
+fetch of a batch's plan, which ended one run.
+
+### Review of the other changes to the check
+
+Six commits changed `tests/faults` between 0.3.0 and this work. They renamed, followed the new key format, and read
+the stores with the operator's certificate. None changed a limit, a timing, the workload, a seed or a rule. One
+deleted the broken build that accepts a job at its early start, together with that mechanism. The case that kills
+the leader during a prefetch is unchanged: its misses were a fault of the scheduler
+([generation-prefetch.md](generation-prefetch.md)). The one loosening came from outside, with the hybrid keys above.
+
+### Findings

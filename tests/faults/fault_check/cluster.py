@@ -120,6 +120,11 @@ class Cluster:
         program = self.programs / "keylease"
         return run_command(program, "cluster", command, self.directory, *arguments)
 
+    def get_retention_s(self, tenant: str) -> int:
+        command = ("tenant", "list", "--cluster", self.directory, "--json")
+        tenants = json.loads(run_command(self.programs / "keylease", *command))["tenants"]
+        return int(next(entry["retention_s"] for entry in tenants if entry["name"] == tenant))
+
     def start_node(self, name: str, clock_skew_s: int = 0) -> None:
         environment = dict(os.environ)
         if clock_skew_s != 0:

@@ -101,6 +101,12 @@ def check_results_survive(history: History) -> Violations:
                 yield f"{job} was acknowledged, but the audit got {audits[-1]}"
 
 
+def check_retention_is_unchanged(history: History) -> Violations:
+    for event in history.list_events("retention"):
+        if event["actual_s"] != event["expected_s"]:
+            yield f"a flipped bit on {event['node']} changed a retention to {event['actual_s']} s"
+
+
 def check_inputs_survive(history: History) -> Violations:
     """A job may fail for lost data only if its tenant's stored keys were overwritten."""
     damaged_tenants = {
@@ -462,6 +468,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     ],
     "P2": [
         check_results_survive,
+        check_retention_is_unchanged,
         check_inputs_survive,
         check_acknowledgments_need_two_stores,
         check_acceptances_need_quorums,

@@ -14,6 +14,8 @@ RETENTION_OF_24_DAYS = "18858080012080f524"
 RETENTION_OF_5_SECONDS = "18858080002080f524"
 # A multiple of the records in a ciphertext, so that a plan can leave no room for a known answer.
 RECORD_COUNT = 32
+# Their input exceeds the 32 KiB up to which it travels with the task instead of through a store.
+STORED_RECORD_COUNT = 128
 # Of a little-endian double, these bits change the value by 0.4% to 50%.
 HIGH_MANTISSA_BITS = range(44, 52)
 # In a residue of any prime, or in a ciphertext.
@@ -84,7 +86,9 @@ def flip_cached_inputs(testbed: Testbed) -> None:
         with cluster.pause_nodes(WORKERS):
             for name in STORES:
                 with load.collect_calls(tenant) as calls:
-                    load.start_submissions(tenant, "matrix_product", 6).result(STEP_TIMEOUT_S)
+                    load.start_submissions(
+                        tenant, "matrix_product", 6, record_count=STORED_RECORD_COUNT
+                    ).result(STEP_TIMEOUT_S)
                 samples = [call["input_sample"] for call in calls if "input_sample" in call]
                 # Inputs go to two stores, and only one of them caches each.
                 if flip_bit(testbed, samples, f"pid:{cluster.get_process_id(name)}", LOW_BITS):
@@ -149,12 +153,16 @@ def flip_retention(testbed: Testbed, name: str, *, restarts_cluster: bool) -> No
     cluster, load = testbed.cluster, testbed.load
     database_path = cluster.disks[name].path / "etcd/member/snap/db"
     wait_until(lambda: load.search_bytes(RETENTION_OF_24_DAYS, database_path), "a checkpoint")
+    retention_s = cluster.get_retention_s("retained")
     testbed.record_fault("flip_retention", name)
     stopped_nodes = list_nodes() if restarts_cluster else list_nodes("coordinator")
     with cluster.kill_nodes(stopped_nodes):
         if load.search_bytes(RETENTION_OF_24_DAYS, database_path, RETENTION_OF_5_SECONDS) == 0:
             raise RuntimeError(f"{database_path} has no retention of 24 days")
     testbed.probe_service(f"the database of {name} has a flipped bit")
+    cluster.log.append_event(
+        "retention", node=name, expected_s=retention_s, actual_s=cluster.get_retention_s("retained")
+    )
     testbed.expect_condition(
         lambda: load.search_bytes(RETENTION_OF_24_DAYS, database_path), f"the repair of {name}"
     )

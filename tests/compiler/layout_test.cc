@@ -2,6 +2,7 @@
 #include "compiler/analysis/job_cost.h"
 #include "plan/noise_budget.h"
 #include "plan/ports.h"
+#include "plan/task_memory.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/random_circuit.h"
 
@@ -69,6 +70,22 @@ TEST(LayoutTest, AMatrixTakesOneKeyAndShorterBlocksForLargerBatches) {
     EXPECT_EQ(result.GetKeyCount(), stride > 1 ? 1 : 0);
   }
   EXPECT_EQ(previous_stride, 1);
+}
+
+TEST(LayoutTest, AMatrixFitsTheMinimumWorkspaceInEveryBatchClass) {
+  // What one task may use of a worker's minimum workspace of 64 MiB.
+  constexpr uint64_t kTaskWorkspaceBytes = uint64_t{48} << 20;
+  for (const size_t length : {48, 64, 100}) {
+    const Circuit circuit = MakeChain(length, -1, 1, {MakeDenseLayer(length, length)});
+    for (uint64_t record_count = 1; record_count <= 1 << 16; record_count *= 2) {
+      const v1::Plan plan = Compile(circuit, {}, {.record_count = record_count}).value();
+      ASSERT_TRUE(plan.has_coefficient_layout());
+      const uint32_t chunk_count = plan::GetPartChunkCount(plan, record_count, 0);
+      EXPECT_LE(plan::GetTaskMemory(plan, {0}, chunk_count).GetMinBytes(), kTaskWorkspaceBytes)
+          << "length " << length << ", record_count " << record_count << ", constant_bytes "
+          << plan.stages(0).constant_bytes();
+    }
+  }
 }
 
 TEST(LayoutTest, AMatrixWithoutItsKeyTakesOneColumnPerCiphertext) {

@@ -11,8 +11,13 @@
 namespace keylease::compiler {
 namespace {
 
-// These bound a task's memory and the plan's size.
-constexpr size_t kMaxPolynomialBytes = size_t{96} << 20;
+// Bounds on the polynomials that plan::GetTaskMemory counts for one chunk: per input block, per
+// output block, and for temporary values and the key switch.
+constexpr size_t kInputPolynomialCount = 6;
+constexpr size_t kOutputPolynomialCount = 8;
+constexpr size_t kTemporaryPolynomialCount = 48;
+
+// These bound the plan's size.
 constexpr size_t kMaxWeightBytes = size_t{4} << 20;
 constexpr size_t kBlockWeightBytes = 3;
 constexpr size_t kScalarWeightBytes = 16;
@@ -94,10 +99,12 @@ double EstimateCost(const AffineCircuit& circuit, const ckks::Parameters& parame
   }
   const size_t stride = blocking.record_stride;
   const size_t constant_count = stride == 1 ? 0 : pair_count * blocking.GetStepCount();
-  const size_t polynomial_count = 2 * (input_count + operand_counts.size()) + constant_count;
+  const size_t polynomial_count = kInputPolynomialCount * input_count +
+                                  kOutputPolynomialCount * operand_counts.size() +
+                                  kTemporaryPolynomialCount + constant_count;
   const size_t weight_bytes =
       stride == 1 ? pair_count * kScalarWeightBytes : constant_count * stride * kBlockWeightBytes;
-  if (polynomial_count * degree * sizeof(uint64_t) > kMaxPolynomialBytes ||
+  if (polynomial_count * degree * sizeof(uint64_t) > kMaxCoefficientTaskBytes ||
       weight_bytes > kMaxWeightBytes) {
     return INFINITY;
   }

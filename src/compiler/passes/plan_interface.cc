@@ -1,12 +1,14 @@
 #include "compiler/passes/plan_interface.h"
 
 #include "base/byte_size.h"
+#include "compiler/coefficients/blocking.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/known_answers.h"
 #include "compiler/passes/result_compaction.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/task_memory.h"
 
 namespace keylease::compiler {
 namespace {
@@ -84,6 +86,11 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
   // A result part may be twice as large, because results are not seeded.
   const uint64_t chunk_bytes = std::max(input_bytes, plan.is_per_batch() ? 0 : output_bytes / 2);
   plan.set_chunks_per_part(std::max<uint64_t>(1, kTargetPartBytes / chunk_bytes));
+  while (plan.has_coefficient_layout() && plan.chunks_per_part() > 1 &&
+         plan::GetTaskMemory(plan, {0}, plan.chunks_per_part()).GetMinBytes() >
+             kMaxCoefficientTaskBytes) {
+    plan.set_chunks_per_part(plan.chunks_per_part() - 1);
+  }
   const uint64_t capacity = plan::kMaxPartCount * plan.chunks_per_part() * plan.records_per_chunk();
   plan.set_max_records(circuit.max_records == 0 ? capacity
                                                 : std::min(capacity, circuit.max_records));

@@ -101,6 +101,7 @@ The reviews were done by models.
 - [sanitizers](sanitizers.md): sanitizers with uninstrumented libraries
 - [new-user-check](new-user-check.md): the manual, run from a fresh clone
 - [review-servers](review-servers.md): the server roles
+- [review-cryptography](review-cryptography.md): parameters, randomness and the noise analysis
 - [review-compiler-and-client](review-compiler-and-client.md): the compiler, the client and the commands
 - [review-data-path-and-limits](review-data-path-and-limits.md): the data path and the limits
 - [review-engine-and-placement](review-engine-and-placement.md): the evaluator and placement

@@ -122,3 +122,5 @@ In a report, `resubmitted_count` counts resubmissions after a new generation, an
 `OVERLOADED`. `driver_lag_p99_s` runs from scheduled arrival to submission, and is part of the latency. In `circuits`,
 `service_s` runs from acceptance to outcome and `dispatch_s` to the first task. `time_series` has resident keys only
 for clusters of up to 100 nodes.
+
+A run stops early if a probe can no longer pass, no job ends for a minute, or `--drain-timeout` expires.

@@ -299,3 +299,10 @@ more to validate it. It passes a result to gRPC without a copy.
 Each end of a frame link copies a byte three times: to or from OpenSSL's record buffer, a 256 KiB
 ciphertext buffer, and the socket. A store copies a payload once
 more, into an aligned buffer for the disk. A receiver sleeps until most of a large frame has arrived.
+
+| What | Bound |
+|---|---|
+| Unfinished requests of one connection | 64 MiB, each counting as at least 16 KiB. The server then stops reading |
+| Unsent responses of one connection | 1 MiB, with the same effect |
+| A call without a response | 5 s, plus 1 s per 4 MiB outstanding. Its connection then fails |
+| A link to the coordinator without a message | 10 s. Each end sends a heartbeat every 0.4 s |

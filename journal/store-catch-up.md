@@ -76,3 +76,18 @@ way out and built none.
 
 Without a third party the two failures exclude each other. If A and B may acknowledge a write without C,
 then B with an old disk and C cannot know of it.
+
+## The client's operations
+
+| Operation | Replicas | Outcome |
+|---|---|---|
+| Put | 2 of 3 fsync | Equal content again succeeds. Other content is `ALREADY_EXISTS`; a deleted name is `DELETED` |
+| PutInAnyGroup | The same | For inputs, keys and results. Tries the groups in rendezvous order, those that are full or have no quorum last. `DISK_FULL` only if all are full |
+| Get, GetRange | Any one whose bytes verify | A corrupt copy is reported and the next replica is read. `DATA_LOSS` if none verifies |
+| Stat, GetByName | 2 that agree | `DELETED` if either has a tombstone. `NOT_FOUND` only if two caught-up replicas have nothing |
+| List | 2 | Their objects minus their tombstones |
+| Delete, DeleteRange | 2 of 3 fsync | Permanent. Later writes to the names are refused |
+
+Anything less than a quorum is `UNAVAILABLE` after 10 s plus 1 s per 4 MiB, and a write that failed
+so may still take effect. A read by reference may return a deleted object from a replica that has
+not seen the deletion yet.

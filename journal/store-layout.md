@@ -53,3 +53,13 @@ The design load of 5,000 jobs/s on one group was not shown. Here the three repli
 that wrote 443 MB/s with `dd`, and that load needs over 1 GB/s. The highest rate tried was 2,000
 jobs/s with 128 KiB inputs, which the first version did not sustain; 1,500 with 70 KB inputs ran at
 1,412 to 1,497.
+
+## Limits
+
+| Limit | Value |
+|---|---|
+| Object | 512 MiB; a store holds it in memory while receiving it |
+| Name | 1,024 bytes |
+| List | 1,000 objects per call, with the content of those up to 16 KiB |
+| Change log | What a peer has not yet applied, plus up to 48 MiB; 512 MiB in all. A peer that is further behind compares every name |
+| The index | A 32 MiB cache, 80 MiB of write buffers, 256 open files and 128 MiB of write-ahead log |

@@ -27,3 +27,12 @@ At 30 s, verification took 2% of a worker's CPU time in `full-size` at `full` wi
 about 9 GB/s. 45 s leaves time for a pass over 12 GB and for the fetch within a minute.
 Each of its tests, and each of `catalog_test.cc`, was seen to fail with its check removed from the new code. None ran
 against the earlier worker, whose tests needed real threads and time.
+
+## When each item is verified
+
+| Item | Verified |
+|---|---|
+| Plan | After every task, before its outputs leave the worker; each constant also when it is encoded |
+| Encoded constants | After every task whose ciphertexts may lack a known answer; otherwise at a use after 45 s |
+| NTT and encoder tables | After every task, and after a constant is encoded. They are rebuilt in place |
+| Key | In the background after a use, at most every 45 s; and before a peer gets it |

@@ -138,3 +138,13 @@ A task that does not fit encodes its constants for each operation, and then spli
 
 A task waits for room before it reads its manifest and plan or builds its tables. One that exceeds its
 limit is loaded when no other is in use, and its tasks charge the excess to the workspace as far as that has room.
+
+The process stays within the two budgets plus an overhead that grows neither with the load nor with the tenants:
+
+| Overhead | Limit |
+|---|---|
+| The program, its connections and the tables of the built-in parameter sets in use | 18 MB of tables at `full` |
+| Manifests | 8 MiB, or 1/128 of the workspace budget |
+| Plans | 32 MiB, or 1/16 of the workspace budget |
+| Tables of custom parameter sets | 64 MiB, or 1/16 of the workspace budget. A set's keys are evicted with its tables |
+| Transfers | One key segment in each direction, if that is larger than the transfer buffers |

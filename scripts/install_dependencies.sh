@@ -4,13 +4,13 @@ set -euo pipefail
 
 build_packages=(
   ca-certificates ccache clang-19 cmake make mold ninja-build pkg-config
-  etcd-server libabsl-dev libasio-dev libb2-dev libcli11-dev libcsv-dev libgcrypt20-dev
-  libgrpc++-dev libprotobuf-dev librocksdb-dev
+  etcd-server libabsl-dev libasio-dev libb2-dev libclang-rt-19-dev libcli11-dev libcsv-dev
+  libgcrypt20-dev libgrpc++-dev libprotobuf-dev librocksdb-dev
   libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler
   protobuf-compiler-grpc zlib1g-dev libcurl4-openssl-dev libcivetweb-dev libjemalloc2
 )
 test_packages=(
-  clang-format-19 clang-tidy-19 git iproute2 libbenchmark-dev libclang-rt-19-dev libgmock-dev
+  clang-format-19 clang-tidy-19 git iproute2 libbenchmark-dev libgmock-dev
   libgtest-dev librapidcheck-dev locales nftables patch python3-dev python3-venv spin
 )
 

@@ -80,5 +80,6 @@ void BindBatches(nb::module_& module);
 void BindCircuits(nb::module_& module);
 void BindClient(nb::module_& module);
 void BindCluster(nb::module_& module);
+void BindScorer(nb::module_& module);
 
 }  // namespace keylease::python

@@ -229,8 +229,7 @@ void BindClient(nb::module_& module) {
   using Text = const std::string&;
   nb::class_<Client>(module, "Client")
       .def_static("open", OpenClient, ReleaseGil())
-      .def(
-          "close", [](Client& self) { self.GetGatewayPool().Shutdown(); }, ReleaseGil())
+      .def("close", &Client::Close, ReleaseGil())
       .def(
           "register_circuit",
           [](Client& self, Text json) { return Unwrap(self.RegisterCircuit(json)); }, ReleaseGil())

@@ -35,4 +35,5 @@ NB_MODULE(_core, module) {
   keylease::python::BindBatches(module);
   keylease::python::BindClient(module);
   keylease::python::BindCluster(module);
+  keylease::python::BindScorer(module);
 }

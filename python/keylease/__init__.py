@@ -33,6 +33,7 @@ from keylease.errors import (
 from keylease.estimators import convert_sklearn
 from keylease.inputs import Input
 from keylease.result import Result
+from keylease.scorer import Scorer
 from keylease.seal import SealSecret
 from keylease.values import Value, exp, sigmoid, tanh
 
@@ -68,6 +69,7 @@ __all__ = [
     "Plan",
     "PlanMismatchError",
     "Result",
+    "Scorer",
     "SealSecret",
     "StaleGenerationError",
     "UnavailableError",

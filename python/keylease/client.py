@@ -20,6 +20,7 @@ from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit, resolve_parameters
 from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError
 from keylease.result import Result
+from keylease.scorer import Scorer
 from keylease.seal import LockedSealSecret, SealSecret
 
 # Takes the phase, such as "encrypting", the completed count and the total count.
@@ -240,6 +241,16 @@ class Client:
             is_stopped.set()
             starters.shutdown(cancel_futures=True)
             finishers.shutdown(cancel_futures=True)
+
+    def create_scorer(self, circuit: Circuit | str, *, timeout: float | None = None) -> Scorer:
+        """Return a scorer, which combines concurrent calls of one record each into shared jobs.
+
+        It keeps the version that a name means now. Circuits with `sum_records` are refused.
+        """
+        with limit_time(timeout):
+            if isinstance(circuit, str):
+                return Scorer(self, self._connection.get_circuit(circuit))
+            return Scorer(self, circuit.json_text)
 
     def submit(
         self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None

@@ -4,6 +4,7 @@ TenSEAL's binding is used because it can save SEAL's seeded forms. It compresses
 """
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -99,6 +100,14 @@ def test_job_runs_without_a_secret_outside_seal(client, tmp_path, parameters, is
     assert client.import_seal_keys(parameters, saved_keys).generation == 1
     assert_runs_within_bound(client)
     assert not (client.home / "secrets").exists()
+
+
+def test_scorer_uses_the_secret_in_seal(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    with ThreadPoolExecutor(8) as pool:
+        results = list(pool.map(client.create_scorer(POWER).score, SPECTRA[:16]))
+    for result, expected in zip(results, POWER.evaluate(SPECTRA[:16])["output"], strict=True):
+        assert abs((result["output"] - expected).view(np.float64)).max() <= result.error_bound
 
 
 def test_row_labels_are_bound_without_a_secret_outside_seal(client, tmp_path):

@@ -19,6 +19,7 @@ using Calls = GatewayPool::Calls;
 
 constexpr size_t kMaxCachedPlanCount = 64;
 constexpr size_t kMaxCachedSecretKeyCount = 16;
+constexpr std::chrono::seconds kCloseTimeout{2};
 
 absl::StatusOr<v1::ClientConfig> ReadClientConfig(const std::filesystem::path& home_directory) {
   const std::filesystem::path path = home_directory / "client.json";
@@ -106,7 +107,12 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
       jobs_(*gateways_, &label_store_),
       labels_(home_directory, keyring_, label_store_, jobs_) {}
 
-Client::~Client() { gateways_->Shutdown(); }
+Client::~Client() { Close(); }
+
+void Client::Close() {
+  jobs_.WaitForDeletions(kCloseTimeout);
+  gateways_->Shutdown();
+}
 
 absl::StatusOr<v1::GetTenantResponse> Client::GetTenant() {
   return gateways_->Call(&Calls::GetTenant, v1::GetTenantRequest());

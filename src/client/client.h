@@ -44,8 +44,11 @@ class Client {
   // Reads `client.json` and the certificates in a tenant's home directory. Connects at first use.
   static absl::StatusOr<std::unique_ptr<Client>> Open(const std::filesystem::path& home_directory,
                                                       const ClientOptions& options = {});
-  // Ends the asynchronous waits with CANCELLED. Their jobs continue.
   ~Client();
+
+  // Waits briefly for background deletions, then ends all current and later calls with CANCELLED.
+  // Their jobs continue. The destructor calls it.
+  void Close();
 
   const KeyService& GetKeyService() const { return keys_; }
   JobService& GetJobService() { return jobs_; }

@@ -192,6 +192,26 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
   return not_found;
 }
 
+void JobService::DeleteAsync(const std::string& job_id) {
+  v1::DeleteJobsRequest request;
+  request.add_job_ids(job_id);
+  {
+    const std::lock_guard lock(mutex_);
+    ++deletion_count_;
+  }
+  const ScopedDeadline no_deadline = ScopedDeadline::Suspend();
+  gateways_.CallAsync(&Calls::DeleteJobs, std::move(request), [this](const auto& /*response*/) {
+    const std::lock_guard lock(mutex_);
+    --deletion_count_;
+    deletion_finished_.notify_all();
+  });
+}
+
+void JobService::WaitForDeletions(std::chrono::milliseconds timeout) {
+  std::unique_lock lock(mutex_);
+  deletion_finished_.wait_for(lock, timeout, [this] { return deletion_count_ == 0; });
+}
+
 absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& filter) const {
   std::vector<v1::JobRecord> jobs;
   v1::ListJobsRequest request;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <functional>
 #include <future>
 #include <list>
@@ -81,6 +82,10 @@ class JobService {
   // Deletes any number of jobs, their results and their saved labels, cancelling unfinished ones.
   // An unknown identifier gives NOT_FOUND, after the other jobs are deleted.
   absl::Status Delete(const std::vector<std::string>& job_ids) const;
+  // Deletes a job that has no saved labels in the background, without a deadline. Ignores errors.
+  void DeleteAsync(const std::string& job_id);
+  // Returns once no DeleteAsync is in progress, or after `timeout`.
+  void WaitForDeletions(std::chrono::milliseconds timeout);
   // In order of creation, without traces.
   absl::StatusOr<std::vector<v1::JobRecord>> List(const JobFilter& filter = {}) const;
 
@@ -104,6 +109,9 @@ class JobService {
   GatewayPool& gateways_;
   const LabelStore* const labels_;
   std::mutex mutex_;
+  // The calls of DeleteAsync in progress. Guarded by mutex_.
+  size_t deletion_count_ = 0;
+  std::condition_variable deletion_finished_;
   // Uploads of asynchronous jobs with several parts. Guarded by mutex_.
   std::list<std::future<void>> uploads_;
 };

@@ -1,0 +1,61 @@
+"""Concurrent calls of one record each, combined into shared jobs."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import keylease
+from keylease import Circuit, Input
+
+X = Input("x", columns=["a", "b"], minimum=-1, maximum=1)
+SCORE = Circuit.from_outputs("score", {"risk": keylease.sigmoid(X @ [1, -2]), "twice": 2 * X})
+
+
+def create_scorer(client, circuit=SCORE):
+    client.register_circuit(circuit)
+    client.generate_keys("model-512")
+    return client.create_scorer(circuit.name)
+
+
+def test_each_caller_gets_its_own_outputs_and_errors(client):
+    scorer = create_scorer(client)
+    records = np.array([[a, b] for a in np.linspace(-1, 1, 32) for b in np.linspace(-1, 1, 32)])
+    expected = SCORE.evaluate(records)
+
+    def check_record(index):
+        a, b = records[index]
+        if index % 10 == 0:
+            with pytest.raises(keylease.InputOutOfRangeError, match='column "b"'):
+                scorer.score({"a": a, "b": 2})
+        result = scorer.score({"b": b, "a": a})
+        for name, values in expected.items():
+            assert result[name].shape == values[[index]].shape
+            assert abs(result[name] - values[index]).max() <= result.error_bounds[name]
+
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(check_record, range(len(records))))
+
+
+def test_scorer_keeps_its_version_and_the_row_label_and_leaves_no_job(client):
+    scorer = create_scorer(client)
+    client.register_circuit(Circuit.from_outputs("score", -X))
+    result = scorer.score(pd.DataFrame({"a": [0.5], "b": [0.25]}, index=["p7"]))
+    assert result.circuit_digest == SCORE.digest
+    assert list(result.to_frame().index) == ["p7"]
+    client.close()
+    assert keylease.Client(client.home).list_jobs() == []
+    with pytest.raises(keylease.CancelledError):
+        scorer.score([0, 0])
+
+
+def test_refusals_name_their_cause(client):
+    scorer = create_scorer(client)
+    with pytest.raises(keylease.InvalidInputError, match="has 2 records, expected 1"):
+        scorer.score([[0, 0], [1, 1]])
+    with pytest.raises(keylease.DeadlineExceededError):
+        scorer.score([0, 0], timeout=0)
+    total = Circuit.from_outputs("total", X.sum_records(), max_records=10)
+    with pytest.raises(keylease.InvalidArgumentError, match="per-batch outputs"):
+        create_scorer(client, total)

@@ -57,6 +57,23 @@ one record and no other. The checksum record costs the same one index and covers
 
 The checksum record makes 256 records take a stride of 8 instead of 16, and twice the bytes of c1.
 
+### Faults found by the fault check and the cryptography review
+
+- **Workspace.** The one stage held up to 96 MiB of constants. A 64 x 64 matrix for 513 to 1,022 records needed 79.4 MB, and
+  a task has 50.3 MB on a minimum worker. A cap on constants alone was not enough: without any, parts of 8 MB needed up to 55.7 MB.
+  The blocking now bounds the whole task of one chunk, and a part has only as many chunks as fit.
+- **Short output blocks.** A result fills the prime, so the checksums were the only check. A flipped bit of c1 adds a multiple of
+  the ternary secret, whose signed sum may cancel. With one column, 152 of 2,000 flips gave accepted wrong rows at 1 record and 41 at
+  1,000 records; with two columns 5, with 16 none. A wrong key passed in 9 of 20,000 trials. Now at least 26 coefficients of guard
+  records must be zero within the bound, which by calculation misses with probability 3^-26. Blocks of 49 columns need no guard record.
+- **A complex sum over the batch, in slots.** One range check on one slot accepted a wrong key in 27 of 3,000 trials, and in
+  300 of 1,000 at `max_records` 1. Whole results would not suffice, because a fitted scale also fills the prime, and not every
+  layout has slots that repeat. The verifier bounds every slot by half of the modulus, so the client checks their root mean square.
+  For n uniform coefficients that passes with the volume of the unit ball over 2^n: 2^-18 at 16, and 2^-49 at the 32 that now travel.
+
+The guard records raise the matrix product's input from 38 to 46 kB at 60 records, and from 156 to 164 kB at 250.
+Each fault has a regression test that failed before its fix.
+
 ## Repeated inputs
 
 The prototype omitted coefficients and extended the trace by hand. Here a rewrite repeats the input and divides the

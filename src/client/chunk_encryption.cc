@@ -59,6 +59,16 @@ absl::StatusOr<Slots> DecryptSlots(const SlotCipher& cipher, const ckks::Context
   return ckks::ConvertCoefficientsToSlots(context, std::move(selected));
 }
 
+// A plan keeps every slot below half of the modulus, so their root mean square too. The uniform
+// coefficients that a wrong key gives pass with a probability below 2^-49, if at least 32 travel.
+bool FitsModulus(const Slots& slots, const ckks::Parameters& parameters,
+                 const ckks::Ciphertext& ciphertext) {
+  double square_sum = 0;
+  for (const std::complex<double>& slot : slots) square_sum += std::norm(slot);
+  return std::log2(2 * ciphertext.scale * std::sqrt(square_sum / slots.size())) <=
+         parameters.GetModulusBits(ciphertext.GetBasis().data);
+}
+
 absl::StatusOr<Slots> DecryptCoefficients(const SlotCipher& cipher, const v1::Plan& plan,
                                           const v1::PlanOutput& block, const ChunkRange& chunk,
                                           const ckks::Ciphertext& ciphertext) {
@@ -67,7 +77,8 @@ absl::StatusOr<Slots> DecryptCoefficients(const SlotCipher& cipher, const v1::Pl
       compiler::UnpackCoefficients(plan, block, coefficients, chunk.index, chunk.record_count);
   WipeCoefficients(coefficients);
   if (!values) {
-    return MakeError(ErrorCode::kVerificationFailed, "does not match its checksum record");
+    return MakeError(ErrorCode::kVerificationFailed,
+                     "does not match its checksum and guard records");
   }
   return Slots(values->begin(), values->end());
 }
@@ -116,6 +127,10 @@ absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context
   if (plan.has_coefficient_layout()) return DecryptCoefficients(cipher, plan, block, chunk, parsed);
   KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(cipher, context, parsed,
                                                       block.compact_format().repetition_count()));
+  if (!FitsModulus(slots, context.GetParameters(), parsed)) {
+    return MakeError(ErrorCode::kVerificationFailed,
+                     "has slots outside the interval that the circuit can produce");
+  }
   const size_t index_count = plan.is_per_batch() ? 1 : plan::GetRecordCapacity(plan);
   Slots elements;
   elements.reserve(index_count * block.length());

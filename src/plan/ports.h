@@ -41,6 +41,12 @@ uint64_t GetChunkBytes(const v1::Plan& plan, const Ports& ports) {
   return byte_count;
 }
 
+// The records of zeros that follow a chunk's checksum record, in a plan with a CoefficientLayout.
+inline uint32_t GetGuardRecordCount(const v1::Plan& plan) {
+  return plan.parameters().ring_degree() / plan.coefficient_layout().record_stride() -
+         plan.records_per_chunk() - 1;
+}
+
 // How a block travels for a chunk of `record_count` records. Empty for whole limbs.
 template <typename Port>
 std::optional<ckks::Compaction> GetCompaction(const v1::Plan& plan, const Port& block,
@@ -51,7 +57,8 @@ std::optional<ckks::Compaction> GetCompaction(const v1::Plan& plan, const Port& 
   const ckks::CoefficientSelection selection =
       plan.has_coefficient_layout()
           ? ckks::CoefficientSelection{stride, block.length(),
-                                       record_count * stride + block.length()}
+                                       (record_count + GetGuardRecordCount(plan)) * stride +
+                                           block.length()}
           : ckks::CoefficientSelection{std::max(1U, format.repetition_count()), 1,
                                        plan.parameters().ring_degree()};
   return ckks::Compaction{selection, format.c0_bit_count(), format.c1_bit_count()};

@@ -17,8 +17,16 @@ constexpr std::string_view kRollingSum = R"({"name": "c", "max_error": 0.001, "o
     "inputs": [{"name": "x", "length": 32, "min": 0, "max": 1}],
     "nodes": [{"name": "y", "op": "rolling_sum", "inputs": ["x"], "window": 4}]})";
 
+constexpr std::string_view kSingleSum = R"({"name": "c", "max_error": 0.001, "outputs": ["y"],
+    "inputs": [{"name": "x", "length": 4, "min": 0, "max": 1}],
+    "nodes": [{"name": "y", "op": "sum", "inputs": ["x"]}]})";
+
 class ChunkEncryptionTest : public testing::Test, private plan::ExecutionResources {
  protected:
+  explicit ChunkEncryptionTest(std::string_view circuit = kRollingSum)
+      : plan_(compiler::Compile(compiler::ParseCircuit(circuit).value(), {}, {.record_count = 1})
+                  .value()) {}
+
   // Every number of every record is 0.5, the center of its range, which encodes to zero.
   std::string Encrypt(uint64_t chunk_index) const {
     return EncryptBlock(secret_, plan_, input_, chunk_index,
@@ -51,9 +59,7 @@ class ChunkEncryptionTest : public testing::Test, private plan::ExecutionResourc
     return false;
   }
 
-  const v1::Plan plan_ =
-      compiler::Compile(compiler::ParseCircuit(kRollingSum).value(), {}, {.record_count = 1})
-          .value();
+  const v1::Plan plan_;
   const v1::PlanInput& input_ = plan_.inputs(0).blocks(0);
   const v1::PlanOutput& output_ = plan_.outputs(0).blocks(0);
   const std::shared_ptr<const ckks::Context> context_ =
@@ -112,6 +118,22 @@ TEST_F(ChunkEncryptionTest, AFlippedBitIsRefusedOrHarmless) {
   EXPECT_GT(refused_count, 100);
   refused_count = 0;
   for (size_t bit_index = 0; bit_index < 8 * result.size(); bit_index += 1 + bit_index / 200) {
+    refused_count += IsRefused(FlipBit(result, bit_index));
+  }
+  EXPECT_GT(refused_count, 500);
+}
+
+class SingleColumnTest : public ChunkEncryptionTest {
+ protected:
+  SingleColumnTest() : ChunkEncryptionTest(kSingleSum) {}
+};
+
+// A flip in c1 adds a multiple of the ternary secret, whose signed sum over one column is often 0.
+TEST_F(SingleColumnTest, AFlippedBitIsRefusedOrHarmless) {
+  const std::string result = Compute(Encrypt(0));
+  EXPECT_FALSE(IsRefused(result));
+  size_t refused_count = 0;
+  for (size_t bit_index = 0; bit_index < 8 * result.size(); bit_index += 101) {
     refused_count += IsRefused(FlipBit(result, bit_index));
   }
   EXPECT_GT(refused_count, 500);

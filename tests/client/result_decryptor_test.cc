@@ -19,11 +19,12 @@ namespace {
 class ResultDecryptorTest : public testing::Test, private plan::ExecutionResources {
  protected:
   // The circuit applies `nodes` to the input x, and has the output y.
-  void CompilePlan(std::string_view input, std::string_view nodes, uint64_t record_count) {
+  void CompilePlan(std::string_view input, std::string_view nodes, uint64_t record_count,
+                   uint64_t max_records = 1000) {
     const compiler::Circuit circuit =
-        compiler::ParseCircuit(fmt::format(R"({{"name": "c", "max_records": 1000, "outputs": ["y"],
+        compiler::ParseCircuit(fmt::format(R"({{"name": "c", "max_records": {}, "outputs": ["y"],
             "inputs": [{{"name": "x", {}}}], "nodes": [{}]}})",
-                                           input, nodes))
+                                           max_records, input, nodes))
             .value();
     const v1::Plan plan =
         compiler::Compile(circuit, context_->GetParameters(), {.record_count = record_count})
@@ -49,7 +50,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
     const v1::PlanInput& input = plan.inputs(0);
     const uint32_t count = plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index);
     const Slots slots =
-        compiler::PackInput(plan, input, std::vector(size_t{count} * input.length(), value),
+        compiler::PackInput(plan, input, std::vector(size_t{count} * input.minimum_size(), value),
                             chunk_index * plan.records_per_chunk())
             .value();
     plan::ValueMap inputs;
@@ -67,6 +68,11 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
   }
 
   absl::StatusOr<ResultRows> Decrypt(const std::vector<std::string>& ciphertexts) const {
+    return Decrypt(ciphertexts, secret_);
+  }
+
+  absl::StatusOr<ResultRows> Decrypt(const std::vector<std::string>& ciphertexts,
+                                     const std::shared_ptr<const SecretKey>& secret) const {
     v1::JobPart part;
     part.set_format_version(kJobPartVersion);
     v1::EncryptedValue& value = *part.add_values();
@@ -74,7 +80,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
     *value.mutable_identity() = bound_.identity;
     value.set_plan_digest(bound_.digest);
     for (const std::string& ciphertext : ciphertexts) value.add_ciphertexts(ciphertext);
-    return DecryptResultPart(bound_, {secret_}, header_, 0, part.SerializeAsString());
+    return DecryptResultPart(bound_, {secret}, header_, 0, part.SerializeAsString());
   }
 
   const std::shared_ptr<const ckks::Context> context_ =
@@ -180,6 +186,25 @@ TEST_F(ResultDecryptorTest, SwappedFullCiphertextsAreRejected) {
   EXPECT_THAT(Decrypt(ciphertexts), IsOk());
   std::swap(ciphertexts[0], ciphertexts[1]);
   EXPECT_THAT(Decrypt(ciphertexts), FailsWith(ErrorCode::kVerificationFailed, "known-answer"));
+}
+
+// The output has no known answer and no imaginary part that must be zero.
+TEST_F(ResultDecryptorTest, ComplexBatchSumUnderAnotherSecretIsRejected) {
+  for (const uint64_t record_count : {1, 8}) {
+    CompilePlan(R"("length": 1, "min": -1, "max": 1, "type": "complex")",
+                R"({"name": "y", "op": "sum_records", "inputs": ["x"]})", record_count,
+                record_count);
+    plan::ValueMap values = RunChunk(0, 1);
+    plan::ValueMap sums;
+    ASSERT_THAT(plan::AccumulateBatchValues(evaluator_, *bound_.plan, values, sums), IsOk());
+    const std::string result = Serialize(RunStages(true, sums, 1));
+    EXPECT_NEAR(Decrypt({result}).value().values[1], record_count, 0.001);
+    size_t accepted_count = 0;
+    for (size_t trial = 0; trial < 1000; ++trial) {
+      accepted_count += Decrypt({result}, std::make_shared<SecretKey>(context_)).ok();
+    }
+    EXPECT_EQ(accepted_count, 0) << "record_count " << record_count;
+  }
 }
 
 TEST_F(ResultDecryptorTest, BatchSumWithAMissingOrRepeatedChunkIsRejected) {

@@ -29,6 +29,21 @@ constexpr double kC1Bits = 33;
 // To parse or serialize a ciphertext, in passes over one limb.
 constexpr size_t kCodingPassCount = 30;
 
+// A changed coefficient of c1 adds a multiple of the ternary secret to a result. That is zero in
+// one coefficient with probability 1/3, and cancels in one checksum with probability up to 5/9.
+// Either count of checked coefficients therefore misses the change with a probability below 2^-41.
+constexpr size_t kMinGuardCoefficientCount = 26;
+constexpr size_t kMinChecksumCount = 49;
+
+size_t CountGuardRecords(const AffineCircuit& circuit, size_t record_stride) {
+  size_t min_block_length = record_stride;
+  for (const LinearMap& map : circuit.outputs) {
+    min_block_length = std::min(min_block_length, (map.bias.size() - 1) % record_stride + 1);
+  }
+  if (min_block_length >= kMinChecksumCount) return 0;
+  return (kMinGuardCoefficientCount + min_block_length - 1) / min_block_length;
+}
+
 bool IsConvolution(const AffineCircuit& circuit, const LinearMap& map) {
   const std::vector<MatrixEntry>& entries = map.entries;
   const size_t tap_count = entries.size() / map.bias.size();
@@ -52,13 +67,17 @@ std::vector<Blocking> ListBlockings(const AffineCircuit& circuit, size_t ring_de
         max_input_length, circuit.first_columns[index] - circuit.first_columns[index - 1]);
   }
   std::vector<Blocking> blockings;
-  // A chunk holds at least one record and the checksum record.
   for (size_t stride = 1; stride <= ring_degree / 2; stride *= 2) blockings.push_back({stride});
-  if (max_input_length <= ring_degree / 2 &&
-      std::all_of(circuit.outputs.begin(), circuit.outputs.end(),
+  if (std::all_of(circuit.outputs.begin(), circuit.outputs.end(),
                   [&](const LinearMap& map) { return IsConvolution(circuit, map); })) {
     blockings.push_back({max_input_length, true});
   }
+  for (Blocking& blocking : blockings) {
+    blocking.guard_record_count = CountGuardRecords(circuit, blocking.record_stride);
+  }
+  std::erase_if(blockings, [&](const Blocking& blocking) {
+    return blocking.GetRecordsPerChunk(ring_degree) == 0;
+  });
   return blockings;
 }
 
@@ -110,11 +129,11 @@ double EstimateCost(const AffineCircuit& circuit, const ckks::Parameters& parame
   }
   size_t row_count = 0;
   for (const LinearMap& map : circuit.outputs) row_count += map.bias.size();
-  const size_t records_per_chunk = degree / stride - 1;
+  const size_t records_per_chunk = blocking.GetRecordsPerChunk(degree);
   const double chunk_count = std::ceil(static_cast<double>(record_count) / records_per_chunk);
-  const double bit_count =
-      (record_count + chunk_count) * (circuit.centers.size() * kInputBits + row_count * kC0Bits) +
-      chunk_count * operand_counts.size() * degree * kC1Bits;
+  const double bit_count = (record_count + chunk_count * (1 + blocking.guard_record_count)) *
+                               (circuit.centers.size() * kInputBits + row_count * kC0Bits) +
+                           chunk_count * operand_counts.size() * degree * kC1Bits;
   return chunk_count * chunk_us + bit_count / 8 * kPayloadByteMicroseconds;
 }
 

@@ -1,6 +1,7 @@
 // How the columns of an affine circuit are cut into ciphertexts, and what that costs.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -18,11 +19,18 @@ struct Blocking {
   // The products that one block of weights takes, with a key switch between two of them.
   size_t GetStepCount() const { return is_convolution ? 1 : record_stride; }
   size_t GetBlockCount(size_t length) const { return (length + record_stride - 1) / record_stride; }
+  // Zero if the checksum and guard records leave no room.
+  size_t GetRecordsPerChunk(size_t ring_degree) const {
+    const size_t capacity = ring_degree / record_stride;
+    return capacity - std::min(capacity, 1 + guard_record_count);
+  }
 
   // The columns of a record in one ciphertext. With one, the weights are scalars.
   size_t record_stride = 1;
   // Whether each port is one ciphertext, and each row of an output is the previous one shifted.
   bool is_convolution = false;
+  // The records of zeros that follow the checksum record.
+  size_t guard_record_count = 0;
 };
 
 // The key of a blocking with several steps.

@@ -32,7 +32,7 @@ class CoefficientEmitter {
   v1::Plan Run(const Circuit& circuit) && {
     *plan_.mutable_parameters() = parameters_.ToProto();
     plan_.mutable_coefficient_layout()->set_record_stride(stride_);
-    plan_.set_records_per_chunk(parameters_.GetRingDegree() / stride_ - 1);
+    plan_.set_records_per_chunk(blocking_.GetRecordsPerChunk(parameters_.GetRingDegree()));
     plan_.set_reserves_known_answer(true);
     stage_.set_name(circuit.nodes[circuit.outputs.back()].name);
     for (size_t index = 0; index < circuit.input_count; ++index) AddInput(circuit.nodes[index]);

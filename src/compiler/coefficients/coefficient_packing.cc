@@ -43,7 +43,7 @@ absl::StatusOr<std::vector<double>> PackCoefficients(const v1::Plan& plan,
   const size_t stride = plan.coefficient_layout().record_stride();
   const size_t record_count = records.size() / block.length();
   const uint64_t chunk_index = first_record_index / plan.records_per_chunk();
-  std::vector<double> coefficients((record_count + 1) * stride);
+  std::vector<double> coefficients((record_count + 1 + plan::GetGuardRecordCount(plan)) * stride);
   // Integers, so that the encoder's rounding errors do not add up over the records. No record's
   // exceeds 2^50, and a chunk has at most 2^16.
   std::vector<__int128> sums(block.length());
@@ -72,6 +72,12 @@ std::optional<std::vector<double>> UnpackCoefficients(const v1::Plan& plan,
                                                       uint64_t chunk_index, size_t record_count) {
   const size_t stride = plan.coefficient_layout().record_stride();
   const size_t column_count = block.length();
+  for (size_t guard = 1; guard <= plan::GetGuardRecordCount(plan); ++guard) {
+    for (const double coefficient :
+         coefficients.subspan((record_count + guard) * stride, column_count)) {
+      if (!(std::abs(coefficient) <= block.unrounded_error_bound())) return std::nullopt;
+    }
+  }
   std::vector<double> values(record_count * column_count);
   const std::span<const double> checksums =
       coefficients.subspan(record_count * stride, column_count);

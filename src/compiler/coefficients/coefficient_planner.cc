@@ -82,7 +82,8 @@ class CoefficientPlanner {
       const v1::PlanOutput& first = output.blocks(0);
       const ResultShape shape{prime_, parameters_.GetRingDegree(), first.scale(), true};
       const std::optional<v1::CompactFormat> format = SelectResultFormat(
-          circuit_, errors[index], shape, (chunk_record_count + 1) * first.length());
+          circuit_, errors[index], shape,
+          (chunk_record_count + 1 + blocking_.guard_record_count) * first.length());
       if (!format) return std::nullopt;
       DescribeOutputError(AddCompactionError(errors[index], shape, *format), output);
       for (v1::PlanOutput& block : *output.mutable_blocks()) {

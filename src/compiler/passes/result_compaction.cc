@@ -56,8 +56,9 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
   // SEAL decodes only at a scale below the modulus, which limits the multiplier.
   if (!parameters.IsCatalogPool()) output.magnitude = std::max(output.magnitude, 1.0);
   v1::CompactFormat repeated;
-  // The decoder needs two slots.
-  repeated.set_repetition_count(std::min(repetition_count, degree / 4));
+  // With fewer, the client's check of all slots would too often accept a wrong key.
+  constexpr size_t kMinCoefficientCount = 32;
+  repeated.set_repetition_count(std::min(repetition_count, degree / kMinCoefficientCount));
   const std::optional<v1::CompactFormat> format =
       SelectResultFormat(circuit, output, shape, degree / repeated.repetition_count(), repeated);
   if (!format) return output;

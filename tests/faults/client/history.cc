@@ -38,7 +38,7 @@ void History::EndEvent(Json& event, const absl::Status& status) {
 void History::AppendEvent(const Json& event) {
   const std::string line = event.dump(-1, ' ', false, Json::error_handler_t::replace);
   const std::lock_guard lock(mutex_);
-  stream_ << line << std::endl;
+  stream_ << line << '\n' << std::flush;
 }
 
 }  // namespace keylease::faults

@@ -15,7 +15,7 @@ namespace {
 void PrintLine(const Json& line) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  std::cout << line.dump() << std::endl;
+  std::cout << line.dump() << '\n' << std::flush;
 }
 
 Json ExecuteStep(Load& load, const Json& request) {

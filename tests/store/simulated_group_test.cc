@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/object_names.h"
+#include "runtime/combinators.h"
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
 #include "tests/store_fakes/test_group.h"
@@ -99,6 +100,28 @@ TEST_F(SimulatedGroupTest, GroupWithoutAQuorumIsPassedOver) {
   client_->ChooseGroup("refresh");
   simulator_.RunFor(seconds(1));
   EXPECT_EQ(CountResultsInSecondGroup(), 20);
+}
+
+Task<uint32_t> PutResultAfter(Runtime& runtime, ObjectStore& client, milliseconds delay,
+                              Buffer content) {
+  co_await runtime.Sleep(delay);
+  std::string name = GetResultPrefix("tenant", "job") + std::to_string(delay.count());
+  co_return (co_await client.PutInAnyGroup(std::move(name), std::move(content))).value().group();
+}
+
+TEST_F(SimulatedGroupTest, ResultsPassOverAGroupWithSlowDisks) {
+  AddSecondGroup();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    simulator_.SetPoolDelay(first_.GetName(slot), Pool::kDisk, milliseconds(300));
+  }
+  std::vector<Task<uint32_t>> writes;
+  writes.reserve(200);
+  for (int index = 0; index < 200; ++index) {
+    writes.push_back(PutResultAfter(runtime_, *client_, milliseconds(5 * index), content_));
+  }
+  const std::vector<uint32_t> groups = simulator_.RunTask(WhenAll(runtime_, std::move(writes)));
+  // Hashing alone gives each group about 100.
+  EXPECT_THAT(std::ranges::count(groups, 0U), testing::AllOf(testing::Gt(0), testing::Lt(40)));
 }
 
 TEST_F(SimulatedGroupTest, FrozenDiskIsReportedWithoutAnyRequest) {

@@ -1,14 +1,24 @@
 #include "store/client/object_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <tuple>
 
 #include "base/digest.h"
 #include "base/object_names.h"
 #include "runtime/combinators.h"
+#include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 
 namespace keylease::store {
+namespace {
+
+// A group is congested if its unfinished writes exceed twice those of the least loaded group by
+// more than this. The margin keeps a burst from counting as congestion.
+constexpr size_t kCongestionMarginWriteCount = 3;
+
+}  // namespace
 
 uint32_t ObjectStore::ChooseGroup(std::string_view name) { return RankGroups(name, 0).front(); }
 
@@ -27,17 +37,29 @@ std::optional<uint64_t> ObjectStore::GetWritableBytes() {
 std::vector<uint32_t> ObjectStore::RankGroups(std::string_view name, size_t size) {
   std::vector<uint32_t> groups = GetGroupIndexes();
   if (groups.size() <= 1) return {groups.empty() ? 0 : groups.front()};
-  // Whether it has a quorum, whether it has space, its score and its index. The greatest is best.
-  std::vector<std::tuple<bool, bool, std::string, uint32_t>> candidates;
+  // A key keeps its group, so that a repeated upload does not store it twice.
+  const size_t write_limit = IsPayload(GetObjectKind(name)) ? GetCongestionLimit(groups) : SIZE_MAX;
+  // Whether it has a quorum, has space and is uncongested, its score and its index. The greatest is
+  // best.
+  std::vector<std::tuple<bool, bool, bool, std::string, uint32_t>> candidates;
   for (const uint32_t group : groups) {
     const GroupHealth health = GetGroupHealth(group);
     candidates.emplace_back(health.has_quorum, health.writable_bytes.value_or(UINT64_MAX) > size,
+                            write_counts_by_group_[group] <= write_limit,
                             ComputeDigest(std::to_string(group).append("/").append(name)), group);
   }
   std::ranges::sort(candidates, std::greater());
   std::ranges::transform(candidates, groups.begin(),
                          [](const auto& candidate) { return std::get<uint32_t>(candidate); });
   return groups;
+}
+
+size_t ObjectStore::GetCongestionLimit(const std::vector<uint32_t>& groups) {
+  size_t least_write_count = SIZE_MAX;
+  for (const uint32_t group : groups) {
+    least_write_count = std::min(least_write_count, write_counts_by_group_[group]);
+  }
+  return 2 * least_write_count + kCongestionMarginWriteCount;
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::Put(uint32_t group, std::string name,
@@ -69,6 +91,9 @@ Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<u
   absl::Status status;
   for (const uint32_t group : groups) {
     reference.set_group(group);
+    size_t& write_count = write_counts_by_group_[group];
+    ++write_count;
+    const absl::Cleanup finish_write = [&write_count] { --write_count; };
     status = co_await WriteObject(reference, content);
     if (status.ok()) co_return reference;
     if (!HasErrorCode(status, ErrorCode::kDiskFull)) break;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -77,7 +78,7 @@ class ObjectStore {
   Task<absl::StatusOr<v1::ObjectReference>> Put(uint32_t group, std::string name, Buffer content,
                                                 std::string digest = {});
   // Put for an input, a key or a result. It tries the groups in the order of ChooseGroup, and fails
-  // with DISK_FULL only if all are full.
+  // with DISK_FULL only if all are full. Inputs and results also pass over a congested group.
   Task<absl::StatusOr<v1::ObjectReference>> PutInAnyGroup(std::string name, Buffer content,
                                                           std::string digest = {});
 
@@ -141,12 +142,16 @@ class ObjectStore {
  private:
   // Returns the groups in the order in which to try them for an object of `size` bytes.
   std::vector<uint32_t> RankGroups(std::string_view name, size_t size);
+  // Returns the most unfinished writes with which one of `groups` is not congested.
+  size_t GetCongestionLimit(const std::vector<uint32_t>& groups);
   Task<absl::StatusOr<v1::ObjectReference>> PutInGroups(std::vector<uint32_t> groups,
                                                         std::string name, Buffer content,
                                                         std::string digest);
   Task<absl::StatusOr<Object>> FindName(uint32_t group, std::string name, bool include_content);
 
   Runtime& runtime_;
+  // The unfinished writes of this client.
+  std::map<uint32_t, size_t> write_counts_by_group_;
 };
 
 // Returns the least name greater than `name`.

@@ -1,6 +1,6 @@
 """Runs the steps of a suite file for each seed in turn, and appends one CSV row for each run.
 
-docs/results.md describes the suite files. The output directory also gets every JSON report.
+docs/benchmark.md describes the suite files. The output directory also gets every JSON report.
 """
 
 import argparse

@@ -95,7 +95,7 @@ under 20% busy and acceptance to outcome stayed near 1 s for the deep network. T
 full. Five drivers reached 20,000 with p99 under 7 s.
 
 The first attempt at faults, at 14,000, killed the coordinator in the last seconds of the arrivals, so
-its p99 of 3.8 to 4.3 s says little. The second, at 20,000, is in docs/scale.md: no job failed, but the
+its p99 of 3.8 to 4.3 s says little. The second, at 20,000, is in results-0.3.0/many-machines.md: no job failed, but the
 pool has too little spare capacity at that rate to recover within the limit.
 
 ## Soak

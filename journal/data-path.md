@@ -211,7 +211,7 @@ runs, alternating with release 0.1.0.
 Core-ms per job at `full`, from `core_seconds_per_job_by_role` of
 `keylease bench run --scenario full-size --cluster DIR --rate RATE`.
 
-On [separate machines](../docs/scale.md), one run each:
+On [separate machines](results-0.3.0/many-machines.md), one run each:
 
 | Jobs a minute | Stores | Gateways | Coordinators | Metadata, with etcd | Sum |
 |---|---|---|---|---|---|

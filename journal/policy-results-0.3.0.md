@@ -1,6 +1,6 @@
 # Measuring the policies with automatic key storage
 
-[docs/results.md](../docs/results.md) has the figures. This file has how the series ran, and what went wrong in it.
+[results-0.3.0/one-machine.md](results-0.3.0/one-machine.md) has the figures. This file has how the series ran, and what went wrong in it.
 
 ## Which baseline counts
 

@@ -66,7 +66,7 @@ Three runs of 10 minutes at 15,000 jobs a minute with 10 tenants and 4 workers, 
 | p99 | 0.19 s | 0.17 s | 0.59 s |
 
 The third machine also needed 40% longer for the same arithmetic, so this run cannot say what merging
-costs. The soak in docs/scale.md has it on throughout.
+costs. The soak in results-0.3.0/many-machines.md has it on throughout.
 
 The change log now follows the peers: each reports its cursor, and the log keeps what the slower one
 needs plus 32 to 48 MiB. A smaller fixed limit would have been simpler, but a store that was down for a
@@ -95,7 +95,7 @@ The sampler counts descriptors by kind, which the first soak had not done.
 
 ## The soak, repeated
 
-docs/scale.md has the table. A store's directory averaged 2.93 GB in the first five minutes and in the last
+results-0.3.0/many-machines.md has the table. A store's directory averaged 2.93 GB in the first five minutes and in the last
 five, over 1.8 million deleted jobs; the first soak had added 0.67 GB over 1.1 million. Its table files
 stayed between 54 and 75 MB.
 

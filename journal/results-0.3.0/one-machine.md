@@ -1,9 +1,9 @@
-# Results on one machine
+# Release 0.3.0 on one machine
 
-How the policies compare in the scenarios of [benchmark.md](benchmark.md). Every result was decrypted and
+How the policies compare in the scenarios of [benchmark.md](../../docs/benchmark.md). Every result was decrypted and
 compared with its cleartext reference, and none was wrong. Every run has its scenario's full length, with
 at least three hot-set shifts. A figure is the median of the runs, each on a seed that was not used for
-tuning, with the range in parentheses. [scale.md](scale.md) has the results on many machines.
+tuning, with the range in parentheses. [many-machines.md](many-machines.md) has the results on many machines.
 
 `schedule` holds keys seeded, and the baselines hold them packed, which takes twice the memory. A baseline
 with `:worker.key_storage=auto` holds them as `schedule` does, and the verdicts are against that stronger setting.
@@ -17,7 +17,7 @@ with `:worker.key_storage=auto` holds them as `schedule` does, and the verdicts 
 | `failure`: no failed job, and p99 at most 3 s above the usual (5 s for a leader) | None failed. 4.8 s above after one paused store; otherwise at most 2.3 s (3.0 s) | Missed in 1 of 30 faults |
 | `regenerate`: 300 jobs in flight all succeed | 360 at the request; none failed | Met |
 | `noisy-tenant`: the other tenants' p99 is within 0.6 s | 0.25, 0.30 and 0.61 s; the last on a contended host | Met in two of three runs |
-| No scenario is worse than a baseline | `schedule` has the highest rate in every search, and the lowest median p99 at each common rate. Single runs differ, and in [`severn`](scale.md#severn) `bounded-hash` had the higher rate | Met on one machine, by the medians |
+| No scenario is worse than a baseline | `schedule` has the highest rate in every search, and the lowest median p99 at each common rate. Single runs differ, and in [`severn`](many-machines.md#severn) `bounded-hash` had the higher rate | Met on one machine, by the medians |
 
 ## Machines
 
@@ -34,8 +34,8 @@ the gateways, stores, etcd, coordinators and the driver.
 
 All these commits have automatic key storage. `first-end-to-end` is `schedule` at that tag, measured by its own
 driver. Under slice policies, all but two tenants upload only the slices that their plans read.
-[The journal](../journal/policy-results-0.3.0.md) has each run's commit, and
-[the baselines' tuning](../journal/baseline-tuning.md).
+[The journal](../policy-results-0.3.0.md) has each run's commit, and
+[the baselines' tuning](../baseline-tuning.md).
 
 ## Every policy in every scenario
 
@@ -94,7 +94,7 @@ counts all servers.
 |  | `pinned` | 3 | 4,000 |  | 0.42 (0.25 to 0.43) | 0.25 | 25.6 | 27,987 |
 |  | `least-loaded` | 3 | 4,000 |  | ∞ | 96 | 419.3 | 60,199 |
 
-![Highest rate or p99 of each policy in each scenario](results/policies.png)
+![Highest rate or p99 of each policy in each scenario](policies.png)
 
 - Highest rates are bracketed to 5%. The step is 10% for `pinned` and `least-loaded`, for `bounded-hash` in
   `starved`, and in `oversized`. One stall of the shared disk fails a probe, so the lowest figure of a range
@@ -127,7 +127,7 @@ counts all servers.
 `scarce` at a quarter of the size, with one seed and one full-length run for each point. This plot and the
 next are of commit `8e6ee7e`, with packed keys under every policy and with AVX-512.
 
-![p99 against offered load](results/latency.png)
+![p99 against offered load](latency.png)
 
 ## Key residency
 
@@ -135,7 +135,7 @@ next are of commit `8e6ee7e`, with packed keys under every policy and with AVX-5
 right-hand scales differ. `schedule` loads a slice once and leaves memory free, while `bounded-hash` keeps
 replacing whole keys.
 
-![Resident key bytes by tenant, and key traffic, over time](results/residency.png)
+![Resident key bytes by tenant, and key traffic, over time](residency.png)
 
 ## Faults
 
@@ -148,7 +148,7 @@ which is the median of a run's seconds, was 0.22 to 0.43 s. The coordinator and 
 | Paused | 0.24 to 0.67 | 0.26 to 5.04 | 1.75 to 2.53 | 1.11 to 1.48 | 2.62 to 3.39 |
 
 One of these 30 faults missed the goal: a paused store, on seed 402. Its 5.0 s equals the timeout of a store call,
-so some request probably waited for that store instead of asking another. [The journal](../journal/policy-results-0.3.0.md#a-paused-store)
+so some request probably waited for that store instead of asking another. [The journal](../policy-results-0.3.0.md#a-paused-store)
 has what is known.
 
 ## Why goals are missed
@@ -162,7 +162,7 @@ longer scarce and the baseline moves few keys. `scarce-seeded` restores the rati
 **2 times `bounded-hash-slices` in `starved`.** With `auto` keys the slices fit the pool: `schedule` moves 6 kB per
 job, the baseline 850 kB. In `starved-seeded` a third of the slices cannot be resident under any placement.
 There `schedule` moves 1.0 MB per job and the baseline 2.2, and a job takes 8 core-ms on the workers against 10,
-and 5 with every key resident. [The journal](../journal/scarce-keys.md) has the least bytes that any placement could
+and 5 with every key resident. [The journal](../scarce-keys.md) has the least bytes that any placement could
 move, and the designs tried.
 
 ## Reproducing the figures
@@ -178,6 +178,6 @@ python3 bench/plot_report.py residency out/load-*.json --output residency.png
 
 Run it from the repository's root. It takes about three hours for each seed. `--group NAME` runs one group of
 the suite, and groups can run on separate machines or under `taskset`. `bench/suites/full.json` is the full-size
-suite. A group is a list of steps, whose fields `Step` in [run_suite.py](../bench/run_suite.py) describes. The
-rows behind this page, one for each run with its seed, are in [quarter.csv](results/quarter.csv) and
-[full.csv](results/full.csv).
+suite. A group is a list of steps, whose fields `Step` in [run_suite.py](../../bench/run_suite.py) describes. The
+rows behind this page, one for each run with its seed, are in [quarter.csv](quarter.csv) and
+[full.csv](full.csv).

@@ -179,11 +179,16 @@ absl::StatusOr<Response> ClusterClient::CallCoordinator(
   absl::StatusOr<Response> response;
   absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
     bool is_any_running = !directory_.IsLocal();
-    for (size_t count = 0; count < coordinators.size(); ++count, ++coordinator_index_) {
-      const v1::NodeDescription& node = coordinators[coordinator_index_ % coordinators.size()];
+    const size_t first_index = coordinator_index_;
+    for (size_t offset = 0; offset < coordinators.size(); ++offset) {
+      const size_t index = (first_index + offset) % coordinators.size();
+      const v1::NodeDescription& node = coordinators[index];
       response = CallUnary(*v1::Operator::NewStub(GetChannel(node)), method, request,
                            kCoordinatorCallTimeout);
-      if (!IsRetryable(response.status())) return response.status();
+      if (!IsRetryable(response.status())) {
+        coordinator_index_ = index;
+        return response.status();
+      }
       is_any_running = is_any_running || FindPidFileHolder(directory_.GetPidPath(node.name()));
     }
     if (is_any_running) return AddContext(response.status(), "no coordinator is active");

@@ -92,7 +92,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [baseline-tuning](baseline-tuning.md): tuning the baseline policies
 - [first-end-to-end](first-end-to-end.md): the first working version, as a baseline
 - [policy-results-0.2.0](policy-results-0.2.0.md): the policies in release 0.2.0, with [raw rows](results-0.2.0)
-- [policy-results-0.3.0](policy-results-0.3.0.md): the policies with automatic key storage
+- [policy-results-0.3.0](policy-results-0.3.0.md): the policies with automatic key storage, and the figures of that release on [one](results-0.3.0/one-machine.md) and [many](results-0.3.0/many-machines.md) machines
+- [cluster-throughput](cluster-throughput.md): the main job on 20 workers, and its limits
 
 ## Checks and reviews
 

@@ -1,7 +1,8 @@
 # Review of the cryptography
 
 A model that wrote none of the code reviewed `src/{ckks,compiler,plan,client}` at bfef244: the parameter catalog, the
-derivation of randomness, and the noise analysis. No person has reviewed it. The findings describe that commit.
+derivation of randomness, and the noise analysis. No person has reviewed it. The findings describe that commit;
+[layouts.md](layouts.md) has the fixes of findings 1 and 2, which the reviewer did not recheck.
 
 No leak was found, and no result of a correct execution exceeded its bound. Two of the client's checks accept some
 corrupt results.

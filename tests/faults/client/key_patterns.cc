@@ -185,9 +185,9 @@ std::vector<Pattern> ListSubstitutionPatterns(const SubstitutionOptions& options
     const ckks::SerializedKey key = {RequireValue(stores->Get(entry.object())), entry};
     const ckks::SerializedKey substitute =
         RequireValue(client::GenerateKey(secret, stored_secret.identity, slice));
-    // Every second key keeps its header, so that only a segment's digest can expose it.
-    const bool includes_header =
-        ++key_count % 2 == 0 && substitute.bytes.size() == key.bytes.size();
+    // Only a segment's digest can expose a key that keeps its header.
+    const bool includes_header = !options.keeps_all_headers && ++key_count % 2 == 0 &&
+                                 substitute.bytes.size() == key.bytes.size();
     patterns.push_back(
         {"stored", key.bytes.substr(includes_header ? 0 : entry.header_size()),
          substitute.bytes.substr(includes_header ? 0 : substitute.entry.header_size())});

@@ -21,6 +21,8 @@ struct SubstitutionOptions {
   std::filesystem::path home_directory;
   // What is wrong with each substitute: "step", "tenant" or "generation".
   std::string mismatch;
+  // Otherwise every second stored key keeps its header.
+  bool keeps_all_headers = false;
 };
 
 // Maps each rotation key of the tenant's current generation to a well-formed key of the same shape:

@@ -160,6 +160,7 @@ int RunProgram(int argument_count, char** arguments) {
   substitute->add_option("--mismatch", substitution.mismatch)
       ->required()
       ->check(CLI::IsMember({"step", "tenant", "generation"}));
+  substitute->add_flag("--keep-all-headers", substitution.keeps_all_headers);
   substitute->callback([&] { SearchLocations(ListSubstitutionPatterns(substitution), locations); });
 
   for (CLI::App* command : {search, search_bytes, substitute}) {

@@ -121,11 +121,20 @@ class LoadClient:
     def search_secrets(self, locations: list[str]) -> list[Event]:
         return self._run_search("search-secrets", "--homes", self._homes_directory, *locations)
 
-    def substitute_keys(self, tenant: str, mismatch: str, locations: list[str]) -> int:
+    def substitute_keys(
+        self, tenant: str, mismatch: str, locations: list[str], *options: str
+    ) -> int:
         """Returns the number of byte strings that were overwritten."""
         reports = self._run_search(
             *("substitute-keys", "--cluster", self._cluster_directory),
-            *("--home", self._homes_directory / tenant, "--mismatch", mismatch, *locations),
+            *(
+                "--home",
+                self._homes_directory / tenant,
+                "--mismatch",
+                mismatch,
+                *options,
+                *locations,
+            ),
         )
         return sum(sum(report["matches"].values()) for report in reports)
 

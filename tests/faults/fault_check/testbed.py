@@ -58,9 +58,13 @@ class Testbed:
             "expectation", begin=begin, description=description, is_met=is_met
         )
 
-    def expect_unready_node(self, name: str, cause: str) -> None:
+    def expect_unready_node(self, name: str, cause: str, detail: str = "") -> None:
+        """The node's report must contain `detail`."""
         self.expect_condition(
-            lambda: name in self.cluster.list_unready_nodes(),
+            lambda: any(
+                node == name and detail in reason
+                for node, reason in self.cluster.list_unready_nodes().items()
+            ),
             f"{name} to report that it does not serve, since {cause}",
             SERVICE_TIMEOUT_S,
         )

@@ -18,7 +18,7 @@ def fill_one_disk_of_each_role(testbed: Testbed) -> None:
     for name in names:
         testbed.record_fault("fill_disk", name)
     with cluster.fill_disks(names):
-        testbed.expect_unready_node(store, "its disk is full")
+        testbed.expect_unready_node(store, "its disk is full", detail="full")
         time.sleep(EXHAUSTION_DURATION_S)
         testbed.probe_service(f"the disks of {names} are full")
 
@@ -30,7 +30,7 @@ def fill_store_group(testbed: Testbed) -> None:
     testbed.record_fault("fill_store_group", "store")
     with cluster.fill_disks(STORES):
         for name in STORES:
-            testbed.expect_unready_node(name, "its disk is full")
+            testbed.expect_unready_node(name, "its disk is full", detail="full")
         testbed.probe_service("every store is full", new_job_count=0)
         cluster.restart_nodes(STORES)
         testbed.probe_service("every store is full and has restarted", new_job_count=0)

@@ -6,12 +6,12 @@ from functools import partial
 from fault_check.testbed import STORES, WORKERS, Testbed, drain_workers, repeat_until_effective
 
 
-def substitute_keys(testbed: Testbed, node: str, locations: list[str]) -> None:
+def substitute_keys(testbed: Testbed, node: str, locations: list[str], *options: str) -> None:
     kind = f"substitute_{node.partition('-')[0]}_key"
     testbed.record_fault(
         kind, node, mismatch=testbed.mismatch, tenant="substituted", is_in_memory=node in WORKERS
     )
-    if testbed.load.substitute_keys("substituted", testbed.mismatch, locations) == 0:
+    if testbed.load.substitute_keys("substituted", testbed.mismatch, locations, *options) == 0:
         raise RuntimeError(f"no key of the tenant `substituted` was found in {locations}")
 
 
@@ -22,13 +22,17 @@ def renew_substituted_keys(testbed: Testbed) -> None:
 def substitute_stored_keys(testbed: Testbed) -> None:
     """With one good replica the jobs must succeed. With none they must fail."""
     cluster = testbed.cluster
-    for stores, job_timeout_s in ((STORES[1:], 0), (STORES, 2)):
+    for stores, job_timeout_s, options in (
+        (STORES[1:], 0, []),
+        (STORES, 2, []),
+        (STORES, 2, ["--keep-all-headers"]),
+    ):
         renew_substituted_keys(testbed)
         with cluster.kill_nodes(WORKERS):
             time.sleep(0.3)  # The third replica is written in the background.
             for name in stores:
                 segment_directory = cluster.disks[name].path / "segments"
-                substitute_keys(testbed, name, [str(segment_directory)])
+                substitute_keys(testbed, name, [str(segment_directory)], *options)
         begin = time.monotonic()
         testbed.load.run_jobs("substituted", "matrix_product", 6, job_timeout_s=job_timeout_s)
         if stores != STORES:

@@ -218,9 +218,16 @@ std::vector<Submission> RecordedTenant::EncryptPayloads(const Circuit& circuit, 
       sources[circuit.input_names[index]] =
           client::MakeMatrixSource(inputs[index], circuit.input_length);
     }
+    absl::StatusOr<std::unique_ptr<client::Batch>> attempt;
     // The client may have to fetch the plan for this record count.
-    const auto batch = RetryUntilValue(
-        [&] { return client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s}); });
+    RepeatUntilFinal([&] {
+      Json event = History::BeginEvent("get_plan", name_);
+      attempt = client_->Encrypt(plan, sources, {.job_timeout_s = options.job_timeout_s});
+      History::EndEvent(event, attempt.status());
+      if (!attempt.ok()) history_.AppendEvent(event);
+      return attempt.ok();
+    });
+    const auto batch = RequireValue(std::move(attempt));
     if (payload_index == 0) job->header = batch->GetHeader();
     const client::MemoryBatch parts = RequireValue(client::MemoryBatch::Load(*batch));
     submissions.push_back({job, client::MemoryBatch(job->header, parts.GetParts()), payload_index});

@@ -107,6 +107,12 @@ def check_retention_is_unchanged(history: History) -> Violations:
             yield f"a flipped bit on {event['node']} changed a retention to {event['actual_s']} s"
 
 
+def check_plans_survive(history: History) -> Violations:
+    for call in history.list_events("get_plan"):
+        if call["code"] not in ("OK", *INDEFINITE_CODES):
+            yield f"the plan of a registered circuit was not returned: {call}"
+
+
 def check_inputs_survive(history: History) -> Violations:
     """A job may fail for lost data only if its tenant's stored keys were overwritten."""
     damaged_tenants = {
@@ -469,6 +475,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     "P2": [
         check_results_survive,
         check_retention_is_unchanged,
+        check_plans_survive,
         check_inputs_survive,
         check_acknowledgments_need_two_stores,
         check_acceptances_need_quorums,

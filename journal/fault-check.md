@@ -278,10 +278,51 @@ fetch of a batch's plan, which ended one run.
 
 ### Review of the other changes to the check
 
-Six commits changed `tests/faults` between 0.3.0 and this work. They renamed, followed the new key format, and read
+Fifteen commits of the servers' authors changed `tests/faults` since 0.3.0. They renamed, followed changed interfaces, and read
 the stores with the operator's certificate. None changed a limit, a timing, the workload, a seed or a rule. One
 deleted the broken build that accepts a job at its early start, together with that mechanism. The case that kills
 the leader during a prefetch is unchanged: its misses were a fault of the scheduler
 ([generation-prefetch.md](generation-prefetch.md)). The one loosening came from outside, with the hybrid keys above.
 
 ### Findings
+
+**A 64 × 64 matrix product of 513 to 1,022 records was refused under `auto`,** with `EXCEEDS_BUDGET`, by workers with
+the minimum workspace. Its coefficient plan had 67 MB of constants in one stage, while the plan for 4,096 records had
+34 MB. P5 permits the refusal, but a larger batch ran, so the rule and the workload stayed and the compiler now fits
+such a plan into the minimum workspace. Only the audit drew such a batch, in one of six runs with `auto` tenants.
+
+| Probe while | At first | In the full run |
+|---|---|---|
+| One of two gateways reaches no store | 20.1 s | Under 4 s |
+| It reaches no coordinator | 10.2 s | Under 4 s |
+| It has a link of 1 Mbit/s | 17.0 s | Under 4 s |
+| The leader has a link of 1 Mbit/s | 14.7 s | 4.5 s |
+
+These were within the limit, and were reported to the gateway's authors. Each figure is one sample.
+
+In one run an emptied store took 25 to 50 s to catch up, instead of under 5 s. The wrong guess was the new spacing of
+a busy store's commits: the next run had it too and took under 10 s. The slow run shared 32 cores with a load average of 100.
+
+A flipped bit in a resident key or an encoded constant is found after up to 45 s. Until then the client rejects
+every result that used it: 2,280 decryptions in one run of both cases.
+
+Five of the 27 broken builds were missed at first. Three showed that a case did not test what it claimed.
+
+| Broken build | Why it was missed | Change |
+|---|---|---|
+| A reader skips digests | Inputs of up to 32 KiB now travel with their task, so nobody read the damaged copy | 128 records per job |
+| A worker skips the digests of key segments | A key with a wrong header failed the job first, and peers no longer pass on wrong keys | A third round, in which every key keeps its header |
+| A full store reports nothing | It was `degraded` anyway, for the objects that it could not copy | The report must name the full disk, and the patch removes that too |
+| A takeover ignores the checksums | The patch removed the supervisor's check, not the coordinator's | The patch. The case also compares the retention period itself |
+| A write returns at one replica | A plan was missing, which ended the load before the case and counted only under G7 | A failed fetch is recorded, and violates P2 |
+
+They were built one by one and run in parallel with the cases and seed of `make broken-builds`, which itself was not run.
+
+### Not covered
+
+- No run on several hosts was repeated, so nothing since 0.2.0 has been tested under a real power loss.
+- One store group only: a second group, and its failed addition, are left to `tests/cluster`.
+- A restore of old metadata loses unfinished jobs by design, so it cannot run under the load's rules. `tests/cluster` has it.
+- Only the workers' resident sets have a limit. Gateways' and coordinators' memory is not measured.
+- Row labels, the noise budget's sum and a client with a wrong clock are not part of the load.
+- The new cases have not run under a sanitizer or on 2 cores.

@@ -48,6 +48,9 @@ Json ExecuteStep(Load& load, const Json& request) {
     load.ReadJobs(tenant);
   } else if (step == "reread_outcomes") {
     load.RereadOutcomes(tenant);
+  } else if (step == "reread_last_outcome") {
+    RecordedTenant& recorded_tenant = load.GetTenant(tenant);
+    recorded_tenant.WaitForOutcome(*recorded_tenant.GetJobs().back());
   } else if (step == "delete_jobs") {
     load.DeleteJobs(tenant);
   } else if (step == "reread_light_traffic") {

@@ -1,6 +1,5 @@
 """Single flipped bits in chosen content. None may give a wrong result or stay unrepaired."""
 
-import time
 from collections.abc import Iterable
 from functools import partial
 
@@ -111,13 +110,22 @@ def has_sample(testbed: Testbed, store: str, sample: str) -> bool:
     return testbed.load.search_bytes(sample, testbed.cluster.disks[store].path / "segments") > 0
 
 
-def expect_repair(testbed: Testbed, store: str, sample: str) -> None:
+def read_until_repaired(testbed: Testbed, store: str, sample: str) -> None:
+    """Lets the gateways reach only `store`, since a pass of its scrubber can take minutes."""
+    start_read = partial(testbed.load.start_step, "reread_last_outcome", tenant="flipped")
+    read = start_read()
+
     def read_and_check_repair() -> bool:
-        testbed.load.run_step("reread_outcomes", tenant="flipped")
+        nonlocal read
+        # A recent result may come from memory, so one read is not enough.
+        if read.done():
+            read = start_read()
         return has_sample(testbed, store, sample)
 
-    testbed.expect_condition(read_and_check_repair, f"{store} to fetch the damaged result")
-    testbed.cluster.wait_until_serving()
+    other_stores = [name for name in STORES if name != store]
+    with testbed.cluster.network.partition_nodes(list_nodes("gateway"), other_stores):
+        testbed.expect_condition(read_and_check_repair, f"{store} to fetch the damaged result")
+    read.result(STEP_TIMEOUT_S)
 
 
 def flip_stored_result(testbed: Testbed) -> None:
@@ -128,14 +136,8 @@ def flip_stored_result(testbed: Testbed) -> None:
         testbed.record_fault("flip_stored_result", name)
         if not flip_bit(testbed, [sample], cluster.disks[name].path / "segments", LOW_BITS):
             raise RuntimeError(f"the result was not found on the disk of {name}")
-        # Only the damaged store can answer the first attempt, so no pass of the scrubber is needed.
-        with cluster.network.partition_nodes(
-            list_nodes("gateway"), [n for n in STORES if n != name]
-        ):
-            reads = testbed.load.start_step("reread_outcomes", tenant="flipped")
-            time.sleep(1)
-        reads.result(STEP_TIMEOUT_S)
-        expect_repair(testbed, name, sample)
+        read_until_repaired(testbed, name, sample)
+        testbed.wait_for_recovery()
 
 
 def remove_segments(testbed: Testbed) -> None:
@@ -145,7 +147,11 @@ def remove_segments(testbed: Testbed) -> None:
         testbed.record_fault("remove_segments", name)
         for path in (testbed.cluster.disks[name].path / "segments").iterdir():
             path.unlink(missing_ok=True)
-        expect_repair(testbed, name, sample)
+        testbed.expect_condition(
+            partial(has_sample, testbed, name, sample), f"{name} to fetch the removed result"
+        )
+        testbed.cluster.wait_until_serving()
+        testbed.load.run_step("reread_outcomes", tenant="flipped")
 
 
 def flip_retention(testbed: Testbed, name: str, *, restarts_cluster: bool) -> None:

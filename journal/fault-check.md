@@ -278,7 +278,7 @@ fetch of a batch's plan, which ended one run.
 
 ### Review of the other changes to the check
 
-Fifteen commits of the servers' authors changed `tests/faults` since 0.3.0. They renamed, followed changed interfaces, and read
+The servers' authors also changed `tests/faults` since 0.3.0. They renamed, followed changed interfaces, and read
 the stores with the operator's certificate. None changed a limit, a timing, the workload, a seed or a rule. One
 deleted the broken build that accepts a job at its early start, together with that mechanism. The case that kills
 the leader during a prefetch is unchanged: its misses were a fault of the scheduler
@@ -317,6 +317,20 @@ Five of the 27 broken builds were missed at first. Three showed that a case did 
 | A write returns at one replica | A plan was missing, which ended the load before the case and counted only under G7 | A failed fetch is recorded, and violates P2 |
 
 They were built one by one and run in parallel with the cases and seed of `make broken-builds`, which itself was not run.
+
+### The full run
+
+At commit 36eb394, beside other builds and up to 12 more clusters: 397,441 accepted jobs, 533 faults, 26 minutes. It was
+not repeated. Its one violation was of G7: store-1 had not fetched a result with a flipped bit after 150 s.
+
+The case was wrong. It cut the gateways off from the other stores for 1 s and reread all 1,029 jobs of the tenant. The
+damaged one's turn came after 8.6 s, so only the scrubber, at 8 MiB/s, could have found it. The replacement reads that
+job alone, and holds the partition until the repair, within the same 150 s. With one read, a store still needed 57 s,
+presumably because that read came from memory. With repeated reads the longest repair took 2.2 s. The replacement has run
+on one cluster, not in a full run, and nobody but its author has reviewed it.
+
+Three stricter changes came after the full run had started: the round in which every key keeps its header, the reason in
+a full store's report, and the rule for plans. A short run with them kept every promise, in 6.5 minutes beside the full run.
 
 ### Not covered
 

@@ -44,10 +44,6 @@ uint64_t GetStageKeyBytes(const ckks::Parameters& parameters, const v1::Stage& s
   return plan::GetKeyBytes(parameters, std::vector(stage.keys().begin(), stage.keys().end()));
 }
 
-uint64_t GetWholeKeyBytes(const ckks::Parameters& parameters, size_t key_count) {
-  return key_count * ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount());
-}
-
 template <typename Keys>
 Json FormatKeysJson(const ckks::Parameters& parameters, const Keys& keys) {
   Json list = Json::array();
@@ -132,6 +128,10 @@ std::string EscapeLabel(std::string_view text) {
 }
 
 }  // namespace
+
+uint64_t GetWholeKeyBytes(const ckks::Parameters& parameters, size_t key_count) {
+  return key_count * ckks::GetResidentKeyBytes(parameters, parameters.GetMaxLimbCount());
+}
 
 std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& plan) {
   std::string text = fmt::format(

@@ -9,6 +9,9 @@
 
 namespace keylease::compiler {
 
+// The packed size of `key_count` chain keys on all limbs.
+uint64_t GetWholeKeyBytes(const ckks::Parameters& parameters, size_t key_count);
+
 // Layout, stages, keys, bytes and the sources of error. Ends with a newline.
 std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& plan);
 

@@ -14,6 +14,7 @@
 #include "base/standard_streams.h"
 #include "base/status.h"
 #include "client/reference_rows.h"
+#include "compiler/report.h"
 #include "plan/plan.h"
 
 namespace keylease::cli {
@@ -155,10 +156,9 @@ class ReferenceCheck {
 CommandOutput SummarizeResult(const v1::JobRecord& job, const client::BoundPlan& bound,
                               const std::optional<ReferenceCheck>& check) {
   const ckks::Parameters& parameters = bound.context->GetParameters();
-  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(*bound.plan);
+  const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(*bound.plan);
   const uint64_t key_bytes = plan::GetKeyBytes(parameters, keys);
-  for (v1::KeySlice& key : keys) key.set_limb_count(parameters.GetMaxLimbCount());
-  const uint64_t whole_key_bytes = plan::GetKeyBytes(parameters, keys);
+  const uint64_t whole_key_bytes = compiler::GetWholeKeyBytes(parameters, keys.size());
 
   CommandOutput output{.json = DescribeJob(job, bound.plan.get())};
   output.json["error_bound"] = bound.plan->error_bound();

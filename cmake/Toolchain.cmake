@@ -48,6 +48,7 @@ endif()
 # Every program links this library first, although it uses none of its symbols directly.
 if(KEYLEASE_SANITIZER STREQUAL thread)
   add_library(keylease_library_annotations SHARED tests/sanitizers/library_annotations.cc)
-  target_link_options(keylease_library_annotations INTERFACE LINKER:--no-as-needed)
+  # As a dependency of every library it would come last on the command line, but options come first.
+  add_link_options(LINKER:--no-as-needed $<TARGET_FILE:keylease_library_annotations>)
   link_libraries(keylease_library_annotations)
 endif()

@@ -11,7 +11,8 @@ constexpr std::chrono::seconds kSlowUploadDuration{10};
 }  // namespace
 
 void UploadWindow::BeginUpload() {
-  const absl::MutexLock lock(&mutex_, absl::Condition(this, &UploadWindow::HasRoom));
+  const absl::MutexLock lock(&mutex_);
+  while (upload_count_ >= size_) upload_ended_.Wait(&mutex_);
   ++upload_count_;
 }
 
@@ -21,6 +22,7 @@ void UploadWindow::EndUpload(std::chrono::steady_clock::duration duration) {
   if (duration < kFastUploadDuration && upload_count_ >= size_) ++size_;
   if (duration > kSlowUploadDuration) size_ = std::max<size_t>(1, size_ / 2);
   --upload_count_;
+  upload_ended_.SignalAll();
 }
 
 size_t UploadWindow::GetSize() const {

@@ -21,9 +21,8 @@ class UploadWindow {
   size_t GetSize() const;
 
  private:
-  bool HasRoom() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return upload_count_ < size_; }
-
   mutable absl::Mutex mutex_;
+  absl::CondVar upload_ended_;
   size_t size_ ABSL_GUARDED_BY(mutex_) = 1;
   size_t upload_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };

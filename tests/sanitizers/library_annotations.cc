@@ -11,6 +11,7 @@
 
 #include "absl/status/status.h"
 #include "absl/synchronization/mutex.h"
+#include "absl/synchronization/notification.h"
 
 namespace {
 
@@ -123,6 +124,17 @@ bool absl::CondVar::WaitWithTimeout(Mutex* mu, Duration timeout) {
 bool absl::CondVar::WaitWithDeadline(Mutex* mu, Time deadline) {
   const ScopedWait wait(mu);
   return CallOriginal<bool>(this, mu, deadline);
+}
+
+// The inline HasBeenNotified acquires `notified_yet_` in instrumented code.
+void absl::Notification::Notify() {
+  __tsan_release(&notified_yet_);
+  CallOriginal(this);
+}
+
+void absl::Notification::WaitForNotification() const {
+  CallOriginal(this);
+  if (!HasBeenNotified()) std::abort();
 }
 
 // Copies of an error share their message. Every use precedes the release of the last reference.

@@ -19,7 +19,7 @@ constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMaxOverheadBytes = 32 * kMebibyte;
 
 // A sanitizer's shadow memory and quarantine are part of the resident set.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
 constexpr bool kIsResidentSetMeaningful = false;
 #else
 constexpr bool kIsResidentSetMeaningful = true;

@@ -21,6 +21,9 @@ and none had a wrong result. They ran in the order below, not alternately, and t
 | | 130,000 | 65 | 128,000 | 0.43 | 6.8 | 28.5, 3.8, 4.0 | None `OVERLOADED`. One coordinator's machine was lost at about this time |
 | | 120,000 | 65 | 121,000 | 0.24 | 0.90 | 27.7, 3.5, 3.7 | None `OVERLOADED` |
 | | 130,000 | | | | | | Void: two drivers did not start. Their concurrent operator calls kept returning to the lost coordinator, through one shared index. That is fixed, without a regression test |
+| | 50,000 at `full` | 65 | 49,500 | 0.44 | 8.0 | 70, 7.1, 9.3 | The deep network's own p99 was 33 s |
+| | 130,000 | 65 | 130,200 | 0.28 | 1.2 | 27.8, 3.7, 3.8 | |
+| | 130,000 | 65 | 130,200 | 0.30 | 1.8 | 27.9, 3.6, 3.7 | |
 
 ## The limits, in the order in which they appeared
 
@@ -32,7 +35,7 @@ and none had a wrong result. They ran in the order below, not alternately, and t
    same programs and arrivals, with p99 of 51 and 3.1 s. The queue's state was read only in the run at 90,000.
 4. **The workers and the gateways' links together**, now.
 
-The first guess for the run at 132,000 was the gateways' links alone, since each sent 230 to 290 MB/s. The later run at 130,000
+The first guess for the run at 132,000 was the gateways' links alone, since each sent 230 to 290 MB/s. The later runs at 130,000
 passed over the same links, so that guess was at most part of the cause.
 
 ## Passing over a congested group
@@ -94,5 +97,5 @@ sanitizer headers that the memory pool includes.
 
 ## Not measured
 
-`crowded`, `thousand`, `overload`, `failure` and a cold start on separate machines, and a second seed.
+The final code on these machines: the runs precede the guard records of coefficient plans. Also `crowded`, `thousand`, `overload`, `failure` and a cold start on separate machines, and a second seed.
 [results-0.3.0](results-0.3.0) has the last figures for those that existed then.

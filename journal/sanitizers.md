@@ -98,3 +98,15 @@ OpenSSL's first initialization: a Python process that has imported `hashlib` or 
 ## The short fault run under ThreadSanitizer
 
 On the code after the last fixes it ran to the end and passed in 1,435 s, with no report.
+
+## ThreadSanitizer after the move to Clang and the runtime
+
+The first run reported thousands of races in every role, all across a pool's queue or a gRPC callback. The annotation
+library had become the last entry of the link order, behind Abseil, so its definitions hid nothing. It is now a link option.
+
+A benchmark run with three shards and two store groups then had no report from a server. The client's reports were
+`absl::Notification` and `Mutex::LockWhen`, which had no annotations. The first has them now, and the one use of the second
+became a condition variable.
+
+The `cluster.` suite then gave no report. Two of its tests failed on a worker's resident set, because they recognized
+sanitizers by GCC's macros. The other suites and the fault check have not run under ThreadSanitizer since the move.

@@ -108,5 +108,5 @@ A benchmark run with three shards and two store groups then had no report from a
 `absl::Notification` and `Mutex::LockWhen`, which had no annotations. The first has them now, and the one use of the second
 became a condition variable.
 
-The `cluster.` suite then gave no report. Two of its tests failed on a worker's resident set, because they recognized
+The `cluster.` suite then gave no report. Five of its 93 tests failed on a worker's resident set, because they recognized
 sanitizers by GCC's macros. The other suites and the fault check have not run under ThreadSanitizer since the move.

@@ -103,8 +103,17 @@ Task<absl::Status> Supervisor::PermitBootstrap() {
   co_return absl::OkStatus();
 }
 
+Task<bool> Supervisor::ProbeQuorum() {
+  std::vector<EtcdClient*> members = peers_.SelectMembers(co_await peers_.FetchStates(), HasQuorum);
+  if (HasQuorum(state_)) members.push_back(&local_etcd_);
+  for (EtcdClient* member : members) {
+    if ((co_await member->ReadRevision(kRequestTimeout)).ok()) co_return true;
+  }
+  co_return false;
+}
+
 Task<absl::Status> Supervisor::RequestForcedRecovery() {
-  if (HasQuorum(state_) || absl::c_any_of(co_await peers_.FetchStates(), HasQuorum)) {
+  if (co_await ProbeQuorum()) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "the metadata cluster has a quorum and needs no recovery");
   }

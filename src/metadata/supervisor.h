@@ -71,6 +71,8 @@ class Supervisor {
   Task<absl::Status> HandleQuorum();
   Task<absl::Status> HandleDamage();
 
+  // Confirms `has_quorum` with a read, because it stays set for up to 2 s after a quorum is lost.
+  Task<bool> ProbeQuorum();
   bool IsQuorumImpossible(const MemberStates& peer_states) const;
   Task<absl::Status> Rejoin(EtcdClient& leader);
   Task<absl::Status> MaybePromote(EtcdClient& leader);

@@ -8,15 +8,17 @@
 namespace keylease::store {
 namespace {
 
-bool HasTombstone(const InMemoryObjectStore::Group& group, const std::string& begin,
-                  const std::string& end) {
-  return std::ranges::any_of(group.deleted_ranges, [&](const auto& range) {
-    return range.first < end && begin < range.second;
-  });
+auto FindTombstones(const InMemoryObjectStore::Group& group, const std::string& begin,
+                    const std::string& end) {
+  decltype(ScanResult::tombstones) tombstones;
+  for (const auto& range : group.deleted_ranges) {
+    if (range.first < end && begin < range.second) tombstones.insert(range);
+  }
+  return tombstones;
 }
 
 bool IsDeleted(const InMemoryObjectStore::Group& group, const std::string& name) {
-  return HasTombstone(group, name, GetNameSuccessor(name));
+  return !FindTombstones(group, name, GetNameSuccessor(name)).empty();
 }
 
 }  // namespace
@@ -80,7 +82,7 @@ Task<absl::StatusOr<ScanResult>> InMemoryObjectStore::ScanNames(uint32_t index,
       result.objects.push_back({object.reference});
     }
   }
-  result.has_tombstone = HasTombstone(*group, options.begin, result.end);
+  result.tombstones = FindTombstones(*group, options.begin, result.end);
   co_return result;
 }
 

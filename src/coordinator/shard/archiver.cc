@@ -54,6 +54,22 @@ void Archiver::ArchiveSoon(JobPointer job) {
   queue.due_jobs.push_back(std::move(job));
 }
 
+Task<void> Archiver::Flush() {
+  std::vector<JobPointer> jobs;
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    for (const auto& [job_id, job] : table_.GetRecentJobs(name)) {
+      if (HasOutcome(*job)) jobs.push_back(job);
+    }
+  }
+  while (!jobs.empty()) {
+    for (auto& [home_group, queue] : queues_) {
+      for (QueuedJob& delayed : queue.delayed_jobs) delayed.due_time = {};
+    }
+    co_await WaitForProgress();
+    std::erase_if(jobs, [&](const JobPointer& job) { return !table_.IsRecent(*job); });
+  }
+}
+
 Task<void> Archiver::RunQueue(uint32_t home_group, Queue& queue) {
   Semaphore batch_permits(context_.runtime, kMaxConcurrentBatchCount);
   co_await context_.session.WaitUntilCompared();

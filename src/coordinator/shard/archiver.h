@@ -23,6 +23,9 @@ class Archiver {
   void ArchiveAfterDelay(JobPointer job);
   void ArchiveSoon(JobPointer job);
 
+  // Finishes once every job that has an outcome now is archived.
+  Task<void> Flush();
+
   // Finishes after the next batch of archivals.
   Task<void> WaitForProgress() { return progressed_.Wait(); }
 

@@ -141,7 +141,7 @@ Task<absl::StatusOr<Object>> ObjectStore::FindName(uint32_t group, std::string n
                                                     .include_content = include_content,
                                                     .requires_two_copies = true}));
   if (!result.objects.empty()) co_return std::move(result.objects.front());
-  co_return result.has_tombstone ? MakeDeletedError(name) : MakeNotFoundError(name);
+  co_return result.tombstones.empty() ? MakeNotFoundError(name) : MakeDeletedError(name);
 }
 
 Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, ListRequest request) {
@@ -162,9 +162,10 @@ Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, List
 }
 
 Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string begin,
-                                                   std::string end, size_t limit) {
+                                                   std::string end, size_t limit,
+                                                   bool include_content) {
   KL_CO_RETURN_IF_ERROR(ValidateListLimit(limit));
-  co_return co_await ScanNames(group, {std::move(begin), std::move(end), limit});
+  co_return co_await ScanNames(group, {std::move(begin), std::move(end), limit, include_content});
 }
 
 Task<absl::Status> ObjectStore::DeleteRange(uint32_t group, std::string begin, std::string end) {

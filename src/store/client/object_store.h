@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,8 +42,8 @@ struct ScanResult {
   // The undeleted objects below `end`.
   std::vector<Object> objects;
   std::string end;
-  // Whether a tombstone overlaps the scanned names.
-  bool has_tombstone = false;
+  // The deleted ranges [first, second) that overlap the scanned names.
+  std::set<std::pair<std::string, std::string>> tombstones;
 };
 
 // Returns whether the bytes of a range are correct. It may be called once per replica, one call at
@@ -100,10 +101,10 @@ class ObjectStore {
   // Returns the undeleted objects of a quorum in name order. Fewer than `request.limit` objects
   // means that there are no more.
   Task<absl::StatusOr<std::vector<Object>>> List(uint32_t group, ListRequest request);
-  // Lists the first names of [begin, end) as List does, without content. The result ends early
+  // Lists the first names of [begin, end) as List does. The result ends early
   // where a replica has more than `limit` objects or a few thousand tombstones.
   Task<absl::StatusOr<ScanResult>> Scan(uint32_t group, std::string begin, std::string end,
-                                        size_t limit);
+                                        size_t limit, bool include_content = false);
 
   // Permanently deletes the names in [begin, end) and refuses later writes to them. Idempotent.
   // Adjacent and overlapping ranges are coalesced, and replace the tombstones inside them.

@@ -61,7 +61,7 @@ class PageMerger {
  private:
   using Versions = std::array<const v1::StoredObject*, kReplicaCount>;
 
-  // Returns the undeleted names that all pages cover. Sets `end` and `has_tombstone` of `result`.
+  // Returns the undeleted names that all pages cover. Sets `end` and `tombstones` of `result`.
   std::map<std::string_view, Versions> CollectVersions(ScanResult& result) const {
     std::map<std::string_view, Versions> versions_by_name;
     for (size_t slot = 0; slot < kReplicaCount; ++slot) {
@@ -75,7 +75,8 @@ class PageMerger {
     for (const std::optional<v1::StorePage>& page : pages_) {
       if (!page) continue;
       for (const v1::NameRange& tombstone : page->tombstones()) {
-        result.has_tombstone = true;
+        if (tombstone.begin() < result.end)
+          result.tombstones.emplace(tombstone.begin(), tombstone.end());
         versions_by_name.erase(versions_by_name.lower_bound(tombstone.begin()),
                                versions_by_name.lower_bound(tombstone.end()));
       }

@@ -21,6 +21,7 @@ struct TenantOptions {
   std::string home;
   v1::TenantSettings settings;
   uint32_t validity_days = 0;
+  std::string role = "admin";
   std::vector<std::string> serials;
   bool revoke_all = false;
 };
@@ -81,9 +82,11 @@ CommandResult RunCreate(const TenantOptions& options) {
 
 CommandResult RunIssueCertificate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  KL_ASSIGN_OR_RETURN(const std::string serial,
-                      IssueTenantCertificate(*cluster, options.name, options.home,
-                                             std::chrono::days(options.validity_days)));
+  KL_ASSIGN_OR_RETURN(
+      const std::string serial,
+      IssueTenantCertificate(*cluster, options.name, options.home,
+                             std::chrono::days(options.validity_days),
+                             options.role == "submit" ? TenantRole::kSubmit : TenantRole::kAdmin));
   return DescribeHome(options, serial);
 }
 
@@ -192,6 +195,11 @@ void RegisterTenantCommands(CommandRegistry& registry) {
       "Write a new certificate and the gateway addresses to a tenant's home", RunIssueCertificate);
   AddHomeOption(issue);
   AddValidityOption(issue.app, issue.options.validity_days);
+  issue.app
+      .add_option(
+          "--role", issue.options.role,
+          "Default admin; submit runs jobs and reads results, and changes no circuit or key")
+      ->check(CLI::IsMember({"admin", "submit"}));
 
   const auto revoke =
       AddTenantCommand(registry, "revoke", "Revoke a tenant's certificates", RunRevoke);

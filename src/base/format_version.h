@@ -28,6 +28,8 @@ inline constexpr uint32_t kTenantRecordVersion = 1;
 inline constexpr uint32_t kCellRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;
+// In the stores too.
+inline constexpr uint32_t kAuditBlockVersion = 1;
 
 // Files of operators and nodes.
 inline constexpr uint32_t kTopologyVersion = 1;

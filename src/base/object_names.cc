@@ -58,6 +58,10 @@ std::string GetJobRecordPrefix(std::string_view tenant) {
   return fmt::format("tenants/{}/jobs/", tenant);
 }
 
+std::string GetTenantPrefix(std::string_view tenant) { return fmt::format("tenants/{}/", tenant); }
+
+std::string GetAuditPrefix(std::string_view tenant) { return fmt::format("audit/{}/", tenant); }
+
 std::string GetPrefixEnd(std::string_view prefix) {
   std::string end(prefix);
   while (!end.empty() && end.back() == '\xff') end.pop_back();

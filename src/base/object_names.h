@@ -36,6 +36,10 @@ std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);
 
+// Covers every object of the tenant except its inputs and its audit log.
+std::string GetTenantPrefix(std::string_view tenant);
+std::string GetAuditPrefix(std::string_view tenant);
+
 // Returns the least name greater than every name that starts with `prefix`.
 std::string GetPrefixEnd(std::string_view prefix);
 

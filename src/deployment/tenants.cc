@@ -42,13 +42,13 @@ absl::StatusOr<bool> CheckHome(const ClusterDirectory& directory, const std::str
 }
 
 absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const std::string& name,
-                                      const std::filesystem::path& home,
-                                      std::chrono::days validity) {
+                                      const std::filesystem::path& home, std::chrono::days validity,
+                                      TenantRole role) {
   KL_RETURN_IF_ERROR(CreateDirectories(home / kTlsDirectory, S_IRWXU));
   KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(name)));
   KL_ASSIGN_OR_RETURN(
       const Credential credential,
-      directory.IssueIdentity({Role::kTenant, name, {}, validity}, GetTenantTlsFiles(home)));
+      directory.IssueIdentity({Role::kTenant, name, {}, validity, role}, GetTenantTlsFiles(home)));
   KL_RETURN_IF_ERROR(WriteFileAtomically(
       directory.GetTenantDirectory(name) / (credential.serial + ".pem"), credential.certificate));
 
@@ -84,19 +84,20 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
   // An earlier attempt may have committed the record without issuing a certificate.
   request.set_allow_existing(true);
   KL_RETURN_IF_ERROR(cluster.CreateTenant(request).status());
-  return WriteHome(cluster.GetDirectory(), name, home, kDefaultCertificateValidity);
+  return WriteHome(cluster.GetDirectory(), name, home, kDefaultCertificateValidity,
+                   TenantRole::kAdmin);
 }
 
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,
-                                                   std::chrono::days validity) {
+                                                   std::chrono::days validity, TenantRole role) {
   KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), name, home).status());
   // An empty update fails if the tenant does not exist.
   v1::UpdateTenantRequest request;
   request.set_name(name);
   KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
-  return WriteHome(cluster.GetDirectory(), name, home, validity);
+  return WriteHome(cluster.GetDirectory(), name, home, validity, role);
 }
 
 absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(

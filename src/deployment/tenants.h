@@ -22,7 +22,8 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,
-                                                   std::chrono::days validity);
+                                                   std::chrono::days validity,
+                                                   TenantRole role = TenantRole::kAdmin);
 
 // Revokes the given certificates, or all that were issued to the tenant if `serials` is empty.
 // Returns the revoked serial numbers.

@@ -17,6 +17,7 @@ namespace {
 constexpr auto kRoleNames = std::to_array<std::string_view>(
     {"gateway", "coordinator", "worker", "store", "metadata", "operator", "tenant"});
 constexpr std::string_view kUriPrefix = "keylease://";
+constexpr std::string_view kSubmitSuffix = "/submit";
 
 }  // namespace
 
@@ -28,24 +29,32 @@ std::optional<Role> ParseRole(std::string_view name) {
   return static_cast<Role>(match - kRoleNames.begin());
 }
 
+std::string_view GetTenantRoleName(TenantRole role) {
+  return role == TenantRole::kSubmit ? "submit" : "admin";
+}
+
 std::string GetRoleHostName(Role role) {
   return fmt::format("{}.keylease.internal", GetRoleName(role));
 }
 
 std::string FormatIdentityUri(const Identity& identity) {
-  return fmt::format("{}{}/{}/{}", kUriPrefix, GetRoleName(identity.role), identity.name,
-                     identity.serial);
+  return fmt::format("{}{}/{}/{}{}", kUriPrefix, GetRoleName(identity.role), identity.name,
+                     identity.serial,
+                     identity.tenant_role == TenantRole::kSubmit ? kSubmitSuffix : "");
 }
 
 std::optional<Identity> ParseIdentityUri(std::string_view uri) {
   if (!uri.starts_with(kUriPrefix)) return std::nullopt;
   uri.remove_prefix(kUriPrefix.size());
+  const bool is_submit = uri.ends_with(kSubmitSuffix);
+  if (is_submit) uri.remove_suffix(kSubmitSuffix.size());
   const std::vector<std::string> fields =
       absl::StrSplit(absl::string_view(uri.data(), uri.size()), '/');
   if (fields.size() != 3) return std::nullopt;
   const std::optional<Role> role = ParseRole(fields[0]);
   if (!role) return std::nullopt;
-  return Identity{*role, fields[1], fields[2]};
+  return Identity{*role, fields[1], fields[2],
+                  is_submit ? TenantRole::kSubmit : TenantRole::kAdmin};
 }
 
 absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri) {
@@ -80,6 +89,13 @@ absl::Status CheckNotRevoked(
       ErrorCode::kPermissionDenied,
       fmt::format("certificate {} of tenant {} is revoked; ask an operator for a new one", serial,
                   tenant));
+}
+
+absl::Status MakeSubmitRoleError(std::string_view tenant, std::string_view serial) {
+  return MakeError(ErrorCode::kPermissionDenied,
+                   fmt::format("certificate {} of tenant {} has the role submit, which only runs "
+                               "stored circuits and reads results; use an admin certificate",
+                               serial, tenant));
 }
 
 }  // namespace keylease

@@ -23,12 +23,19 @@ std::string GetRoleHostName(Role role);
 // The DNS name that etcd requires of its clients. Only coordinators and metadata nodes have it.
 inline constexpr char kEtcdClientHostName[] = "etcd-client.keylease.internal";
 
+// What a tenant's certificate permits. kSubmit runs jobs and reads results, and changes no circuit
+// or key.
+enum class TenantRole { kAdmin, kSubmit };
+
+std::string_view GetTenantRoleName(TenantRole role);
+
 struct Identity {
   Role role;
   // The node's or tenant's name.
   std::string name;
   // The certificate's serial number in hexadecimal.
   std::string serial;
+  TenantRole tenant_role = TenantRole::kAdmin;
 };
 
 // A server, and the identity that it must prove. An address alone does not identify a node: after a
@@ -46,7 +53,8 @@ struct Endpoint {
 // Fails with UNAVAILABLE unless `identity_uri`, from a verified certificate, is that of `expected`.
 absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri);
 
-// A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL".
+// A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL", followed by
+// "/submit" for TenantRole::kSubmit.
 std::string FormatIdentityUri(const Identity& identity);
 std::optional<Identity> ParseIdentityUri(std::string_view uri);
 
@@ -59,5 +67,8 @@ absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
 absl::Status CheckNotRevoked(
     std::string_view tenant, std::string_view serial,
     const google::protobuf::RepeatedPtrField<std::string>& revoked_serials);
+
+// The PERMISSION_DENIED error for a call that TenantRole::kSubmit does not permit.
+absl::Status MakeSubmitRoleError(std::string_view tenant, std::string_view serial);
 
 }  // namespace keylease

@@ -13,6 +13,7 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "base/tenant_id.h"
 
 namespace keylease {
 namespace {
@@ -122,7 +123,9 @@ absl::StatusOr<Credential> CreateAuthority() {
 
 absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                                             const CertificateRequest& request) {
-  KL_RETURN_IF_ERROR(ValidateName("certificate name", request.name));
+  KL_RETURN_IF_ERROR(request.role == Role::kTenant
+                         ? ValidateTenantId(request.name)
+                         : ValidateName("certificate name", request.name));
   const Certificate issuer(
       PEM_read_bio_X509(OpenText(authority_pem).get(), nullptr, nullptr, nullptr));
   const PrivateKey issuer_key(
@@ -130,9 +133,9 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
   if (!issuer || !issuer_key) return MakeOpenSslError("read the certificate authority");
 
   const std::string serial = GenerateSerial();
-  std::string names =
-      fmt::format("URI:{},DNS:{}", FormatIdentityUri({request.role, request.name, serial}),
-                  GetRoleHostName(request.role));
+  std::string names = fmt::format(
+      "URI:{},DNS:{}", FormatIdentityUri({request.role, request.name, serial, request.tenant_role}),
+      GetRoleHostName(request.role));
   if (request.role == Role::kCoordinator || request.role == Role::kMetadata) {
     names += fmt::format(",DNS:{}", kEtcdClientHostName);
   }

@@ -29,6 +29,7 @@ struct CertificateRequest {
   // Host names and IP addresses besides GetRoleHostName(role).
   std::vector<std::string> hosts;
   std::chrono::seconds validity = kDefaultCertificateValidity;
+  TenantRole tenant_role = TenantRole::kAdmin;
 };
 
 absl::StatusOr<Credential> CreateAuthority();

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "base/metrics.h"
+#include "gateway/access.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/grpc/raw_call.h"
 #include "gateway/job_handlers.h"
@@ -175,18 +176,20 @@ class GatewayService final : public grpc::Service {
         path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING, nullptr));
     MarkMethodRawCallback(
         static_cast<int>(methods_.size()) - 1,
-        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
-            std::bind_front(&GatewayService::StartCall, this, std::cref(stored_method))));
+        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(std::bind_front(
+            &GatewayService::StartCall, this, GetMethodAccess(name), std::cref(stored_method))));
   }
 
   // Runs on a thread of gRPC.
-  RawReactor* StartCall(const Method& method, grpc::CallbackServerContext* context) {
+  RawReactor* StartCall(MethodAccess access, const Method& method,
+                        grpc::CallbackServerContext* context) {
     Runtime& runtime = backend_.GetRuntime();
     const std::shared_ptr<RawCall> raw_call = RawCall::Create(runtime, *context, transfer_timeout_);
-    runtime.Post(
-        [this, task = ServeCall(method, raw_call, Authorize(*context, {Role::kTenant}))]() mutable {
-          calls_.Spawn(std::move(task));
-        });
+    absl::StatusOr<Identity> caller = Authorize(*context, {Role::kTenant, Role::kOperator});
+    if (caller.ok()) caller = CheckAccess(access, *std::move(caller));
+    runtime.Post([this, task = ServeCall(method, raw_call, std::move(caller))]() mutable {
+      calls_.Spawn(std::move(task));
+    });
     return raw_call.get();
   }
 

@@ -18,7 +18,9 @@ namespace keylease {
 inline constexpr uint32_t kManifestVersion = 2;
 inline constexpr uint32_t kChainKeyManifestVersion = 1;
 
-inline constexpr uint32_t kPlanVersion = 2;
+// Version 2 added the catalog and compact results, and version 3 the steps that a client applies to
+// inputs and outputs. A plan is written in the oldest version that describes it.
+inline constexpr uint32_t kPlanVersion = 3;
 
 inline constexpr uint32_t kJobPartVersion = 1;
 

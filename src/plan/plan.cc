@@ -150,6 +150,12 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
+  const bool has_input_step = std::ranges::any_of(
+      plan.inputs(), [](const v1::PlanInput& input) { return !input.resolution().empty(); });
+  const bool has_output_step = std::ranges::any_of(plan.outputs(), [](const auto& output) {
+    return output.exact_resolution() > 0 || output.applies_softmax();
+  });
+  if (has_input_step || has_output_step) return 3;
   const absl::StatusOr<ckks::Parameters> parameters =
       ckks::Parameters::FromProto(plan.parameters());
   const bool is_in_catalog = parameters.ok() && parameters->IsCatalogPool();
@@ -159,7 +165,7 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
       std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_compact_format);
   return is_in_catalog || has_lanes || has_compact_result || plan.max_published_outputs() > 0 ||
                  plan.reserves_known_answer()
-             ? kPlanVersion
+             ? 2
              : 1;
 }
 

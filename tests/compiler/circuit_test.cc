@@ -56,6 +56,8 @@ TEST(ParseCircuit, NamesTheInvalidSetting) {
       {R"({"inputs": [{"name": "x", "length": 2, "min": 0}]})", "\"max\" is missing"},
       {R"({"inputs": [{"name": "x", "length": 2, "min": [0, 3], "max": 1}]})", "element 1"},
       {R"({"inputs": [{"name": "x", "length": 2, "min": [0], "max": 1}]})", "has 1 entries"},
+      {R"({"inputs": [{"name": "x", "length": 1, "min": 0.2, "max": 0.8, "resolution": 1}]})",
+       "have a multiple in [0.2, 0.8]"},
       {R"({"inputs": [{"name": "x\n", "length": 2, "min": 0, "max": 1}]})", "control character"},
       {R"({"inputs": [{"name": "x", "length": 1, "min": 0, "max": 1, "type": "complex",
                        "columns": ["a"]}]})",
@@ -67,7 +69,13 @@ TEST(ParseCircuit, NamesTheInvalidSetting) {
 
 TEST(ParseCircuit, NamesTheInvalidNode) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {R"([{"op": "relu"}])", "node \"n0\": \"op\" is \"relu\""},
+      {R"([{"op": "sine"}])", "node \"n0\": \"op\" is \"sine\""},
+      {R"([{"op": "power"}])", "\"exponent\" is missing"},
+      {R"([{"op": "divide", "constant": [1, 0, 1]}])", "divides by"},
+      {R"([{"op": "chebyshev", "coefficients": [1], "min": 1, "max": 1}])", "must be below"},
+      {R"([{"op": "round", "resolution": 0}])", "must be positive"},
+      {R"([{"op": "round"}, {"op": "sum"}])", "can only be an output"},
+      {R"([{"op": "mean_records"}])", "max_records"},
       {R"([{"op": "sum", "inputs": ["n0"]}])", "not an input or an earlier node"},
       {R"([{"op": "add"}])", "\"constant\" is missing"},
       {R"([{"op": "add", "inputs": ["x", "x"], "constant": 1}])", "\"constant\" is unknown"},
@@ -115,6 +123,16 @@ TEST(EvaluateCircuit, FollowsTheDefinitionOfEachOperation) {
       {R"({"op": "rotate", "steps": 18446744073709551611})", {2, 3, 4, 5, 1}},
       {R"({"op": "affine", "row_count": 2, "entries": [[1, 4, 2]], "bias": 1})", {1, 11}},
       {R"({"op": "sum"})", {15}},
+      {R"({"op": "cumulative_sum"})", {1, 3, 6, 10, 15}},
+      {R"({"op": "concatenate", "inputs": ["x", "x"]})", {1, 2, 3, 4, 5, 1, 2, 3, 4, 5}},
+      {R"({"op": "divide", "constant": 2})", {0.5, 1, 1.5, 2, 2.5}},
+      {R"({"op": "minimum", "constant": 3})", {1, 2, 3, 3, 3}},
+      {R"({"op": "maximum", "constant": 3})", {3, 3, 3, 4, 5}},
+      {R"({"op": "greater", "constant": 2.9999999999999996})", {0, 0, 0, 1, 1}},
+      {R"({"op": "greater_equal", "constant": 3.0000000000000004})", {0, 0, 1, 1, 1}},
+      {R"({"op": "power", "exponent": 2})", {1, 4, 9, 16, 25}},
+      {R"({"op": "round", "resolution": 3})", {0, 3, 3, 3, 6}},
+      {R"({"op": "chebyshev", "coefficients": [1, 0, 2], "min": 1, "max": 5})", {3, 0, -1, 0, 3}},
       {R"({"op": "rolling_sum", "window": 3})", {6, 9, 12}},
       {R"({"op": "convolve", "kernel": [1, 10], "dilation": 2})", {31, 42, 53}},
       {R"({"op": "polynomial", "coefficients": [1, 0, 2]})", {3, 9, 19, 33, 51}}};
@@ -143,6 +161,13 @@ TEST(EvaluateCircuit, SkipsUnusedNodes) {
   const std::vector<Json> nodes(250, {{"op", "rolling_sum"}, {"window", 8192}, {"inputs", {"x"}}});
   EXPECT_EQ(EstimateEvaluationWork(MakeChain(16383, 0, 1, nodes, {{"outputs", {"x"}}})),
             EstimateEvaluationWork(MakeChain(16383, 0, 1, {})));
+}
+
+TEST(EvaluateCircuit, CountsAndAveragesRecords) {
+  const Json overrides = {{"max_records", 9}, {"outputs", {"n0", "n1"}}};
+  const Circuit circuit =
+      MakeChain(2, 0, 9, {MakeNode("count_records"), MakeNode("mean_records", {"x"})}, overrides);
+  EXPECT_EQ(EvaluateCircuit(circuit, {{1, 2, 3, 6}}).value(), std::vector<Records>({{2}, {2, 4}}));
 }
 
 TEST(EvaluateCircuit, SumsComplexRecords) {

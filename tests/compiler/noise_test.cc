@@ -81,7 +81,7 @@ TEST(Noise, PublishedOutputsAreFlooded) {
                      {{"publish", true}, {"max_published_outputs", count}});
   };
   const VerifiedPlan result = VerifyCircuit(make_circuit(1000), GetParameters("small"));
-  EXPECT_EQ(result.plan.format_version(), kPlanVersion);
+  EXPECT_EQ(result.plan.format_version(), 2);
   EXPECT_GT(result.plan.outputs(0).added_noise_stddev(),
             0x1p15 * std::sqrt(12 * 1000) * result.report.unrounded_error);
   EXPECT_DOUBLE_EQ(plan::GetNoiseSpending(result.plan, 250).front().published_fraction, 0.25);

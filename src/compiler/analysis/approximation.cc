@@ -147,7 +147,7 @@ std::optional<Approximation> ApproximateFunction(Operation function, const Inter
   Approximation approximation =
       TruncateSeries(std::move(series), 0x1p-46 * maximum, tolerance - fixed_error - tail);
   approximation.error += fixed_error + tail;
-  if (approximation.series.size() > kMaxPolynomialDegree + 1 || approximation.error > tolerance) {
+  if (approximation.series.size() > kMaxAnalyticDegree + 1 || approximation.error > tolerance) {
     return std::nullopt;
   }
   return approximation;
@@ -161,7 +161,7 @@ const std::optional<Approximation>& ApproximationCache::GetApproximation(Operati
   if (!is_new) return entry->second;
   entry->second = ApproximateFunction(function, domain, tolerance);
   budget_.Charge(kWorkPerDegree *
-                 (entry->second ? entry->second->series.size() : kMaxPolynomialDegree));
+                 (entry->second ? entry->second->series.size() : kMaxAnalyticDegree));
   return entry->second;
 }
 

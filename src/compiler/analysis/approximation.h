@@ -12,6 +12,8 @@
 
 namespace keylease::compiler {
 
+inline constexpr size_t kMaxAnalyticDegree = 511;
+
 struct Approximation {
   // In u = (x - center) / radius of the domain.
   ChebyshevSeries series;
@@ -20,7 +22,7 @@ struct Approximation {
 };
 
 // Returns an approximation of low degree with an error of at most `tolerance`, or no value if that
-// takes a degree above kMaxPolynomialDegree or more than double precision.
+// takes a degree above kMaxAnalyticDegree or more than double precision.
 std::optional<Approximation> ApproximateFunction(Operation function, const Interval& domain,
                                                  double tolerance);
 

@@ -15,28 +15,15 @@ namespace {
 constexpr double kDefaultMaxError = 0.001;
 // The sum of all nodes' lengths.
 constexpr size_t kMaxElementCount = size_t{1} << 21;
+// Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
+constexpr double kMaxMultiple = 1e9;
 
 absl::StatusOr<Operation> ParseOperation(const std::string& name) {
-  static const std::map<std::string, Operation> kOperations = {
-      {"add", Operation::kAdd},
-      {"subtract", Operation::kSubtract},
-      {"multiply", Operation::kMultiply},
-      {"rotate", Operation::kRotate},
-      {"affine", Operation::kAffine},
-      {"sum", Operation::kSum},
-      {"sum_records", Operation::kSumRecords},
-      {"rolling_sum", Operation::kRollingSum},
-      {"convolve", Operation::kConvolve},
-      {"polynomial", Operation::kPolynomial},
-      {"sigmoid", Operation::kSigmoid},
-      {"tanh", Operation::kTanh},
-      {"exp", Operation::kExp},
-      {"conjugate", Operation::kConjugate},
-      {"switch_key", Operation::kSwitchKey}};
-  if (const auto found = kOperations.find(name); found != kOperations.end()) return found->second;
-  std::vector<std::string> names;
-  names.reserve(kOperations.size());
-  for (const auto& entry : kOperations) names.push_back(entry.first);
+  std::vector<std::string_view> names;
+  for (const OperationTraits& traits : ListOperations()) {
+    if (traits.name == name) return traits.operation;
+    names.push_back(traits.name);
+  }
   return MakeCircuitError("\"op\" is {}, but must be one of {}", QuoteText(name),
                           fmt::join(names, ", "));
 }
@@ -51,6 +38,24 @@ absl::Status ParseColumns(FieldReader& fields, CircuitNode& input) {
   for (const std::string& column : input.columns) {
     if (names.insert(column).second) continue;
     return MakeCircuitError("column {} appears twice", QuoteText(column));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ParseInputResolution(FieldReader& fields, CircuitNode& input) {
+  if (input.is_complex) return MakeCircuitError("a complex input cannot have \"resolution\"");
+  KL_ASSIGN_OR_RETURN(input.resolution, fields.GetElementNumbers("resolution", input.length));
+  for (size_t index = 0; index < input.length; ++index) {
+    if (input.resolution[index] == 0) continue;
+    const auto [first, last] = input.GetMultipleRange(index);
+    if (input.resolution[index] > 0 && first <= last && std::max(-first, last) <= kMaxMultiple) {
+      continue;
+    }
+    return MakeCircuitError(
+        "element {} has \"resolution\" {}, but it must be positive, at least {} of the largest "
+        "magnitude, and have a multiple in [{}, {}]",
+        index, input.resolution[index], 1 / kMaxMultiple, input.minimum[index],
+        input.maximum[index]);
   }
   return absl::OkStatus();
 }
@@ -71,6 +76,7 @@ absl::Status ParseInput(FieldReader& fields, CircuitNode& input) {
     return MakeCircuitError("element {} has \"min\" {} above its \"max\" {}", index,
                             input.minimum[index], input.maximum[index]);
   }
+  if (fields.HasField("resolution")) KL_RETURN_IF_ERROR(ParseInputResolution(fields, input));
   return fields.HasField("columns") ? ParseColumns(fields, input) : absl::OkStatus();
 }
 
@@ -159,9 +165,40 @@ absl::Status ParseConvolution(FieldReader& fields, CircuitNode& node) {
   return absl::OkStatus();
 }
 
-bool IsArithmetic(Operation operation) {
-  return operation == Operation::kAdd || operation == Operation::kSubtract ||
-         operation == Operation::kMultiply;
+absl::StatusOr<double> GetRequiredNumber(FieldReader& fields, const std::string& field) {
+  KL_RETURN_IF_ERROR(fields.GetField(field).status());
+  return fields.GetNumber(field, 0);
+}
+
+absl::Status ParseCoefficients(FieldReader& fields, CircuitNode& node) {
+  KL_ASSIGN_OR_RETURN(node.coefficients,
+                      fields.GetNumbers("coefficients", kMaxPolynomialDegree + 1));
+  if (node.operation == Operation::kPolynomial) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(node.domain_minimum, GetRequiredNumber(fields, "min"));
+  KL_ASSIGN_OR_RETURN(node.domain_maximum, GetRequiredNumber(fields, "max"));
+  if (node.domain_minimum < node.domain_maximum) return absl::OkStatus();
+  return MakeCircuitError("\"min\" is {}, but must be below \"max\" {}", node.domain_minimum,
+                          node.domain_maximum);
+}
+
+absl::Status ParseRounding(FieldReader& fields, CircuitNode& node) {
+  KL_ASSIGN_OR_RETURN(const double resolution, fields.GetNumber("resolution", 1));
+  node.resolution.assign(node.length, resolution);
+  if (resolution > 0) return absl::OkStatus();
+  return MakeCircuitError("\"resolution\" is {}, but must be positive", resolution);
+}
+
+absl::Status ParseConstant(FieldReader& fields, CircuitNode& node) {
+  KL_ASSIGN_OR_RETURN(node.constants, fields.GetElementNumbers("constant", node.length));
+  if (node.operation == Operation::kDivide && std::ranges::count(node.constants, 0.0) > 0) {
+    return MakeCircuitError("it divides by the \"constant\" 0");
+  }
+  return absl::OkStatus();
+}
+
+size_t GetMaxOperandCount(Operation operation) {
+  if (operation == Operation::kConcatenate) return kMaxNodeCount;
+  return GetTraits(operation).shape == OperationShape::kBinary ? 2 : 1;
 }
 
 // On entry `node.length` is the length of the operands.
@@ -174,6 +211,7 @@ absl::Status ParseOperationFields(FieldReader& fields, CircuitNode& node) {
     case Operation::kConvolve:
       return ParseConvolution(fields, node);
     case Operation::kSum:
+    case Operation::kCountRecords:
       node.length = 1;
       break;
     case Operation::kRollingSum: {
@@ -181,18 +219,22 @@ absl::Status ParseOperationFields(FieldReader& fields, CircuitNode& node) {
       node.length -= node.window - 1;
       break;
     }
-    case Operation::kPolynomial: {
-      KL_ASSIGN_OR_RETURN(node.coefficients,
-                          fields.GetNumbers("coefficients", kMaxPolynomialDegree + 1));
+    case Operation::kPolynomial:
+    case Operation::kChebyshev:
+      return ParseCoefficients(fields, node);
+    case Operation::kPower: {
+      KL_ASSIGN_OR_RETURN(node.exponent, GetRequiredNumber(fields, "exponent"));
       break;
     }
+    case Operation::kRound:
+      return ParseRounding(fields, node);
     case Operation::kSwitchKey: {
       KL_ASSIGN_OR_RETURN(node.target, fields.GetText("target"));
       return ValidateName("\"target\"", node.target);
     }
     default:
-      if (IsArithmetic(node.operation) && node.operands.size() == 1) {
-        KL_ASSIGN_OR_RETURN(node.constants, fields.GetElementNumbers("constant", node.length));
+      if (GetTraits(node.operation).shape == OperationShape::kBinary && node.operands.size() == 1) {
+        return ParseConstant(fields, node);
       }
   }
   return absl::OkStatus();
@@ -308,25 +350,42 @@ class CircuitParser {
   }
 
   absl::Status ParseOperands(FieldReader& fields, CircuitNode& node) const {
-    KL_ASSIGN_OR_RETURN(node.operands,
-                        ResolveNames(fields, "inputs", IsArithmetic(node.operation) ? 2 : 1));
-    const CircuitNode& left = circuit_.nodes[node.operands.front()];
-    const CircuitNode& right = circuit_.nodes[node.operands.back()];
-    if (left.operation == Operation::kSwitchKey || right.operation == Operation::kSwitchKey) {
-      return MakeCircuitError("a switch_key value can only be an output, not an input of a node");
+    const bool is_count = node.operation == Operation::kCountRecords;
+    node.operands = {0};
+    if (!is_count || fields.HasField("inputs")) {
+      KL_ASSIGN_OR_RETURN(node.operands,
+                          ResolveNames(fields, "inputs", GetMaxOperandCount(node.operation)));
     }
-    if (left.length != right.length) {
-      return MakeCircuitError("{} has length {}, but {} has length {}", QuoteText(left.name),
-                              left.length, QuoteText(right.name), right.length);
+    const CircuitNode& first = circuit_.nodes[node.operands.front()];
+    for (const size_t index : node.operands) {
+      const CircuitNode& operand = circuit_.nodes[index];
+      KL_RETURN_IF_ERROR(CheckOperand(node.operation, first, operand));
+      node.length = operand.length + (node.operation == Operation::kConcatenate ? node.length : 0);
+      node.is_complex |= operand.is_complex && !is_count;
     }
-    KL_RETURN_IF_ERROR(CheckSameRowKind(left, right));
-    if (node.operation == Operation::kSumRecords && circuit_.max_records == 0) {
-      return MakeCircuitError("sum_records needs the circuit field \"max_records\"");
+    if (node.length > kMaxVectorLength) {
+      return MakeCircuitError("its length is {}, but the limit is {}", node.length,
+                              kMaxVectorLength);
     }
-    node.length = left.length;
-    node.is_complex = left.is_complex || right.is_complex;
-    node.is_per_batch = left.is_per_batch || node.operation == Operation::kSumRecords;
+    const OperationTraits& traits = GetTraits(node.operation);
+    if (traits.shape == OperationShape::kBatch && circuit_.max_records == 0) {
+      return MakeCircuitError("{} needs the circuit field \"max_records\"", traits.name);
+    }
+    node.is_per_batch = first.is_per_batch || traits.shape == OperationShape::kBatch;
     return absl::OkStatus();
+  }
+
+  static absl::Status CheckOperand(Operation operation, const CircuitNode& first,
+                                   const CircuitNode& operand) {
+    if (operand.operation == Operation::kSwitchKey || operand.operation == Operation::kRound) {
+      return MakeCircuitError("a {} value can only be an output, not an input of a node",
+                              GetTraits(operand.operation).name);
+    }
+    if (operation != Operation::kConcatenate && first.length != operand.length) {
+      return MakeCircuitError("{} has length {}, but {} has length {}", QuoteText(first.name),
+                              first.length, QuoteText(operand.name), operand.length);
+    }
+    return CheckSameRowKind(first, operand);
   }
 
   static absl::Status CheckSameRowKind(const CircuitNode& left, const CircuitNode& right) {
@@ -357,6 +416,17 @@ class CircuitParser {
 };
 
 }  // namespace
+
+std::pair<double, double> CircuitNode::GetMultipleRange(size_t element) const {
+  return {std::ceil(minimum[element] / resolution[element] - kResolutionTolerance),
+          std::floor(maximum[element] / resolution[element] + kResolutionTolerance)};
+}
+
+double CircuitNode::SnapToResolution(size_t element, double value) const {
+  if (GetResolution(element) == 0) return value;
+  const auto [first, last] = GetMultipleRange(element);
+  return std::clamp(std::round(value / resolution[element]), first, last) * resolution[element];
+}
 
 absl::StatusOr<Circuit> ParseCircuit(std::string_view json_text) {
   if (json_text.size() > kMaxCircuitBytes) {

@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "compiler/frontend/operations.h"
 
 namespace keylease::compiler {
 
@@ -15,32 +17,15 @@ inline constexpr size_t kMaxCircuitBytes = size_t{64} << 20;
 // Inputs and nodes together.
 inline constexpr size_t kMaxNodeCount = 1024;
 inline constexpr size_t kMaxVectorLength = 32768;
-inline constexpr size_t kMaxPolynomialDegree = 511;
+inline constexpr size_t kMaxPolynomialDegree = 8191;
 // The weights of all affine and convolve nodes together.
 inline constexpr size_t kMaxWeightCount = size_t{1} << 22;
 inline constexpr uint64_t kMaxBatchRecords = 1'000'000'000;
 inline constexpr uint64_t kMaxPublishedOutputs = 1'000'000'000'000;
 // The largest absolute value of any number in a circuit.
 inline constexpr double kMaxNumber = 1e30;
-
-enum class Operation {
-  kInput,
-  kAdd,
-  kSubtract,
-  kMultiply,
-  kRotate,
-  kAffine,
-  kSum,
-  kSumRecords,
-  kRollingSum,
-  kConvolve,
-  kPolynomial,
-  kSigmoid,
-  kTanh,
-  kExp,
-  kConjugate,
-  kSwitchKey,
-};
+// An input's value may miss a multiple of its resolution by this share of the resolution.
+inline constexpr double kResolutionTolerance = 1e-6;
 
 struct MatrixEntry {
   uint32_t row = 0;
@@ -62,11 +47,17 @@ struct CircuitNode {
   std::vector<std::string> columns;
   std::vector<double> minimum;
   std::vector<double> maximum;
+  // Of an input or of `round`: empty, or one entry per element. Zero admits any value.
+  std::vector<double> resolution;
 
   // `constant` or `bias`, with one entry per element.
   std::vector<double> constants;
   // `kernel` or `coefficients`.
   std::vector<double> coefficients;
+  // `min` and `max` of a Chebyshev series.
+  double domain_minimum = 0;
+  double domain_maximum = 0;
+  double exponent = 0;
   // The nonzero weights of an affine node, in order of row and then column.
   std::vector<MatrixEntry> entries;
   // In [0, length).
@@ -77,6 +68,13 @@ struct CircuitNode {
 
   // The numbers in one record: two per complex element.
   size_t GetColumnCount() const { return is_complex ? 2 * length : length; }
+  double GetResolution(size_t element) const {
+    return resolution.empty() ? 0 : resolution[element];
+  }
+  // The least and the greatest integer whose product with an input's resolution is in its range.
+  std::pair<double, double> GetMultipleRange(size_t element) const;
+  // The nearest such product, or `value` itself without a resolution.
+  double SnapToResolution(size_t element, double value) const;
 };
 
 struct Circuit {

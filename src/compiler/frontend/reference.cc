@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <complex>
 #include <numeric>
+#include <utility>
 
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -18,12 +20,32 @@ using Vector = std::vector<Number>;
 constexpr uint64_t kWorkPerStep = 8;
 constexpr uint64_t kStepsPerElement = 6;
 
+// Clenshaw's recurrence.
+Number EvaluateChebyshev(const CircuitNode& node, const Number& argument) {
+  const long double minimum = node.domain_minimum;
+  const long double maximum = node.domain_maximum;
+  const Number variable = (2.0L * argument - minimum - maximum) / (maximum - minimum);
+  Number current = 0;
+  Number previous = 0;
+  for (size_t degree = node.coefficients.size() - 1; degree > 0; --degree) {
+    previous = std::exchange(
+        current, Number(node.coefficients[degree]) + 2.0L * variable * current - previous);
+  }
+  return Number(node.coefficients[0]) + variable * current - previous;
+}
+
 // `left` and `right` are the first and the last operand.
 Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector& right,
                        size_t index) {
   const auto get_second = [&] {
-    return node.operands.size() == 2 ? right[index] : Number(node.constants[index]);
+    if (node.operands.size() == 2) return right[index];
+    if (!node.constants.empty()) return Number(node.constants[index]);
+    return Number(node.resolution.empty() ? node.exponent : node.resolution[index]);
   };
+  // The compiler accepts these operations only for arguments without an imaginary part.
+  if (const auto evaluate = GetTraits(node.operation).evaluate) {
+    return evaluate(left[index].real(), get_second().real());
+  }
   Number sum = 0;
   switch (node.operation) {
     case Operation::kAdd:
@@ -48,13 +70,10 @@ Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector
         sum = sum * left[index] + Number(node.coefficients[degree]);
       }
       return sum;
-    // The compiler accepts these three only for arguments without an imaginary part.
-    case Operation::kSigmoid:
-      return 1 / (1 + std::exp(-left[index].real()));
-    case Operation::kTanh:
-      return std::tanh(left[index].real());
-    case Operation::kExp:
-      return std::exp(left[index].real());
+    case Operation::kChebyshev:
+      return EvaluateChebyshev(node, left[index]);
+    case Operation::kCountRecords:
+      return 1;
     case Operation::kConjugate:
       return std::conj(left[index]);
     default:
@@ -79,10 +98,36 @@ Vector SumWindows(const Vector& elements, size_t window) {
   return sums;
 }
 
+Vector EvaluateSoftmax(Vector elements) {
+  const Number largest =
+      *std::ranges::max_element(elements, {}, [](const Number& element) { return element.real(); });
+  long double sum = 0;
+  for (Number& element : elements) {
+    element = std::exp((element - largest).real());
+    sum += element.real();
+  }
+  for (Number& element : elements) element /= sum;
+  return elements;
+}
+
+Vector Concatenate(const CircuitNode& node, const std::vector<Vector>& values) {
+  Vector result;
+  for (const size_t operand : node.operands) {
+    result.insert(result.end(), values[operand].begin(), values[operand].end());
+  }
+  return result;
+}
+
 Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) {
   const Vector& left = values[node.operands.front()];
   if (node.operation == Operation::kRollingSum) return SumWindows(left, node.window);
+  if (node.operation == Operation::kSoftmax) return EvaluateSoftmax(left);
+  if (node.operation == Operation::kConcatenate) return Concatenate(node, values);
   Vector result(node.length);
+  if (node.operation == Operation::kCumulativeSum) {
+    std::partial_sum(left.begin(), left.end(), result.begin());
+    return result;
+  }
   for (size_t index = 0; index < node.length; ++index) {
     result[index] = EvaluateElement(node, left, values[node.operands.back()], index);
   }
@@ -173,10 +218,12 @@ absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
       if (index < circuit.input_count) {
         values[index] = ReadRecord(node, inputs[index], record_index);
       } else if (IsBatchSum(circuit, node)) {
+        const long double divisor = node.operation == Operation::kMeanRecords ? record_count : 1;
+        const Vector addends = EvaluateNode(node, values);
         values[index].resize(node.length);
-        const Vector& addend = values[node.operands.front()];
-        std::transform(addend.begin(), addend.end(), values[index].begin(), values[index].begin(),
-                       std::plus());
+        for (size_t element = 0; element < node.length; ++element) {
+          values[index][element] += addends[element] / divisor;
+        }
       } else if (!node.is_per_batch || record_index + 1 == record_count) {
         values[index] = EvaluateNode(node, values);
       }

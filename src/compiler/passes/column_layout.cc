@@ -6,6 +6,7 @@
 #include "compiler/passes/linear_map.h"
 #include "compiler/passes/plan_interface.h"
 #include "plan/noise_budget.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -213,6 +214,7 @@ v1::Plan JoinColumns(const Circuit& circuit, v1::Plan plan) {
     TakeBlocks(next_output, output);
     SummarizeBlocks(plan, output);
   }
+  plan.set_format_version(plan::GetOldestFormatVersion(plan));
   return plan;
 }
 

@@ -49,7 +49,11 @@ class CircuitFolder {
   FoldedCircuit Fold() && {
     CountUses();
     for (size_t index = result_.circuit.input_count; index < nodes_.size(); ++index) {
-      if (result_.use_counts[index] == 0) continue;
+      const Operation operation = nodes_[index].operation;
+      if (result_.use_counts[index] == 0 || !GetTraits(operation).is_exact ||
+          operation == Operation::kConcatenate) {
+        continue;
+      }
       if (nodes_[index].operands.size() == 1) {
         FoldComposition(index);
       } else if (!FactorRotations(index)) {

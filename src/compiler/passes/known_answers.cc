@@ -151,6 +151,12 @@ class KnownAnswerSearch {
 
   absl::StatusOr<Sample> Evaluate(Point point) {
     ++evaluation_count_;
+    for (size_t index = 0; index < point.size(); ++index) {
+      const CircuitNode& input = circuit_.nodes[index];
+      for (size_t element = 0; element < input.resolution.size(); ++element) {
+        point[index][element] = input.SnapToResolution(element, point[index][element]);
+      }
+    }
     KL_ASSIGN_OR_RETURN(std::vector<Records> outputs, EvaluateCircuit(circuit_, point));
     return Sample{std::move(point), std::move(outputs)};
   }
@@ -213,8 +219,8 @@ bool CanSumKnownAnswers(const Circuit& circuit) {
   return std::none_of(circuit.nodes.begin(), circuit.nodes.end(), [](const CircuitNode& node) {
     const Operation operation = node.operation;
     const bool is_nonlinear = operation == Operation::kPolynomial ||
-                              operation == Operation::kSigmoid || operation == Operation::kTanh ||
-                              operation == Operation::kExp ||
+                              operation == Operation::kChebyshev ||
+                              !GetTraits(operation).is_exact ||
                               (operation == Operation::kMultiply && node.operands.size() == 2);
     return node.is_per_batch && (node.is_complex || is_nonlinear);
   });

@@ -208,6 +208,13 @@ class Lowering {
   }
 
   absl::StatusOr<Expression> LowerNode(const CircuitNode& node) {
+    using enum Operation;
+    constexpr std::array kLowered = {
+        kInput,      kAdd,      kSubtract,   kMultiply, kRotate, kAffine, kSum,       kSumRecords,
+        kRollingSum, kConvolve, kPolynomial, kSigmoid,  kTanh,   kExp,    kConjugate, kSwitchKey};
+    if (std::ranges::count(kLowered, node.operation) == 0) {
+      return MakeCircuitError("the compiler cannot lower {}", GetTraits(node.operation).name);
+    }
     switch (node.operation) {
       case Operation::kInput:
         return Expression::FromNode(LowerInput(node));

@@ -102,6 +102,7 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
 void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
   DescribeShape(node, input);
   input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
+  input.mutable_resolution()->Add(node.resolution.begin(), node.resolution.end());
   for (size_t column = 0; column < node.GetColumnCount(); ++column) {
     const size_t element = node.is_complex ? column / 2 : column;
     input.add_minimum(node.minimum[element]);

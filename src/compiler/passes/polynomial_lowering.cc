@@ -208,7 +208,7 @@ absl::StatusOr<NormalizedPolynomial> SelectPolynomial(const CircuitNode& node,
         "its argument spans [{:.6g}, {:.6g}], where no polynomial of degree at most {} is within "
         "{:.3g} in double precision, under any parameter set; narrow the inputs' ranges or raise "
         "max_error",
-        domain.minimum, domain.maximum, kMaxPolynomialDegree, tolerance);
+        domain.minimum, domain.maximum, kMaxAnalyticDegree, tolerance);
   }
   NormalizedPolynomial result{std::move(approximation->series), true, domain};
   result.error.parts[kApproximation] = approximation->error;

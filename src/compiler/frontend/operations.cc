@@ -1,0 +1,77 @@
+#include "compiler/frontend/operations.h"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+
+namespace keylease::compiler {
+namespace {
+
+using enum Operation;
+using enum OperationShape;
+using Real = long double;
+
+constexpr double kRelativeTieTolerance = 1e-12;
+
+constexpr OperationTraits kOperations[] = {
+    {kInput, "input", kVector, true},
+    {kAbs, "abs", kUnary, false, [](Real x, Real) { return std::abs(x); }},
+    {kAdd, "add", kBinary, true},
+    {kAffine, "affine", kVector, true},
+    {kChebyshev, "chebyshev", kUnary, true},
+    {kConcatenate, "concatenate", kVector, true},
+    {kConjugate, "conjugate", kUnary, true},
+    {kConvolve, "convolve", kVector, true},
+    {kCountRecords, "count_records", kBatch, true},
+    {kCumulativeSum, "cumulative_sum", kVector, true},
+    {kDivide, "divide", kBinary, false, [](Real x, Real y) { return x / y; }},
+    {kExp, "exp", kUnary, false, [](Real x, Real) { return std::exp(x); }},
+    {kGreater, "greater", kBinary, false,
+     [](Real x, Real y) -> Real { return x - y > GetTieTolerance(x, y); }},
+    {kGreaterEqual, "greater_equal", kBinary, false,
+     [](Real x, Real y) -> Real { return x - y >= -GetTieTolerance(x, y); }},
+    {kInverse, "inverse", kUnary, false, [](Real x, Real) { return 1 / x; }},
+    {kLog, "log", kUnary, false, [](Real x, Real) { return std::log(x); }},
+    {kMaximum, "maximum", kBinary, false, [](Real x, Real y) { return std::max(x, y); }},
+    {kMeanRecords, "mean_records", kBatch, true},
+    {kMinimum, "minimum", kBinary, false, [](Real x, Real y) { return std::min(x, y); }},
+    {kMultiply, "multiply", kBinary, true},
+    {kPolynomial, "polynomial", kUnary, true},
+    // A root's argument may be below zero by a rounding error.
+    {kPower, "power", kUnary, false,
+     [](Real x, Real y) { return std::pow(y == std::floor(y) ? x : std::max(x, 0.0L), y); }},
+    {kRelu, "relu", kUnary, false, [](Real x, Real) { return std::max(x, 0.0L); }},
+    {kRollingSum, "rolling_sum", kVector, true},
+    {kRotate, "rotate", kVector, true},
+    {kRound, "round", kUnary, false, [](Real x, Real y) { return std::nearbyint(x / y) * y; }},
+    {kSigmoid, "sigmoid", kUnary, false, [](Real x, Real) { return 1 / (1 + std::exp(-x)); }},
+    {kSoftmax, "softmax", kVector, false},
+    {kSqrt, "sqrt", kUnary, false, [](Real x, Real) { return std::sqrt(std::max(x, 0.0L)); }},
+    {kSubtract, "subtract", kBinary, true},
+    {kSum, "sum", kVector, true},
+    {kSumRecords, "sum_records", kBatch, true},
+    {kSwitchKey, "switch_key", kUnary, true},
+    {kTanh, "tanh", kUnary, false, [](Real x, Real) { return std::tanh(x); }},
+    {kSoftplus, "softplus", kUnary, false,
+     [](Real x, Real) { return std::max(x, 0.0L) + std::log1p(std::exp(-std::abs(x))); }},
+};
+
+static_assert(std::ranges::all_of(kOperations, [](const OperationTraits& traits) {
+  return &traits - kOperations == static_cast<int>(traits.operation);
+}));
+
+}  // namespace
+
+std::span<const OperationTraits> ListOperations() {
+  return std::span(kOperations).subspan(1, std::size(kOperations) - 2);
+}
+
+const OperationTraits& GetTraits(Operation operation) {
+  return kOperations[static_cast<size_t>(operation)];
+}
+
+double GetTieTolerance(double first, double second) {
+  return kRelativeTieTolerance * std::max({1.0, std::abs(first), std::abs(second)});
+}
+
+}  // namespace keylease::compiler

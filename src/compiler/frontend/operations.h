@@ -1,0 +1,84 @@
+// The operations of a circuit, with one table row each. docs/circuits.md defines them.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+namespace keylease::compiler {
+
+enum class Operation {
+  kInput,
+  kAbs,
+  kAdd,
+  kAffine,
+  kChebyshev,
+  kConcatenate,
+  kConjugate,
+  kConvolve,
+  kCountRecords,
+  kCumulativeSum,
+  kDivide,
+  kExp,
+  kGreater,
+  kGreaterEqual,
+  kInverse,
+  kLog,
+  kMaximum,
+  kMeanRecords,
+  kMinimum,
+  kMultiply,
+  kPolynomial,
+  kPower,
+  kRelu,
+  kRollingSum,
+  kRotate,
+  kRound,
+  kSigmoid,
+  kSoftmax,
+  kSqrt,
+  kSubtract,
+  kSum,
+  kSumRecords,
+  kSwitchKey,
+  kTanh,
+  // log(1 + exp(x)). Only the compiler's rewrite of softmax has it.
+  kSoftplus,
+};
+
+enum class OperationShape {
+  // Element-wise, of one input.
+  kUnary,
+  // Element-wise, of two inputs or of one and `constant`.
+  kBinary,
+  // Over the elements of one record.
+  kVector,
+  // Over the records of a batch.
+  kBatch,
+};
+
+struct OperationTraits {
+  Operation operation;
+  std::string_view name;
+  OperationShape shape;
+  // Whether it is a polynomial in its operands or their conjugates. The other operations need real
+  // operands, and the compiler approximates them.
+  bool is_exact;
+  // Set for a real, element-wise function. `second` is the second operand, `constant`, `exponent`
+  // or `resolution`.
+  long double (*evaluate)(long double first, long double second) = nullptr;
+};
+
+// The operations that a circuit file may name, in alphabetical order.
+std::span<const OperationTraits> ListOperations();
+const OperationTraits& GetTraits(Operation operation);
+
+inline bool IsElementWise(Operation operation) {
+  const OperationShape shape = GetTraits(operation).shape;
+  return shape == OperationShape::kUnary || shape == OperationShape::kBinary;
+}
+
+// A comparison takes operands for equal if they differ by at most this. That makes 3 * 0.1 equal
+// to 0.3, as it is in decimal arithmetic.
+double GetTieTolerance(double first, double second);
+
+}  // namespace keylease::compiler

@@ -28,24 +28,24 @@ std::string FormatCounts(const Json& report) {
                      report["stopped_early"] ? " (stopped early, cancelling the open jobs)" : "");
 }
 
-std::string FormatCoreTimes(const Json& report) {
-  std::vector<std::string> times;
-  for (const auto& entry : report["core_seconds_per_job_by_role"].items()) {
-    times.push_back(fmt::format("{} {}", entry.key(), FormatDuration(entry.value())));
+std::string FormatByRole(const Json& values_by_role, auto format_value) {
+  std::vector<std::string> entries;
+  for (const auto& entry : values_by_role.items()) {
+    entries.push_back(fmt::format("{} {}", entry.key(), format_value(entry.value())));
   }
-  return fmt::format("{}", fmt::join(times, ", "));
+  return fmt::format("{}", fmt::join(entries, ", "));
 }
 
 std::string FormatCircuitTable(const Json& report) {
-  std::vector<TableRow> rows = {{"CIRCUIT", "JOBS", "P50", "P99", "TASKS", "SERVICE", "DISPATCH",
-                                 "QUEUE", "FETCH", "COMPUTE", "STORE"}};
+  std::vector<TableRow> rows = {{"CIRCUIT", "JOBS", "P50", "P99", "TASKS", "GATEWAY QUEUE", "INPUT",
+                                 "SERVICE", "DISPATCH", "QUEUE", "FETCH", "COMPUTE", "STORE"}};
   for (const auto& entry : report["circuits"].items()) {
     const Json& circuit = entry.value();
     TableRow row = {entry.key(), circuit["job_count"].dump(), FormatLatency(circuit["p50_s"]),
                     FormatLatency(circuit["p99_s"]),
                     fmt::format("{:.1f}", circuit["mean"]["task_count"].get<double>())};
-    for (const char* field :
-         {"service_s", "dispatch_s", "queue_s", "fetch_s", "compute_s", "store_s"}) {
+    for (const char* field : {"gateway_queue_s", "input_store_s", "service_s", "dispatch_s",
+                              "queue_s", "fetch_s", "compute_s", "store_s"}) {
       row.push_back(FormatDuration(circuit["mean"][field]));
     }
     rows.push_back(std::move(row));
@@ -74,7 +74,8 @@ std::string FormatReport(const Json& report) {
       {"Keys", fmt::format("{} moved per job; at most {:.1f}% of a budget resident",
                            FormatByteSize(report["key_bytes_per_job"]),
                            100 * report["peak_key_budget_fraction"].get<double>())},
-      {"CPU per job", FormatCoreTimes(report)}};
+      {"CPU per job", FormatByRole(report["core_seconds_per_job_by_role"], FormatDuration)},
+      {"Sent per job", FormatByRole(report["sent_bytes_per_job_by_role"], FormatByteSize)}};
   for (const Json& event : report["events"]) {
     rows.push_back(
         {event["event"],

@@ -55,6 +55,7 @@ void ClusterMonitor::TakeSample(double time_s, bool includes_cell) {
   if (!samples_.empty()) {
     sample.fetched_key_bytes = samples_.back().fetched_key_bytes;
     sample.cpu_seconds_by_role = samples_.back().cpu_seconds_by_role;
+    sample.sent_bytes_by_role = samples_.back().sent_bytes_by_role;
   }
   sample.cpu_seconds_by_role["driver"] = driver_cpu_seconds;
   for (const deployment::NodeReport& report : reports) AddNodeReport(report, sample);
@@ -81,6 +82,7 @@ void ClusterMonitor::AddNodeReport(const deployment::NodeReport& report, Cluster
   if (status.pid() != node.status.pid()) node.status.Clear();
   node.recent_cpu_seconds = std::max(0.0, status.cpu_seconds() - node.status.cpu_seconds());
   role_cpu_seconds += node.recent_cpu_seconds;
+  sample.sent_bytes_by_role[status.role()] += status.sent_bytes() - node.status.sent_bytes();
   sample.fetched_key_bytes += status.fetched_key_bytes() - node.status.fetched_key_bytes();
   sample.resident_key_bytes += status.resident_key_bytes();
   if (status.key_budget_bytes() > 0) {

@@ -25,6 +25,9 @@ constexpr std::chrono::milliseconds kRotationPollInterval{20};
 TaskTotals SumTasks(const v1::JobRecord& job) {
   TaskTotals totals{.task_count = static_cast<uint32_t>(job.tasks_size())};
   totals.service_s = static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms()) * 1e-3;
+  totals.gateway_queue_s = job.gateway().queue_us() * 1e-6;
+  totals.admission_s = job.gateway().admission_us() * 1e-6;
+  totals.input_store_s = job.gateway().store_us() * 1e-6;
   if (!job.tasks().empty()) totals.dispatch_s = job.tasks(0).dispatch_us() * 1e-6;
   for (const v1::TaskTrace& task : job.tasks()) {
     totals.dispatch_s = std::min<float>(totals.dispatch_s, task.dispatch_us() * 1e-6);

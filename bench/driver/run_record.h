@@ -32,6 +32,10 @@ struct TaskTotals {
   float fetch_s = 0;
   float compute_s = 0;
   float store_s = 0;
+  // Before acceptance, as in v1::GatewayTrace.
+  float gateway_queue_s = 0;
+  float admission_s = 0;
+  float input_store_s = 0;
 };
 
 // What a verified job carried. The byte counts are those of its parts, without their framing.
@@ -73,6 +77,7 @@ struct ClusterSample {
   // The highest of any worker since it started.
   double peak_key_budget_fraction = 0;
   std::map<std::string, uint64_t> resident_key_bytes_by_tenant;
+  std::map<std::string, uint64_t> sent_bytes_by_role;
 };
 
 // A fault or a new generation.

@@ -59,6 +59,9 @@ Json DescribeTaskMeans(const Jobs& verified) {
            std::max<size_t>(1, verified.size());
   };
   return {{"task_count", compute_mean(&TaskTotals::task_count)},
+          {"gateway_queue_s", compute_mean(&TaskTotals::gateway_queue_s)},
+          {"admission_s", compute_mean(&TaskTotals::admission_s)},
+          {"input_store_s", compute_mean(&TaskTotals::input_store_s)},
           {"service_s", compute_mean(&TaskTotals::service_s)},
           {"dispatch_s", compute_mean(&TaskTotals::dispatch_s)},
           {"queue_s", compute_mean(&TaskTotals::queue_s)},
@@ -117,6 +120,11 @@ void AddResourceUse(const RunRecord& record, const Jobs& verified, const Latency
     if (role != "driver") server_seconds += seconds;
   }
   report["core_seconds_per_job"] = server_seconds;
+  report["sent_bytes_per_job_by_role"] = Json::object();
+  std::map<std::string, uint64_t> initial_bytes = first->sent_bytes_by_role;
+  for (const auto& [role, byte_count] : last.sent_bytes_by_role) {
+    report["sent_bytes_per_job_by_role"][role] = (byte_count - initial_bytes[role]) / job_count;
+  }
   if (last.coordinator_epoch == first->coordinator_epoch && last.time_s > first->time_s) {
     report["coordinator_busy_fraction"] =
         (last.coordinator_busy_seconds - first->coordinator_busy_seconds) /

@@ -14,14 +14,15 @@
 namespace keylease::bench {
 namespace {
 
-// Version 2 adds JobSample::sizes.
-constexpr uint32_t kRecordFormatVersion = 2;
+// Each version appends members to some types. Those that a record lacks keep their defaults.
+constexpr uint32_t kRecordFormatVersion = 3;
 
 // Each type is stored as an array of its members, because a record has up to millions of jobs.
 auto TieMembers(Shard& shard) { return std::tie(shard.index, shard.count); }
 auto TieMembers(TaskTotals& totals) {
   return std::tie(totals.task_count, totals.service_s, totals.dispatch_s, totals.queue_s,
-                  totals.fetch_s, totals.compute_s, totals.store_s);
+                  totals.fetch_s, totals.compute_s, totals.store_s, totals.gateway_queue_s,
+                  totals.admission_s, totals.input_store_s);
 }
 auto TieMembers(JobSizes& sizes) {
   return std::tie(sizes.record_count, sizes.input_byte_count, sizes.result_byte_count);
@@ -34,7 +35,7 @@ auto TieMembers(ClusterSample& sample) {
   return std::tie(sample.time_s, sample.fetched_key_bytes, sample.cpu_seconds_by_role,
                   sample.coordinator_epoch, sample.coordinator_busy_seconds,
                   sample.resident_key_bytes, sample.peak_key_budget_fraction,
-                  sample.resident_key_bytes_by_tenant);
+                  sample.resident_key_bytes_by_tenant, sample.sent_bytes_by_role);
 }
 auto TieMembers(EventRecord& event) {
   return std::tie(event.time_s, event.name, event.target, event.in_flight_job_count);
@@ -69,11 +70,11 @@ struct nlohmann::adl_serializer<Value> {
   // NOLINTNEXTLINE(readability-identifier-naming)
   static void from_json(const ordered_json& json, Value& value) {
     size_t index = 0;
-    std::apply(
-        [&](auto&... members) {
-          ((members = json.at(index++).get<std::remove_cvref_t<decltype(members)>>()), ...);
-        },
-        keylease::bench::TieMembers(value));
+    const auto read_member = [&]<typename Member>(Member& member) {
+      if (index < json.size()) member = json.at(index++).get<Member>();
+    };
+    std::apply([&](auto&... members) { (read_member(members), ...); },
+               keylease::bench::TieMembers(value));
   }
 };
 
@@ -167,13 +168,9 @@ absl::StatusOr<ShardRecord> ReadShardRecord(const std::filesystem::path& path) {
   KL_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
   std::string problem = "it has no sample, or a job of an unknown circuit";
   try {
-    Json json = Json::from_cbor(bytes);
+    const Json json = Json::from_cbor(bytes);
     KL_RETURN_IF_ERROR(
         CheckFormatVersion("run record", json.at("format_version"), kRecordFormatVersion));
-    if (json.at("format_version") == 1) {
-      // The positions of ShardRecord::record and RunRecord::jobs.
-      for (Json& job : json.at("shard").at(3).at(1)) job.emplace_back(JobSizes());
-    }
     auto record = json.at("shard").get<ShardRecord>();
     if (record.setup.is_object() && IsConsistent(record.record)) return record;
   } catch (const Json::exception& error) {

@@ -21,7 +21,7 @@ class TenantRanking {
   TenantRanking(const v1::Scenario& scenario, uint64_t seed)
       : interval_s_(scenario.shift_interval_s()),
         next_shift_s_(scenario.warmup_s() + interval_s_),
-        first_movable_rank_(scenario.noisy_tenant_factor() > 1 ? 1 : 0),
+        first_movable_rank_(scenario.noisy_tenant_factor() > 1 ? scenario.noisy_tenant_count() : 0),
         fixed_cold_count_(scenario.overload_factor() > 1 ? 1 : 0),
         tenants_(scenario.tenant_count()),
         random_(seed) {
@@ -60,7 +60,10 @@ std::vector<double> GetRankRates(const v1::Scenario& scenario) {
   }
   const double scale = scenario.jobs_per_minute() / 60 / std::reduce(rates.begin(), rates.end());
   for (double& rate : rates) rate *= scale;
-  rates[0] *= std::max(1.0, scenario.noisy_tenant_factor());
+  if (scenario.noisy_tenant_factor() > 1) {
+    std::fill_n(rates.begin(), std::min<size_t>(scenario.noisy_tenant_count(), rates.size()),
+                rates[0] * scenario.noisy_tenant_factor());
+  }
   return rates;
 }
 

@@ -63,6 +63,7 @@ absl::Status ValidateScenario(const v1::Scenario& scenario) {
   check_range("mean_burst_job_count", scenario.mean_burst_job_count(), 1, 1000);
   check_range("mean_burst_gap_s", scenario.mean_burst_gap_s(), 1e-6, 60);
   check_range("initial_job_count", scenario.initial_job_count(), 0, 1000);
+  check_range("noisy_tenant_count", scenario.noisy_tenant_count(), 1, 2);
   check_range("noisy_tenant_factor", scenario.noisy_tenant_factor(), 0, 1000);
   check_range("overload_factor", scenario.overload_factor(), 0, 1000);
   check_range("overload_s", scenario.overload_s(), 0, kDaySeconds);

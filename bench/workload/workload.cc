@@ -42,7 +42,7 @@ void SortEvents(std::vector<Event>& events) {
 
 uint32_t CountNoisyTenants(const v1::Scenario& scenario) {
   if (scenario.overload_factor() > 1) return scenario.tenant_count() - 1;
-  return scenario.noisy_tenant_factor() > 1 ? 1 : 0;
+  return scenario.noisy_tenant_factor() > 1 ? scenario.noisy_tenant_count() : 0;
 }
 
 std::array<double, 4> GetCircuitShares(const v1::CircuitMix& mix) {

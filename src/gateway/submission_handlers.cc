@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "base/identifiers.h"
+#include "base/metrics.h"
 #include "gateway/job_handlers.h"
 #include "gateway/part_parser.h"
 #include "gateway/upload_tokens.h"
@@ -27,7 +28,31 @@ struct Admission {
   std::shared_ptr<const LoadedPlan> loaded;
   // Null for a request without a payload.
   WeightedQueue::Permit permit;
+  v1::GatewayTrace trace;
 };
+
+// Divides the time since its construction into consecutive phases.
+class PhaseTimer {
+ public:
+  explicit PhaseTimer(const Runtime& runtime) : runtime_(runtime) {}
+
+  // Returns the microseconds of the phase that ends now, and adds them to `histogram`.
+  uint64_t EndPhase(prometheus::Histogram& histogram) {
+    const TimePoint now = runtime_.GetTime();
+    const Duration duration = now - std::exchange(start_time_, now);
+    histogram.Observe(ToSeconds(duration));
+    return duration / std::chrono::microseconds(1);
+  }
+
+ private:
+  const Runtime& runtime_;
+  TimePoint start_time_ = runtime_.GetTime();
+};
+
+prometheus::Histogram& GetPhaseHistogram(const char* phase) {
+  return GetDurationHistogram("gateway_submission_seconds", "Time of a submission, by phase",
+                              {{"phase", phase}});
+}
 
 struct ValidatedPart {
   uint32_t part_index = 0;
@@ -59,13 +84,17 @@ absl::Status ValidateHeader(const Call& call, const v1::JobHeader& header) {
 // that every part will follow.
 Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader& header,
                                                  size_t payload_bytes, bool starts_upload) {
+  static prometheus::Histogram& queue_seconds = GetPhaseHistogram("queue");
+  static prometheus::Histogram& admission_seconds = GetPhaseHistogram("admission");
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, header));
+  PhaseTimer timer(call.backend.GetRuntime());
   Admission admission;
   if (payload_bytes > 0) {
     // Calls that waited for a coordinator in the queue would make an outage look like overload.
     KL_CO_RETURN_IF_ERROR(co_await call.backend.GetCoordinator().WaitForCoordinator());
     KL_CO_ASSIGN_OR_RETURN(admission.permit, co_await call.backend.GetLimits().WaitToStoreInput(
                                                  call.caller.name, payload_bytes));
+    admission.trace.set_queue_us(timer.EndPhase(queue_seconds));
   }
   v1::TenantRequest request;
   *request.mutable_admit_job() = header;
@@ -78,6 +107,7 @@ Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader
   admission.max_inline_bytes = reply.admission().max_inline_bytes();
   KL_CO_ASSIGN_OR_RETURN(
       admission.loaded, co_await call.backend.LoadPlan(call.caller.name, reply.admission().plan()));
+  admission.trace.set_admission_us(timer.EndPhase(admission_seconds));
   co_return admission;
 }
 
@@ -94,8 +124,11 @@ absl::StatusOr<ValidatedPart> ValidatePart(const LoadedPlan& loaded, const v1::J
 
 // The permit and the payload are released when this finishes, instead of when the job does.
 Task<absl::StatusOr<v1::ObjectReference>> StorePart(Call& call, Admission admission,
-                                                    const v1::JobHeader& header, Buffer payload) {
+                                                    const v1::JobHeader& header, Buffer payload,
+                                                    v1::GatewayTrace* trace = nullptr) {
+  static prometheus::Histogram& store_seconds = GetPhaseHistogram("store");
   Runtime& runtime = call.backend.GetRuntime();
+  PhaseTimer timer(runtime);
   KL_CO_ASSIGN_OR_RETURN(
       ValidatedPart part,
       co_await ProcessBytes(
@@ -109,6 +142,8 @@ Task<absl::StatusOr<v1::ObjectReference>> StorePart(Call& call, Admission admiss
       fmt::format("{}{:x}", GetPartPrefix(admission, part.part_index), runtime.GenerateRandom());
   auto object = co_await call.backend.GetStores().PutInAnyGroup(std::move(name), std::move(payload),
                                                                 std::move(part.digest));
+  const uint64_t store_us = timer.EndPhase(store_seconds);
+  if (trace != nullptr) trace->set_store_us(store_us);
   if (!HasErrorCode(object.status(), ErrorCode::kDeleted)) co_return object;
   // The admission was collected meanwhile. A retry gets a new one, or the finished job.
   co_return MakeError(ErrorCode::kUnavailable, "the job's admission has ended");
@@ -193,14 +228,16 @@ Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest
   v1::TenantRequest acceptance;
   v1::TenantRequest::AcceptJob& job = *acceptance.mutable_accept_job();
   *job.mutable_header() = header;
+  *job.mutable_gateway() = admission.trace;
   job.set_wait_ms(std::min(request.wait_ms(), kMaxWaitMs));
   job.mutable_inputs()->Swap(request.mutable_upload_tokens());
   for (v1::ObjectReference& input : *job.mutable_inputs()) input.clear_signature();
   if (!request.payload().empty()) {
     if (request.payload().size() <= admission.max_inline_bytes)
       job.set_input_content(request.payload());
-    KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(), co_await StorePart(call, std::move(admission), header,
-                                                                 TakePayload(request)));
+    KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(),
+                           co_await StorePart(call, std::move(admission), header,
+                                              TakePayload(request), job.mutable_gateway()));
   }
   admission = {};
   co_return co_await RequestJob(call, std::move(acceptance), request.include_result());

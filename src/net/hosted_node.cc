@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "runtime/sent_bytes.h"
+
 namespace keylease {
 
 v1::NodeStatus HostedNode::GetStatus() const {
@@ -12,6 +14,7 @@ v1::NodeStatus HostedNode::GetStatus() const {
   status.set_role(description_.role());
   status.set_pid(getpid());
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  status.set_sent_bytes(static_cast<uint64_t>(GetSentBytesCounter().Value()));
   status.set_serving(true);
   FillStatus(status);
   return status;

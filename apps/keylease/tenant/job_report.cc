@@ -82,6 +82,7 @@ Json DescribeTask(const v1::TaskTrace& task, const v1::Plan* plan) {
                {"whole_key_bytes", task.whole_key_bytes()},
                {"store_key_bytes", task.store_key_bytes()},
                {"peer_key_bytes", task.peer_key_bytes()},
+               {"disk_key_bytes", task.disk_key_bytes()},
                {"fetched_keys", fetched_keys}};
   if (!task.error().code().empty()) json["failure"] = DescribeError(task.error());
   return json;
@@ -113,8 +114,11 @@ std::string FormatKeyTransfers(const v1::JobRecord& job) {
   for (const v1::TaskTrace& task : job.tasks()) {
     if (task.fetched_keys().empty()) continue;
     text +=
-        fmt::format("{} fetched {} from stores and {} from peers:\n", task.worker(),
-                    FormatByteSize(task.store_key_bytes()), FormatByteSize(task.peer_key_bytes()));
+        fmt::format("{} fetched {} from stores and {} from peers{}:\n", task.worker(),
+                    FormatByteSize(task.store_key_bytes()), FormatByteSize(task.peer_key_bytes()),
+                    task.disk_key_bytes() == 0
+                        ? ""
+                        : ", and read " + FormatByteSize(task.disk_key_bytes()) + " from its disk");
     for (const v1::KeySlice& key : task.fetched_keys()) {
       text += fmt::format(
           "  {} key{}, {} limbs{}\n", GetKeyRoleName(key),
@@ -159,6 +163,16 @@ CommandOutput ListJobs(const std::vector<v1::JobRecord>& jobs) {
 
 CommandOutput ExplainJob(const v1::JobRecord& job, const v1::Plan* plan) {
   CommandOutput output{.json = DescribeJob(job, plan), .text = ListJobs({job}).text};
+  if (job.has_gateway()) {
+    const double queue_s = ToSeconds(job.gateway().queue_us());
+    const double admission_s = ToSeconds(job.gateway().admission_us());
+    const double store_s = ToSeconds(job.gateway().store_us());
+    output.json["gateway"] = {
+        {"queue_s", queue_s}, {"admission_s", admission_s}, {"store_s", store_s}};
+    output.text += fmt::format(
+        "\nIn the gateway, it queued for {}, was admitted in {} and was stored in {}.\n",
+        FormatDuration(queue_s), FormatDuration(admission_s), FormatDuration(store_s));
+  }
   if (job.finished_unix_ms() > 0) {
     output.text += fmt::format("\nThe outcome came {} after acceptance.\n",
                                FormatDuration(GetElapsedSeconds(job)));

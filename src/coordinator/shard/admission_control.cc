@@ -290,6 +290,7 @@ absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& t
   Admission admission = std::move(admissions.extract(entry).mapped());
   parts_.inputs.SetCharge(tenant.name(), job->admission_number(), admission.uploaded_bytes);
   job->mutable_inputs()->Swap(request.mutable_inputs());
+  job->mutable_gateway()->Swap(request.mutable_gateway());
   job->set_accepted_unix_ms(context_.runtime.GetUnixMilliseconds());
   const uint64_t timeout_s =
       job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;

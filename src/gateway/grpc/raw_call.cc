@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "net/grpc/rpc.h"
 #include "runtime/combinators.h"
+#include "runtime/sent_bytes.h"
 
 namespace keylease::gateway {
 
@@ -39,6 +40,7 @@ Task<absl::Status> RawCall::WaitForCancellation() {
 Task<void> RawCall::Respond(absl::StatusOr<grpc::ByteBuffer> response) {
   if (response.ok()) {
     response_.Swap(&*response);
+    GetSentBytesCounter().Increment(static_cast<double>(response_.Length()));
     // gRPC encrypts and sends on the calling thread.
     co_await ProcessBytes(runtime_, response_.Length(), [self = shared_from_this()] {
       self->StartWriteAndFinish(&self->response_, {}, grpc::Status::OK);

@@ -12,6 +12,7 @@
 
 #include "base/status.h"
 #include "runtime/asio/socket.h"
+#include "runtime/sent_bytes.h"
 
 namespace keylease {
 namespace {
@@ -154,6 +155,7 @@ absl::Status TlsSession::SendCiphertext() {
     if (sent_size < 0) {
       return IsTransient(errno) ? absl::OkStatus() : MakeSocketError("send", errno);
     }
+    GetSentBytesCounter().Increment(static_cast<double>(sent_size));
     BIO_nread(network_buffer_.get(), &data, static_cast<int>(sent_size));
     if (sent_size < size) break;
   }

@@ -5,7 +5,7 @@ BUILD_DIRECTORY ?= build
 JOBS ?= $(shell scripts/count_build_jobs.sh)
 CMAKE_OPTIONS ?=
 
-.PHONY: all demo test build-tests fault-check broken-builds lint sanitize package clean
+.PHONY: all demo test build-tests fault-check broken-builds lint sanitize package wheel clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -43,6 +43,10 @@ sanitize:
 
 package: all
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+
+wheel:
+	scripts/install_dependencies.sh wheel
+	scripts/build_wheel.sh dist
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) $(BUILD_DIRECTORY)-address $(BUILD_DIRECTORY)-thread dist

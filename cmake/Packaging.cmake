@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 set(documentation_directory ${CMAKE_INSTALL_DATADIR}/doc/keylease)
 install(DIRECTORY docs examples schema DESTINATION ${documentation_directory}
   PATTERN __pycache__ EXCLUDE)
-install(FILES deploy/topology.json DESTINATION ${documentation_directory}/deploy)
+install(FILES deploy/alerts.yml deploy/topology.json DESTINATION ${documentation_directory}/deploy)
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

@@ -16,6 +16,20 @@ function(keylease_add_library name)
   target_link_libraries(keylease_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Lets the sources of `target` include `output_name`, which has the initializer {"NAME", "CONTENT"},
+# for each of the text files in the remaining arguments. NAME has no extension.
+function(keylease_embed_files target output_name)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  set(entries "")
+  foreach(path ${ARGN})
+    cmake_path(GET path STEM name)
+    file(READ ${path} content)
+    string(APPEND entries "{\"${name}\", R\"embedded(${content})embedded\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT ${output_name} CONTENT "@entries@" @ONLY)
+  target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 # Builds <name>_test from every .cc file in the current directory and registers its test cases.
 # The remaining arguments are the libraries that it links.
 function(keylease_add_test name)

@@ -32,6 +32,8 @@ if(CCACHE_PROGRAM)
       ${CCACHE_PROGRAM})
 endif()
 
+# Imported targets name libraries that nothing uses, which a wheel would then need.
+add_link_options(LINKER:--as-needed)
 find_program(MOLD_PROGRAM mold)
 if(MOLD_PROGRAM)
   add_link_options(-fuse-ld=mold)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian packages that are missing. Usage: install_dependencies.sh [build|test]
+# Installs the Debian packages that are missing. Usage: install_dependencies.sh [build|wheel|test]
 set -euo pipefail
 
 build_packages=(
@@ -9,14 +9,18 @@ build_packages=(
   libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler
   protobuf-compiler-grpc zlib1g-dev libcurl4-openssl-dev libcivetweb-dev libjemalloc2
 )
+wheel_packages=(python3-dev python3-venv)
 test_packages=(
-  clang-format-19 clang-tidy-19 git iproute2 libbenchmark-dev libgmock-dev
-  libgtest-dev librapidcheck-dev locales nftables patch python3-dev python3-venv spin
+  chromium chromium-driver clang-format-19 clang-tidy-19 g++ git iproute2 libbenchmark-dev libgmock-dev
+  libgtest-dev librapidcheck-dev locales nftables patch spin
 )
 
 packages=("${build_packages[@]}")
 if [[ "$(dpkg --print-architecture)" == amd64 ]]; then
   packages+=(libipsec-mb-dev)
+fi
+if [[ "${1:-build}" != build ]]; then
+  packages+=("${wheel_packages[@]}")
 fi
 if [[ "${1:-build}" == test ]]; then
   packages+=("${test_packages[@]}")

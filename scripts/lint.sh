@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 build_directory=$1
 
 scripts/check_runtime_use.sh
+scripts/check_alert_rules.sh "$build_directory"
 git ls-files -z '*.cc' '*.h' ':!journal' | xargs -0 clang-format-19 --dry-run --Werror
 run_clang_tidy() {
   xargs -0 -n 1 -P "$(scripts/count_build_jobs.sh)" clang-tidy-19 -p "$1" --quiet \

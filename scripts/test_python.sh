@@ -10,12 +10,9 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 export CMAKE_BUILD_PARALLEL_LEVEL=${CMAKE_BUILD_PARALLEL_LEVEL:-$(scripts/count_build_jobs.sh)}
 
-[[ -x $environment/bin/pip ]] || python3 -m venv "$environment"
+scripts/build_wheel.sh "$scratch"
 pip=("$environment/bin/pip" --quiet)
-"${pip[@]}" install 'pip>=25.1'
 "${pip[@]}" install --group development
-# Without isolation the paths of nanobind stay valid, for incremental builds and for clang-tidy.
-"${pip[@]}" wheel --no-build-isolation --no-deps --wheel-dir "$scratch" .
 "${pip[@]}" install --force-reinstall --no-deps "$scratch"/keylease-*.whl
 
 cd "$scratch"

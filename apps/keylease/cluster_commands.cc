@@ -264,6 +264,7 @@ void RegisterClusterCommands(CommandRegistry& registry) {
   registry.AddGroup("cluster", "Create, inspect and maintain a cluster");
   RegisterLifecycleCommands(registry);
   RegisterClusterStatusCommands(registry);
+  RegisterDashboardCommand(registry);
   RegisterMaintenanceCommands(registry);
 }
 

@@ -8,6 +8,7 @@
 
 #include "apps/common/text_format.h"
 #include "apps/keylease/cluster_options.h"
+#include "apps/keylease/cluster_views.h"
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
 #include "base/status.h"
@@ -73,19 +74,6 @@ std::string SummarizeNode(const NodeReport& report) {
   return fmt::format("keys {} of {}, peak {}", FormatByteSize(status.resident_key_bytes()),
                      FormatByteSize(report.description.key_budget_bytes()),
                      FormatByteSize(status.peak_key_bytes()));
-}
-
-CommandResult RunStatus(const StatusOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  Json nodes = Json::array();
-  std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
-  for (const NodeReport& report : cluster->GetNodeReports()) {
-    nodes.push_back(DescribeNodeAsJson(cluster->GetDirectory(), report));
-    rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
-                    report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
-                    report.description.address(), SummarizeNode(report)});
-  }
-  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows)};
 }
 
 // Two views of the cell, from which rates are computed.
@@ -214,6 +202,36 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
   if (!totals_by_name.empty()) output.text += "\n" + FormatTable(rows);
 }
 
+CommandResult RunStatus(const StatusOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  return DescribeNodes(*cluster);
+}
+
+CommandResult RunTop(const TopOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  while (true) {
+    KL_ASSIGN_OR_RETURN(CommandOutput output, SampleCell(*cluster, options.interval_s));
+    if (options.print_once || isatty(STDOUT_FILENO) == 0) return output;
+    // The escape sequences move the cursor home and clear the screen.
+    fmt::print("\033[H\033[J{}", output.text);
+    std::fflush(stdout);
+  }
+}
+
+}  // namespace
+
+CommandResult DescribeNodes(const ClusterClient& cluster) {
+  Json nodes = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
+  for (const NodeReport& report : cluster.GetNodeReports()) {
+    nodes.push_back(DescribeNodeAsJson(cluster.GetDirectory(), report));
+    rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
+                    report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
+                    report.description.address(), SummarizeNode(report)});
+  }
+  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows)};
+}
+
 CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
   CellInterval interval;
   KL_ASSIGN_OR_RETURN(interval.before, cluster.GetCell());
@@ -243,19 +261,6 @@ CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
   AppendTenants(cell.pool(), output);
   return output;
 }
-
-CommandResult RunTop(const TopOptions& options) {
-  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  while (true) {
-    KL_ASSIGN_OR_RETURN(CommandOutput output, SampleCell(*cluster, options.interval_s));
-    if (options.print_once || isatty(STDOUT_FILENO) == 0) return output;
-    // The escape sequences move the cursor home and clear the screen.
-    fmt::print("\033[H\033[J{}", output.text);
-    std::fflush(stdout);
-  }
-}
-
-}  // namespace
 
 void RegisterClusterStatusCommands(CommandRegistry& registry) {
   const auto status =

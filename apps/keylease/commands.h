@@ -10,8 +10,10 @@ void RegisterKeyCommands(CommandRegistry& registry);
 void RegisterBatchCommands(CommandRegistry& registry);
 void RegisterJobCommands(CommandRegistry& registry);
 void RegisterClusterCommands(CommandRegistry& registry);
+void RegisterTenantCommands(CommandRegistry& registry);
+
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);
-void RegisterTenantCommands(CommandRegistry& registry);
+void RegisterDashboardCommand(CommandRegistry& registry);
 
 }  // namespace keylease::cli

@@ -1,5 +1,3 @@
-find_package(civetweb REQUIRED)
-
 # The server never links keylease_client, the only code that handles a secret key.
 keylease_add_library(daemon keylease_coordinator keylease_deployment keylease_gateway keylease_metadata
   keylease_store keylease_worker civetweb::civetweb-cpp)

@@ -14,6 +14,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"gateway", "coordinator", "worker", "store", "metadata"}));
   app.add_option("--config", options.config_path, "The node's config.json")->required();
   app.add_option("--pid-file", options.pid_path, "A file to keep locked, with the pid in it");
+  app.add_option("--rotate-log", options.log_path,
+                 "Rotate this file, to which the output is redirected");
   app.add_flag("--detach", options.detach, "Continue in the background once started");
   app.add_option("--exit-with-pid", options.watched_pid, "Stop when this process has ended")
       ->check(CLI::PositiveNumber);

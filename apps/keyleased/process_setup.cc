@@ -99,12 +99,11 @@ absl::Status PrepareProcess(const v1::NodeDescription& node) {
   return absl::OkStatus();
 }
 
-void WaitForShutdown(pid_t watched_pid) {
+bool WaitForShutdown(pid_t watched_pid) {
   const sigset_t signals = GetShutdownSignals();
   const timespec poll_interval{.tv_sec = 1};
-  while (sigtimedwait(&signals, nullptr, &poll_interval) < 0) {
-    if (watched_pid != 0 && kill(watched_pid, 0) != 0 && errno == ESRCH) return;
-  }
+  return sigtimedwait(&signals, nullptr, &poll_interval) >= 0 ||
+         (watched_pid != 0 && kill(watched_pid, 0) != 0 && errno == ESRCH);
 }
 
 }  // namespace keylease::daemon

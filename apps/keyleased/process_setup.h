@@ -18,7 +18,8 @@ absl::StatusOr<std::function<void()>> Detach();
 // own cores, and blocks the signals that WaitForShutdown receives.
 absl::Status PrepareProcess(const v1::NodeDescription& node);
 
-// Returns at SIGTERM or SIGINT, or once the process `watched_pid` has ended if that is not zero.
-void WaitForShutdown(pid_t watched_pid);
+// Waits up to a second. Returns true at SIGTERM or SIGINT, or once the process `watched_pid` has
+// ended if that is not zero.
+bool WaitForShutdown(pid_t watched_pid);
 
 }  // namespace keylease::daemon

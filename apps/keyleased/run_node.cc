@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "apps/keyleased/http_endpoint.h"
+#include "apps/keyleased/log_rotation.h"
 #include "apps/keyleased/process_setup.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
@@ -89,7 +90,12 @@ absl::Status RunNode(const DaemonOptions& options) {
            {{"role", options.role}, {"address", config.node().address()}, {"pid", getpid()}});
   report_start();
 
-  WaitForShutdown(options.watched_pid);
+  while (!WaitForShutdown(options.watched_pid)) {
+    if (options.log_path.empty()) continue;
+    if (const absl::Status status = RotateLogIfFull(options.log_path); !status.ok()) {
+      LogEvent(LogLevel::kWarning, "log_rotation_failed", {{"error", status}});
+    }
+  }
   LogEvent(LogLevel::kInfo, "node_stopping");
   alarm(kShutdownTimeoutSeconds);
   return absl::OkStatus();

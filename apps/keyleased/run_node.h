@@ -14,6 +14,7 @@ struct DaemonOptions {
   std::string role;
   std::filesystem::path config_path;
   std::filesystem::path pid_path;
+  std::filesystem::path log_path;
   bool detach = false;
   pid_t watched_pid = 0;
 };

@@ -49,8 +49,9 @@ absl::StatusOr<pid_t> SpawnNode(const ClusterDirectory& directory, const v1::Nod
   KL_RETURN_IF_ERROR(CreateDirectories(log_path.parent_path()));
   KL_RETURN_IF_ERROR(CreateDirectories(pid_path.parent_path()));
   std::vector<std::string> arguments = {
-      daemon_path,  node.role(), "--config", directory.GetConfigPath(node.name()),
-      "--pid-file", pid_path,    "--detach"};
+      daemon_path,  node.role(), "--config",     directory.GetConfigPath(node.name()),
+      "--pid-file", pid_path,    "--rotate-log", log_path,
+      "--detach"};
   if (options.exit_with_caller) arguments.push_back(fmt::format("--exit-with-pid={}", getpid()));
   return Spawn(std::move(arguments), log_path);
 }

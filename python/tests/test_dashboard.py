@@ -1,0 +1,112 @@
+"""`keylease cluster dashboard`, in Chromium."""
+
+import http.client
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.support.wait import WebDriverWait
+
+import keylease
+
+PROGRAM = Path(sys.executable).with_name("keylease")
+MARKUP = "<img src=x onerror=\"document.title='injected'\">"
+X = keylease.Input("x", length=2, minimum=-1, maximum=1)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with keylease.LocalCluster(worker_count=2, allow_insecure_parameters=True) as own_cluster:
+        yield own_cluster
+
+
+@pytest.fixture(scope="module")
+def url(cluster):
+    command = [PROGRAM, "cluster", "dashboard", cluster.directory, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        yield json.loads(process.stdout.readline())["url"]
+        process.terminate()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    options = webdriver.ChromeOptions()
+    for argument in (
+        "--headless",
+        "--no-sandbox",
+        "--disable-dev-shm-usage",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ):
+        options.add_argument(argument)
+    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as driver:
+        yield driver
+
+
+def wait_for_text(browser, element_id, text):
+    script = "return document.getElementById(arguments[0]).textContent.includes(arguments[1])"
+    WebDriverWait(browser, 120).until(lambda _: browser.execute_script(script, element_id, text))
+
+
+def get_status_code(url, method, path, headers):
+    connection = http.client.HTTPConnection(urlsplit(url).netloc)
+    connection.request(method, path, headers=headers)
+    status_code = connection.getresponse().status
+    connection.close()
+    return status_code
+
+
+def test_page_follows_keys_and_nodes_without_outside_assets(cluster, url, browser):
+    browser.get(url)
+    wait_for_text(browser, "nodes", "worker 2/2")
+    client = cluster.create_tenant("constructor")
+    client.register_circuit(keylease.Circuit.from_outputs("square", X * X))
+    client.generate_keys("model-512")
+    client.run("square", [[0.5, 0.5]])
+    wait_for_text(browser, "tenants", "constructor")
+    assert browser.execute_script("return document.querySelector('.bar span').title").startswith(
+        "constructor: 1 keys"
+    )
+    subprocess.run([PROGRAM, "cluster", "down", cluster.directory, "worker-1"], check=True)
+    wait_for_text(browser, "problems", "worker-1 is down")
+
+    resources = browser.execute_script("return performance.getEntriesByType('resource')")
+    assert {urlsplit(resource["name"]).netloc for resource in resources} == {urlsplit(url).netloc}
+    assert browser.get_log("browser") == []
+
+
+def test_markup_in_names_stays_text(cluster, url, browser):
+    with pytest.raises(keylease.InvalidArgumentError):
+        cluster.create_tenant(MARKUP)
+    browser.get(url)
+    wait_for_text(browser, "workers", "worker-0")
+    # The service refuses such names, so they replace every string of real responses.
+    text, image_count = browser.execute_async_script(
+        """
+        const [markup, done] = arguments;
+        const read = async (path) => JSON.parse(await (await fetch(path)).text(),
+            (key, value) => typeof value === "string" ? markup : value);
+        Promise.all([read("pool.json"), read("nodes.json")]).then(([pool, nodes]) => {
+          pool.tenants.push({name: markup, open_work_s: 0, resident_key_bytes: 0});
+          nodes.nodes[0].detail = markup;
+          showPool(pool);
+          showNodes(nodes);
+          done([document.body.textContent, document.querySelectorAll("img").length]);
+        });
+        """,
+        MARKUP,
+    )
+    assert text.count(MARKUP) >= 6
+    assert image_count == 0
+
+
+def test_server_only_reads_and_only_for_loopback_names(url):
+    assert get_status_code(url, "GET", "/nodes.json", {}) == 200
+    assert get_status_code(url, "GET", "/nodes.json", {"Host": "rebound.example"}) == 403
+    assert get_status_code(url, "GET", "/../topology.json", {}) == 404
+    assert get_status_code(url, "POST", "/", {"Content-Length": "0"}) >= 400

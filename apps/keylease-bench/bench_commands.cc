@@ -141,8 +141,7 @@ void AddClusterOptions(CLI::App& app, BenchOptions& options) {
   AddOverride(app, "--gateways", "Gateways", overrides, &v1::Scenario::set_gateway_count);
   AddOverride(app, "--store-groups", "Groups of three stores", overrides,
               &v1::Scenario::set_store_group_count);
-  AddOverride(app, "--shards", "Shards of the coordinator", overrides,
-              &v1::Scenario::set_shard_count);
+  AddOverride(app, "--shards", "Number of shards", overrides, &v1::Scenario::set_shard_count);
   AddByteSizeOption(app, "--key-budget", options.key_budget_bytes, "Key memory per worker");
   AddByteSizeOption(app, "--workspace-budget", cluster.workspace_budget_bytes,
                     "Other memory per worker");

@@ -73,12 +73,12 @@ CommandResult RunUp(const UpOptions& options) {
       .worker_count = GetIfNonzero(options.worker_count),
       .gateway_count = GetIfNonzero(options.gateway_count),
       .store_group_count = GetIfNonzero(options.store_group_count),
+      .shard_count = GetIfNonzero(options.shard_count),
       .has_spare_stores = options.has_spare_stores,
       .key_budget_bytes = GetIfNonzero(options.key_budget_bytes),
       .workspace_budget_bytes = GetIfNonzero(options.workspace_budget_bytes),
       .worker_thread_count = GetIfNonzero(options.worker_thread_count)};
   cluster_options.settings.set_allow_insecure_parameters(options.allow_insecure_parameters);
-  cluster_options.settings.set_shard_count(options.shard_count);
   cluster_options.settings.set_policy(options.policy);
   cluster_options.settings.set_log_level(options.log_level);
   KL_ASSIGN_OR_RETURN(const auto cluster,
@@ -213,7 +213,8 @@ void RegisterUpCommand(CommandRegistry& registry) {
                  "Number of groups of three stores (default 1)")
       ->check(count_range);
   app.add_option("--shards", options.shard_count,
-                 "Threads among which the active coordinator divides the tenants (default 1)");
+                 "Number of shards, each with two coordinators (default 1)")
+      ->check(count_range);
   app.add_flag("--spare-stores", options.has_spare_stores,
                "Give each store group a spare, which replaces a lost store");
   app.add_option("--policy", options.policy, "Placement policy (default schedule)");

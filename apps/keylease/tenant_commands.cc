@@ -24,6 +24,7 @@ struct TenantOptions {
   std::string role = "admin";
   std::vector<std::string> serials;
   bool revoke_all = false;
+  uint32_t shard_index = 0;
 };
 
 CommandOutput DescribeHome(const TenantOptions& options, const std::string& serial) {
@@ -112,6 +113,14 @@ CommandResult RunRevoke(const TenantOptions& options) {
                        fmt::format("Revoked {}\n", fmt::join(serials, ", "))};
 }
 
+CommandResult RunMove(const TenantOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_RETURN_IF_ERROR(cluster->MoveTenant(options.name, options.shard_index));
+  return CommandOutput{
+      {{"tenant", options.name}, {"shard", options.shard_index}},
+      fmt::format("Tenant {} is in shard {}\n", options.name, options.shard_index)};
+}
+
 CommandResult RunList(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(v1::GetCellResponse cell, cluster->GetCell());
@@ -189,6 +198,9 @@ void RegisterTenantCommands(CommandRegistry& registry) {
   AddTenantCommand(registry, "list", "Show the tenants and their valid certificates", RunList);
   AddSettingsOptions(AddTenantCommand(registry, "update",
                                       "Change a tenant's weight, quotas or retention", RunUpdate));
+
+  const auto move = AddTenantCommand(registry, "move", "Move a tenant to another shard", RunMove);
+  move.app.add_option("--shard", move.options.shard_index, "The shard's number")->required();
 
   const auto issue = AddTenantCommand(
       registry, "issue-certificate",

@@ -35,7 +35,7 @@ deployment::LocalClusterOptions MakeLocalOptions(const v1::Scenario& scenario,
     local.workspace_budget_bytes = options.workspace_budget_bytes;
   }
   local.settings.set_allow_insecure_parameters(true);
-  local.settings.set_shard_count(scenario.shard_count());
+  if (scenario.shard_count() > 0) local.shard_count = scenario.shard_count();
   const std::vector<uint32_t> cpus = GetAllowedCpus();
   const size_t worker_cpu_count = scenario.worker_count() * scenario.worker_core_count();
   if (!options.disable_pinning && worker_cpu_count + kMinServiceCpuCount <= cpus.size()) {

@@ -52,11 +52,13 @@ absl::Status CellRegistry::AddStoreGroup(const v1::StoreGroup& group) {
   return absl::OkStatus();
 }
 
-void CellRegistry::SetStoreMembership(const v1::StoreGroup& group) {
-  for (v1::StoreGroup& known : *cell_.mutable_store_groups()) {
-    if (known.index() == group.index() && known.epoch() < group.epoch()) known = group;
-  }
+bool CellRegistry::AdoptStoreGroup(const v1::StoreGroup& group) {
+  auto& groups = *cell_.mutable_store_groups();
+  const auto known = std::ranges::find(groups, group.index(), &v1::StoreGroup::index);
+  if (known != groups.end() && known->epoch() >= group.epoch()) return false;
+  (known != groups.end() ? *known : *groups.Add()) = group;
   CommitCell();
+  return true;
 }
 
 absl::Status CellRegistry::SetWorkerDraining(const std::string& worker, bool draining) {

@@ -21,12 +21,9 @@ class CellRegistry final : public MetadataLink {
   const v1::CellRecord& GetCell() const { return cell_; }
   // Succeeds without change if the group exists with the same addresses.
   absl::Status AddStoreGroup(const v1::StoreGroup& group);
-  // Has no effect unless the group exists with an earlier epoch.
-  void SetStoreMembership(const v1::StoreGroup& group);
+  // Adds the group, or replaces a membership of an earlier epoch. Returns whether it did either.
+  bool AdoptStoreGroup(const v1::StoreGroup& group);
   absl::Status SetWorkerDraining(const std::string& worker, bool draining);
-
-  // The time at which the cell time was zero, had this term lasted since.
-  TimePoint GetCellTimeOrigin() const { return cell_time_origin_; }
 
   uint64_t GetEpoch() const override { return session_.GetEpoch(); }
   void Commit(std::vector<metadata::Mutation> mutations) override {
@@ -46,6 +43,7 @@ class CellRegistry final : public MetadataLink {
   store::ObjectStore& stores_;
   const std::string cell_name_;
   v1::CellRecord cell_;
+  // The time at which the cell time was zero, had this term lasted since.
   const TimePoint cell_time_origin_;
   uint64_t commit_count_ = 0;
   Condition changed_{runtime_};

@@ -46,8 +46,13 @@ Coordinator::Coordinator(Runtime& runtime, v1::NodeConfig config,
       config_(std::move(config)),
       environment_(std::move(environment)),
       store_probe_(runtime, environment_.create_store_client(runtime_, /*is_background=*/false)),
+      remote_scheduler_(config_.node().cell() == kMainShard
+                            ? nullptr
+                            : std::make_unique<RemoteSchedulerLink>(
+                                  runtime, GetCoordinatorEndpoints(config_, kMainShard))),
       server_(runtime, std::move(listener),
-              {.allowed_roles = {Role::kGateway, Role::kWorker},
+              {.allowed_roles = {Role::kGateway, Role::kWorker, Role::kCoordinator},
+               .handle_request = std::bind_front(&Coordinator::ServeShardRequest, this),
                .handle_stream = std::bind_front(&Coordinator::AcceptLink, this),
                .get_status = [this] { return GetStatus(); }}) {
   store_probe_.AddGroups(GetStoreGroups(config_));
@@ -65,8 +70,11 @@ void Coordinator::FillStatus(v1::NodeStatus& status) const {
     if (!failure.ok()) ReportProblem(status, std::string(failure.message()));
   }
   if (!reachability_) return;
-  if (term_->CountResponsiveGateways() == 0) ReportProblem(status, "no gateway is attached");
-  if (term_->CountResponsiveWorkers() == 0) ReportProblem(status, "no worker is attached");
+  const v1::Reachability links = term_->GetReachability();
+  if (links.gateway_count() == 0) ReportProblem(status, "no gateway is attached");
+  if (links.lacks_scheduler()) ReportProblem(status, "the main shard's leader is not attached");
+  if (!remote_scheduler_ && links.worker_count() == 0)
+    ReportProblem(status, "no worker is attached");
   for (const uint32_t group : reachability_->unreachable_store_groups()) {
     ReportProblem(status, fmt::format("store group {} has no reachable quorum", group));
   }
@@ -86,6 +94,25 @@ Task<void> Coordinator::AcceptLink(net::Connection connection) {
     handover_policy_.RecordConnection(connection.peer, runtime_.GetTime());
   }
   co_return;
+}
+
+Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Message message) {
+  v1::ShardRequest request;
+  const std::string_view bytes = message.payload.GetView();
+  const bool is_leader = term_ != nullptr;
+  absl::StatusOr<v1::ShardResponse> result;
+  if (peer.role != Role::kCoordinator) {
+    result = MakeError(ErrorCode::kPermissionDenied, "only a coordinator may call a shard");
+  } else if (is_leader && request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    result = co_await RunInTerm(term_->HandleShardRequest(std::move(request)));
+  } else {
+    result = MakeError(ErrorCode::kUnavailable, "the coordinator has not handled the request");
+  }
+  const v1::Error error = ToErrorProto(result.status());
+  v1::ShardResponse response = std::move(result).value_or(v1::ShardResponse());
+  *response.mutable_error() = error;
+  response.set_is_leader(is_leader);
+  co_return net::Message{.payload = Buffer(response.SerializeAsString())};
 }
 
 Task<void> Coordinator::RunElections() {
@@ -124,19 +151,18 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
   if (leader->has_reachability() && leader->node_name() != config_.node().name()) {
     term_failure_ = absl::OkStatus();
   }
-  return handover_policy_.ShouldRequestHandover(*leader, store_probe_, runtime_.GetTime());
+  return handover_policy_.ShouldRequestHandover(
+      *leader, {store_probe_, remote_scheduler_ && remote_scheduler_->IsResponsive()},
+      runtime_.GetTime());
 }
 
 Task<absl::Status> Coordinator::RunTerm() {
   static auto& leader_gauge = GetGauge("coordinator_leader", "1 while this coordinator is active");
   // A restore can remove a store group, so no client outlives its term.
   const auto stores = environment_.create_store_client(runtime_, /*is_background=*/true);
-  KL_CO_ASSIGN_OR_RETURN(CellRecords records,
+  KL_CO_ASSIGN_OR_RETURN(PartitionedRecords records,
                          co_await TakeOverCell(runtime_, config_, *session_, *stores, min_epoch_));
-  KL_CO_ASSIGN_OR_RETURN(auto scheduler, CreateScheduler(config_.settings(), session_->GetEpoch()));
-  Term term({runtime_, config_, *session_, *stores, environment_.create_store_client,
-             environment_.shard_runtimes},
-            std::move(scheduler), std::move(records));
+  Term term({runtime_, config_, *session_, *stores, remote_scheduler_.get()}, std::move(records));
   term_ = &term;
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
@@ -152,9 +178,7 @@ Task<absl::Status> Coordinator::RunTerm() {
 Task<absl::Status> Coordinator::PublishReachability() {
   co_await runtime_.Sleep(kAttachPeriod);
   while (true) {
-    v1::Reachability& reachability = reachability_.emplace();
-    reachability.set_gateway_count(term_->CountResponsiveGateways());
-    reachability.set_worker_count(term_->CountResponsiveWorkers());
+    v1::Reachability& reachability = reachability_.emplace(term_->GetReachability());
     const std::vector<v1::StoreGroup> groups = term_->GetStoreGroups();
     store_probe_.AddGroups(groups);
     for (const v1::StoreGroup& group : groups) {

@@ -1,4 +1,4 @@
-// The coordinator role: a standby that leads the cell whenever it wins the election.
+// The coordinator role: a standby that leads its shard whenever it wins the election.
 #pragma once
 
 #include <grpcpp/impl/codegen/service_type.h>
@@ -18,9 +18,9 @@ namespace keylease::coordinator {
 // What a simulation replaces.
 struct CoordinatorEnvironment {
   metadata::EtcdMembers etcd_members;
-  StoreClientFactory create_store_client;
-  // As in Term::Dependencies.
-  std::vector<std::shared_ptr<Runtime>> shard_runtimes;
+  // Each call returns a new client, which knows no store group.
+  std::function<std::unique_ptr<store::ObjectStore>(Runtime&, bool is_background)>
+      create_store_client;
 };
 
 class Coordinator final : public HostedNode {
@@ -34,21 +34,28 @@ class Coordinator final : public HostedNode {
   Task<void> PrepareToStop() override;
   std::vector<grpc::Service*> GetGrpcServices() override;
 
-  // Runs one of the operator's calls of Term. Fails with UNAVAILABLE on a standby, and if the term
-  // ends first. A cancellation does not stop the call.
+  // Runs one of the operator's calls of Term. Fails with UNAVAILABLE unless this node leads the
+  // main shard until the call ends. A cancellation does not stop the call.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallTerm(Task<absl::StatusOr<Response>> (Term::*method)(Request),
                                           std::type_identity_t<Request> request) {
-    if (!term_) co_return MakeError(ErrorCode::kUnavailable, "this coordinator is a standby");
-    Future<absl::StatusOr<Response>> response(runtime_);
-    term_->Spawn(ForwardResponse(((*term_).*method)(std::move(request)), response.GetPromise()));
-    co_return co_await response;
+    if (!term_ || remote_scheduler_) {
+      co_return MakeError(ErrorCode::kUnavailable, "this coordinator does not lead the main shard");
+    }
+    co_return co_await RunInTerm(((*term_).*method)(std::move(request)));
   }
 
  private:
   Coordinator(Runtime& runtime, v1::NodeConfig config, CoordinatorEnvironment environment,
               std::unique_ptr<Listener> listener);
 
+  // Requires a term.
+  template <typename Response>
+  Task<Response> RunInTerm(Task<Response> call) {
+    Future<Response> response(runtime_);
+    term_->Spawn(ForwardResponse(std::move(call), response.GetPromise()));
+    co_return co_await response;
+  }
   template <typename Response>
   static Task<void> ForwardResponse(Task<Response> call, Promise<Response> promise) {
     Response response = MakeError(ErrorCode::kUnavailable, "this coordinator has lost the lead");
@@ -62,11 +69,14 @@ class Coordinator final : public HostedNode {
   Task<absl::Status> RunTerm();
   Task<absl::Status> PublishReachability();
   Task<void> AcceptLink(net::Connection connection);
+  Task<net::Message> ServeShardRequest(const Identity& peer, net::Message message);
 
   Runtime& runtime_;
   const v1::NodeConfig config_;
   const CoordinatorEnvironment environment_;
   StoreProbe store_probe_;
+  // Null in the main shard.
+  const std::unique_ptr<RemoteSchedulerLink> remote_scheduler_;
   HandoverPolicy handover_policy_;
   uint64_t min_epoch_ = 1;
   // Why the last term could not start, and why etcd is unavailable to a standby.

@@ -10,7 +10,7 @@
 
 namespace keylease::coordinator {
 
-// Starts as a standby, and leads the cell whenever it wins the election.
+// Starts as a standby, and leads its shard whenever it wins the election.
 absl::StatusOr<std::unique_ptr<Node>> StartCoordinator(const v1::NodeConfig& config);
 
 }  // namespace keylease::coordinator

@@ -73,8 +73,9 @@ Task<void> Dispatcher::RunScheduler() {
         *outbox.mutable_command() = std::move(command.command);
       }
     }
-    if (!output.completions.empty()) has_completions_.NotifyAll();
-    std::ranges::move(output.completions, std::back_inserter(completions_));
+    for (scheduler::JobCompletion& completion : output.completions) {
+      DeliverCompletion(std::move(completion));
+    }
     advanced_.NotifyAll();
 
     if (window_event_count >= kMinLoadedEventCount) co_await runtime_.Sleep(kLoadedAdvanceInterval);
@@ -148,47 +149,11 @@ void Dispatcher::SetCell(const v1::CellRecord& cell) {
   RequestAdvance();
 }
 
-void Dispatcher::SetTenantWeight(const std::string& tenant, double weight) {
-  scheduler_->SetTenant(tenant, {.weight = weight});
-  RequestAdvance();
-}
-
-Task<absl::Status> Dispatcher::CheckAdmission(const v1::JobHeader& header,
-                                              const std::shared_ptr<const v1::Plan>& plan,
-                                              const std::shared_ptr<const v1::Manifest>& manifest) {
-  co_return scheduler_->CheckAdmission(header, *plan, *manifest);
-}
-
-void Dispatcher::AddJob(scheduler::JobSubmission submission) {
-  scheduler_->AddJob(std::move(submission));
-  RequestAdvance();
-}
-
-Task<std::optional<scheduler::JobCompletion>> Dispatcher::RemoveJob(const v1::JobHeader& header) {
-  RequestAdvance();
-  co_return scheduler_->RemoveJob(header.identity().tenant(), header.job_id());
-}
-
-Task<JobProgress> Dispatcher::GetJobProgress(const v1::JobHeader& header) {
-  const std::string& tenant = header.identity().tenant();
-  if (!scheduler_->IsJobRunning(tenant, header.job_id())) co_return JobProgress();
-  co_return JobProgress{true, scheduler_->GetJobTraces(tenant, header.job_id())};
-}
-
-Task<std::vector<scheduler::JobCompletion>> Dispatcher::TakeCompletions() {
-  while (completions_.empty()) co_await has_completions_.Wait();
-  co_return std::exchange(completions_, {});
-}
-
-Task<void> Dispatcher::PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
-                                          v1::ObjectReference reference) {
-  scheduler_->PrefetchGeneration(manifest, reference);
-  RequestAdvance();
-  while (scheduler_->IsLoadingKeys(manifest->identity())) co_await advanced_.Wait();
-}
-
 void Dispatcher::SetMinimumGeneration(const std::string& tenant, uint64_t generation) {
-  minimum_generations_[tenant] = generation;
+  // A shard repeats its minimum generations when it attaches, and so does a tenant's next shard.
+  uint64_t& minimum_generation = minimum_generations_[tenant];
+  if (generation <= minimum_generation) return;
+  minimum_generation = generation;
   scheduler_->DropGeneration(tenant, generation - 1);
   RequestAdvance();
   for (Links::Peer& link : links_.GetPeers()) {
@@ -197,12 +162,82 @@ void Dispatcher::SetMinimumGeneration(const std::string& tenant, uint64_t genera
   for (auto& [name, worker] : workers_) worker.unconfirmed_tenants.insert(tenant);
 }
 
-Task<void> Dispatcher::WaitForMinimumGeneration(std::string tenant) {
+void Dispatcher::DeliverCompletion(scheduler::JobCompletion completion) {
+  const auto entry = job_owners_.extract({completion.tenant, completion.job_id});
+  if (entry.empty()) return;
+  const auto& owners = entry.mapped();
+  for (size_t index = 1; index < owners.size(); ++index)
+    owners[index]->handle_completion_(completion);
+  owners.front()->handle_completion_(std::move(completion));
+}
+
+void LocalSchedulerLink::Reset(CompletionHandler handle_completion) {
+  std::set<JobKey> keys;
+  for (const auto& [key, owners] : dispatcher_.job_owners_) {
+    if (absl::c_linear_search(owners, this)) keys.insert(key);
+  }
+  for (const JobKey& key : keys) DisownJob(key);
+  handle_completion_ = std::move(handle_completion);
+}
+
+void LocalSchedulerLink::SetTenantWeight(const std::string& tenant, double weight) {
+  scheduler_.SetTenant(tenant, {.weight = weight});
+  dispatcher_.RequestAdvance();
+}
+
+Task<absl::Status> LocalSchedulerLink::CheckAdmission(
+    const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+    const std::shared_ptr<const v1::Manifest>& manifest) {
+  co_return scheduler_.CheckAdmission(header, *plan, *manifest);
+}
+
+void LocalSchedulerLink::AddJob(scheduler::JobSubmission submission) {
+  auto& owners = dispatcher_.job_owners_[GetJobKey(submission.record->header())];
+  if (!absl::c_linear_search(owners, this)) owners.push_back(this);
+  scheduler_.AddJob(std::move(submission));
+  dispatcher_.RequestAdvance();
+}
+
+std::optional<scheduler::JobCompletion> LocalSchedulerLink::DisownJob(const JobKey& key) {
+  const auto entry = dispatcher_.job_owners_.find(key);
+  if (entry == dispatcher_.job_owners_.end()) return std::nullopt;
+  auto& owners = entry->second;
+  owners.erase(std::remove(owners.begin(), owners.end(), this), owners.end());
+  if (!owners.empty()) return std::nullopt;
+  dispatcher_.job_owners_.erase(entry);
+  dispatcher_.RequestAdvance();
+  return scheduler_.RemoveJob(key.first, key.second);
+}
+
+Task<std::optional<scheduler::JobCompletion>> LocalSchedulerLink::RemoveJob(
+    const v1::JobHeader& header) {
+  co_return DisownJob(GetJobKey(header));
+}
+
+Task<JobProgress> LocalSchedulerLink::GetJobProgress(const v1::JobHeader& header) {
+  const std::string& tenant = header.identity().tenant();
+  if (!scheduler_.IsJobRunning(tenant, header.job_id())) co_return JobProgress();
+  co_return JobProgress{true, scheduler_.GetJobTraces(tenant, header.job_id())};
+}
+
+Task<void> LocalSchedulerLink::PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                                                  v1::ObjectReference reference) {
+  scheduler_.PrefetchGeneration(manifest, reference);
+  dispatcher_.RequestAdvance();
+  while (scheduler_.IsLoadingKeys(manifest->identity())) co_await dispatcher_.advanced_.Wait();
+}
+
+void LocalSchedulerLink::SetMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  dispatcher_.SetMinimumGeneration(tenant, generation);
+}
+
+Task<void> LocalSchedulerLink::WaitForMinimumGeneration(std::string tenant) {
   const auto is_unconfirmed = [&](const auto& entry) {
     return entry.second.unconfirmed_tenants.contains(tenant);
   };
   // Each confirmation and each detachment is followed by an Advance.
-  while (absl::c_any_of(workers_, is_unconfirmed)) co_await advanced_.Wait();
+  while (absl::c_any_of(dispatcher_.workers_, is_unconfirmed))
+    co_await dispatcher_.advanced_.Wait();
 }
 
 }  // namespace keylease::coordinator

@@ -5,6 +5,8 @@
 #include <set>
 #include <string>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "coordinator/peer_set.h"
 #include "coordinator/scheduler_link.h"
 #include "keylease/v1/coordinator.pb.h"
@@ -15,8 +17,10 @@ namespace keylease::coordinator {
 absl::StatusOr<std::unique_ptr<scheduler::Scheduler>> CreateScheduler(
     const v1::ClusterSettings& settings, uint64_t epoch);
 
-// Not thread-safe.
-class Dispatcher final : public SchedulerLink {
+class LocalSchedulerLink;
+
+// Shards call it through a LocalSchedulerLink each. Not thread-safe.
+class Dispatcher {
  public:
   Dispatcher(Runtime& runtime, uint64_t epoch, std::unique_ptr<scheduler::Scheduler> scheduler);
 
@@ -25,22 +29,10 @@ class Dispatcher final : public SchedulerLink {
   v1::PoolSnapshot GetSnapshot() const { return scheduler_->GetSnapshot(); }
   // Applies the store groups and the draining workers of `cell`, which must be durable.
   void SetCell(const v1::CellRecord& cell);
-  void SetTenantWeight(const std::string& tenant, double weight);
-  // Returns the completions since the last call, once there is one. For a single caller.
-  Task<std::vector<scheduler::JobCompletion>> TakeCompletions();
-
-  Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
-                                    const std::shared_ptr<const v1::Plan>& plan,
-                                    const std::shared_ptr<const v1::Manifest>& manifest) override;
-  void AddJob(scheduler::JobSubmission submission) override;
-  Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) override;
-  Task<JobProgress> GetJobProgress(const v1::JobHeader& header) override;
-  Task<void> PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
-                                v1::ObjectReference reference) override;
-  void SetMinimumGeneration(const std::string& tenant, uint64_t generation) override;
-  Task<void> WaitForMinimumGeneration(std::string tenant) override;
 
  private:
+  friend class LocalSchedulerLink;
+
   using Links = PeerSet<v1::WorkerToCoordinator, v1::CoordinatorToWorker>;
 
   struct Worker {
@@ -53,6 +45,8 @@ class Dispatcher final : public SchedulerLink {
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
   void HandleDetach(Links::Peer& link);
   void ApplyDraining(const std::string& worker_name);
+  void SetMinimumGeneration(const std::string& tenant, uint64_t generation);
+  void DeliverCompletion(scheduler::JobCompletion completion);
   void RequestAdvance();
   Task<void> RunScheduler();
 
@@ -64,14 +58,46 @@ class Dispatcher final : public SchedulerLink {
   std::map<std::string, uint64_t> minimum_generations_;
   // Those that have sent their hello, by name.
   std::map<std::string, Worker> workers_;
-  std::vector<scheduler::JobCompletion> completions_;
+  // A job has two owners while its tenant moves, or while a deposed leader is still attached. Each
+  // gets the completion, and the scheduler drops the job when the last has removed it.
+  absl::flat_hash_map<JobKey, absl::InlinedVector<LocalSchedulerLink*, 1>> job_owners_;
   // The calls that have changed the scheduler since its last Advance.
   size_t event_count_ = 0;
   Condition has_events_{runtime_};
-  Condition has_completions_{runtime_};
   Condition advanced_{runtime_};
   Links links_;
   TaskGroup tasks_;
+};
+
+// Its destructor removes its jobs. The dispatcher must outlive it.
+class LocalSchedulerLink final : public SchedulerLink {
+ public:
+  explicit LocalSchedulerLink(Dispatcher& dispatcher) : dispatcher_(dispatcher) {}
+  LocalSchedulerLink(const LocalSchedulerLink&) = delete;
+  ~LocalSchedulerLink() override { Reset(nullptr); }
+
+  void Reset(CompletionHandler handle_completion) override;
+  void SetTenantWeight(const std::string& tenant, double weight) override;
+  Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
+                                    const std::shared_ptr<const v1::Plan>& plan,
+                                    const std::shared_ptr<const v1::Manifest>& manifest) override;
+  void AddJob(scheduler::JobSubmission submission) override;
+  Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) override;
+  Task<JobProgress> GetJobProgress(const v1::JobHeader& header) override;
+  Task<void> PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                                v1::ObjectReference reference) override;
+  void SetMinimumGeneration(const std::string& tenant, uint64_t generation) override;
+  Task<void> WaitForMinimumGeneration(std::string tenant) override;
+
+ private:
+  friend class Dispatcher;
+
+  // Returns what the scheduler does if this link was the job's only owner.
+  std::optional<scheduler::JobCompletion> DisownJob(const JobKey& key);
+
+  Dispatcher& dispatcher_;
+  scheduler::Scheduler& scheduler_ = *dispatcher_.scheduler_;
+  CompletionHandler handle_completion_;
 };
 
 }  // namespace keylease::coordinator

@@ -32,6 +32,10 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, Forward(&Term::UpdateTenant, *request, *response));
   }
 
+  Reactor* MoveTenant(Context* call, const v1::MoveTenantRequest* request,
+                      v1::TenantRecord* response) override {
+    return Serve(*call, Forward(&Term::MoveTenant, *request, *response));
+  }
   Reactor* AddStoreGroup(Context* call, const v1::StoreGroup* request,
                          v1::CellRecord* response) override {
     return Serve(*call, Forward(&Term::AddStoreGroup, *request, *response));

@@ -1,4 +1,4 @@
-// The links of the gateways, or of the workers, that are attached to the leader.
+// The links of the gateways, the workers or the shards that are attached to the leader.
 #pragma once
 
 #include <algorithm>
@@ -41,6 +41,12 @@ class PeerSet {
   std::list<Peer>& GetPeers() { return peers_; }
   // Excludes the peers that have begun to look for another leader.
   size_t CountResponsivePeers() const { return peers_.size() - CountLatePeers(kSuspectCount); }
+
+  bool IsResponsive(const std::string& name) const {
+    return std::ranges::any_of(peers_, [&](const Peer& peer) {
+      return peer.GetName() == name && peer.stream.GetMissedHeartbeatCount() < kSuspectCount;
+    });
+  }
 
  private:
   // In missed heartbeats. A late peer is taken to have failed, unless many are late at once. Then

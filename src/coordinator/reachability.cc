@@ -64,32 +64,38 @@ void HandoverPolicy::RecordGivingWay(TimePoint now) {
   last_giving_way_time_ = now;
 }
 
-bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const StoreProbe& stores,
+bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                                   TimePoint start_time) const {
   const auto count_peers = [&](Role role) -> size_t {
     return std::ranges::count_if(connection_times_, [&](const auto& entry) {
       return entry.first.first == role && entry.second >= start_time;
     });
   };
+  const auto has_connected = [&](const std::string& coordinator) {
+    const auto entry = connection_times_.find({Role::kCoordinator, coordinator});
+    return entry != connection_times_.end() && entry->second >= start_time;
+  };
   // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
   return (leader.gateway_count() == 0 && count_peers(Role::kGateway) > 0) ||
          count_peers(Role::kWorker) > leader.worker_count() ||
+         (leader.lacks_scheduler() && links.has_scheduler) ||
+         std::ranges::any_of(leader.detached_coordinators(), has_connected) ||
          std::ranges::any_of(leader.unreachable_store_groups(),
-                             [&](uint32_t group) { return stores.IsReachable(group); });
+                             [&](uint32_t group) { return links.stores.IsReachable(group); });
 }
 
-bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const StoreProbe& stores,
+bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const OwnLinks& links,
                                            TimePoint now) {
   if (std::exchange(observed_epoch_, leader.epoch()) != leader.epoch() ||
       !leader.has_reachability() ||
-      !HasAdvantage(leader.reachability(), stores, now - kConnectionLifetime)) {
+      !HasAdvantage(leader.reachability(), links, now - kConnectionLifetime)) {
     advantage_start_time_.reset();
     return false;
   }
   if (!advantage_start_time_) advantage_start_time_ = now;
   // The peers that connected earlier may have stopped, which would also explain the leader's count.
   return now - *advantage_start_time_ >= kMinAdvantageDuration &&
-         HasAdvantage(leader.reachability(), stores, *advantage_start_time_) &&
+         HasAdvantage(leader.reachability(), links, *advantage_start_time_) &&
          (!last_giving_way_time_ || now - *last_giving_way_time_ >= hold_down_);
 }
 

@@ -40,21 +40,26 @@ class StoreProbe {
 
 // A standby's decision to request the lead. A leader that lacks workers is not at fault if they are
 // stopped, and a takeover would only interrupt it. So the standby needs evidence that it would do
-// better: gateways and workers connect to it only while they cannot reach the leader. Reads no
-// clock.
+// better: gateways, workers and other shards connect to it only while they cannot reach the leader.
+// Reads no clock.
 class HandoverPolicy {
  public:
+  // What the standby reaches through connections of its own.
+  struct OwnLinks {
+    const StoreProbe& stores;
+    bool has_scheduler = false;
+  };
+
   void RecordConnection(const Identity& peer, TimePoint now);
   // If each coordinator lacks other nodes, the lead alternates, at growing intervals.
   void RecordGivingWay(TimePoint now);
 
   // Call it with each poll of the leader record.
-  bool ShouldRequestHandover(const v1::LeaderRecord& leader, const StoreProbe& stores,
-                             TimePoint now);
+  bool ShouldRequestHandover(const v1::LeaderRecord& leader, const OwnLinks& links, TimePoint now);
 
  private:
   // Counts only the connections since `start_time`.
-  bool HasAdvantage(const v1::Reachability& leader, const StoreProbe& stores,
+  bool HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                     TimePoint start_time) const;
 
   // The time of each peer's last connection.

@@ -1,6 +1,7 @@
-// A shard's calls to the scheduler. Completions return through Shard::CompleteJob.
+// A shard's calls to the scheduler.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,6 +12,15 @@
 
 namespace keylease::coordinator {
 
+using CompletionHandler = std::function<void(scheduler::JobCompletion)>;
+
+// The tenant and the job identifier.
+using JobKey = std::pair<std::string, std::string>;
+
+inline JobKey GetJobKey(const v1::JobHeader& header) {
+  return {header.identity().tenant(), header.job_id()};
+}
+
 struct JobProgress {
   // Whether a task has been dispatched.
   bool is_running = false;
@@ -20,10 +30,15 @@ struct JobProgress {
 // A shard owns its tenants' durable records, and the scheduler owns the workers. The link carries
 // no durable state: the scheduler's view costs time if it is stale, and never a right answer. Only
 // durable acceptances and generations are sent. Calls take effect in order, and whatever has a
-// response is a task, so the two ends need not share a loop. Not thread-safe.
+// response is a task, so the two ends need not share a process. Not thread-safe.
 class SchedulerLink {
  public:
   virtual ~SchedulerLink() = default;
+
+  // Removes every job that was added through this link. `handle_completion` gets the completions of
+  // later ones, and may be null if none follows.
+  virtual void Reset(CompletionHandler handle_completion) = 0;
+  virtual void SetTenantWeight(const std::string& tenant, double weight) = 0;
 
   // These four are the methods of scheduler::Scheduler.
   virtual Task<absl::Status> CheckAdmission(

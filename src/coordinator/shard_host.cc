@@ -1,167 +1,319 @@
 #include "coordinator/shard_host.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/logging.h"
+#include "coordinator/shard/takeover.h"
+#include "net/node.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
 namespace keylease::coordinator {
 namespace {
 
-// Sends the commits of one iteration of its loop together, and waits once for all their callers.
-class RemoteMetadataLink final : public MetadataLink {
- public:
-  // `target` is used only through `bridge`.
-  RemoteMetadataLink(Runtime& runtime, BridgeEnd& bridge, CellRegistry& target)
-      : runtime_(runtime),
-        bridge_(bridge),
-        target_(&target),
-        epoch_(target.GetEpoch()),
-        cell_time_origin_(target.GetCellTimeOrigin()) {}
+using metadata::Mutation;
 
-  uint64_t GetEpoch() const override { return epoch_; }
-  uint64_t GetCellTimeMs() const override {
-    return (runtime_.GetTime() - cell_time_origin_) / std::chrono::milliseconds(1);
-  }
+// Shorter than the timeouts of an operator's call and of a call between coordinators.
+constexpr std::chrono::seconds kMoveWaitTimeout{2};
 
-  void Commit(std::vector<metadata::Mutation> mutations) override {
-    GetBatch().commits.push_back(std::move(mutations));
-  }
+absl::Status MakeMovingError(const std::string& tenant) {
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("tenant {} is waiting for a move between shards", tenant));
+}
 
-  Task<void> WaitUntilDurable() override {
-    Future<> durable(runtime_);
-    GetBatch().waiters.push_back(durable.GetPromise());
-    co_await durable;
-  }
-
-  Task<void> WaitUntilCompared() override {
-    return bridge_.Call([target = target_] { return target->WaitUntilCompared(); });
-  }
-
- private:
-  struct Batch {
-    std::vector<std::vector<metadata::Mutation>> commits;
-    std::vector<Promise<>> waiters;
-  };
-
-  Batch& GetBatch() {
-    if (!batch_) {
-      batch_.emplace();
-      tasks_.Spawn(SendBatch());
-    }
-    return *batch_;
-  }
-
-  Task<void> SendBatch() {
-    co_await Yield(runtime_);
-    Batch batch = *std::exchange(batch_, std::nullopt);
-    bridge_.Send([target = target_, commits = std::move(batch.commits)]() mutable {
-      for (std::vector<metadata::Mutation>& mutations : commits)
-        target->Commit(std::move(mutations));
-    });
-    if (batch.waiters.empty()) co_return;
-    co_await bridge_.Call([target = target_] { return target->WaitUntilDurable(); });
-    for (const Promise<>& waiter : batch.waiters) waiter.SetValue();
-  }
-
-  Runtime& runtime_;
-  BridgeEnd& bridge_;
-  CellRegistry* const target_;
-  const uint64_t epoch_;
-  const TimePoint cell_time_origin_;
-  std::optional<Batch> batch_;
-  TaskGroup tasks_;
-};
-
-class RemoteSchedulerLink final : public SchedulerLink {
- public:
-  // `target` is used only through `bridge`.
-  RemoteSchedulerLink(BridgeEnd& bridge, SchedulerLink& target)
-      : bridge_(bridge), target_(&target) {}
-
-  Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
-                                    const std::shared_ptr<const v1::Plan>& plan,
-                                    const std::shared_ptr<const v1::Manifest>& manifest) override {
-    return bridge_.Call([target = target_, header = header, plan = plan, manifest = manifest] {
-      return target->CheckAdmission(header, plan, manifest);
-    });
-  }
-
-  void AddJob(scheduler::JobSubmission submission) override {
-    bridge_.Send([target = target_, submission = std::move(submission)]() mutable {
-      target->AddJob(std::move(submission));
-    });
-  }
-
-  Task<std::optional<scheduler::JobCompletion>> RemoveJob(const v1::JobHeader& header) override {
-    return bridge_.Call([target = target_, header = header] { return target->RemoveJob(header); });
-  }
-
-  Task<JobProgress> GetJobProgress(const v1::JobHeader& header) override {
-    return bridge_.Call(
-        [target = target_, header = header] { return target->GetJobProgress(header); });
-  }
-
-  Task<void> PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
-                                v1::ObjectReference reference) override {
-    return bridge_.Call([target = target_, manifest, reference] {
-      return target->PrefetchGeneration(manifest, reference);
-    });
-  }
-
-  void SetMinimumGeneration(const std::string& tenant, uint64_t generation) override {
-    bridge_.Send([target = target_, tenant, generation] {
-      target->SetMinimumGeneration(tenant, generation);
-    });
-  }
-
-  Task<void> WaitForMinimumGeneration(std::string tenant) override {
-    return bridge_.Call(
-        [target = target_, tenant] { return target->WaitForMinimumGeneration(tenant); });
-  }
-
- private:
-  BridgeEnd& bridge_;
-  SchedulerLink* const target_;
-};
+v1::TenantRecord MakeStub(const std::string& name, v1::TenantLocation location, uint64_t revision) {
+  v1::TenantRecord stub;
+  stub.set_name(name);
+  stub.set_revision(revision);
+  location.set_state(v1::TenantLocation::STUB);
+  location.clear_time_offset_ms();
+  *stub.mutable_location() = std::move(location);
+  return stub;
+}
 
 }  // namespace
 
-ShardHost::ShardHost(const Dependencies& dependencies, Runtime* own_runtime, CellRecords records)
-    : own_runtime_(own_runtime) {
-  Runtime& runtime = own_runtime != nullptr ? *own_runtime : dependencies.runtime;
-  MetadataLink* metadata = &dependencies.cell;
-  SchedulerLink* scheduler = &dependencies.scheduler;
-  if (own_runtime != nullptr) {
-    std::tie(bridge_, shard_end_) = BridgeEnd::Connect(dependencies.runtime, runtime);
-    shard_->remote_metadata =
-        std::make_unique<RemoteMetadataLink>(runtime, *shard_end_, dependencies.cell);
-    shard_->remote_scheduler = std::make_unique<RemoteSchedulerLink>(*shard_end_, *scheduler);
-    metadata = shard_->remote_metadata.get();
-    scheduler = shard_->remote_scheduler.get();
+ShardHost::ShardHost(Dependencies dependencies, PartitionedRecords records)
+    : dependencies_(std::move(dependencies)),
+      runtime_(dependencies_.runtime),
+      session_(dependencies_.session),
+      departed_tenants_(std::move(records.departed_tenants)) {
+  for (std::string& key : records.orphaned_keys)
+    session_.Commit({Mutation::Delete(std::move(key))});
+  StartShard(std::move(records.owned));
+  for (const auto& [name, tenant] : departed_tenants_) {
+    if (!IsStub(tenant)) exports_.Spawn(ExportTenant(tenant));
   }
-  auto start_shard = [hosted = shard_.get(), &runtime, metadata, scheduler,
-                      config = dependencies.config,
-                      create_store_client = dependencies.create_store_client,
-                      records = std::move(records)]() mutable {
-    hosted->stores = create_store_client(runtime, /*is_background=*/true);
-    hosted->stores->SetGroups(
-        {records.cell.store_groups().begin(), records.cell.store_groups().end()});
-    hosted->shard.emplace(
-        ShardContext{runtime, *metadata, *hosted->stores, *scheduler, config.node().cell()},
-        config.settings(), std::move(records));
-  };
-  bridge_ ? bridge_->Send(std::move(start_shard)) : start_shard();
 }
 
-ShardHost::~ShardHost() {
-  if (!bridge_) return;
-  bridge_->Close();
-  // A destructor closes the other end, since a simulated crash discards the callback.
-  struct Remains {
-    BridgeEnd::Pointer end;
-    std::unique_ptr<HostedShard> shard;
-    ~Remains() { end->Close(); }
-  };
-  own_runtime_->Post(
-      [remains = std::make_shared<Remains>(std::move(shard_end_), std::move(shard_))]() mutable {
-        remains = nullptr;
-      });
+void ShardHost::StartShard(CellRecords records) {
+  dependencies_.scheduler.Reset(
+      [this](scheduler::JobCompletion completion) { shard_->CompleteJob(std::move(completion)); });
+  for (auto& [name, tenant] : records.tenants) {
+    *tenant.mutable_settings() = AddDefaults(tenant.settings());
+    dependencies_.publish_tenant(tenant);
+  }
+  shard_.emplace(ShardContext{runtime_, dependencies_.cell, dependencies_.stores,
+                              dependencies_.scheduler, GetShardName(), admission_counters_},
+                 dependencies_.config.settings(), std::move(records));
+  progressed_.NotifyAll();
+}
+
+void ShardHost::StopShard() {
+  dependencies_.cancel_requests();
+  dependencies_.scheduler.Reset(nullptr);
+  shard_.reset();
+}
+
+Task<void> ShardHost::RecoverShard() {
+  metadata::Snapshot snapshot = co_await session_.ReadSnapshot();
+  absl::StatusOr<PartitionedRecords> records =
+      co_await PartitionOnPool(runtime_, std::move(snapshot));
+  if (records.ok()) co_return StartShard(std::move(records->owned));
+  session_.Close(records.status());
+  co_await WaitUntilCancelled();
+}
+
+bool ShardHost::IsFrozen(const std::string& tenant) const {
+  const auto departed = departed_tenants_.find(tenant);
+  return departed != departed_tenants_.end() && !IsStub(departed->second);
+}
+
+Task<void> ShardHost::WaitWhileMoving(const std::string& tenant) {
+  while (!shard_ || IsFrozen(tenant)) co_await progressed_.Wait();
+}
+
+Task<absl::Status> ShardHost::WaitUntilSettled(const std::string& tenant) {
+  co_await WhenAny(runtime_, WaitWhileMoving(tenant), runtime_.Sleep(kMoveWaitTimeout));
+  co_return !shard_ || IsFrozen(tenant) ? MakeMovingError(tenant) : absl::OkStatus();
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ReadStub(const std::string& tenant) {
+  KL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled(tenant));
+  const auto entry = departed_tenants_.find(tenant);
+  if (entry == departed_tenants_.end()) co_return MakeMovingError(tenant);
+  v1::TenantRecord stub = entry->second;
+  co_await session_.WaitUntilDurable();
+  co_return stub;
+}
+
+Task<v1::TenantResponse> ShardHost::HandleRequest(v1::TenantRequest& request) {
+  absl::Status status;
+  if (!shard_ || IsFrozen(request.tenant())) status = co_await WaitUntilSettled(request.tenant());
+  if (status.ok() && !departed_tenants_.contains(request.tenant())) {
+    co_return co_await shard_->HandleRequest(request);
+  }
+  const absl::StatusOr<v1::TenantRecord> stub =
+      status.ok() ? co_await ReadStub(request.tenant()) : status;
+  v1::TenantResponse response;
+  response.set_id(request.id());
+  if (stub.ok()) {
+    *response.mutable_redirect() = stub->location();
+  } else {
+    *response.mutable_error() = ToErrorProto(stub.status());
+  }
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ForwardCall(const std::string& tenant,
+                                                              v1::ShardRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord stub, co_await ReadStub(tenant));
+  // Only the shard that the stub names may create the tenant, also after a loss of metadata.
+  if (request.has_create_tenant()) KL_CO_RETURN_IF_ERROR(co_await CopyToStores(stub));
+  KL_CO_ASSIGN_OR_RETURN(
+      v1::ShardResponse response,
+      co_await dependencies_.other_shards.Call(stub.location().next_shard(), std::move(request)));
+  co_return std::move(*response.mutable_tenant());
+}
+
+absl::StatusOr<v1::TenantRecord> ShardHost::PublishTenant(
+    absl::StatusOr<v1::TenantRecord> tenant) const {
+  if (tenant.ok()) dependencies_.publish_tenant(*tenant);
+  return tenant;
+}
+
+void ShardHost::CommitDepartedTenant(v1::TenantRecord tenant) {
+  tenant.set_format_version(kTenantRecordVersion);
+  tenant.set_revision(tenant.revision() + 1);
+  session_.Commit({PutTenant(tenant)});
+  departed_tenants_[tenant.name()] = tenant;
+}
+
+// The main shard's stubs keep names unique. With other shards, its loop is left to the scheduler.
+void ShardHost::ReserveName(const std::string& tenant) {
+  const std::vector<std::string>& shards = dependencies_.other_shards.GetShardNames();
+  if (GetShardName() != kMainShard || shards.empty() || departed_tenants_.contains(tenant) ||
+      shard_->FindTenant(tenant) != nullptr) {
+    return;
+  }
+  v1::TenantLocation location;
+  location.set_next_shard(shards[departed_tenants_.size() % shards.size()]);
+  CommitDepartedTenant(MakeStub(tenant, std::move(location), 0));
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantRequest request) {
+  KL_CO_RETURN_IF_ERROR(ValidateName("tenant name", request.name()));
+  {
+    const Semaphore::Permit lock = co_await LockShared();
+    ReserveName(request.name());
+    if (!departed_tenants_.contains(request.name())) {
+      co_return PublishTenant(co_await shard_->CreateTenant(request));
+    }
+  }
+  v1::ShardRequest forwarded;
+  *forwarded.mutable_create_tenant() = request;
+  co_return co_await ForwardCall(request.name(), std::move(forwarded));
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantRequest request) {
+  {
+    const Semaphore::Permit lock = co_await LockShared();
+    if (!departed_tenants_.contains(request.name())) {
+      co_return PublishTenant(co_await shard_->UpdateTenant(request));
+    }
+  }
+  v1::ShardRequest forwarded;
+  *forwarded.mutable_update_tenant() = request;
+  co_return co_await ForwardCall(request.name(), std::move(forwarded));
+}
+
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantRequest request) {
+  if (!ListShardNames(dependencies_.config).contains(request.shard())) {
+    co_return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("no coordinator belongs to the shard {}", QuoteText(request.shard())));
+  }
+  {
+    const Semaphore::Permit lock = co_await LockExclusive();
+    if (!departed_tenants_.contains(request.name())) {
+      KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await shard_->ReadTenant(request.name()));
+      if (request.shard() == GetShardName()) co_return tenant;
+      KL_CO_RETURN_IF_ERROR(
+          co_await FreezeTenant(*shard_->FindTenant(request.name()), request.shard()));
+    }
+  }
+  v1::ShardRequest forwarded;
+  *forwarded.mutable_move_tenant() = request;
+  co_return co_await ForwardCall(request.name(), std::move(forwarded));
+}
+
+Task<v1::GetCellResponse> ShardHost::DescribeTenants() {
+  const Semaphore::Permit lock = co_await LockShared();
+  v1::GetCellResponse frozen;
+  for (const auto& [name, tenant] : departed_tenants_) {
+    if (!IsStub(tenant)) *frozen.add_tenants() = tenant;
+  }
+  v1::GetCellResponse response = co_await shard_->DescribeTenants();
+  response.MergeFrom(frozen);
+  for (const v1::TenantRecord& tenant : response.tenants()) {
+    (*response.mutable_tenant_shards())[tenant.name()] = GetShardName();
+  }
+  co_return response;
+}
+
+Task<absl::Status> ShardHost::CopyToStores(v1::TenantRecord tenant) {
+  co_await session_.WaitUntilDurable();
+  co_await dependencies_.cell.WaitUntilCompared();
+  absl::Status status = co_await WriteBackup(
+      dependencies_.stores, GetTenantBackupPrefix(GetShardName(), tenant.name()),
+      session_.GetEpoch(), tenant.revision(), tenant.SerializeAsString());
+  // A later copy has deleted this one's name.
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
+Task<absl::Status> ShardHost::FreezeTenant(v1::TenantRecord tenant, std::string next_shard) {
+  if (shard_->HasJobWithInputsPerCell(tenant.name())) {
+    co_return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("tenant {} has jobs that were accepted before the upgrade; move it "
+                    "once they have finished",
+                    tenant.name()));
+  }
+  StopShard();
+  v1::TenantLocation& location = *tenant.mutable_location();
+  location.set_state(v1::TenantLocation::FROZEN);
+  location.set_move_count(location.move_count() + 1);
+  location.set_next_shard(std::move(next_shard));
+  location.set_time_offset_ms(location.time_offset_ms() +
+                              static_cast<int64_t>(dependencies_.cell.GetCellTimeMs()));
+  CommitDepartedTenant(tenant);
+  exports_.Spawn(ExportTenant(departed_tenants_.at(tenant.name())));
+  co_await RecoverShard();
+  co_return absl::OkStatus();
+}
+
+// Steps 2 and 4. Nothing else changes the records of a frozen tenant.
+Task<void> ShardHost::ExportTenant(v1::TenantRecord tenant) {
+  const metadata::Snapshot records =
+      SelectTenantRecords(co_await session_.ReadSnapshot(), tenant.name());
+  v1::ShardRequest request;
+  v1::TenantExport& exported = *request.mutable_import_tenant();
+  *exported.mutable_tenant() = tenant;
+  exported.mutable_records()->insert(records.begin(), records.end());
+  // CopyToStores makes these durable.
+  *exported.mutable_store_groups() = dependencies_.cell.GetCell().store_groups();
+  for (Backoff backoff(runtime_, {});; co_await backoff.Wait()) {
+    absl::Status status = co_await CopyToStores(tenant);
+    if (status.ok()) {
+      status = (co_await dependencies_.other_shards.Call(tenant.location().next_shard(), request))
+                   .status();
+    }
+    if (status.ok()) break;
+    LogEvent(LogLevel::kWarning, "tenant_export_postponed",
+             {{"tenant", tenant.name()}, {"error", status}});
+  }
+  CommitDepartedTenant(MakeStub(tenant.name(), tenant.location(), tenant.revision()));
+  for (const auto& [key, value] : records) session_.Commit({Mutation::Delete(key)});
+  progressed_.NotifyAll();
+  LogEvent(LogLevel::kInfo, "tenant_moved",
+           {{"tenant", tenant.name()}, {"shard", tenant.location().next_shard()}});
+  // If the frozen copy remains, a loss of metadata only repeats the export.
+  co_await IgnoreResult(CopyToStores(departed_tenants_.at(tenant.name())));
+}
+
+Task<absl::Status> ShardHost::ImportTenant(v1::TenantExport exported) {
+  const std::string name = exported.tenant().name();
+  v1::TenantRecord tenant;
+  {
+    const Semaphore::Permit lock = co_await LockExclusive();
+    KL_CO_RETURN_IF_ERROR(co_await CommitImport(std::move(exported)));
+    tenant =
+        departed_tenants_.contains(name) ? departed_tenants_.at(name) : *shard_->FindTenant(name);
+  }
+  co_return co_await CopyToStores(std::move(tenant));
+}
+
+Task<absl::Status> ShardHost::CommitImport(v1::TenantExport exported) {
+  v1::TenantRecord& tenant = *exported.mutable_tenant();
+  v1::TenantLocation& location = *tenant.mutable_location();
+  const auto departed = departed_tenants_.find(tenant.name());
+  const v1::TenantRecord* const known =
+      departed != departed_tenants_.end() ? &departed->second : shard_->FindTenant(tenant.name());
+  if (known != nullptr) {
+    if (known->location().move_count() >= location.move_count()) co_return absl::OkStatus();
+    // The tenant is returning before this shard has released it.
+    if (!IsStub(*known)) co_return MakeMovingError(tenant.name());
+    tenant.set_revision(std::max(tenant.revision(), known->revision()));
+  }
+  StopShard();
+  departed_tenants_.erase(tenant.name());
+  tenant.set_revision(tenant.revision() + 1);
+  location.set_state(v1::TenantLocation::OWNED);
+  location.clear_next_shard();
+  location.set_time_offset_ms(location.time_offset_ms() -
+                              static_cast<int64_t>(dependencies_.cell.GetCellTimeMs()));
+  // Sorted, because a simulation must replay.
+  for (const auto& [key, value] :
+       metadata::Snapshot(exported.records().begin(), exported.records().end())) {
+    session_.Commit({Mutation::Put(key, value)});
+  }
+  session_.Commit({PutTenant(tenant)});
+  co_await RecoverShard();
+  co_return absl::OkStatus();
 }
 
 }  // namespace keylease::coordinator

@@ -1,73 +1,101 @@
-// Runs a shard on the term's event loop, or on one of its own.
+// Runs a term's Shard, and moves tenants into it and out of it.
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <map>
+#include <optional>
+#include <string>
 
 #include "coordinator/cell_registry.h"
-#include "coordinator/loop_bridge.h"
 #include "coordinator/shard/shard.h"
+#include "coordinator/shard_client.h"
 
 namespace keylease::coordinator {
 
-// Each call returns a new client for `runtime`, which knows no store group. Thread-safe.
-using StoreClientFactory =
-    std::function<std::unique_ptr<store::ObjectStore>(Runtime& runtime, bool is_background)>;
-
-// Used on the term's loop, to which the shard's two links lead.
+// A move has four steps, each of which the next term resumes. tests/models/tenant_move.pml checks
+// them.
+// 1. Freeze: the source commits that it no longer serves the tenant. This cannot be undone.
+// 2. Export: once that is durable, it sends the tenant's records until the target acknowledges.
+// 3. Import: the target commits them, the tenant's record last, unless it has seen this move
+// before.
+// 4. Release: the source replaces the tenant's record with a stub, and deletes the others.
+//
+// A freeze and an import destroy the Shard and recover a new one from etcd, as a takeover would. So
+// no admission, timer or lookup outlives its tenant, and a move needs no recovery code of its own.
+//
+// A change of ownership reaches the stores' copies before another shard acts on it, so a tenant
+// also has one owner after a loss of metadata. Not thread-safe.
 class ShardHost {
  public:
   struct Dependencies {
     Runtime& runtime;
     const v1::NodeConfig& config;
+    metadata::CellSession& session;
     CellRegistry& cell;
+    store::ObjectStore& stores;
     SchedulerLink& scheduler;
-    const StoreClientFactory& create_store_client;
+    ShardClient& other_shards;
+    // Must cancel every call of HandleRequest.
+    std::function<void()> cancel_requests;
+    // Gets each owned tenant's durable record when a Shard starts, and after an operator's change.
+    std::function<void(const v1::TenantRecord&)> publish_tenant;
   };
 
-  // Without `own_runtime`, the shard runs on the term's loop and calls its links directly.
-  ShardHost(const Dependencies& dependencies, Runtime* own_runtime, CellRecords records);
-  ShardHost(const ShardHost&) = delete;
-  // Does not wait for another loop. A shard that outlives its term can commit nothing.
-  ~ShardHost();
+  ShardHost(Dependencies dependencies, PartitionedRecords records);
+  ~ShardHost() { dependencies_.scheduler.Reset(nullptr); }
 
-  // Calls `function(Shard&)` on the shard's loop. It must own what it uses.
-  template <typename Function>
-  void Post(Function function) {
-    if (!bridge_) return function(*shard_->shard);
-    bridge_->Send([hosted = shard_.get(), function = std::move(function)]() mutable {
-      function(*hosted->shard);
-    });
-  }
+  // As Shard::HandleRequest. A request for a tenant that has left gets a redirect.
+  Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
 
-  // The same for a function that returns a task, which may refer to the function's captures.
-  template <typename Function, typename Result = std::invoke_result_t<Function&, Shard&>>
-  Result Call(Function function) {
-    auto start = [hosted = shard_.get(), function = std::move(function)]() mutable {
-      return function(*hosted->shard);
-    };
-    return bridge_ ? bridge_->Call(std::move(start)) : CallLocally(std::move(start));
-  }
+  // These are the operator's calls of Term. Each is forwarded if the tenant has left. Do not cancel
+  // them before the term ends.
+  Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
+  Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
+  Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
+  // Includes the frozen tenants.
+  Task<v1::GetCellResponse> DescribeTenants();
+  // Step 3. Do not cancel it before the term ends.
+  Task<absl::Status> ImportTenant(v1::TenantExport exported);
 
  private:
-  // Belongs to the shard's loop.
-  struct HostedShard {
-    std::unique_ptr<MetadataLink> remote_metadata;
-    std::unique_ptr<SchedulerLink> remote_scheduler;
-    std::unique_ptr<store::ObjectStore> stores;
-    std::optional<Shard> shard;
-  };
+  // Holding it keeps `shard_` present and unchanged.
+  Task<Semaphore::Permit> LockShared() { return lock_.Acquire(); }
+  Task<Semaphore::Permit> LockExclusive() { return lock_.Acquire(UINT64_MAX); }
 
-  template <typename Start>
-  static std::invoke_result_t<Start&> CallLocally(Start start) {
-    co_return co_await start();
-  }
+  const std::string& GetShardName() const { return dependencies_.config.node().cell(); }
+  bool IsFrozen(const std::string& tenant) const;
+  void StartShard(CellRecords records);
+  void StopShard();
+  Task<void> RecoverShard();
 
-  Runtime* const own_runtime_;
-  std::unique_ptr<HostedShard> shard_ = std::make_unique<HostedShard>();
-  // Both are null for a shard on the term's loop.
-  BridgeEnd::Pointer bridge_;
-  BridgeEnd::Pointer shard_end_;
+  // Returns UNAVAILABLE if the tenant is still frozen, or the Shard absent, after a few seconds.
+  Task<absl::Status> WaitUntilSettled(const std::string& tenant);
+  Task<void> WaitWhileMoving(const std::string& tenant);
+  // Returns the tenant's stub once it is durable.
+  Task<absl::StatusOr<v1::TenantRecord>> ReadStub(const std::string& tenant);
+  Task<absl::StatusOr<v1::TenantRecord>> ForwardCall(const std::string& tenant,
+                                                     v1::ShardRequest request);
+  absl::StatusOr<v1::TenantRecord> PublishTenant(absl::StatusOr<v1::TenantRecord> tenant) const;
+  void ReserveName(const std::string& tenant);
+  void CommitDepartedTenant(v1::TenantRecord tenant);
+  // Waits until `tenant`, whose commit has been queued, is durable, and copies it to the stores.
+  Task<absl::Status> CopyToStores(v1::TenantRecord tenant);
+
+  Task<absl::Status> FreezeTenant(v1::TenantRecord tenant, std::string next_shard);
+  Task<void> ExportTenant(v1::TenantRecord tenant);
+  Task<absl::Status> CommitImport(v1::TenantExport exported);
+
+  const Dependencies dependencies_;
+  Runtime& runtime_;
+  metadata::CellSession& session_;
+  // The frozen tenants and the stubs, by name. `shard_` has the others.
+  std::map<std::string, v1::TenantRecord> departed_tenants_;
+  std::map<std::string, uint64_t> admission_counters_;
+  Semaphore lock_{runtime_, UINT32_MAX};
+  // The Shard has started, or a frozen tenant has been released.
+  Condition progressed_{runtime_};
+  std::optional<Shard> shard_;
+  TaskGroup exports_;
 };
 
 }  // namespace keylease::coordinator

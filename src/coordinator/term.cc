@@ -2,78 +2,81 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
-#include "base/identifiers.h"
 #include "base/object_names.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
 
 namespace keylease::coordinator {
+namespace {
 
-Term::Term(const Dependencies& dependencies, std::unique_ptr<scheduler::Scheduler> scheduler,
-           CellRecords records)
+using TenantResult = absl::StatusOr<v1::TenantRecord>;
+
+// Sorts the tenants by name. Of one that two shards have reported during a move, keeps the later
+// record.
+void MergeTenants(google::protobuf::RepeatedPtrField<v1::TenantRecord>& tenants) {
+  std::sort(tenants.pointer_begin(), tenants.pointer_end(),
+            [](const auto* left, const auto* right) {
+              return std::pair(std::string_view(left->name()), right->revision()) <
+                     std::pair(std::string_view(right->name()), left->revision());
+            });
+  tenants.erase(std::ranges::unique(tenants, {}, &v1::TenantRecord::name).begin(), tenants.end());
+}
+
+}  // namespace
+
+Term::MainParts::MainParts(Term& term)
+    : dispatcher(term.runtime_, term.cell_.GetEpoch(),
+                 // Coordinator::Create has validated the settings.
+                 CreateScheduler(term.config_.settings(), term.cell_.GetEpoch()).value()),
+      shard_links(term.runtime_, dispatcher, term.durable_cell_),
+      spares(term.runtime_,
+             {.stores = GetPeers(term.config_, Role::kStore),
+              .timeout = store::GetSpareTimeout(term.config_.settings()),
+              .term = term.cell_.GetEpoch(),
+              .get_groups = std::bind_front(&Term::GetStoreGroups, &term),
+              .commit_group = std::bind_front(&Term::CommitStoreMembership, &term)}) {
+  dispatcher.SetCell(term.durable_cell_);
+}
+
+Term::Term(const Dependencies& dependencies, PartitionedRecords records)
     : runtime_(dependencies.runtime),
       config_(dependencies.config),
       stores_(dependencies.stores),
+      remote_scheduler_(dependencies.remote_scheduler),
       upload_token_key_(runtime_.GenerateRandomBytes(kDigestSize)),
-      durable_cell_(records.cell),
-      cell_(runtime_, dependencies.session, stores_, config_.node().cell(), records.cell),
-      dispatcher_(runtime_, cell_.GetEpoch(), std::move(scheduler)),
+      durable_cell_(records.owned.cell),
+      cell_(runtime_, dependencies.session, stores_, config_.node().cell(), records.owned.cell),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
-                           .on_detach = [](Gateways::Peer& /*gateway*/) {}}),
-      spares_(runtime_, {.stores = GetPeers(config_, Role::kStore),
-                         .timeout = store::GetSpareTimeout(config_.settings()),
-                         .term = cell_.GetEpoch(),
-                         .get_groups = std::bind_front(&Term::GetStoreGroups, this),
-                         .commit_group = std::bind_front(&Term::CommitStoreMembership, this)}) {
-  dispatcher_.SetCell(durable_cell_);
-  const bool needs_inputs_per_cell = std::ranges::any_of(records.jobs, [&](const auto& job) {
-    return !HasOutcome(job) && HasInputsPerCell(config_.node().cell(), job);
-  });
-  if (!needs_inputs_per_cell) tasks_.Spawn(DeleteInputsPerCell());
-  StartShards(dependencies, std::move(records));
-  tasks_.Spawn(ForwardCompletions());
+                           .on_detach = [](Gateways::Peer& /*gateway*/) {}}) {
+  if (remote_scheduler_ != nullptr) {
+    remote_scheduler_->WatchStoreGroups(std::bind_front(&Term::AdoptStoreGroups, this));
+  } else {
+    main_.emplace(*this);
+    const bool needs_inputs_per_cell =
+        std::ranges::any_of(records.owned.jobs, [&](const auto& job) {
+          return !HasOutcome(job) && HasInputsPerCell(config_.node().cell(), job);
+        });
+    if (!needs_inputs_per_cell) tasks_.Spawn(DeleteInputsPerCell());
+  }
+  const auto cancel_requests = [this] {
+    for (Gateways::Peer& gateway : gateways_.GetPeers()) gateway.tasks.CancelTasks();
+  };
+  host_.emplace(ShardHost::Dependencies{runtime_, config_, dependencies.session, cell_, stores_,
+                                        GetScheduler(), other_shards_, cancel_requests,
+                                        std::bind_front(&Term::PublishTenant, this)},
+                std::move(records));
 }
 
-void Term::StartShards(const Dependencies& dependencies, CellRecords records) {
-  const std::vector<std::shared_ptr<Runtime>>& runtimes = dependencies.shard_runtimes;
-  std::vector<CellRecords> parts(std::max<size_t>(runtimes.size(), 1), {.cell = records.cell});
-  for (auto& [name, tenant] : records.tenants) {
-    *tenant.mutable_settings() = AddDefaults(tenant.settings());
-    PublishTenant(tenant);
-    const size_t index = shard_indexes_.size() % parts.size();
-    shard_indexes_[name] = index;
-    parts[index].tenants[name] = std::move(tenant);
-    parts[index].watermarks.insert(records.watermarks.extract(name));
-    parts[index].greatest_archived_ids.insert(records.greatest_archived_ids.extract(name));
-  }
-  for (v1::JobRecord& job : records.jobs) {
-    parts[shard_indexes_.at(GetTenantName(job))].jobs.push_back(std::move(job));
-  }
-  for (size_t index = 0; index < parts.size(); ++index) {
-    shards_.emplace_back(ShardHost::Dependencies{runtime_, config_, cell_, dispatcher_,
-                                                 dependencies.create_store_client},
-                         runtimes.empty() ? nullptr : runtimes[index].get(),
-                         std::move(parts[index]));
-  }
+Term::~Term() {
+  if (remote_scheduler_ != nullptr) remote_scheduler_->WatchStoreGroups(nullptr);
 }
 
-ShardHost& Term::FindShard(const std::string& tenant) {
-  if (shards_.size() == 1) return shards_.front();
-  const auto index = shard_indexes_.find(tenant);
-  return shards_[index != shard_indexes_.end() ? index->second : 0];
-}
-
-Task<void> Term::ForwardCompletions() {
-  while (true) {
-    for (scheduler::JobCompletion& completion : co_await dispatcher_.TakeCompletions()) {
-      ShardHost& host = FindShard(completion.tenant);
-      host.Post([completion = std::move(completion)](Shard& shard) mutable {
-        shard.CompleteJob(std::move(completion));
-      });
-    }
-  }
+SchedulerLink& Term::GetScheduler() {
+  if (main_) return main_->scheduler;
+  return *remote_scheduler_;
 }
 
 Task<void> Term::DeleteInputsPerCell() {
@@ -87,8 +90,32 @@ Task<void> Term::DeleteInputsPerCell() {
 }
 
 void Term::Attach(net::Connection connection) {
-  if (connection.peer.role == Role::kWorker) return dispatcher_.AttachWorker(std::move(connection));
-  gateways_.Attach(std::move(connection));
+  if (connection.peer.role == Role::kGateway) return gateways_.Attach(std::move(connection));
+  if (!main_) return;
+  if (connection.peer.role == Role::kWorker)
+    return main_->dispatcher.AttachWorker(std::move(connection));
+  main_->shard_links.Attach(std::move(connection));
+}
+
+v1::Reachability Term::GetReachability() {
+  v1::Reachability reachability;
+  reachability.set_gateway_count(gateways_.CountResponsivePeers());
+  if (!main_) {
+    reachability.set_lacks_scheduler(!remote_scheduler_->IsResponsive());
+    return reachability;
+  }
+  reachability.set_worker_count(main_->dispatcher.CountResponsiveWorkers());
+  for (const std::string& shard : other_shards_.GetShardNames()) {
+    const std::vector<Endpoint> coordinators = GetCoordinatorEndpoints(config_, shard);
+    const auto is_responsive = [&](const Endpoint& coordinator) {
+      return main_->shard_links.IsResponsive(coordinator.node_name);
+    };
+    if (std::ranges::any_of(coordinators, is_responsive)) continue;
+    for (const Endpoint& coordinator : coordinators) {
+      reachability.add_detached_coordinators(coordinator.node_name);
+    }
+  }
+  return reachability;
 }
 
 std::vector<v1::StoreGroup> Term::GetStoreGroups() const {
@@ -111,22 +138,33 @@ void Term::HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& mess
 }
 
 Task<void> Term::ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request) {
-  ShardHost& host = FindShard(request.tenant());
-  v1::TenantResponse response =
-      co_await host.Call([request = std::move(request)](Shard& shard) mutable {
-        return shard.HandleRequest(request);
-      });
+  absl::Cleanup report_cancellation = [&gateway, id = request.id()] {
+    v1::TenantResponse& response = *gateway.stream.GetOutbox().add_responses();
+    response.set_id(id);
+    *response.mutable_error() = ToErrorProto(
+        MakeError(ErrorCode::kUnavailable, "the tenant's shard is reloading its records"));
+  };
+  v1::TenantResponse response = co_await host_->HandleRequest(request);
+  std::move(report_cancellation).Cancel();
   *gateway.stream.GetOutbox().add_responses() = std::move(response);
 }
 
 void Term::PublishTenant(const v1::TenantRecord& tenant) {
-  dispatcher_.SetTenantWeight(tenant.name(), tenant.settings().weight());
+  GetScheduler().SetTenantWeight(tenant.name(), tenant.settings().weight());
   v1::CoordinatorToGateway::Tenant& settings = gateway_settings_[tenant.name()];
   settings.set_weight(tenant.settings().weight());
   settings.set_call_rate_quota(tenant.settings().call_rate_quota());
   *settings.mutable_revoked_serials() = tenant.revoked_serials();
+  settings.set_move_count(tenant.location().move_count());
   for (Gateways::Peer& gateway : gateways_.GetPeers()) {
     (*gateway.stream.GetOutbox().mutable_tenants())[tenant.name()] = settings;
+  }
+}
+
+void Term::PublishStoreGroups() {
+  stores_.SetGroups(GetStoreGroups());
+  for (Gateways::Peer& gateway : gateways_.GetPeers()) {
+    *gateway.stream.GetOutbox().mutable_store_groups() = durable_cell_.store_groups();
   }
 }
 
@@ -135,36 +173,30 @@ Task<absl::StatusOr<v1::CellRecord>> Term::PublishCell(absl::Status change_statu
   co_await cell_.WaitUntilDurable();
   KL_CO_RETURN_IF_ERROR(change_status);
   durable_cell_ = cell;
-  stores_.SetGroups(GetStoreGroups());
-  // A shard knows a group before any request or completion names it, since its calls are in order.
-  for (ShardHost& host : shards_) {
-    host.Post([groups = GetStoreGroups()](Shard& shard) { shard.SetStoreGroups(groups); });
-  }
-  dispatcher_.SetCell(cell);
-  for (Gateways::Peer& gateway : gateways_.GetPeers()) {
-    *gateway.stream.GetOutbox().mutable_store_groups() = cell.store_groups();
-  }
+  main_->shard_links.SetCell(cell);
+  main_->dispatcher.SetCell(cell);
+  PublishStoreGroups();
   co_return cell;
 }
 
-Task<absl::StatusOr<v1::TenantRecord>> Term::CreateTenant(v1::CreateTenantRequest request) {
-  KL_CO_RETURN_IF_ERROR(ValidateName("tenant name", request.name()));
-  shard_indexes_.try_emplace(request.name(), shard_indexes_.size() % shards_.size());
-  KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant,
-                         co_await FindShard(request.name()).Call([request](Shard& shard) {
-                           return shard.CreateTenant(request);
-                         }));
-  PublishTenant(tenant);
-  co_return tenant;
+void Term::AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups) {
+  bool has_changed = false;
+  for (const v1::StoreGroup& group : groups) has_changed |= cell_.AdoptStoreGroup(group);
+  if (!has_changed) return;
+  durable_cell_ = cell_.GetCell();
+  PublishStoreGroups();
 }
 
-Task<absl::StatusOr<v1::TenantRecord>> Term::UpdateTenant(v1::UpdateTenantRequest request) {
-  KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant,
-                         co_await FindShard(request.name()).Call([request](Shard& shard) {
-                           return shard.UpdateTenant(request);
-                         }));
-  PublishTenant(tenant);
-  co_return tenant;
+Task<TenantResult> Term::CreateTenant(v1::CreateTenantRequest request) {
+  return host_->CreateTenant(std::move(request));
+}
+
+Task<TenantResult> Term::UpdateTenant(v1::UpdateTenantRequest request) {
+  return host_->UpdateTenant(std::move(request));
+}
+
+Task<TenantResult> Term::MoveTenant(v1::MoveTenantRequest request) {
+  return host_->MoveTenant(std::move(request));
 }
 
 Task<absl::StatusOr<v1::CellRecord>> Term::AddStoreGroup(v1::StoreGroup group) {
@@ -172,7 +204,7 @@ Task<absl::StatusOr<v1::CellRecord>> Term::AddStoreGroup(v1::StoreGroup group) {
 }
 
 Task<absl::Status> Term::CommitStoreMembership(v1::StoreGroup group) {
-  cell_.SetStoreMembership(group);
+  cell_.AdoptStoreGroup(group);
   co_return (co_await PublishCell(absl::OkStatus())).status();
 }
 
@@ -180,27 +212,64 @@ Task<absl::StatusOr<v1::CellRecord>> Term::SetWorkerDraining(v1::SetWorkerDraini
   co_return co_await PublishCell(cell_.SetWorkerDraining(request.worker(), request.draining()));
 }
 
-Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest /*request*/) {
-  std::vector<Task<v1::GetCellResponse>> calls;
-  calls.reserve(shards_.size());
-  for (ShardHost& host : shards_) {
-    calls.push_back(host.Call([](Shard& shard) { return shard.DescribeTenants(); }));
+Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest request) {
+  v1::ShardRequest shard_request;
+  *shard_request.mutable_get_cell() = std::move(request);
+  std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
+  calls.push_back(HandleShardRequest(shard_request));
+  for (const std::string& shard : other_shards_.GetShardNames()) {
+    calls.push_back(other_shards_.Call(shard, shard_request));
   }
   v1::GetCellResponse response;
+  for (const absl::StatusOr<v1::ShardResponse>& part :
+       co_await WhenAll(runtime_, std::move(calls))) {
+    KL_CO_RETURN_IF_ERROR(part.status());
+    const uint64_t open_job_count = response.open_job_count() + part->cell().open_job_count();
+    const uint64_t recent_job_count = response.recent_job_count() + part->cell().recent_job_count();
+    response.MergeFrom(part->cell());
+    response.set_open_job_count(open_job_count);
+    response.set_recent_job_count(recent_job_count);
+  }
+  MergeTenants(*response.mutable_tenants());
   *response.mutable_cell() = durable_cell_;
   response.mutable_cell()->set_cell_time_ms(cell_.GetCellTimeMs());
-  for (const v1::GetCellResponse& part : co_await WhenAll(runtime_, std::move(calls))) {
-    response.mutable_tenants()->MergeFrom(part.tenants());
-    response.set_open_job_count(response.open_job_count() + part.open_job_count());
-    response.set_recent_job_count(response.recent_job_count() + part.recent_job_count());
-  }
-  std::sort(response.mutable_tenants()->pointer_begin(), response.mutable_tenants()->pointer_end(),
-            [](const auto* left, const auto* right) { return left->name() < right->name(); });
   response.set_coordinator(config_.node().name());
   response.set_epoch(cell_.GetEpoch());
-  *response.mutable_pool() = dispatcher_.GetSnapshot();
+  *response.mutable_pool() = main_->dispatcher.GetSnapshot();
   response.set_gateway_count(gateways_.GetPeers().size());
   co_return response;
+}
+
+Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardRequest request) {
+  v1::ShardResponse response;
+  v1::TenantRecord& tenant = *response.mutable_tenant();
+  switch (request.operation_case()) {
+    case v1::ShardRequest::kCreateTenant: {
+      KL_CO_ASSIGN_OR_RETURN(tenant, co_await CreateTenant(request.create_tenant()));
+      co_return response;
+    }
+    case v1::ShardRequest::kUpdateTenant: {
+      KL_CO_ASSIGN_OR_RETURN(tenant, co_await UpdateTenant(request.update_tenant()));
+      co_return response;
+    }
+    case v1::ShardRequest::kMoveTenant: {
+      KL_CO_ASSIGN_OR_RETURN(tenant, co_await MoveTenant(request.move_tenant()));
+      co_return response;
+    }
+    case v1::ShardRequest::kGetCell:
+      *response.mutable_cell() = co_await host_->DescribeTenants();
+      co_return response;
+    case v1::ShardRequest::kImportTenant: {
+      const auto& groups = request.import_tenant().store_groups();
+      if (!main_) AdoptStoreGroups({groups.begin(), groups.end()});
+      KL_CO_RETURN_IF_ERROR(
+          co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
+      co_return response;
+    }
+    case v1::ShardRequest::OPERATION_NOT_SET:
+      break;
+  }
+  co_return MakeError(ErrorCode::kInvalidArgument, "this coordinator does not know the operation");
 }
 
 }  // namespace keylease::coordinator

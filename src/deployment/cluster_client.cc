@@ -175,7 +175,8 @@ template <typename Request, typename Response>
 absl::StatusOr<Response> ClusterClient::CallCoordinator(
     grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
     const Request& request) const {
-  const std::vector<v1::NodeDescription> coordinators = directory_.GetNodes(Role::kCoordinator);
+  std::vector<v1::NodeDescription> coordinators = directory_.GetNodes(Role::kCoordinator);
+  std::erase_if(coordinators, [](const auto& node) { return node.cell() != kMainShard; });
   absl::StatusOr<Response> response;
   absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
     bool is_any_running = !directory_.IsLocal();
@@ -211,6 +212,13 @@ absl::StatusOr<v1::TenantRecord> ClusterClient::CreateTenant(
 absl::StatusOr<v1::TenantRecord> ClusterClient::UpdateTenant(
     const v1::UpdateTenantRequest& request) const {
   return CallCoordinator(&v1::Operator::Stub::UpdateTenant, request);
+}
+
+absl::Status ClusterClient::MoveTenant(const std::string& name, uint32_t shard_index) const {
+  v1::MoveTenantRequest request;
+  request.set_name(name);
+  request.set_shard(GetShardName(shard_index));
+  return CallCoordinator(&v1::Operator::Stub::MoveTenant, request).status();
 }
 
 absl::Status ClusterClient::SetWorkerDraining(const std::string& worker_name, bool draining) const {

@@ -52,6 +52,7 @@ class ClusterClient {
   absl::StatusOr<v1::GetCellResponse> GetCell() const;
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
+  absl::Status MoveTenant(const std::string& name, uint32_t shard_index) const;
   absl::Status SetWorkerDraining(const std::string& worker_name, bool draining) const;
   absl::Status WaitUntilWorkerIdle(const std::string& worker_name,
                                    std::chrono::seconds timeout) const;

@@ -69,6 +69,14 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
                                  QuoteText(before.GetTopology().data_root()),
                                  QuoteText(after.GetTopology().data_root())));
   }
+  // A shard's records name the next shard of each tenant that it has had.
+  for (const v1::NodeDescription& node : before.GetNodes(Role::kCoordinator)) {
+    if (std::ranges::count(after.GetNodes(Role::kCoordinator), node.cell(),
+                           &v1::NodeDescription::cell) == 0) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("{} holds records, so it must keep a coordinator", node.cell()));
+    }
+  }
   for (const Role role : {Role::kMetadata, Role::kStore}) {
     const std::vector<v1::NodeDescription> old_nodes = GetDurableNodes(before, role);
     std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);

@@ -18,6 +18,8 @@ namespace keylease::deployment {
 namespace {
 
 constexpr uint32_t kDefaultWorkerCount = 4;
+constexpr uint32_t kDefaultCoordinatorCount = 2;
+constexpr uint32_t kMaxShardCount = 64;
 constexpr uint64_t kMaxDefaultKeyBudgetMegabytes = 12'000;
 // Linux assigns ephemeral ports from 32768.
 constexpr uint32_t kFirstPort = 10'000;
@@ -69,7 +71,7 @@ class PortAllocator {
 };
 
 bool IsNumberedNode(const v1::TopologyNode& node, Role role) {
-  return node.role() == GetRoleName(role) && !node.spare();
+  return node.role() == GetRoleName(role) && !node.spare() && node.shard() == 0;
 }
 
 uint32_t CountNodes(const v1::Topology& topology, Role role) {
@@ -124,6 +126,27 @@ absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topol
   return absl::OkStatus();
 }
 
+absl::Status AddShards(uint32_t shard_count, PortAllocator& ports, v1::Topology& topology) {
+  const uint32_t first_shard =
+      1 + std::ranges::max(topology.nodes(), {}, &v1::TopologyNode::shard).shard();
+  if (shard_count < first_shard || shard_count > kMaxShardCount) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the shard count is {}, but must be from {}, the present count, to {}",
+                    shard_count, first_shard, kMaxShardCount));
+  }
+  for (uint32_t shard = first_shard; shard < shard_count; ++shard) {
+    for (uint32_t index = 0; index < kDefaultCoordinatorCount; ++index) {
+      v1::TopologyNode& node = *topology.add_nodes();
+      node.set_name(fmt::format("shard-{}-coordinator-{}", shard, index));
+      node.set_role(std::string(GetRoleName(Role::kCoordinator)));
+      node.set_shard(shard);
+      KL_RETURN_IF_ERROR(ports.AssignAddress(Role::kCoordinator, node));
+    }
+  }
+  return absl::OkStatus();
+}
+
 void ApplyWorkerResources(const LocalClusterOptions& options, v1::Topology& topology) {
   v1::WorkerResources& resources = *topology.mutable_worker_defaults();
   if (resources.key_budget().empty()) {
@@ -170,7 +193,9 @@ absl::StatusOr<v1::Topology> ApplyLocalOptions(v1::Topology topology,
   KL_RETURN_IF_ERROR(ResizeRole(Role::kMetadata, {}, kReplicaCount, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kStore, store_count, kReplicaCount, ports, topology));
   KL_RETURN_IF_ERROR(UpdateSpareStores(options.has_spare_stores, ports, topology));
-  KL_RETURN_IF_ERROR(ResizeRole(Role::kCoordinator, options.coordinator_count, 2, ports, topology));
+  KL_RETURN_IF_ERROR(ResizeRole(Role::kCoordinator, options.coordinator_count,
+                                kDefaultCoordinatorCount, ports, topology));
+  if (options.shard_count) KL_RETURN_IF_ERROR(AddShards(*options.shard_count, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kGateway, options.gateway_count, 2, ports, topology));
   KL_RETURN_IF_ERROR(
       ResizeRole(Role::kWorker, options.worker_count, kDefaultWorkerCount, ports, topology));

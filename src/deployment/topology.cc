@@ -17,6 +17,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "net/node.h"
 
 namespace keylease::deployment {
 namespace {
@@ -74,6 +75,9 @@ absl::Status CheckPlacement(const v1::TopologyNode& node, Role role) {
     return MakeTopologyError(
         "resources is only for workers, and store_group and spare only for stores");
   }
+  if (role != Role::kCoordinator && node.shard() != 0) {
+    return MakeTopologyError("shard is only for coordinators");
+  }
   return absl::OkStatus();
 }
 
@@ -114,7 +118,8 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
   node.set_store_group(entry.store_group());
   node.set_is_spare(entry.spare());
   *node.mutable_cpus() = entry.cpus();
-  if (role == Role::kCoordinator || role == Role::kWorker) node.set_cell(kCellName);
+  if (role == Role::kCoordinator || role == Role::kWorker)
+    node.set_cell(GetShardName(entry.shard()));
   if (role == Role::kMetadata) {
     node.set_etcd_client_address(FormatAddress(entry.host(), port + 2));
     node.set_etcd_peer_address(FormatAddress(entry.host(), port + 3));
@@ -149,9 +154,11 @@ absl::Status CheckUniqueness(const v1::Topology& topology) {
 absl::Status CheckNodeCounts(const v1::Topology& topology) {
   std::map<Role, uint32_t> counts;
   std::map<uint32_t, uint32_t> group_sizes;
+  std::set<uint32_t> shards;
   for (const v1::TopologyNode& node : topology.nodes()) {
     const Role role = *ParseRole(node.role());
     ++counts[role];
+    if (role == Role::kCoordinator) shards.insert(node.shard());
     if (role == Role::kStore) group_sizes[node.store_group()] += node.spare() ? 0 : 1;
   }
   for (const Role role : {Role::kGateway, Role::kCoordinator, Role::kWorker, Role::kStore}) {
@@ -162,6 +169,10 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
   if (counts[Role::kMetadata] != kReplicaCount) {
     return MakeTopologyError(fmt::format("the cluster has {} metadata nodes, but needs {}",
                                          counts[Role::kMetadata], kReplicaCount));
+  }
+  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+    if (!shards.contains(shard))
+      return MakeTopologyError(fmt::format("shard {} has no coordinator", shard));
   }
   for (uint32_t group = 0; group < group_sizes.size(); ++group) {
     if (group_sizes[group] != kReplicaCount) {

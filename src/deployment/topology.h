@@ -14,8 +14,6 @@
 
 namespace keylease::deployment {
 
-// The cell of every coordinator and worker.
-inline constexpr char kCellName[] = "main";
 // The number of metadata nodes, and of stores in a group.
 inline constexpr uint32_t kReplicaCount = 3;
 inline constexpr uint32_t kMaxNodeCount = 4000;

@@ -18,13 +18,6 @@ absl::StatusOr<std::shared_ptr<const LoadedPlan>> ParseLoadedPlan(std::string_vi
   return std::make_shared<const LoadedPlan>(LoadedPlan{std::move(plan), std::move(parameters)});
 }
 
-std::vector<Endpoint> GetCoordinators(const v1::NodeConfig& config) {
-  std::vector<Endpoint> endpoints;
-  for (const auto& peer : GetPeers(config, Role::kCoordinator))
-    endpoints.push_back(GetEndpoint(peer));
-  return endpoints;
-}
-
 }  // namespace
 
 Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
@@ -38,11 +31,10 @@ Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
       manifests_(runtime, kManifestCacheBytes),
       compilations_(runtime, kCompilationCacheBytes),
       key_allowances_(runtime, kKeyAllowanceCacheBytes),
-      coordinator_(runtime, GetCoordinators(config),
-                   std::bind_front(&Backend::HandleUpdate, this)) {}
+      coordinator_(runtime, config, std::bind_front(&Backend::HandleUpdate, this)) {}
 
-absl::Status Backend::CheckLinks() const {
-  KL_RETURN_IF_ERROR(coordinator_.CheckLink());
+absl::Status Backend::CheckLinks(const std::string& tenant) const {
+  KL_RETURN_IF_ERROR(coordinator_.CheckLink(tenant));
   return store_monitor_.CheckEveryGroup();
 }
 
@@ -67,7 +59,6 @@ void Backend::HandleUpdate(const v1::CoordinatorToGateway& message) {
   if (!message.store_groups().empty()) {
     stores_->SetGroups({message.store_groups().begin(), message.store_groups().end()});
   }
-  if (!message.upload_token_key().empty()) upload_token_key_ = message.upload_token_key();
   limits_.Update(message);
 }
 

@@ -47,14 +47,12 @@ class Backend {
   TenantLimits& GetLimits() { return limits_; }
   CompilationCache& GetCompilations() { return compilations_; }
   KeyAllowanceCache& GetKeyAllowances() { return key_allowances_; }
-  // That of the coordinator which attached last.
-  const std::string& GetUploadTokenKey() const { return upload_token_key_; }
 
   // Fails with UNAVAILABLE while the gateway reaches no quorum of any store group.
   absl::Status CheckStores() const { return store_monitor_.CheckAnyGroup(); }
-  // Fails with UNAVAILABLE about a second after the coordinator or any store group has stopped
-  // responding, which is long before the calls that wait for them fail.
-  absl::Status CheckLinks() const;
+  // Fails with UNAVAILABLE about a second after the tenant's coordinator or any store group has
+  // stopped responding, which is long before the calls that wait for them fail.
+  absl::Status CheckLinks(const std::string& tenant) const;
 
   // `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
@@ -77,7 +75,6 @@ class Backend {
   const std::unique_ptr<store::ObjectStore> stores_;
   StoreMonitor store_monitor_;
   TenantLimits limits_;
-  std::string upload_token_key_;
   // These two are by object name, which contains the digest.
   PlanCache plans_;
   ManifestCache manifests_;

@@ -1,9 +1,19 @@
 #include "gateway/coordinator_client.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/status.h"
+#include "net/node.h"
+
 namespace keylease::gateway {
 namespace {
 
 constexpr std::chrono::seconds kAttachTimeout{3};
+// A gateway that has just started may follow each of a tenant's moves.
+constexpr int kMaxRedirectCount = 4;
 
 absl::Status MakeDetachedError() {
   return MakeError(ErrorCode::kUnavailable, "the gateway has no active coordinator");
@@ -11,54 +21,102 @@ absl::Status MakeDetachedError() {
 
 }  // namespace
 
-CoordinatorClient::CoordinatorClient(Runtime& runtime, std::vector<Endpoint> coordinators,
-                                     UpdateHandler handle_update)
-    : runtime_(runtime),
-      handle_update_(std::move(handle_update)),
-      link_(runtime, std::move(coordinators),
-            {.on_attach = [this] { attached_.NotifyAll(); },
-             .on_message = std::bind_front(&CoordinatorClient::HandleMessage, this),
-             .on_detach = [this] { FailPendingCalls(); }}) {}
+CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
+                                        std::vector<Endpoint> coordinators)
+    : link(client.runtime_, std::move(coordinators),
+           {.on_attach = [&client] { client.changed_.NotifyAll(); },
+            .on_message =
+                std::bind_front(&CoordinatorClient::HandleMessage, &client, std::ref(*this)),
+            .on_detach =
+                [this] {
+                  for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
+                }}) {}
 
-absl::Status CoordinatorClient::CheckLink() const {
-  if (!IsAttached()) return MakeDetachedError();
-  if (!link_.IsSuspected()) return absl::OkStatus();
+CoordinatorClient::CoordinatorClient(Runtime& runtime, const v1::NodeConfig& config,
+                                     UpdateHandler handle_update)
+    : runtime_(runtime), handle_update_(std::move(handle_update)) {
+  const auto add_shard = [&](const std::string& name) {
+    return &shards_.try_emplace(name, *this, GetCoordinatorEndpoints(config, name)).first->second;
+  };
+  default_route_.shard = add_shard(kMainShard);
+  for (const std::string& name : ListShardNames(config)) add_shard(name);
+}
+
+bool CoordinatorClient::IsAttached() const {
+  return std::ranges::any_of(shards_,
+                             [](const auto& entry) { return entry.second.link.IsAttached(); });
+}
+
+const CoordinatorClient::Route& CoordinatorClient::GetRoute(const std::string& tenant) const {
+  const auto route = routes_.find(tenant);
+  return route != routes_.end() ? route->second : default_route_;
+}
+
+bool CoordinatorClient::SetRoute(const std::string& tenant, Route route) {
+  if (route.move_count < GetRoute(tenant).move_count) return false;
+  routes_[tenant] = route;
+  changed_.NotifyAll();
+  return true;
+}
+
+absl::Status CoordinatorClient::CheckLink(const std::string& tenant) const {
+  if (!IsAttached(tenant)) return MakeDetachedError();
+  if (!GetRoute(tenant).shard->link.IsSuspected()) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable, "the gateway's coordinator has missed heartbeats");
 }
 
-Task<absl::Status> CoordinatorClient::WaitForCoordinator() {
-  if (!IsAttached())
-    co_await WhenAny(runtime_, WaitUntilAttached(), runtime_.Sleep(kAttachTimeout));
-  co_return IsAttached() ? absl::OkStatus() : MakeDetachedError();
+Task<absl::Status> CoordinatorClient::WaitForCoordinator(const std::string& tenant) {
+  if (!IsAttached(tenant)) {
+    co_await WhenAny(runtime_, WaitUntilAttached(tenant), runtime_.Sleep(kAttachTimeout));
+  }
+  co_return IsAttached(tenant) ? absl::OkStatus() : MakeDetachedError();
+}
+
+Task<void> CoordinatorClient::WaitUntilAttached(const std::string& tenant) {
+  while (!IsAttached(tenant)) co_await changed_.Wait();
 }
 
 Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest request) {
-  if (!IsAttached()) KL_CO_RETURN_IF_ERROR(co_await WaitForCoordinator());
-  const uint64_t request_id = next_request_id_++;
-  request.set_id(request_id);
-  *link_.GetOutbox()->add_requests() = std::move(request);
-  Future<Result> response(runtime_);
-  pending_calls_.emplace_hint(pending_calls_.end(), request_id, response.GetPromise());
-  const absl::Cleanup remove_call = [&] { pending_calls_.erase(request_id); };
-  co_return co_await response;
+  const std::string tenant = request.tenant();
+  for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    if (!IsAttached(tenant)) KL_CO_RETURN_IF_ERROR(co_await WaitForCoordinator(tenant));
+    ShardLink& shard = *GetRoute(tenant).shard;
+    const uint64_t request_id = next_request_id_++;
+    request.set_id(request_id);
+    *shard.link.GetOutbox()->add_requests() = request;
+    Future<Result> future(runtime_);
+    shard.pending_calls.emplace_hint(shard.pending_calls.end(), request_id, future.GetPromise());
+    const absl::Cleanup remove_call = [&] { shard.pending_calls.erase(request_id); };
+    Result response = co_await future;
+    if (!response.ok() || !response->has_redirect()) co_return response;
+
+    const v1::TenantLocation& location = response->redirect();
+    const auto next_shard = shards_.find(location.next_shard());
+    if (next_shard == shards_.end()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          fmt::format("the gateway's configuration lacks the shard {} of tenant {}",
+                                      location.next_shard(), tenant));
+    }
+    SetRoute(tenant, {&next_shard->second, location.move_count()});
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      fmt::format("tenant {} is moving between shards", tenant));
 }
 
-Task<void> CoordinatorClient::WaitUntilAttached() {
-  while (!IsAttached()) co_await attached_.Wait();
-}
-
-void CoordinatorClient::HandleMessage(v1::CoordinatorToGateway& message) {
+void CoordinatorClient::HandleMessage(ShardLink& shard, v1::CoordinatorToGateway& message) {
+  if (!message.upload_token_key().empty()) shard.upload_token_key = message.upload_token_key();
+  auto& tenants = *message.mutable_tenants();
+  for (auto tenant = tenants.begin(); tenant != tenants.end();) {
+    const bool is_current = SetRoute(tenant->first, {&shard, tenant->second.move_count()});
+    tenant = is_current ? std::next(tenant) : tenants.erase(tenant);
+  }
   handle_update_(message);
   for (v1::TenantResponse& response : *message.mutable_responses()) {
-    const auto call = pending_calls_.find(response.id());
-    if (call == pending_calls_.end()) continue;
+    const auto call = shard.pending_calls.find(response.id());
+    if (call == shard.pending_calls.end()) continue;
     call->second.SetValue(response.has_error() ? Result(FromErrorProto(response.error()))
                                                : Result(std::move(response)));
   }
-}
-
-void CoordinatorClient::FailPendingCalls() {
-  for (const auto& [request_id, call] : pending_calls_) call.SetValue(MakeDetachedError());
 }
 
 }  // namespace keylease::gateway

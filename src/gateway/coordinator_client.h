@@ -1,30 +1,40 @@
-// Sends tenants' requests to the active coordinator.
+// Sends each tenant's requests to the active coordinator of its shard.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "keylease/v1/coordinator.pb.h"
+#include "keylease/v1/node.pb.h"
 #include "net/frames/coordinator_link.h"
+#include "runtime/synchronization.h"
 
 namespace keylease::gateway {
 
-// Not thread-safe.
+// It learns a tenant's shard from the tenants that each leader lists and from redirects, and starts
+// with the main shard. A wrong route costs time only. Not thread-safe.
 class CoordinatorClient {
  public:
-  // Gets each message before its responses are delivered.
+  // Gets each message before its responses are delivered, without the tenants that are known to
+  // have left that shard.
   using UpdateHandler = std::function<void(const v1::CoordinatorToGateway&)>;
 
-  CoordinatorClient(Runtime& runtime, std::vector<Endpoint> coordinators,
-                    UpdateHandler handle_update);
+  // Attaches to each shard that has a coordinator among the peers of `config`.
+  CoordinatorClient(Runtime& runtime, const v1::NodeConfig& config, UpdateHandler handle_update);
 
-  bool IsAttached() const { return link_.IsAttached(); }
-  // Fails with UNAVAILABLE unless a coordinator is attached and its heartbeats arrive.
-  absl::Status CheckLink() const;
-
+  // Whether the coordinator of any shard is attached.
+  bool IsAttached() const;
+  // Fails with UNAVAILABLE unless the tenant's coordinator is attached and its heartbeats arrive.
+  absl::Status CheckLink(const std::string& tenant) const;
+  // That of the coordinator of the tenant's shard which attached last.
+  const std::string& GetUploadTokenKey(const std::string& tenant) const {
+    return GetRoute(tenant).shard->upload_token_key;
+  }
   // During a failover, waits a few seconds for the next coordinator. Fails with UNAVAILABLE.
-  Task<absl::Status> WaitForCoordinator();
-
+  Task<absl::Status> WaitForCoordinator(const std::string& tenant);
   // Starts with WaitForCoordinator. After UNAVAILABLE or a cancellation the request may or may not
   // have taken effect.
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
@@ -32,16 +42,37 @@ class CoordinatorClient {
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;
 
-  Task<void> WaitUntilAttached();
-  void HandleMessage(v1::CoordinatorToGateway& message);
-  void FailPendingCalls();
+  struct ShardLink {
+    ShardLink(CoordinatorClient& client, std::vector<Endpoint> coordinators);
+
+    std::string upload_token_key;
+    std::map<uint64_t, Promise<Result>> pending_calls;
+    net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link;
+  };
+  struct Route {
+    ShardLink* shard = nullptr;
+    uint32_t move_count = 0;
+  };
+
+  const Route& GetRoute(const std::string& tenant) const;
+  // Returns false, without a change, if a later move is known.
+  bool SetRoute(const std::string& tenant, Route route);
+  bool IsAttached(const std::string& tenant) const {
+    return GetRoute(tenant).shard->link.IsAttached();
+  }
+  Task<void> WaitUntilAttached(const std::string& tenant);
+  void HandleMessage(ShardLink& shard, v1::CoordinatorToGateway& message);
 
   Runtime& runtime_;
   const UpdateHandler handle_update_;
   uint64_t next_request_id_ = 0;
-  std::map<uint64_t, Promise<Result>> pending_calls_;
-  Condition attached_{runtime_};
-  net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link_;
+  Route default_route_;
+  // By tenant.
+  absl::flat_hash_map<std::string, Route> routes_;
+  // A coordinator has attached, or a route has changed.
+  Condition changed_{runtime_};
+  // By name.
+  std::map<std::string, ShardLink> shards_;
 };
 
 }  // namespace keylease::gateway

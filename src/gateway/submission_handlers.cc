@@ -91,7 +91,8 @@ Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader
   Admission admission;
   if (payload_bytes > 0) {
     // Calls that waited for a coordinator in the queue would make an outage look like overload.
-    KL_CO_RETURN_IF_ERROR(co_await call.backend.GetCoordinator().WaitForCoordinator());
+    KL_CO_RETURN_IF_ERROR(
+        co_await call.backend.GetCoordinator().WaitForCoordinator(call.caller.name));
     KL_CO_ASSIGN_OR_RETURN(admission.permit, co_await call.backend.GetLimits().WaitToStoreInput(
                                                  call.caller.name, payload_bytes));
     admission.trace.set_queue_us(timer.EndPhase(queue_seconds));
@@ -207,8 +208,8 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
     KL_CO_ASSIGN_OR_RETURN(
         v1::ObjectReference input,
         co_await StorePart(call, std::move(admission), request.header(), TakePayload(request)));
-    *response.mutable_upload_token() =
-        SignUploadToken(call.backend.GetUploadTokenKey(), std::move(input));
+    *response.mutable_upload_token() = SignUploadToken(
+        call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name), std::move(input));
   }
   co_return response;
 }
@@ -223,7 +224,8 @@ Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest
                                   request.include_result());
   }
   KL_CO_RETURN_IF_ERROR(CheckPartCount(admission, request));
-  KL_CO_RETURN_IF_ERROR(ValidateUploadTokens(admission, request, call.backend.GetUploadTokenKey()));
+  KL_CO_RETURN_IF_ERROR(ValidateUploadTokens(
+      admission, request, call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name)));
 
   v1::TenantRequest acceptance;
   v1::TenantRequest::AcceptJob& job = *acceptance.mutable_accept_job();

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace keylease::metadata {
@@ -46,6 +47,25 @@ Task<absl::Status> CellSession::LoadSnapshot() {
                                                        }));
   log_ = std::move(*log);
   co_return co_await WhenAny(runtime_, ConfirmLeadership(*this), WaitUntilEnded());
+}
+
+Task<Snapshot> CellSession::ReadSnapshot() {
+  co_await WaitUntilDurable();
+  const uint64_t min_sequence = durable_sequence_;
+  absl::StatusOr<StoredCell> cell = co_await RetryUntil(
+      runtime_, runtime_.GetTime() + options_.commit_timeout, {},
+      [&] { return storage_.ReadCellSince(record_.session_id(), min_sequence); });
+  absl::StatusOr<Snapshot> snapshot;
+  if (cell.ok()) {
+    snapshot = co_await RunOnPool(runtime_, Pool::kHashing,
+                                  [cell = *std::move(cell), epoch = GetEpoch()]() mutable {
+                                    return CommitLog(epoch, {}).Recover(std::move(cell), {});
+                                  });
+    if (snapshot.ok()) co_return *std::move(snapshot);
+  }
+  Close(cell.ok() ? snapshot.status() : cell.status());
+  co_await WaitUntilCancelled();
+  co_return Snapshot();
 }
 
 void CellSession::Commit(std::vector<Mutation> mutations) {
@@ -156,6 +176,7 @@ Task<absl::Status> CellSession::WriteBatch(std::vector<Mutation> mutations) {
       const uint64_t handover_epoch,
       co_await storage_.CompareAndSwap(std::move(expected), EncodeLeaderRecord(record_),
                                        std::move(writes), options_.commit_timeout));
+  durable_sequence_ = record_.sequence();
   record_counter.Increment(static_cast<double>(record_count));
   duration_histogram.Observe(ToSeconds(runtime_.GetTime() - start_time));
   // A request follows a published reachability, so an older one is from before a restore.

@@ -39,6 +39,9 @@ class CellSession {
   Task<absl::Status> LoadSnapshot();
   // Moves out the records as they were at the takeover.
   Snapshot TakeSnapshot() { return std::exchange(snapshot_, {}); }
+  // Reads the records again. The result includes every earlier commit, and perhaps later ones. A
+  // lasting failure ends the session, and the task then never finishes.
+  Task<Snapshot> ReadSnapshot();
 
   // Greater than the epoch of every earlier session of the cell; at least 1.
   uint64_t GetEpoch() const { return record_.epoch(); }
@@ -87,6 +90,7 @@ class CellSession {
   const SessionOptions options_;
   CellStorage storage_;
   v1::LeaderRecord record_;
+  uint64_t durable_sequence_ = 0;
   std::optional<v1::Reachability> reachability_;
   std::optional<CommitLog> log_;
   Snapshot snapshot_;

@@ -134,6 +134,21 @@ Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected,
   co_return response.succeeded() && absl::SimpleAtoi(value, &handover_epoch) ? handover_epoch : 0;
 }
 
+Task<absl::StatusOr<StoredCell>> CellStorage::ReadCellSince(std::string session_id,
+                                                            uint64_t min_sequence) const {
+  for (size_t count = 0; count < members_.size(); ++count) {
+    absl::StatusOr<StoredCell> cell =
+        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
+    const absl::StatusOr<v1::LeaderRecord> leader = cell.ok() ? VerifyCell(*cell) : cell.status();
+    if (leader.ok() && leader->session_id() == session_id && leader->sequence() >= min_sequence) {
+      co_return cell;
+    }
+  }
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("no etcd member returned the current records of cell {}", cell_name_));
+}
+
 Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord leader) const {
   std::set<uint64_t> expected_checksums;
   if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());

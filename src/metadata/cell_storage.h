@@ -41,6 +41,10 @@ class CellStorage {
   // takeover has just written. If `leader` has none, two members must have equal copies. Returns
   // DATA_LOSS if no copy qualifies.
   Task<absl::StatusOr<StoredCell>> ReadVerifiedCell(v1::LeaderRecord leader) const;
+  // Returns an intact copy that holds the session's transactions up to `min_sequence` at least, or
+  // UNAVAILABLE. The session may write meanwhile.
+  Task<absl::StatusOr<StoredCell>> ReadCellSince(std::string session_id,
+                                                 uint64_t min_sequence) const;
 
  private:
   Task<absl::StatusOr<std::string>> ReadValue(std::string key);

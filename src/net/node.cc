@@ -36,6 +36,17 @@ std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
   return endpoints;
 }
 
+std::string GetShardName(uint32_t index) {
+  return index == 0 ? kMainShard : "shard-" + std::to_string(index);
+}
+
+std::set<std::string> ListShardNames(const v1::NodeConfig& config) {
+  std::set<std::string> names;
+  for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator))
+    names.insert(peer.cell());
+  return names;
+}
+
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {
   std::map<uint32_t, v1::StoreGroup> groups_by_index;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kStore)) {

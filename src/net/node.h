@@ -1,6 +1,7 @@
 // What every server role has in common.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@
 #include "net/identity.h"
 
 namespace keylease {
+
+// Every cluster has this shard. Its leader also runs the scheduler, and serves operators.
+inline constexpr char kMainShard[] = "main";
 
 // A running role. Its destructor stops it.
 class Node {
@@ -28,6 +32,10 @@ Endpoint GetEndpoint(const v1::NodeDescription& node);
 Endpoint GetEtcdEndpoint(const v1::NodeDescription& node);
 std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
                                               const std::string& cell);
+// Returns the name of the shard that a topology gives this index.
+std::string GetShardName(uint32_t index);
+// The shards that have a coordinator among the peers.
+std::set<std::string> ListShardNames(const v1::NodeConfig& config);
 // In order of index.
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config);
 

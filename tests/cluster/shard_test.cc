@@ -1,4 +1,4 @@
-// A coordinator with several shards, each on a thread of its own.
+// Several shards, each with coordinators of its own.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -9,12 +9,11 @@
 namespace keylease::test {
 namespace {
 
-TEST(ShardTest, EveryTenantKeepsItsJobsWhenTheLeaderChanges) {
+TEST(ShardTest, EveryTenantKeepsItsJobsThroughMovesAndTakeovers) {
   deployment::LocalClusterOptions options;
-  options.settings.set_shard_count(3);
+  options.shard_count = 3;
   const TestCluster cluster(options);
   std::list<TestTenant> tenants;
-  // The next leader divides them in order of name, and this one in order of creation.
   for (int index = 4; index > 0; --index) tenants.emplace_back(cluster, fmt::format("t{}", index));
   ThrowIfError(cluster.GetProcesses().StopNodes(ListNodeNames(cluster, Role::kWorker)));
   std::vector<std::pair<TestTenant*, TestBatch>> jobs;
@@ -28,7 +27,13 @@ TEST(ShardTest, EveryTenantKeepsItsJobsWhenTheLeaderChanges) {
   }
   EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), jobs.size());
 
-  ThrowIfError(cluster.GetProcesses().StopNodes({cluster.WaitForLeader(Role::kCoordinator)}));
+  ASSERT_EQ(cluster.GetClient().MoveTenant("t1", 0), absl::OkStatus());
+  ASSERT_EQ(cluster.GetClient().MoveTenant("t2", 2), absl::OkStatus());
+  EXPECT_THAT(cluster.GetClient().GetCell().value().tenant_shards(),
+              testing::UnorderedElementsAre(
+                  testing::Pair("t1", "main"), testing::Pair("t2", "shard-2"),
+                  testing::Pair("t3", "shard-2"), testing::Pair("t4", "shard-1")));
+  ThrowIfError(cluster.GetProcesses().StopNodes(ListNodeNames(cluster, Role::kCoordinator)));
   ThrowIfError(cluster.GetProcesses().StartAllNodes());
   for (const auto& [tenant, batch] : jobs) EXPECT_EQ(tenant->VerifyResult(batch), absl::OkStatus());
   for (TestTenant& tenant : tenants) {

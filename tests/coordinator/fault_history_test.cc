@@ -1,8 +1,9 @@
-// Random faults under load, with zero to three shard loops. KEYLEASE_HISTORY_COUNT sets the number
-// of seeds.
+// Random faults and tenant moves under load, with one to three shards. KEYLEASE_HISTORY_COUNT sets
+// the number of seeds.
 #include <cstdlib>
 
 #include "base/object_names.h"
+#include "net/node.h"
 #include "tests/coordinator/simulated_cell.h"
 
 namespace keylease::coordinator {
@@ -18,7 +19,7 @@ constexpr int kFaultCount = 15;
 
 class FaultHistory {
  public:
-  explicit FaultHistory(uint64_t seed) : cell_(seed, seed % 4) {}
+  explicit FaultHistory(uint64_t seed) : shard_count_(1 + seed % 3), cell_(seed, shard_count_) {}
 
   // Returns the digest of the simulator's trace.
   uint64_t Run() {
@@ -30,6 +31,7 @@ class FaultHistory {
     }
     for (int index = 0; index < kClientCount; ++index) clients_.Spawn(RunClient());
     clients_.Spawn(ReplaceGenerations());
+    clients_.Spawn(MoveTenants());
     for (int index = 0; index < kFaultCount; ++index) InjectFault();
     is_stopping_ = true;
     EXPECT_TRUE(cell_.simulator.RunUntil([this] { return clients_.GetTaskCount() == 0; }));
@@ -44,7 +46,8 @@ class FaultHistory {
 
   void InjectFault() {
     Simulator& simulator = cell_.simulator;
-    const std::string& coordinator = kCoordinators[Draw(kCoordinators.size())];
+    const std::vector<std::string> coordinators = cell_.ListCoordinators();
+    const std::string& coordinator = coordinators[Draw(coordinators.size())];
     const std::string& worker = kWorkers[Draw(kWorkers.size())];
     const std::string& node = Draw(3) == 0 ? worker : coordinator;
     const auto wait = [&] { simulator.RunFor(milliseconds(Draw(5000))); };
@@ -60,7 +63,9 @@ class FaultHistory {
         wait();
         return simulator.ResumeNode(node);
       case 3:
-        cell_.CutLink(coordinator, Draw(2) == 0 ? worker : kGateway);
+        cell_.CutLink(coordinator,
+                      std::array<std::string, 3>{worker, kGateway,
+                                                 coordinators[Draw(coordinators.size())]}[Draw(3)]);
         wait();
         return simulator.RepairNetwork();
       case 4:
@@ -78,8 +83,6 @@ class FaultHistory {
       default:
         simulator.SetClockOffset(coordinator, seconds(static_cast<int64_t>(Draw(20)) - 10));
         wait();
-        // Each takeover divides the tenants anew.
-        cell_.shard_loop_count = Draw(4);
     }
   }
 
@@ -118,6 +121,17 @@ class FaultHistory {
     }
   }
 
+  Task<void> MoveTenants() {
+    while (!is_stopping_) {
+      co_await runtime_.Sleep(milliseconds(Draw(4000)));
+      v1::MoveTenantRequest request;
+      request.set_name(DrawTenant());
+      request.set_shard(GetShardName(Draw(shard_count_)));
+      const absl::Status status = co_await cell_.RequestMove(request);
+      EXPECT_TRUE(status.ok() || IsRetryable(status)) << status;
+    }
+  }
+
   void CheckFinalState() {
     cell_.simulator.RunFor(seconds(60));
     uint64_t result_bytes = 0;
@@ -143,6 +157,7 @@ class FaultHistory {
     EXPECT_EQ(result_count, outcomes_.size());
   }
 
+  const uint32_t shard_count_;
   SimulatedCell cell_;
   Runtime& runtime_ = cell_.simulator.AddNode("client", Role::kTenant);
   // By job identifier, of the jobs that were not deleted.

@@ -27,12 +27,13 @@ const ckks::Parameters& GetParameters() {
   return kParameters;
 }
 
-void AddPeer(v1::NodeConfig& config, const std::string& name, Role role) {
+void AddPeer(v1::NodeConfig& config, const std::string& name, Role role,
+             const std::string& shard = kMainShard) {
   v1::NodeDescription& peer = *config.add_peers();
   peer.set_name(name);
   peer.set_role(std::string(GetRoleName(role)));
   peer.set_address(name + ":1");
-  peer.set_cell("main");
+  peer.set_cell(shard);
 }
 
 }  // namespace
@@ -113,26 +114,24 @@ class SimulatedCell::Worker {
   TaskGroup tasks_;
 };
 
-SimulatedCell::SimulatedCell(uint64_t seed, size_t shard_loop_count)
-    : simulator(seed), shard_loop_count(shard_loop_count) {
-  for (const std::string& name : kCoordinators) AddPeer(config, name, Role::kCoordinator);
+SimulatedCell::SimulatedCell(uint64_t seed, uint32_t shard_count) : simulator(seed) {
+  for (uint32_t index = 0; index < 2 * shard_count; ++index) {
+    AddPeer(config, fmt::format("coordinator-{}", index), Role::kCoordinator,
+            GetShardName(index / 2));
+  }
   for (const char* name : {"store-0", "store-1", "store-2"}) AddPeer(config, name, Role::kStore);
-  link_.emplace(runtime_, GetCoordinatorEndpoints(config, "main"),
-                decltype(link_)::value_type::Handlers{
-                    [] {}, std::bind_front(&SimulatedCell::HandleGatewayMessage, this),
-                    [this] {
-                      for (const auto& [id, call] : std::exchange(calls_, {})) {
-                        call.SetValue(MakeError(ErrorCode::kUnavailable, "the link has closed"));
-                      }
-                    }});
-  for (const std::string& name : kCoordinators) StartNode(name);
+  gateway_.emplace(runtime_, config, [this](const v1::CoordinatorToGateway& message) {
+    if (message.store_groups().empty()) return;
+    gateway_store_groups.assign(message.store_groups().begin(), message.store_groups().end());
+  });
+  for (const std::string& name : ListCoordinators()) StartNode(name);
   StartWorkers();
   AddTenant(kTenant);
 }
 
 SimulatedCell::~SimulatedCell() {
   StopWorkers();
-  for (const std::string& name : kCoordinators) simulator.CrashNode(name);
+  for (const std::string& name : ListCoordinators()) simulator.CrashNode(name);
 }
 
 Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
@@ -141,11 +140,8 @@ Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
   const auto create_store_client = [this, name](Runtime& client_runtime, bool /*is_background*/) {
     return std::make_unique<StoreClient>(*this, name, client_runtime);
   };
-  const std::vector shard_runtimes(shard_loop_count,
-                                   std::shared_ptr<Runtime>(std::shared_ptr<void>(), &runtime));
   const auto coordinator =
-      Coordinator::Create(runtime, own_config,
-                          {etcd.Connect(runtime, name), create_store_client, shard_runtimes})
+      Coordinator::Create(runtime, own_config, {etcd.Connect(runtime, name), create_store_client})
           .value();
   coordinators_[name] = coordinator.get();
   const absl::Cleanup unregister = [&] { coordinators_.erase(name); };
@@ -176,16 +172,23 @@ void SimulatedCell::StartWorkers() {
 }
 
 void SimulatedCell::RestartCoordinators() {
-  for (const std::string& name : kCoordinators) {
+  for (const std::string& name : ListCoordinators()) {
     simulator.CrashNode(name, simulation::Simulator::Crash::kProcess);
   }
-  for (const std::string& name : kCoordinators) StartNode(name);
+  for (const std::string& name : ListCoordinators()) StartNode(name);
 }
 
-std::string SimulatedCell::WaitForLeader() {
+std::vector<std::string> SimulatedCell::ListCoordinators() const {
+  std::vector<std::string> names;
+  for (const auto& node : GetPeers(config, Role::kCoordinator)) names.push_back(node.name());
+  return names;
+}
+
+std::string SimulatedCell::WaitForLeader(uint32_t shard_index) {
   while (true) {
-    for (const auto& [name, coordinator] : coordinators_) {
-      if (coordinator->GetStatus().leader()) return name;
+    for (const Endpoint& endpoint : GetCoordinatorEndpoints(config, GetShardName(shard_index))) {
+      const std::string& name = endpoint.node_name;
+      if (coordinators_.contains(name) && GetStatus(name).leader()) return name;
     }
     if (simulator.GetElapsedTime() > std::chrono::days(1)) throw std::runtime_error("no leader");
     simulator.RunFor(milliseconds(10));
@@ -202,6 +205,23 @@ void SimulatedCell::UpdateSettings(const v1::TenantSettings& settings, const std
   request.set_name(tenant);
   *request.mutable_settings() = settings;
   CallOperator(&Term::UpdateTenant, request).value();
+}
+
+Task<absl::Status> SimulatedCell::RequestMove(v1::MoveTenantRequest request) {
+  for (const std::string& name : kCoordinators) {
+    if (!coordinators_.contains(name) || !GetStatus(name).leader()) continue;
+    co_return (co_await WithTimeout(runtime_, std::chrono::seconds(4),
+                                    coordinators_.at(name)->CallTerm(&Term::MoveTenant, request)))
+        .status();
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "the main shard has no leader");
+}
+
+void SimulatedCell::MoveTenant(const std::string& tenant, uint32_t shard_index) {
+  v1::MoveTenantRequest request;
+  request.set_name(tenant);
+  request.set_shard(GetShardName(shard_index));
+  CallOperator(&Term::MoveTenant, request).value();
 }
 
 void SimulatedCell::AddTenant(const std::string& name) {
@@ -226,25 +246,9 @@ void SimulatedCell::StorePlan(const std::string& tenant, const v1::Plan& plan) {
       .value();
 }
 
-void SimulatedCell::HandleGatewayMessage(v1::CoordinatorToGateway& message) {
-  if (!message.store_groups().empty()) {
-    gateway_store_groups.assign(message.store_groups().begin(), message.store_groups().end());
-  }
-  for (const v1::TenantResponse& response : message.responses()) {
-    calls_.extract(response.id())
-        .mapped()
-        .SetValue(response.has_error() ? Response(FromErrorProto(response.error())) : response);
-  }
-}
-
 Task<SimulatedCell::Response> SimulatedCell::Send(std::string tenant, v1::TenantRequest request) {
-  while (!link_->IsAttached()) co_await runtime_.Sleep(milliseconds(10));
   request.set_tenant(std::move(tenant));
-  request.set_id(next_request_id_++);
-  Future<Response> response(runtime_);
-  calls_.emplace(request.id(), response.GetPromise());
-  *link_->GetOutbox()->add_requests() = std::move(request);
-  co_return co_await response;
+  return gateway_->Call(std::move(request));
 }
 
 Task<SimulatedCell::Response> SimulatedCell::SendUntilAvailable(std::string tenant,

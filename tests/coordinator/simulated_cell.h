@@ -1,5 +1,5 @@
-// Two real coordinators on the simulator, with a model of etcd, stores in memory, and a gateway and
-// workers that speak only the coordinator's protocol.
+// Two real coordinators per shard on the simulator, with a model of etcd, stores in memory, and a
+// gateway and workers that speak only the coordinator's protocol.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -9,7 +9,7 @@
 #include <string>
 
 #include "coordinator/coordinator.h"
-#include "net/frames/coordinator_link.h"
+#include "gateway/coordinator_client.h"
 #include "tests/simulation/etcd_model/etcd_model.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 
@@ -19,6 +19,7 @@ MATCHER_P(HasCode, code, std::string(GetErrorCodeName(code))) { return HasErrorC
 
 inline constexpr char kTenant[] = "north";
 inline constexpr char kGateway[] = "gateway-0";
+// Those of the main shard.
 inline const std::vector<std::string> kCoordinators = {"coordinator-0", "coordinator-1"};
 inline const std::vector<std::string> kWorkers = {"worker-0", "worker-1", "worker-2"};
 
@@ -27,9 +28,8 @@ class SimulatedCell {
  public:
   using Response = absl::StatusOr<v1::TenantResponse>;
 
-  // Starts every node, and adds kTenant. Shards with a loop of their own are called through their
-  // bridges, although the simulator has one loop for a node.
-  explicit SimulatedCell(uint64_t seed = 1, size_t shard_loop_count = 0);
+  // Starts every node, and adds kTenant.
+  explicit SimulatedCell(uint64_t seed = 1, uint32_t shard_count = 1);
   ~SimulatedCell();
 
   // For a coordinator or a worker that is not running.
@@ -37,7 +37,8 @@ class SimulatedCell {
   void StopWorkers();
   void StartWorkers();
   void RestartCoordinators();
-  std::string WaitForLeader();
+  std::vector<std::string> ListCoordinators() const;
+  std::string WaitForLeader(uint32_t shard_index = 0);
   v1::NodeStatus GetStatus(const std::string& name) { return coordinators_.at(name)->GetStatus(); }
   // Blocks the traffic in both directions.
   void CutLink(const std::string& first, const std::string& second);
@@ -51,8 +52,11 @@ class SimulatedCell {
       if (!IsRetryable(result.status())) return result;
     }
   }
+  // Sends it once, to the first coordinator of the main shard that takes itself for the leader.
+  Task<absl::Status> RequestMove(v1::MoveTenantRequest request);
   v1::GetCellResponse GetCell() { return CallOperator(&Term::GetCell, {}).value(); }
   void UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant = kTenant);
+  void MoveTenant(const std::string& tenant, uint32_t shard_index);
   // Creates the tenant, with a first generation and a plan that needs no key.
   void AddTenant(const std::string& name);
   // Makes it the plan of the tenant's later headers.
@@ -97,7 +101,6 @@ class SimulatedCell {
       std::make_shared<store::InMemoryObjectStore::State>();
   // Coordinators that start later get these peers.
   v1::NodeConfig config;
-  size_t shard_loop_count;
   // The coordinators whose store calls time out.
   std::set<std::string> cut_from_stores;
   // The coordinators' quorum reads of archived jobs.
@@ -112,7 +115,6 @@ class SimulatedCell {
 
   Task<void> RunCoordinator(std::string name, Runtime& runtime);
   Task<void> RunWorker(Runtime& runtime);
-  void HandleGatewayMessage(v1::CoordinatorToGateway& message);
 
   std::map<std::string, Coordinator*> coordinators_;
   // By tenant.
@@ -121,9 +123,7 @@ class SimulatedCell {
   std::map<std::string, std::string> plan_digests_;
   Runtime& runtime_ = simulator.AddNode(kGateway, Role::kGateway);
   store::InMemoryObjectStore stores_{runtime_, store_state};
-  uint64_t next_request_id_ = 0;
-  std::map<uint64_t, Promise<Response>> calls_;
-  std::optional<net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator>> link_;
+  std::optional<gateway::CoordinatorClient> gateway_;
 };
 
 }  // namespace keylease::coordinator

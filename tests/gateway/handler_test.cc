@@ -11,6 +11,7 @@
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
 #include "net/frames/server.h"
+#include "net/node.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 
@@ -23,6 +24,7 @@ v1::NodeConfig MakeConfig() {
   v1::NodeConfig config;
   config.mutable_settings()->set_allow_insecure_parameters(true);
   v1::NodeDescription& coordinator = *config.add_peers();
+  coordinator.set_cell(kMainShard);
   coordinator.set_name("coordinator");
   coordinator.set_role("coordinator");
   coordinator.set_address("coordinator");
@@ -166,10 +168,11 @@ TEST_F(HandlerTest, RefusesInputsWhileNoStoreGroupIsReachable) {
 TEST_F(HandlerTest, ReportsALinkThatStopsRespondingWithinTwoSeconds) {
   for (const bool is_coordinator_cut : {true, false}) {
     simulator_.RunFor(seconds(5));
-    ASSERT_EQ(backend_.CheckLinks(), absl::OkStatus());
+    ASSERT_EQ(backend_.CheckLinks("north"), absl::OkStatus());
     simulator_.SetLink("coordinator", "gateway", {.is_blocked = is_coordinator_cut});
     if (!is_coordinator_cut) stores_->latency = seconds(10);
-    EXPECT_TRUE(simulator_.RunUntil([&] { return !backend_.CheckLinks().ok(); }, seconds(2)));
+    EXPECT_TRUE(
+        simulator_.RunUntil([&] { return !backend_.CheckLinks("north").ok(); }, seconds(2)));
     simulator_.RepairNetwork();
   }
 }

@@ -21,9 +21,9 @@ using std::chrono::milliseconds;
 constexpr int kFaultCount = 20;
 constexpr int kJobLoopsPerTenant = 2;
 constexpr std::chrono::seconds kRecoveryTimeout{120};
-constexpr uint64_t kShardCount = 10;
+constexpr uint64_t kTestCount = 10;
 // A sanitizer makes a history about ten times slower.
-constexpr uint64_t kSeedsPerShard = KEYLEASE_HAS_SANITIZER ? 5 : 100;
+constexpr uint64_t kSeedsPerTest = KEYLEASE_HAS_SANITIZER ? 5 : 100;
 
 // Makes the tenants' secrets, keys and ciphertexts, which come from OpenSSL, depend on a seed.
 class SeededOpenSsl {
@@ -44,7 +44,10 @@ class SeededOpenSsl {
 
 class ClusterHistory {
  public:
-  explicit ClusterHistory(uint64_t seed) : cluster_(seed, key_budget_bytes_), openssl_(seed) {
+  explicit ClusterHistory(uint64_t seed)
+      : shard_count_(1 + seed % 3),
+        cluster_(seed, shard_count_, key_budget_bytes_),
+        openssl_(seed) {
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
     if (!FinishTasks("the set-up")) return;
     FaultInjector faults(cluster_);
@@ -74,6 +77,7 @@ class ClusterHistory {
       for (int loop = 0; loop < kJobLoopsPerTenant; ++loop)
         tasks_.Spawn(tenant.RunJobs(is_stopping_));
       tasks_.Spawn(tenant.RegenerateKeys(is_stopping_));
+      if (shard_count_ > 1) tasks_.Spawn(tenant.MoveBetweenShards(shard_count_, is_stopping_));
     }
     for (int count = 0; count < kFaultCount; ++count) {
       faults.InjectFault();
@@ -122,6 +126,7 @@ class ClusterHistory {
 
   // A worker cannot hold the keys of both tenants.
   const uint64_t key_budget_bytes_ = SimulatedTenant::GetKeyBytesOfJob() * 3 / 4;
+  const uint32_t shard_count_;
   SimulatedCluster cluster_;
   const SeededOpenSsl openssl_;
   Simulator& simulator_ = cluster_.GetSimulator();
@@ -136,7 +141,7 @@ class ClusterHistoryTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
   uint64_t first_seed = GetParam();
-  uint64_t seed_count = kSeedsPerShard;
+  uint64_t seed_count = kSeedsPerTest;
   if (const char* seeds = std::getenv("KEYLEASE_SEEDS")) {
     if (GetParam() != 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
     char comma = 0;
@@ -155,20 +160,21 @@ TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
     total.verified_job_count += report.verified_job_count;
     total.failed_job_count += report.failed_job_count;
     total.generation_count += report.generation_count;
+    total.move_count += report.move_count;
     event_count += history.GetEventCount();
     digest ^= history.GetTraceDigest();
   }
   fmt::print(
-      "{} histories: {} verified and {} failed or cancelled jobs, {} generations, {} events, "
-      "digest {:x}\n",
+      "{} histories: {} verified and {} failed or cancelled jobs, {} generations, {} moves, "
+      "{} events, digest {:x}\n",
       seed_count, total.verified_job_count, total.failed_job_count, total.generation_count,
-      event_count, digest);
+      total.move_count, event_count, digest);
   // A cluster that failed every job would break no promise.
   EXPECT_GT(total.verified_job_count, total.failed_job_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterHistoryTest,
-                         testing::Range(uint64_t{0}, kShardCount* kSeedsPerShard, kSeedsPerShard));
+                         testing::Range(uint64_t{0}, kTestCount* kSeedsPerTest, kSeedsPerTest));
 
 // Addresses and the order of hash tables differ between processes.
 TEST(ClusterReplayTest, AnotherProcessReplaysTheSameHistories) {

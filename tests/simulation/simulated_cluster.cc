@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "net/node.h"
 #include "store/client/quorum_store.h"
 #include "worker/worker_node.h"
 
@@ -12,13 +13,13 @@ constexpr uint64_t kWorkspaceBudgetBytes = uint64_t{256} << 20;
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(uint64_t seed, uint64_t key_budget_bytes)
+SimulatedCluster::SimulatedCluster(uint64_t seed, uint32_t shard_count, uint64_t key_budget_bytes)
     : key_budget_bytes_(key_budget_bytes), simulator_(seed) {
   AddNodes(Role::kStore, store::kReplicaCount);
   for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
     nodes_[slot].set_address(stores_.GetDescription().addresses(static_cast<int>(slot)));
   }
-  AddNodes(Role::kCoordinator, 2);
+  AddNodes(Role::kCoordinator, 2 * shard_count);
   AddNodes(Role::kGateway, 2);
   AddNodes(Role::kWorker, 3);
   for (const v1::NodeDescription& node : nodes_) StartNode(node);
@@ -59,13 +60,13 @@ Duration SimulatedCluster::DrawCallTimeout() {
   return std::chrono::microseconds(simulator_.DrawInteger(30'000));
 }
 
-void SimulatedCluster::AddNodes(Role role, int count) {
-  for (int index = 0; index < count; ++index) {
+void SimulatedCluster::AddNodes(Role role, uint32_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
     v1::NodeDescription& node = nodes_.emplace_back();
     node.set_name(fmt::format("{}-{}", GetRoleName(role), index));
     node.set_role(std::string(GetRoleName(role)));
     node.set_address(node.name() + ":7400");
-    node.set_cell("main");
+    node.set_cell(GetShardName(role == Role::kCoordinator ? index / 2 : 0));
     if (role == Role::kGateway) gateway_names_.push_back(node.name());
     if (role != Role::kWorker) continue;
     node.set_key_budget_bytes(key_budget_bytes_);

@@ -24,7 +24,7 @@ struct GatewayResponse {
 class SimulatedCluster {
  public:
   // Starts every node.
-  SimulatedCluster(uint64_t seed, uint64_t key_budget_bytes);
+  SimulatedCluster(uint64_t seed, uint32_t shard_count, uint64_t key_budget_bytes);
   ~SimulatedCluster();
 
   Simulator& GetSimulator() { return simulator_; }
@@ -61,14 +61,15 @@ class SimulatedCluster {
     co_return co_await WithTimeout(client_runtime_, timeout, AwaitFuture(std::move(result)));
   }
 
-  // Calls a random coordinator, which fails with UNAVAILABLE unless it is active.
+  // Calls a random coordinator, which fails with UNAVAILABLE unless it leads the main shard.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallOperator(
       Task<absl::StatusOr<Response>> (coordinator::Term::*method)(Request), Request request) {
     if (coordinators_.empty()) co_return MakeError(ErrorCode::kUnavailable, "no coordinator runs");
     const auto entry =
         std::next(coordinators_.begin(), simulator_.DrawInteger(coordinators_.size()));
-    co_return co_await entry->second->CallTerm(method, std::move(request));
+    co_return co_await WithTimeout(client_runtime_, std::chrono::seconds(4),
+                                   entry->second->CallTerm(method, std::move(request)));
   }
 
  private:
@@ -98,7 +99,7 @@ class SimulatedCluster {
   }
 
   Duration DrawCallTimeout();
-  void AddNodes(Role role, int count);
+  void AddNodes(Role role, uint32_t count);
   v1::NodeConfig MakeConfig(const v1::NodeDescription& node) const;
   Task<void> RunGateway(v1::NodeConfig config, Runtime& runtime);
   Task<void> RunCoordinator(v1::NodeConfig config, Runtime& runtime);

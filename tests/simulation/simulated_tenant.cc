@@ -13,6 +13,7 @@
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
+#include "net/node.h"
 #include "plan/plan.h"
 
 namespace keylease::simulation {
@@ -102,6 +103,22 @@ Task<void> SimulatedTenant::RegenerateKeys(const bool& is_stopping) {
     if (const absl::Status status = co_await CommitGeneration(Draw(3) == 0); !status.ok()) {
       co_return report_.violations.push_back("G4: a regeneration failed: " + status.ToString());
     }
+  }
+}
+
+Task<void> SimulatedTenant::MoveBetweenShards(uint32_t shard_count, const bool& is_stopping) {
+  while (!is_stopping) {
+    co_await runtime_.Sleep(milliseconds(Draw(6000)));
+    v1::MoveTenantRequest request;
+    request.set_name(name_);
+    request.set_shard(GetShardName(Draw(shard_count)));
+    const absl::StatusOr<v1::TenantRecord> tenant = co_await Retry(
+        [&] { return cluster_.CallOperator(&coordinator::Term::MoveTenant, request); });
+    if (!tenant.ok()) {
+      co_return report_.violations.push_back("G7: a move failed: " + tenant.status().ToString());
+    }
+    report_.move_count += tenant->location().move_count() - move_count_;
+    move_count_ = tenant->location().move_count();
   }
 }
 

@@ -21,6 +21,7 @@ struct HistoryReport {
   size_t verified_job_count = 0;
   size_t failed_job_count = 0;
   size_t generation_count = 0;
+  size_t move_count = 0;
 };
 
 // Every call is repeated until it gets an error that is not retryable, so a cluster that stops
@@ -34,9 +35,10 @@ class SimulatedTenant {
 
   // Creates the tenant, its circuit and its first generation.
   Task<void> SetUp();
-  // These two run until `is_stopping`, and finish the step that they are in.
+  // These three run until `is_stopping`, and finish the step that they are in.
   Task<void> RunJobs(const bool& is_stopping);
   Task<void> RegenerateKeys(const bool& is_stopping);
+  Task<void> MoveBetweenShards(uint32_t shard_count, const bool& is_stopping);
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
   Task<void> CheckAllJobs(std::string other_tenant);
 
@@ -103,6 +105,7 @@ class SimulatedTenant {
   const std::string name_;
   HistoryReport& report_;
   bool has_short_window_ = false;
+  uint32_t move_count_ = 0;
   // References into these stay valid while they grow.
   std::deque<Generation> generations_;
   std::deque<Job> jobs_;

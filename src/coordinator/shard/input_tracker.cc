@@ -29,14 +29,19 @@ InputTracker::InputTracker(const ShardContext& context, const Registry& registry
   tasks_.Spawn(RunPeriodically(context.runtime, kDeletionInterval, [this] { StartDeletions(); }));
 }
 
-std::string InputTracker::FormatAdmissionNumber(uint64_t number) const {
-  return fmt::format("{:08x}{:012x}", context_.session.GetEpoch(), number);
+std::string InputTracker::FormatNextNumber(const std::string& tenant_name) const {
+  std::string number = fmt::format("{:08x}{:012x}", context_.session.GetEpoch(),
+                                   context_.admission_counters[tenant_name]);
+  // The epochs of two shards are unrelated. "m" sorts after every hexadecimal digit.
+  const uint32_t move_count = registry_.GetTenants().at(tenant_name).location().move_count();
+  return move_count == 0 ? number : fmt::format("m{:08x}{}", move_count, number);
 }
 
 std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name) {
-  Tenant& tenant = tenants_[tenant_name];
-  return *tenant.held_numbers.insert(tenant.held_numbers.end(),
-                                     FormatAdmissionNumber(tenant.next_number++));
+  std::set<std::string>& held_numbers = tenants_[tenant_name].held_numbers;
+  const auto number = held_numbers.insert(held_numbers.end(), FormatNextNumber(tenant_name));
+  ++context_.admission_counters[tenant_name];
+  return *number;
 }
 
 void InputTracker::HoldJob(const v1::JobRecord& job) {
@@ -77,8 +82,8 @@ bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
 void InputTracker::StartDeletions() {
   for (const auto& [name, record] : registry_.GetTenants()) {
     Tenant& tenant = tenants_[name];
-    std::string end = tenant.held_numbers.empty() ? FormatAdmissionNumber(tenant.next_number)
-                                                  : *tenant.held_numbers.begin();
+    std::string end =
+        tenant.held_numbers.empty() ? FormatNextNumber(name) : *tenant.held_numbers.begin();
     if (end == tenant.deleted_end || std::exchange(tenant.is_deleting, true)) continue;
     tasks_.Spawn(DeleteReleasedInputs(name, std::move(end)));
   }

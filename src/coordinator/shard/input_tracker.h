@@ -15,7 +15,7 @@ bool HasInputsPerCell(const std::string& cell_name, const v1::JobRecord& job);
 
 // A job's inputs are stored under its tenant and its admission number. The number is held from the
 // admission until the outcome, or until the admission ends without a job. A job is accepted only
-// with a held number, and a tenant's numbers increase, also from one epoch to the next. So once the
+// with a held number, and a tenant's numbers increase, also across epochs and moves. So once the
 // present state is durable, no input below the tenant's lowest held number can be referenced again,
 // and one range deletion covers them all.
 class InputTracker {
@@ -42,7 +42,6 @@ class InputTracker {
 
  private:
   struct Tenant {
-    uint64_t next_number = 0;
     std::set<std::string> held_numbers;
     // By admission number, and their sum.
     std::map<std::string, uint64_t> charges;
@@ -52,7 +51,7 @@ class InputTracker {
     bool is_deleting = false;
   };
 
-  std::string FormatAdmissionNumber(uint64_t number) const;
+  std::string FormatNextNumber(const std::string& tenant_name) const;
   void StartDeletions();
   Task<void> DeleteReleasedInputs(std::string tenant_name, std::string end);
   Task<void> DeleteUploads(std::string tenant_name, std::string admission_number);

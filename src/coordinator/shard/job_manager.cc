@@ -199,12 +199,12 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   ClearDigests(*job->mutable_inputs());
   job->set_state(GetOutcomeState(completion.status));
   job->set_finished_unix_ms(context_.runtime.GetUnixMilliseconds());
-  job->set_finished_cell_time_ms(parts_.context.session.GetCellTimeMs());
+  v1::TenantRecord& tenant = parts_.registry.GetTenants().at(completion.tenant);
+  job->set_finished_cell_time_ms(GetTenantTimeMs(context_, tenant));
   if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
   if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
   for (v1::ObjectReference& result : completion.results) *job->add_results() = std::move(result);
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
-  v1::TenantRecord& tenant = parts_.registry.GetTenants().at(completion.tenant);
   tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
   if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
   parts_.table.Save(job, &tenant);

@@ -2,6 +2,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/format_version.h"
+#include "base/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -49,7 +50,53 @@ absl::Status AddRecord(const std::string& key, const std::string& value, CellRec
   return absl::OkStatus();
 }
 
+// Returns an empty name for the cell record.
+std::string_view GetTenantOfKey(std::string_view key) {
+  const size_t separator = key.find('/');
+  if (separator == std::string_view::npos) return {};
+  key.remove_prefix(separator + 1);
+  return key.substr(0, key.find('/'));
+}
+
 }  // namespace
+
+absl::StatusOr<v1::CellRecord> ParseCellRecord(const metadata::Snapshot& snapshot) {
+  const auto [begin, end] = snapshot.equal_range(kCellKey);
+  KL_ASSIGN_OR_RETURN(CellRecords records, ParseCellRecords({begin, end}));
+  return std::move(records.cell);
+}
+
+absl::StatusOr<PartitionedRecords> PartitionRecords(metadata::Snapshot snapshot) {
+  KL_ASSIGN_OR_RETURN(const CellRecords all,
+                      ParseCellRecords({snapshot.lower_bound(kTenantPrefix),
+                                        snapshot.lower_bound(GetPrefixEnd(kTenantPrefix))}));
+  PartitionedRecords records;
+  for (auto entry = snapshot.begin(); entry != snapshot.end();) {
+    const std::string name(GetTenantOfKey(entry->first));
+    const auto tenant = all.tenants.find(name);
+    const v1::TenantLocation::State state =
+        tenant == all.tenants.end() ? v1::TenantLocation::STUB : tenant->second.location().state();
+    if (name.empty() || state == v1::TenantLocation::OWNED) {
+      ++entry;
+      continue;
+    }
+    if (entry->first.starts_with(kTenantPrefix)) {
+      records.departed_tenants.insert(*tenant);
+    } else if (state == v1::TenantLocation::STUB) {
+      records.orphaned_keys.push_back(entry->first);
+    }
+    entry = snapshot.erase(entry);
+  }
+  KL_ASSIGN_OR_RETURN(records.owned, ParseCellRecords(snapshot));
+  return records;
+}
+
+metadata::Snapshot SelectTenantRecords(metadata::Snapshot snapshot, const std::string& tenant) {
+  std::erase_if(snapshot, [&](const auto& entry) {
+    return GetTenantOfKey(entry.first) != tenant || entry.first.starts_with(kTenantPrefix);
+  });
+  return snapshot;
+}
 
 absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot) {
   CellRecords records;

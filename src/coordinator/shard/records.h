@@ -24,6 +24,20 @@ struct CellRecords {
 };
 
 absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot);
+// Returns an empty record if the snapshot has none.
+absl::StatusOr<v1::CellRecord> ParseCellRecord(const metadata::Snapshot& snapshot);
+
+// A cell's records, divided by the state of their tenant.
+struct PartitionedRecords {
+  CellRecords owned;
+  // The frozen tenants and the stubs, by name.
+  std::map<std::string, v1::TenantRecord> departed_tenants;
+  // What an interrupted import or release has left: keys of a tenant that is absent or a stub.
+  std::vector<std::string> orphaned_keys;
+};
+absl::StatusOr<PartitionedRecords> PartitionRecords(metadata::Snapshot snapshot);
+// Returns the tenant's records other than its TenantRecord. Their keys are KIND/TENANT[/...].
+metadata::Snapshot SelectTenantRecords(metadata::Snapshot snapshot, const std::string& tenant);
 
 // Widens the record's range of future identifiers, or starts a new one if the last has passed.
 void AddFutureId(const std::string& job_id, const std::string& greatest_archived_id,
@@ -41,6 +55,9 @@ metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);
 
 inline const std::string& GetTenantName(const v1::JobRecord& job) {
   return job.header().identity().tenant();
+}
+inline bool IsStub(const v1::TenantRecord& tenant) {
+  return tenant.location().state() == v1::TenantLocation::STUB;
 }
 inline bool HasOutcome(const v1::JobRecord& job) { return job.state() != v1::JOB_STATE_QUEUED; }
 

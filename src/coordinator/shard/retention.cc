@@ -45,7 +45,7 @@ bool RetentionSweeper::HasExpired(const v1::TenantRecord& tenant, const v1::JobR
   // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
   // protects a record that has no cell time.
   return retention_ms != 0 &&
-         job.finished_cell_time_ms() + retention_ms <= parts_.context.session.GetCellTimeMs() &&
+         job.finished_cell_time_ms() + retention_ms <= GetTenantTimeMs(parts_.context, tenant) &&
          job.finished_unix_ms() + retention_ms <= parts_.context.runtime.GetUnixMilliseconds();
 }
 

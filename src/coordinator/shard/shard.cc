@@ -51,6 +51,12 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenan
   co_return co_await CopyDurableTenant(registry_.UpdateTenant(request));
 }
 
+bool Shard::HasJobWithInputsPerCell(const std::string& tenant) {
+  return std::ranges::any_of(table_.GetRecentJobs(tenant), [&](const auto& entry) {
+    return HasInputsPerCell(context_.cell_name, *entry.second);
+  });
+}
+
 Task<v1::GetCellResponse> Shard::DescribeTenants() {
   v1::GetCellResponse response;
   for (const auto& [name, tenant] : registry_.GetTenants()) *response.add_tenants() = tenant;

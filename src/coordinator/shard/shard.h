@@ -23,12 +23,17 @@ class Shard {
   void CompleteJob(scheduler::JobCompletion completion) {
     jobs_.CompleteJob(std::move(completion));
   }
-  // `groups` must be durable.
-  void SetStoreGroups(const std::vector<v1::StoreGroup>& groups) {
-    context_.stores.SetGroups(groups);
+  // Returns null for an unknown tenant. The record may not be durable yet.
+  const v1::TenantRecord* FindTenant(const std::string& name) {
+    return registry_.FindTenant(name).value_or(nullptr);
   }
+  // Whether HasInputsPerCell holds for a recent job of the tenant.
+  bool HasJobWithInputsPerCell(const std::string& tenant);
 
-  // These three finish once their result is durable.
+  // These finish once their result is durable.
+  Task<absl::StatusOr<v1::TenantRecord>> ReadTenant(const std::string& name) {
+    return CopyDurableTenant(registry_.FindTenant(name));
+  }
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(const v1::CreateTenantRequest& request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(const v1::UpdateTenantRequest& request);
   // Sets the tenants and the counts of jobs.

@@ -5,6 +5,13 @@
 
 namespace keylease::coordinator {
 
+uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant) {
+  // A takeover sets the cell time back to its last commit, which may precede the tenant's import.
+  return std::max<int64_t>(
+      static_cast<int64_t>(context.session.GetCellTimeMs()) + tenant.location().time_offset_ms(),
+      1);
+}
+
 Task<absl::Status> DeleteRangeInAllGroups(const ShardContext& context, std::string begin,
                                           std::string end) {
   std::vector<Task<absl::Status>> deletions;

@@ -1,10 +1,12 @@
 // What all parts of a shard share.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "coordinator/metadata_link.h"
 #include "coordinator/scheduler_link.h"
+#include "keylease/v1/tenant.pb.h"
 #include "runtime/runtime.h"
 #include "store/client/object_store.h"
 
@@ -21,7 +23,12 @@ struct ShardContext {
   store::ObjectStore& stores;
   SchedulerLink& scheduler;
   std::string cell_name;
+  // By tenant. They last for the whole epoch, which may outlast the shard.
+  std::map<std::string, uint64_t>& admission_counters;
 };
+
+// The cell time of the shard that created the tenant, continued by each shard that has owned it.
+uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant);
 
 // Deletes the names in [begin, end), for objects whose store group is not recorded.
 Task<absl::Status> DeleteRangeInAllGroups(const ShardContext& context, std::string begin,

@@ -41,11 +41,14 @@ Task<absl::StatusOr<std::vector<store::Object>>> ListAll(store::ObjectStore& sto
   }
 }
 
-// A configured group joins an existing cell only through AddStoreGroup, once it serves.
+// A configured group joins an existing cell only through AddStoreGroup, once it serves. Other
+// shards than the main one start with the group of the copies, and learn the rest from it.
 void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
   const bool is_new_cell = cell.store_groups().empty();
   for (const v1::StoreGroup& configured : GetStoreGroups(config)) {
-    if (is_new_cell) *cell.add_store_groups() = configured;
+    if (is_new_cell && (config.node().cell() == kMainShard || configured.index() == kBackupGroup)) {
+      *cell.add_store_groups() = configured;
+    }
     for (v1::StoreGroup& group : *cell.mutable_store_groups()) {
       // Older records have no node names.
       if (group.node_names().empty() &&
@@ -57,6 +60,7 @@ void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
   }
 }
 
+// Commits the changes that bring `records` up to date.
 class Reconciliation {
  public:
   Reconciliation(Runtime& runtime, metadata::CellSession& session, store::ObjectStore& stores,
@@ -66,7 +70,9 @@ class Reconciliation {
   Task<absl::Status> Run(std::string cell_name) {
     KL_CO_RETURN_IF_ERROR(co_await AdoptTenants(cell_name));
     std::vector<Task<absl::Status>> jobs;
-    for (v1::JobRecord& job : std::exchange(records_.jobs, {})) {
+    for (v1::JobRecord& job : records_.jobs) {
+      const auto tenant = records_.tenants.find(GetTenantName(job));
+      if (tenant == records_.tenants.end() || IsStub(tenant->second)) continue;
       jobs.push_back(ReconcileJob(std::move(job)));
     }
     co_return co_await WhenAllSucceed(runtime_, std::move(jobs), kMaxConcurrentJobCount);
@@ -88,9 +94,9 @@ class Reconciliation {
     const std::string id_bound =
         FormatJobIdPrefix(runtime_.GetUnixMilliseconds() + kClockAllowance.count());
     for (const auto& [name, tenant] : records_.tenants) {
-      std::string& greatest_id = records_.greatest_archived_ids[name];
-      greatest_id = std::max(greatest_id, id_bound);
       session_.Commit({PutTenant(tenant)});
+      if (IsStub(tenant)) continue;
+      const std::string greatest_id = std::max(records_.greatest_archived_ids[name], id_bound);
       session_.Commit({PutGreatestArchivedId(name, greatest_id)});
       KL_CO_RETURN_IF_ERROR(co_await AdoptFutureIds(tenant, greatest_id));
     }
@@ -123,10 +129,8 @@ class Reconciliation {
       session_.Commit({DeleteJobRecord(job)});
       co_return absl::OkStatus();
     }
-    if (!HasOutcome(job) && job.results().empty())
-      KL_CO_RETURN_IF_ERROR(co_await AdoptResults(job));
-    records_.jobs.push_back(std::move(job));
-    co_return absl::OkStatus();
+    if (HasOutcome(job) || !job.results().empty()) co_return absl::OkStatus();
+    co_return co_await AdoptResults(job);
   }
 
   // The job may have succeeded just before the loss, after which its inputs were deleted. An
@@ -161,15 +165,20 @@ class Reconciliation {
 
 }  // namespace
 
-Task<absl::StatusOr<CellRecords>> TakeOverCell(Runtime& runtime, const v1::NodeConfig& config,
-                                               metadata::CellSession& session,
-                                               store::ObjectStore& stores, uint64_t& min_epoch) {
-  KL_CO_ASSIGN_OR_RETURN(
-      CellRecords records,
-      co_await RunOnPool(runtime, Pool::kHashing, [snapshot = session.TakeSnapshot()] {
-        return ParseCellRecords(snapshot);
-      }));
-  v1::CellRecord& cell = records.cell;
+Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,
+                                                         metadata::Snapshot snapshot) {
+  return RunOnPool(runtime, Pool::kHashing, [snapshot = std::move(snapshot)]() mutable {
+    return PartitionRecords(std::move(snapshot));
+  });
+}
+
+Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
+                                                      const v1::NodeConfig& config,
+                                                      metadata::CellSession& session,
+                                                      store::ObjectStore& stores,
+                                                      uint64_t& min_epoch) {
+  metadata::Snapshot snapshot = session.TakeSnapshot();
+  KL_CO_ASSIGN_OR_RETURN(v1::CellRecord cell, ParseCellRecord(snapshot));
   const bool is_recovered = cell.recovery_marker() != session.GetRecoveryMarker();
   // An empty etcd may be a replacement for a lost one.
   const bool needs_backup = is_recovered || cell.store_groups().empty();
@@ -193,15 +202,20 @@ Task<absl::StatusOr<CellRecords>> TakeOverCell(Runtime& runtime, const v1::NodeC
   if (is_backup_newer) cell = backup;
   if (is_backup_newer || is_recovered) {
     stores.SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+    KL_CO_ASSIGN_OR_RETURN(CellRecords records, ParseCellRecords(snapshot));
     KL_CO_RETURN_IF_ERROR(
         co_await Reconciliation(runtime, session, stores, records).Run(config.node().cell()));
+    snapshot = co_await session.ReadSnapshot();
     LogEvent(LogLevel::kWarning, "metadata_reconciled", {{"epoch", session.GetEpoch()}});
   }
+  KL_CO_ASSIGN_OR_RETURN(PartitionedRecords records,
+                         co_await PartitionOnPool(runtime, std::move(snapshot)));
   // The cell record comes last, so that the next term repeats an interrupted reconciliation.
   // Otherwise CellRegistry repeats the comparison once the stores respond.
   if (read.ok()) cell.set_epoch(session.GetEpoch());
   cell.set_recovery_marker(session.GetRecoveryMarker());
   session.Commit({PutCell(cell)});
+  records.owned.cell = std::move(cell);
   co_await session.WaitUntilDurable();
   co_return records;
 }

@@ -14,8 +14,14 @@ namespace keylease::coordinator {
 //
 // Returns the records once every change to them is durable. If the stores show that the session's
 // epoch has been used before, it fails and raises `min_epoch` for the next campaign.
-Task<absl::StatusOr<CellRecords>> TakeOverCell(Runtime& runtime, const v1::NodeConfig& config,
-                                               metadata::CellSession& session,
-                                               store::ObjectStore& stores, uint64_t& min_epoch);
+Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
+                                                      const v1::NodeConfig& config,
+                                                      metadata::CellSession& session,
+                                                      store::ObjectStore& stores,
+                                                      uint64_t& min_epoch);
+
+// Runs PartitionRecords off the loop, whose heartbeats it would delay.
+Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,
+                                                         metadata::Snapshot snapshot);
 
 }  // namespace keylease::coordinator

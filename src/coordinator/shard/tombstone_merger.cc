@@ -42,8 +42,10 @@ Task<void> TombstoneMerger::RunPasses() {
       const uint64_t window_ms = tenant.settings().submission_window_s() * 1000;
       v1::WatermarkRecord& record = table_.GetWatermark(name);
       if (window_ms != 0) {
-        const bool has_new_offset = ObserveClock(window_ms, record);
-        if (RaiseWatermark(window_ms, record) || has_new_offset) table_.SaveWatermark(name);
+        const uint64_t cell_time_ms = GetTenantTimeMs(context_, tenant);
+        const bool has_new_offset = ObserveClock(window_ms, cell_time_ms, record);
+        if (RaiseWatermark(window_ms, cell_time_ms, record) || has_new_offset)
+          table_.SaveWatermark(name);
       }
       if (GetMergedEnd(record) >= record.watermark()) continue;
       co_await context_.session.WaitUntilDurable();
@@ -58,8 +60,8 @@ Task<void> TombstoneMerger::RunPasses() {
 // A watermark in the future would refuse every new batch, and cannot be lowered. So the time is
 // the cell time, which is never fast, plus the least offset of the wall clock over a whole window.
 // It is ahead only if the wall clock has been ahead for that long.
-bool TombstoneMerger::ObserveClock(uint64_t window_ms, v1::WatermarkRecord& record) const {
-  const uint64_t cell_time_ms = context_.session.GetCellTimeMs();
+bool TombstoneMerger::ObserveClock(uint64_t window_ms, uint64_t cell_time_ms,
+                                   v1::WatermarkRecord& record) const {
   const auto offset_ms =
       static_cast<int64_t>(context_.runtime.GetUnixMilliseconds() - cell_time_ms);
   const uint64_t start_ms = record.period_start_cell_time_ms();
@@ -73,12 +75,12 @@ bool TombstoneMerger::ObserveClock(uint64_t window_ms, v1::WatermarkRecord& reco
   return true;
 }
 
-bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, v1::WatermarkRecord& record) const {
+bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, uint64_t cell_time_ms,
+                                     v1::WatermarkRecord& record) const {
   if (!record.has_previous_clock_offset_ms()) return false;
   const uint64_t now_ms = std::min<uint64_t>(
       context_.runtime.GetUnixMilliseconds(),
-      context_.session.GetCellTimeMs() +
-          std::min(record.previous_clock_offset_ms(), record.period_clock_offset_ms()));
+      cell_time_ms + std::min(record.previous_clock_offset_ms(), record.period_clock_offset_ms()));
   if (window_ms > now_ms) return false;
   const uint64_t step_ms = std::min(window_ms / kStepsPerWindow, kMaxStepMs);
   // Without tombstones to merge, nothing is refused.

@@ -122,7 +122,7 @@ class GatewayService final : public grpc::Service {
 
   // It neither reads the request nor uses a quota.
   static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& call) {
-    KL_CO_RETURN_IF_ERROR(call.backend.CheckLinks());
+    KL_CO_RETURN_IF_ERROR(call.backend.CheckLinks(call.caller.name));
     co_return SerializeResponse(v1::PingResponse(), {});
   }
 

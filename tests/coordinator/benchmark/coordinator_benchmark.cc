@@ -48,8 +48,8 @@ v1::ObjectReference MakeReference(std::string name) {
 
 class Worker {
  public:
-  Worker(Runtime& runtime, std::vector<Endpoint> coordinators)
-      : link_(runtime, std::move(coordinators),
+  Worker(Runtime& runtime, const v1::NodeConfig& config)
+      : link_(runtime, GetCoordinatorEndpoints(config, kMainShard),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this), [] {}}) {}
 
  private:
@@ -76,10 +76,9 @@ class Worker {
 
 class Gateway {
  public:
-  Gateway(Runtime& runtime, std::vector<Endpoint> coordinators,
-          const std::vector<v1::JobHeader>& headers, size_t client_count)
-      : runtime_(runtime),
-        client_(runtime, std::move(coordinators), [](const auto& /*update*/) {}) {
+  Gateway(Runtime& runtime, const v1::NodeConfig& config, const std::vector<v1::JobHeader>& headers,
+          size_t client_count)
+      : runtime_(runtime), client_(runtime, config, [](const auto& /*update*/) {}) {
     for (size_t index = 0; index < client_count; ++index) {
       tasks_.Spawn(RunClient(headers[index % headers.size()]));
     }
@@ -139,7 +138,7 @@ struct Peer {
 void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t worker_count,
                   std::chrono::seconds duration) {
   deployment::LocalClusterOptions options;
-  options.settings.set_shard_count(shard_count);
+  options.shard_count = shard_count;
   const TestCluster cluster(options);
   std::vector<v1::JobHeader> headers;
   for (size_t index = 0; index < kTenantCount; ++index) {
@@ -149,18 +148,18 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
   for (const Role role : {Role::kWorker, Role::kGateway}) {
     ThrowIfError(cluster.GetProcesses().StopNodes(ListNodeNames(cluster, role)));
   }
-  std::vector<Endpoint> coordinators;
+  v1::NodeConfig config;
   for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes(Role::kCoordinator)) {
-    coordinators.push_back(GetEndpoint(node));
+    *config.add_peers() = node;
   }
   std::list<Peer<Worker>> workers;
   for (size_t index = 0; index < worker_count; ++index) {
-    workers.emplace_back(cluster, Identity{Role::kWorker, fmt::format("w{}", index)}, coordinators);
+    workers.emplace_back(cluster, Identity{Role::kWorker, fmt::format("w{}", index)}, config);
   }
   std::list<Peer<Gateway>> gateways;
   for (size_t index = 0; index < kGatewayCount; ++index) {
-    gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)},
-                          coordinators, headers, concurrent_job_count / kGatewayCount);
+    gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)}, config,
+                          headers, concurrent_job_count / kGatewayCount);
   }
   const auto take_latencies = [&] {
     std::vector<double> latencies_s;

@@ -1,0 +1,222 @@
+#include "coordinator/remote_scheduler_link.h"
+
+#include <bit>
+#include <set>
+
+#include "base/status.h"
+#include "plan/plan.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+// An admission reserves nothing, so similar jobs can share the scheduler's decision for this long.
+// The scheduler's work then does not grow with the number of refusals.
+constexpr Duration kAdmissionDecisionLifetime = std::chrono::milliseconds(50);
+constexpr Duration kDefinitionCheckInterval = std::chrono::seconds(1);
+
+scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
+  scheduler::JobCompletion completion{
+      .tenant = std::move(*message.mutable_tenant()),
+      .job_id = std::move(*message.mutable_job_id()),
+      .status = FromErrorProto(message.error()),
+      .has_losing_attempts = message.has_losing_attempts(),
+      .result_content = std::move(*message.mutable_result_content())};
+  std::ranges::move(*message.mutable_results(), std::back_inserter(completion.results));
+  std::ranges::move(*message.mutable_traces(), std::back_inserter(completion.traces));
+  return completion;
+}
+
+}  // namespace
+
+RemoteSchedulerLink::RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators)
+    : runtime_(runtime),
+      link_(runtime, std::move(coordinators),
+            {.on_attach = [this] { HandleAttach(); },
+             .on_message = std::bind_front(&RemoteSchedulerLink::HandleMessage, this),
+             .on_detach = [this] { HandleDetach(); }}) {
+  tasks_.Spawn(
+      RunPeriodically(runtime, kDefinitionCheckInterval, [this] { RemoveFreedDefinitions(); }));
+}
+
+void RemoteSchedulerLink::WatchStoreGroups(StoreGroupHandler handler) {
+  handle_store_groups_ = std::move(handler);
+  if (handle_store_groups_) handle_store_groups_(store_groups_);
+}
+
+void RemoteSchedulerLink::HandleAttach() {
+  for (const auto& [tenant, weight] : weights_) SendWeight(tenant, weight);
+  for (const auto& [tenant, generation] : minimum_generations_)
+    SendMinimumGeneration(tenant, generation);
+  for (auto& [key, job] : open_jobs_) SendJob(job);
+  attached_.NotifyAll();
+}
+
+void RemoteSchedulerLink::HandleMessage(v1::SchedulerToShard& message) {
+  if (!message.store_groups().empty()) {
+    store_groups_.assign(message.store_groups().begin(), message.store_groups().end());
+    if (handle_store_groups_) handle_store_groups_(store_groups_);
+  }
+  for (v1::JobCompletion& received : *message.mutable_completions()) {
+    scheduler::JobCompletion completion = ParseCompletion(received);
+    const auto job = open_jobs_.extract({completion.tenant, completion.job_id});
+    if (job.empty()) continue;
+    completion.has_losing_attempts |= job.mapped().send_count > 1;
+    handle_completion_(std::move(completion));
+  }
+  for (v1::SchedulerResponse& response : *message.mutable_responses()) {
+    const auto call = pending_calls_.extract(response.id());
+    if (!call.empty()) call.mapped().SetValue(std::move(response));
+  }
+}
+
+void RemoteSchedulerLink::HandleDetach() {
+  definitions_.clear();
+  for (const auto& [id, call] : std::exchange(pending_calls_, {})) call.SetValue(std::nullopt);
+}
+
+Task<RemoteSchedulerLink::Response> RemoteSchedulerLink::CallScheduler(v1::SchedulerCall call) {
+  if (!link_.IsAttached()) co_return std::nullopt;
+  Future<Response> response(runtime_);
+  call.set_id(next_id_++);
+  pending_calls_.emplace_hint(pending_calls_.end(), call.id(), response.GetPromise());
+  AddCall() = std::move(call);
+  co_return co_await response;
+}
+
+RemoteSchedulerLink::Definition& RemoteSchedulerLink::SendDefinition(
+    const std::shared_ptr<const v1::Plan>& plan,
+    const std::shared_ptr<const v1::Manifest>& manifest) {
+  Definition& definition = definitions_[{plan.get(), manifest.get()}];
+  if (!definition.plan.expired() && !definition.manifest.expired()) return definition;
+  // If a freed message had this address, its identifier is reused, which replaces it.
+  definition = {definition.id != 0 ? definition.id : next_id_++, plan, manifest};
+  v1::SchedulerCall& call = AddCall();
+  call.set_definition_id(definition.id);
+  *call.mutable_add_definition()->mutable_plan() = *plan;
+  *call.mutable_add_definition()->mutable_manifest() = *manifest;
+  return definition;
+}
+
+void RemoteSchedulerLink::RemoveFreedDefinitions() {
+  std::set<uint64_t> ids;
+  std::erase_if(definitions_, [&](const auto& entry) {
+    const Definition& definition = entry.second;
+    return (definition.plan.expired() || definition.manifest.expired()) &&
+           ids.insert(definition.id).second;
+  });
+  for (const uint64_t id : ids) {
+    v1::SchedulerCall& call = AddCall();
+    call.set_definition_id(id);
+    call.mutable_remove_definition();
+  }
+}
+
+void RemoteSchedulerLink::SendJob(OpenJob& job) {
+  ++job.send_count;
+  const uint64_t definition_id = SendDefinition(job.submission.plan, job.submission.manifest).id;
+  v1::SchedulerCall& call = AddCall();
+  call.set_definition_id(definition_id);
+  *call.mutable_add_job()->mutable_record() = *job.submission.record;
+  call.mutable_add_job()->set_input_content(std::exchange(job.submission.input_content, {}));
+}
+
+void RemoteSchedulerLink::SendWeight(const std::string& tenant, double weight) {
+  v1::SchedulerCall::SetTenantWeight& call = *AddCall().mutable_set_tenant_weight();
+  call.set_tenant(tenant);
+  call.set_weight(weight);
+}
+
+void RemoteSchedulerLink::SendMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  v1::MinimumGeneration& call = *AddCall().mutable_set_minimum_generation();
+  call.set_tenant(tenant);
+  call.set_generation(generation);
+}
+
+void RemoteSchedulerLink::Reset(CompletionHandler handle_completion) {
+  if (link_.IsAttached() && !open_jobs_.empty()) AddCall().mutable_remove_all_jobs();
+  open_jobs_.clear();
+  weights_.clear();
+  minimum_generations_.clear();
+  handle_completion_ = std::move(handle_completion);
+}
+
+void RemoteSchedulerLink::SetTenantWeight(const std::string& tenant, double weight) {
+  weights_[tenant] = weight;
+  if (link_.IsAttached()) SendWeight(tenant, weight);
+}
+
+Task<absl::Status> RemoteSchedulerLink::CheckAdmission(
+    const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+    const std::shared_ptr<const v1::Manifest>& manifest) {
+  if (!IsResponsive()) co_return absl::OkStatus();
+  const int size_class = std::bit_width(plan::GetChunkCount(*plan, header.record_count()));
+  Definition& definition = SendDefinition(plan, manifest);
+  const AdmissionDecision& decision = definition.decisions[size_class];
+  if (runtime_.GetTime() < decision.expiry_time) co_return decision.status;
+
+  v1::SchedulerCall call;
+  call.set_definition_id(definition.id);
+  *call.mutable_check_admission() = header;
+  const Response response = co_await CallScheduler(std::move(call));
+  if (!response || !link_.IsAttached()) co_return absl::OkStatus();
+  absl::Status status = FromErrorProto(response->error());
+  // Any other error may be specific to this record count.
+  if (status.ok() || HasErrorCode(status, ErrorCode::kOverloaded)) {
+    SendDefinition(plan, manifest).decisions[size_class] = {
+        status, runtime_.GetTime() + kAdmissionDecisionLifetime};
+  }
+  co_return status;
+}
+
+void RemoteSchedulerLink::AddJob(scheduler::JobSubmission submission) {
+  JobKey key = GetJobKey(submission.record->header());
+  const auto [job, is_new] = open_jobs_.try_emplace(std::move(key), std::move(submission));
+  if (is_new && link_.IsAttached()) SendJob(job->second);
+}
+
+Task<std::optional<scheduler::JobCompletion>> RemoteSchedulerLink::RemoveJob(
+    const v1::JobHeader& header) {
+  const auto job = open_jobs_.extract(GetJobKey(header));
+  if (job.empty()) co_return std::nullopt;
+  v1::SchedulerCall call;
+  *call.mutable_remove_job() = header;
+  Response response = co_await CallScheduler(std::move(call));
+  if (!response || !response->has_removed_job()) co_return std::nullopt;
+  scheduler::JobCompletion completion = ParseCompletion(*response->mutable_removed_job());
+  completion.has_losing_attempts |= job.mapped().send_count > 1;
+  co_return completion;
+}
+
+Task<JobProgress> RemoteSchedulerLink::GetJobProgress(const v1::JobHeader& header) {
+  if (!IsResponsive() || !open_jobs_.contains(GetJobKey(header))) co_return JobProgress();
+  v1::SchedulerCall call;
+  *call.mutable_get_job_progress() = header;
+  const Response response = co_await CallScheduler(std::move(call));
+  if (!response) co_return JobProgress();
+  co_return JobProgress{response->is_running(),
+                        {response->traces().begin(), response->traces().end()}};
+}
+
+Task<void> RemoteSchedulerLink::PrefetchGeneration(std::shared_ptr<const v1::Manifest> manifest,
+                                                   v1::ObjectReference reference) {
+  v1::SchedulerCall call;
+  *call.mutable_prefetch_generation()->mutable_manifest() = *manifest;
+  *call.mutable_prefetch_generation()->mutable_reference() = std::move(reference);
+  co_await CallScheduler(std::move(call));
+}
+
+void RemoteSchedulerLink::SetMinimumGeneration(const std::string& tenant, uint64_t generation) {
+  minimum_generations_[tenant] = generation;
+  if (link_.IsAttached()) SendMinimumGeneration(tenant, generation);
+}
+
+Task<void> RemoteSchedulerLink::WaitForMinimumGeneration(std::string tenant) {
+  v1::SchedulerCall call;
+  call.set_wait_for_minimum_generation(std::move(tenant));
+  while (!co_await CallScheduler(call)) {
+    while (!link_.IsAttached()) co_await attached_.Wait();
+  }
+}
+
+}  // namespace keylease::coordinator

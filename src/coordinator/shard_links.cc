@@ -1,0 +1,115 @@
+#include "coordinator/shard_links.h"
+
+#include "base/status.h"
+
+namespace keylease::coordinator {
+namespace {
+
+void FormatCompletion(scheduler::JobCompletion completion, v1::JobCompletion& message) {
+  message.set_tenant(std::move(completion.tenant));
+  message.set_job_id(std::move(completion.job_id));
+  if (!completion.status.ok()) *message.mutable_error() = ToErrorProto(completion.status);
+  for (v1::ObjectReference& result : completion.results) *message.add_results() = std::move(result);
+  for (v1::TaskTrace& trace : completion.traces) *message.add_traces() = std::move(trace);
+  message.set_has_losing_attempts(completion.has_losing_attempts);
+  message.set_result_content(std::move(completion.result_content));
+}
+
+template <typename Message>
+std::shared_ptr<const Message> MoveToShared(Message* message) {
+  return std::make_shared<const Message>(std::move(*message));
+}
+
+}  // namespace
+
+ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::CellRecord& cell)
+    : dispatcher_(dispatcher),
+      store_groups_(cell.store_groups()),
+      links_(runtime, {.on_attach = std::bind_front(&ShardLinks::StartSession, this),
+                       .on_message =
+                           [this](Links::Peer& link, v1::ShardToScheduler& message) {
+                             Session& session = sessions_.at(&link);
+                             for (auto& call : *message.mutable_calls())
+                               HandleCall(link, session, call);
+                           },
+                       .on_detach = [this](Links::Peer& link) { sessions_.erase(&link); }}) {}
+
+void ShardLinks::SetCell(const v1::CellRecord& cell) {
+  store_groups_ = cell.store_groups();
+  for (Links::Peer& link : links_.GetPeers()) {
+    *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
+  }
+}
+
+void ShardLinks::StartSession(Links::Peer& link) {
+  ResetJobs(link, sessions_.try_emplace(&link, dispatcher_).first->second);
+  *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
+}
+
+void ShardLinks::ResetJobs(Links::Peer& link, Session& session) {
+  session.scheduler.Reset([&link](scheduler::JobCompletion completion) {
+    FormatCompletion(std::move(completion), *link.stream.GetOutbox().add_completions());
+  });
+}
+
+void ShardLinks::HandleCall(Links::Peer& link, Session& session, v1::SchedulerCall& call) {
+  if ((call.has_add_job() || call.has_check_admission()) &&
+      !session.definitions.contains(call.definition_id())) {
+    return link.stream.Close(MakeError(ErrorCode::kInternal, "a call names an unknown definition"));
+  }
+  switch (call.operation_case()) {
+    case v1::SchedulerCall::kAddDefinition:
+      session.definitions[call.definition_id()] = {
+          MoveToShared(call.mutable_add_definition()->mutable_plan()),
+          MoveToShared(call.mutable_add_definition()->mutable_manifest())};
+      return;
+    case v1::SchedulerCall::kRemoveDefinition:
+      session.definitions.erase(call.definition_id());
+      return;
+    case v1::SchedulerCall::kAddJob: {
+      const Definition& definition = session.definitions.at(call.definition_id());
+      return session.scheduler.AddJob(
+          {MoveToShared(call.mutable_add_job()->mutable_record()), definition.plan,
+           definition.manifest, std::move(*call.mutable_add_job()->mutable_input_content())});
+    }
+    case v1::SchedulerCall::kRemoveAllJobs:
+      return ResetJobs(link, session);
+    case v1::SchedulerCall::kSetMinimumGeneration:
+      return session.scheduler.SetMinimumGeneration(call.set_minimum_generation().tenant(),
+                                                    call.set_minimum_generation().generation());
+    case v1::SchedulerCall::kSetTenantWeight:
+      return session.scheduler.SetTenantWeight(call.set_tenant_weight().tenant(),
+                                               call.set_tenant_weight().weight());
+    default:
+      return session.calls.Spawn(Respond(link, session, std::move(call)));
+  }
+}
+
+Task<void> ShardLinks::Respond(Links::Peer& link, Session& session, v1::SchedulerCall call) {
+  SchedulerLink& scheduler = session.scheduler;
+  v1::SchedulerResponse response;
+  response.set_id(call.id());
+  if (call.has_check_admission()) {
+    const Definition definition = session.definitions.at(call.definition_id());
+    const absl::Status status = co_await scheduler.CheckAdmission(
+        call.check_admission(), definition.plan, definition.manifest);
+    if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
+  } else if (call.has_remove_job()) {
+    if (auto completion = co_await scheduler.RemoveJob(call.remove_job())) {
+      FormatCompletion(*std::move(completion), *response.mutable_removed_job());
+    }
+  } else if (call.has_get_job_progress()) {
+    const JobProgress progress = co_await scheduler.GetJobProgress(call.get_job_progress());
+    response.set_is_running(progress.is_running);
+    response.mutable_traces()->Add(progress.traces.begin(), progress.traces.end());
+  } else if (call.has_prefetch_generation()) {
+    co_await scheduler.PrefetchGeneration(
+        MoveToShared(call.mutable_prefetch_generation()->mutable_manifest()),
+        call.prefetch_generation().reference());
+  } else if (call.has_wait_for_minimum_generation()) {
+    co_await scheduler.WaitForMinimumGeneration(call.wait_for_minimum_generation());
+  }
+  *link.stream.GetOutbox().add_responses() = std::move(response);
+}
+
+}  // namespace keylease::coordinator

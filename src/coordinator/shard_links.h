@@ -1,0 +1,55 @@
+// The scheduler's end of the links of the other shards. remote_scheduler_link.h has the other end.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "coordinator/dispatcher.h"
+#include "coordinator/peer_set.h"
+#include "keylease/v1/shard.pb.h"
+
+namespace keylease::coordinator {
+
+// It does not know which coordinator leads a shard: a deposed one only wastes workers' time, since
+// it can commit no completion. Not thread-safe.
+class ShardLinks {
+ public:
+  // `cell` must be durable.
+  ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::CellRecord& cell);
+
+  void Attach(net::Connection connection) { links_.Attach(std::move(connection)); }
+  bool IsResponsive(const std::string& coordinator) { return links_.IsResponsive(coordinator); }
+  // Call it before any worker learns of the cell's store groups.
+  void SetCell(const v1::CellRecord& cell);
+
+ private:
+  using Links = PeerSet<v1::ShardToScheduler, v1::SchedulerToShard>;
+
+  struct Definition {
+    std::shared_ptr<const v1::Plan> plan;
+    std::shared_ptr<const v1::Manifest> manifest;
+  };
+  struct Session {
+    explicit Session(Dispatcher& dispatcher) : scheduler(dispatcher) {}
+
+    LocalSchedulerLink scheduler;
+    absl::flat_hash_map<uint64_t, Definition> definitions;
+    TaskGroup calls;
+  };
+
+  void StartSession(Links::Peer& link);
+  static void ResetJobs(Links::Peer& link, Session& session);
+  static void HandleCall(Links::Peer& link, Session& session, v1::SchedulerCall& call);
+  static Task<void> Respond(Links::Peer& link, Session& session, v1::SchedulerCall call);
+
+  Dispatcher& dispatcher_;
+  google::protobuf::RepeatedPtrField<v1::StoreGroup> store_groups_;
+  // Declared before the links, so that no session's destructor runs while a link can use it.
+  std::map<const Links::Peer*, Session> sessions_;
+  Links links_;
+};
+
+}  // namespace keylease::coordinator

@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
+
+#include "absl/status/statusor.h"
 
 namespace keylease::cli {
 
@@ -17,5 +20,8 @@ std::string FormatDuration(double seconds);
 
 // As in "2027-01-08T01:33:57Z".
 std::string FormatUnixMilliseconds(uint64_t unix_ms);
+// Parses such a time, or a date, which starts at midnight UTC. `option_name` is for the error.
+absl::StatusOr<uint64_t> ParseUnixMilliseconds(std::string_view option_name,
+                                               const std::string& text);
 
 }  // namespace keylease::cli

@@ -1,4 +1,4 @@
-// `keylease circuit compile|register|list`.
+// `keylease circuit compile|register|list|show|delete`.
 #include <fmt/format.h>
 
 #include "apps/keylease/commands.h"
@@ -6,6 +6,7 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/status.h"
+#include "client/circuit_service.h"
 #include "compiler/compiler.h"
 #include "compiler/report.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 struct CircuitOptions : SessionOptions {
   std::string path;
+  std::string name;
   std::string parameters = "auto";
   uint64_t record_count = 0;
   std::string format = "text";
@@ -66,6 +68,31 @@ CommandResult RunList(const SessionOptions& options) {
   return output;
 }
 
+CommandResult RunShow(const CircuitOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const std::string json, session.client->GetCircuit(options.name));
+  return CommandOutput{{{"name", options.name},
+                        {"circuit_digest", EncodeHex(ComputeDigest(json))},
+                        {"circuit", Json::parse(json, nullptr, /*allow_exceptions=*/false)}},
+                       json};
+}
+
+CommandResult RunDelete(const CircuitOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_RETURN_IF_ERROR(client::DeleteCircuit(session.client->GetGatewayPool(), options.name));
+  return CommandOutput{{{"name", options.name}, {"deleted", true}},
+                       fmt::format("Deleted {}.\n", options.name)};
+}
+
+Command<CircuitOptions> AddNameCommand(CommandRegistry& registry, const std::string& name,
+                                       const std::string& description,
+                                       CommandResult (*run)(const CircuitOptions&)) {
+  const auto command = registry.AddCommand("circuit", name, description, run);
+  command.app.add_option("NAME", command.options.name, "The circuit's name")->required();
+  AddSessionOptions(command.app, command.options);
+  return command;
+}
+
 }  // namespace
 
 void RegisterCircuitCommands(CommandRegistry& registry) {
@@ -91,6 +118,8 @@ void RegisterCircuitCommands(CommandRegistry& registry) {
     app.add_option("FILE", options.path, "The circuit's JSON file")->required();
     AddSessionOptions(app, options);
   }
+  AddNameCommand(registry, "show", "Print a registered circuit", RunShow);
+  AddNameCommand(registry, "delete", "Delete a circuit's name and its versions", RunDelete);
   auto [app, options] = registry.AddCommand("circuit", "list", "List registered circuits", RunList);
   AddSessionOptions(app, options);
 }

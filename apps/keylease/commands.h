@@ -11,6 +11,8 @@ void RegisterBatchCommands(CommandRegistry& registry);
 void RegisterJobCommands(CommandRegistry& registry);
 void RegisterClusterCommands(CommandRegistry& registry);
 void RegisterTenantCommands(CommandRegistry& registry);
+// Requires the group of RegisterTenantCommands.
+void RegisterAuditCommands(CommandRegistry& registry);
 
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "absl/time/time.h"
+#include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/tenant/job_report.h"
 #include "apps/keylease/tenant/result_file.h"
@@ -12,9 +12,6 @@
 
 namespace keylease::cli {
 namespace {
-
-// A job identifier has 48 bits of time.
-constexpr int64_t kMaxJobUnixMilliseconds = (int64_t{1} << 48) - 1;
 
 struct JobOptions : SessionOptions {
   std::string job_id;
@@ -108,25 +105,10 @@ struct ListOptions : SessionOptions {
   std::string since;
 };
 
-// Parses a time such as 2027-01-08T09:30:00Z, or a date, which starts at midnight UTC.
-absl::StatusOr<uint64_t> ParseUnixMilliseconds(const std::string& text) {
-  absl::Time time;
-  for (const char* format : {absl::RFC3339_full, "%Y-%m-%d"}) {
-    if (absl::ParseTime(format, text, &time, nullptr)) {
-      return std::clamp<int64_t>(absl::ToUnixMillis(time), 0, kMaxJobUnixMilliseconds);
-    }
-  }
-  return MakeError(
-      ErrorCode::kInvalidArgument,
-      fmt::format("--since is {}, but must be a date such as 2027-01-08 or a time such "
-                  "as 2027-01-08T09:30:00Z",
-                  QuoteText(text)));
-}
-
 CommandResult RunList(const ListOptions& options) {
   client::JobFilter filter = options.filter;
   if (!options.since.empty()) {
-    KL_ASSIGN_OR_RETURN(filter.since_unix_ms, ParseUnixMilliseconds(options.since));
+    KL_ASSIGN_OR_RETURN(filter.since_unix_ms, ParseUnixMilliseconds("--since", options.since));
   }
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs,

@@ -11,6 +11,7 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterJobCommands(registry);
   keylease::cli::RegisterClusterCommands(registry);
   keylease::cli::RegisterTenantCommands(registry);
+  keylease::cli::RegisterAuditCommands(registry);
   registry.AddExternalCommand("bench", "Measure throughput and latency", "keylease-bench");
   registry.AddExternalCommand("capacity", "Estimate the workers that a workload needs",
                               "keylease-bench");

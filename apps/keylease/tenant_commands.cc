@@ -8,6 +8,7 @@
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
 #include "base/status.h"
+#include "base/tenant_id.h"
 #include "deployment/tenants.h"
 
 namespace keylease::cli {
@@ -25,6 +26,7 @@ struct TenantOptions {
   std::vector<std::string> serials;
   bool revoke_all = false;
   uint32_t shard_index = 0;
+  bool is_confirmed = false;
 };
 
 CommandOutput DescribeHome(const TenantOptions& options, const std::string& serial) {
@@ -42,7 +44,8 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
   });
   const v1::TenantSettings& settings = tenant.settings();
   return {
-      {"name", tenant.name()},
+      {"name", GetNameOfTenant(tenant.name())},
+      {"tenant_id", tenant.name()},
       {"generation", tenant.current().identity().generation()},
       {"circuit_count", tenant.circuits_size()},
       {"weight", settings.has_weight() ? Json(settings.weight()) : Json()},
@@ -55,6 +58,7 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"key_quota_bytes", settings.key_quota_bytes()},
       {"circuit_quota_bytes", settings.circuit_quota_bytes()},
       {"submission_window_s", settings.submission_window_s()},
+      {"audit_retention_s", settings.audit_retention_s()},
       {"serials", serials}};
 }
 
@@ -94,7 +98,7 @@ CommandResult RunIssueCertificate(const TenantOptions& options) {
 CommandResult RunUpdate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   v1::UpdateTenantRequest request;
-  request.set_name(options.name);
+  KL_ASSIGN_OR_RETURN(*request.mutable_name(), FindTenantId(cluster->GetDirectory(), options.name));
   *request.mutable_settings() = options.settings;
   KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, cluster->UpdateTenant(request));
   const Json json = DescribeTenant(*cluster, tenant);
@@ -115,10 +119,25 @@ CommandResult RunRevoke(const TenantOptions& options) {
 
 CommandResult RunMove(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  KL_RETURN_IF_ERROR(cluster->MoveTenant(options.name, options.shard_index));
+  KL_ASSIGN_OR_RETURN(const std::string tenant_id,
+                      FindTenantId(cluster->GetDirectory(), options.name));
+  KL_RETURN_IF_ERROR(cluster->MoveTenant(tenant_id, options.shard_index));
   return CommandOutput{
       {{"tenant", options.name}, {"shard", options.shard_index}},
       fmt::format("Tenant {} is in shard {}\n", options.name, options.shard_index)};
+}
+
+CommandResult RunDelete(const TenantOptions& options) {
+  if (!options.is_confirmed) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this permanently deletes the tenant's jobs, results, keys and circuits; "
+                     "confirm it with --yes");
+  }
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_RETURN_IF_ERROR(DeleteTenant(*cluster, options.name));
+  return CommandOutput{
+      {{"tenant", options.name}, {"deleted", true}},
+      fmt::format("Deleted tenant {}. Its audit log and usage remain.\n", options.name)};
 }
 
 CommandResult RunList(const TenantOptions& options) {
@@ -185,6 +204,10 @@ void AddSettingsOptions(const Command<TenantOptions>& command) {
       [settings](uint32_t seconds) { settings->set_submission_window_s(seconds); },
       "Seconds after its encryption for which a batch can be submitted (default 7 days; 0: no "
       "limit, and every deleted job keeps its own tombstones)");
+  command.app.add_option_function<uint32_t>(
+      "--audit-retention",
+      [settings](uint32_t seconds) { settings->set_audit_retention_s(seconds); },
+      "Seconds after which audit events are deleted (default 6 years; 0: never)");
 }
 
 }  // namespace
@@ -217,6 +240,11 @@ void RegisterTenantCommands(CommandRegistry& registry) {
       AddTenantCommand(registry, "revoke", "Revoke a tenant's certificates", RunRevoke);
   revoke.app.add_option("--serial", revoke.options.serials, "Serial numbers to revoke");
   revoke.app.add_flag("--all", revoke.options.revoke_all, "Revoke every certificate issued so far");
+
+  const auto deletion = AddTenantCommand(
+      registry, "delete", "Delete a tenant with its jobs, keys and circuits", RunDelete);
+  deletion.app.add_flag("--yes", deletion.options.is_confirmed,
+                        "Confirm that this cannot be undone");
 }
 
 }  // namespace keylease::cli

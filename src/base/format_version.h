@@ -26,7 +26,8 @@ inline constexpr uint32_t kJobPartVersion = 1;
 
 // Records in etcd. The leader record has its version in src/metadata/campaign.cc.
 inline constexpr uint32_t kJobRecordVersion = 1;
-inline constexpr uint32_t kTenantRecordVersion = 1;
+// Version 2 added deleted tenants, whose certificates an older reader would accept.
+inline constexpr uint32_t kTenantRecordVersion = 2;
 inline constexpr uint32_t kCellRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/digest.h"
+#include "base/tenant_id.h"
 
 namespace keylease {
 
-std::string GetCircuitName(std::string_view tenant, std::string_view digest) {
-  return fmt::format("tenants/{}/circuits/{}", tenant, EncodeHex(digest));
+std::string GetCircuitName(std::string_view tenant, std::string_view digest,
+                           uint64_t deletion_count) {
+  const std::string name = fmt::format("tenants/{}/circuits/{}", tenant, EncodeHex(digest));
+  return deletion_count == 0 ? name : fmt::format("{}-{}", name, deletion_count);
 }
 
 std::string GetPlanName(std::string_view tenant, std::string_view digest) {
@@ -61,6 +64,10 @@ std::string GetJobRecordPrefix(std::string_view tenant) {
 std::string GetTenantPrefix(std::string_view tenant) { return fmt::format("tenants/{}/", tenant); }
 
 std::string GetAuditPrefix(std::string_view tenant) { return fmt::format("audit/{}/", tenant); }
+
+bool IsCatalogObject(std::string_view name) {
+  return name.starts_with(GetTenantPrefix(kCatalogTenantId));
+}
 
 std::string GetPrefixEnd(std::string_view prefix) {
   std::string end(prefix);

@@ -1,13 +1,16 @@
 // The names of objects in the stores. Every argument must have been validated.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
 namespace keylease {
 
 // `digest`, `key_digest` and `secret_key_id` are raw bytes.
-std::string GetCircuitName(std::string_view tenant, std::string_view digest);
+// A circuit's name with a `deletion_count`, as in TenantRecord, starts with its name without one.
+std::string GetCircuitName(std::string_view tenant, std::string_view digest,
+                           uint64_t deletion_count = 0);
 std::string GetPlanName(std::string_view tenant, std::string_view digest);
 
 // Covers every object of one secret key: keys, their manifest entries and manifests.
@@ -39,6 +42,7 @@ std::string GetJobRecordPrefix(std::string_view tenant);
 // Covers every object of the tenant except its inputs and its audit log.
 std::string GetTenantPrefix(std::string_view tenant);
 std::string GetAuditPrefix(std::string_view tenant);
+bool IsCatalogObject(std::string_view name);
 
 // Returns the least name greater than every name that starts with `prefix`.
 std::string GetPrefixEnd(std::string_view prefix);

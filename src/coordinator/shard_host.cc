@@ -7,6 +7,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
+#include "base/tenant_id.h"
 #include "coordinator/shard/takeover.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
@@ -156,7 +157,7 @@ void ShardHost::ReserveName(const std::string& tenant) {
 }
 
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantRequest request) {
-  KL_CO_RETURN_IF_ERROR(ValidateName("tenant name", request.name()));
+  KL_CO_RETURN_IF_ERROR(ValidateTenantId(request.name()));
   {
     const Semaphore::Permit lock = co_await LockShared();
     ReserveName(request.name());

@@ -5,6 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "base/object_names.h"
+#include "base/tenant_id.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
 
@@ -22,6 +23,14 @@ void MergeTenants(google::protobuf::RepeatedPtrField<v1::TenantRecord>& tenants)
                      std::pair(std::string_view(right->name()), left->revision());
             });
   tenants.erase(std::ranges::unique(tenants, {}, &v1::TenantRecord::name).begin(), tenants.end());
+}
+
+void SeparateInactiveTenants(v1::GetCellResponse& response) {
+  for (v1::TenantRecord& tenant : std::exchange(*response.mutable_tenants(), {})) {
+    const bool is_active =
+        tenant.state() == v1::TENANT_STATE_ACTIVE && tenant.name() != kCatalogTenantId;
+    *(is_active ? response.add_tenants() : response.add_inactive_tenants()) = std::move(tenant);
+  }
 }
 
 }  // namespace
@@ -231,6 +240,7 @@ Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest reque
     response.set_recent_job_count(recent_job_count);
   }
   MergeTenants(*response.mutable_tenants());
+  SeparateInactiveTenants(response);
   *response.mutable_cell() = durable_cell_;
   response.mutable_cell()->set_cell_time_ms(cell_.GetCellTimeMs());
   response.set_coordinator(config_.node().name());

@@ -8,6 +8,7 @@
 
 #include "absl/algorithm/container.h"
 #include "deployment/pid_file.h"
+#include "deployment/tenant_removal.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/restart_plan.h"
 #include "net/frames/server.h"
@@ -147,7 +148,8 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(cell.cell()));
-  return UndrainRemovedWorkers(cell.cell());
+  KL_RETURN_IF_ERROR(UndrainRemovedWorkers(cell.cell()));
+  return ReapplyTenantRemovals(*this);
 }
 
 absl::Status ClusterClient::UndrainRemovedWorkers(const v1::CellRecord& cell) const {

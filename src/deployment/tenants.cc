@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <algorithm>
+#include <cstdio>
 
-#include "absl/algorithm/container.h"
+#include "absl/cleanup/cleanup.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "base/tenant_id.h"
 
 namespace keylease::deployment {
 namespace {
@@ -25,39 +26,60 @@ v1::TlsFiles GetTenantTlsFiles(const std::filesystem::path& home) {
 }
 
 // Returns whether `home` belongs to this tenant already, and fails if it belongs to another.
-absl::StatusOr<bool> CheckHome(const ClusterDirectory& directory, const std::string& name,
+absl::StatusOr<bool> CheckHome(const ClusterDirectory& directory, const std::string& tenant_id,
                                const std::filesystem::path& home) {
-  KL_RETURN_IF_ERROR(ValidateName("tenant name", name));
   v1::ClientConfig config;
   const absl::Status status = ReadProtoJson(home / kClientConfigFile, config);
   if (HasErrorCode(status, ErrorCode::kNotFound)) return false;
   KL_RETURN_IF_ERROR(status);
   const bool is_same_cluster = ReadFile(GetTenantTlsFiles(home).authority_certificate()) ==
                                ReadFile(directory.GetOperatorTlsFiles().authority_certificate());
-  if (is_same_cluster && config.tenant() == name) return true;
+  if (is_same_cluster && config.tenant() == tenant_id) return true;
+  const bool is_deleted =
+      is_same_cluster && GetNameOfTenant(config.tenant()) == GetNameOfTenant(tenant_id);
   return MakeError(ErrorCode::kAlreadyExists,
-                   fmt::format("{} is the home of tenant {}{}; choose another directory",
-                               QuoteText(home.string()), QuoteText(config.tenant()),
+                   fmt::format("{} is the home of {}tenant {}{}; choose another directory",
+                               QuoteText(home.string()), is_deleted ? "the deleted " : "",
+                               QuoteText(GetNameOfTenant(config.tenant())),
                                is_same_cluster ? "" : " of another cluster"));
 }
 
-absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const std::string& name,
+// Adds a certificate to the cluster directory and to the audit log, before anyone can use it.
+absl::Status RecordIssuedCertificate(const ClusterClient& cluster, const std::string& tenant_id,
+                                     const Credential& credential, TenantRole role) {
+  const std::filesystem::path directory = cluster.GetDirectory().GetTenantDirectory(tenant_id);
+  v1::UpdateTenantRequest request;
+  request.set_name(tenant_id);
+  request.mutable_issued_certificate()->set_serial(credential.serial);
+  request.mutable_issued_certificate()->set_role(std::string(GetTenantRoleName(role)));
+  KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  KL_RETURN_IF_ERROR(CreateDirectories(directory));
+  return WriteFileAtomically(directory / (credential.serial + ".pem"), credential.certificate);
+}
+
+absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const std::string& tenant_id,
                                       const std::filesystem::path& home, std::chrono::days validity,
                                       TenantRole role) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
   KL_RETURN_IF_ERROR(CreateDirectories(home / kTlsDirectory, S_IRWXU));
-  KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(name)));
+  // The home gets the certificate only once the audit log has it.
+  v1::TlsFiles files = GetTenantTlsFiles(home);
+  const std::filesystem::path identity_path = files.identity();
+  files.set_identity(identity_path.string() + ".new");
+  const absl::Cleanup remove_staged_file = [&] { std::remove(files.identity().c_str()); };
   KL_ASSIGN_OR_RETURN(
       const Credential credential,
-      directory.IssueIdentity({Role::kTenant, name, {}, validity, role}, GetTenantTlsFiles(home)));
-  KL_RETURN_IF_ERROR(WriteFileAtomically(
-      directory.GetTenantDirectory(name) / (credential.serial + ".pem"), credential.certificate));
+      directory.IssueIdentity({Role::kTenant, tenant_id, {}, validity, role}, files));
+  KL_RETURN_IF_ERROR(RecordIssuedCertificate(cluster, tenant_id, credential, role));
+  KL_RETURN_IF_ERROR(
+      WriteFileAtomically(identity_path, credential.GetIdentityPem(), kPrivateFileMode));
 
   // A renewal keeps the tenant's own settings.
   v1::ClientConfig config;
   ReadProtoJson(home / kClientConfigFile, config).IgnoreError();
   config.clear_gateway_addresses();
   config.set_format_version(kClientConfigVersion);
-  config.set_tenant(name);
+  config.set_tenant(tenant_id);
   for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {
     config.add_gateway_addresses(gateway.address());
   }
@@ -71,64 +93,43 @@ absl::StatusOr<std::string> WriteHome(const ClusterDirectory& directory, const s
 absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
                                          const std::filesystem::path& home,
                                          const v1::TenantSettings& settings) {
-  KL_ASSIGN_OR_RETURN(const bool is_own_home, CheckHome(cluster.GetDirectory(), name, home));
-  if (!is_own_home && !ListIssuedSerials(cluster.GetDirectory(), name).empty()) {
-    return MakeError(ErrorCode::kAlreadyExists,
-                     fmt::format("tenant {} exists already; `keylease tenant issue-certificate` "
-                                 "gives it another home directory",
-                                 name));
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  while (true) {
+    KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(directory, name));
+    KL_ASSIGN_OR_RETURN(const bool is_own_home, CheckHome(directory, tenant_id, home));
+    if (!is_own_home && !ListIssuedSerials(directory, tenant_id).empty()) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       fmt::format("tenant {} exists already; `keylease tenant issue-certificate` "
+                                   "gives it another home directory",
+                                   name));
+    }
+    v1::CreateTenantRequest request;
+    request.set_name(tenant_id);
+    *request.mutable_settings() = settings;
+    // An earlier attempt may have committed the record without issuing a certificate.
+    request.set_allow_existing(true);
+    KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, cluster.CreateTenant(request));
+    if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
+      // A restore may have lost the tenant, but not the revocation of its certificates.
+      KL_RETURN_IF_ERROR(ReapplyRevocations(cluster, tenant));
+      return WriteHome(cluster, tenant_id, home, kDefaultCertificateValidity, TenantRole::kAdmin);
+    }
+    // The directory is older than that deletion.
+    KL_RETURN_IF_ERROR(RecordTenantDeletion(directory, tenant_id));
   }
-  v1::CreateTenantRequest request;
-  request.set_name(name);
-  *request.mutable_settings() = settings;
-  // An earlier attempt may have committed the record without issuing a certificate.
-  request.set_allow_existing(true);
-  KL_RETURN_IF_ERROR(cluster.CreateTenant(request).status());
-  return WriteHome(cluster.GetDirectory(), name, home, kDefaultCertificateValidity,
-                   TenantRole::kAdmin);
 }
 
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,
                                                    std::chrono::days validity, TenantRole role) {
-  KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), name, home).status());
+  KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(cluster.GetDirectory(), name));
+  KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), tenant_id, home).status());
   // An empty update fails if the tenant does not exist.
   v1::UpdateTenantRequest request;
-  request.set_name(name);
+  request.set_name(tenant_id);
   KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
-  return WriteHome(cluster.GetDirectory(), name, home, validity, role);
-}
-
-absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
-    const ClusterClient& cluster, const std::string& name, std::vector<std::string> serials) {
-  KL_RETURN_IF_ERROR(ValidateName("tenant name", name));
-  const std::vector<std::string> issued_serials = ListIssuedSerials(cluster.GetDirectory(), name);
-  if (serials.empty()) serials = issued_serials;
-  v1::UpdateTenantRequest request;
-  request.set_name(name);
-  for (const std::string& serial : serials) {
-    if (!absl::c_linear_search(issued_serials, serial)) {
-      return MakeError(ErrorCode::kNotFound,
-                       fmt::format("tenant {} has no certificate {}; its serial numbers are: {}",
-                                   name, QuoteText(serial), fmt::join(issued_serials, ", ")));
-    }
-    request.add_revoke_serials(serial);
-  }
-  KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
-  return serials;
-}
-
-std::vector<std::string> ListIssuedSerials(const ClusterDirectory& directory,
-                                           const std::string& name) {
-  std::vector<std::string> serials;
-  std::error_code ignored;
-  for (const auto& file :
-       std::filesystem::directory_iterator(directory.GetTenantDirectory(name), ignored)) {
-    if (file.path().extension() == ".pem") serials.push_back(file.path().stem());
-  }
-  std::sort(serials.begin(), serials.end());
-  return serials;
+  return WriteHome(cluster, tenant_id, home, validity, role);
 }
 
 }  // namespace keylease::deployment

@@ -4,9 +4,9 @@
 #include <chrono>
 #include <filesystem>
 #include <string>
-#include <vector>
 
 #include "deployment/cluster_client.h"
+#include "deployment/tenant_removal.h"
 
 namespace keylease::deployment {
 
@@ -24,15 +24,5 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::filesystem::path& home,
                                                    std::chrono::days validity,
                                                    TenantRole role = TenantRole::kAdmin);
-
-// Revokes the given certificates, or all that were issued to the tenant if `serials` is empty.
-// Returns the revoked serial numbers.
-absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(const ClusterClient& cluster,
-                                                                  const std::string& name,
-                                                                  std::vector<std::string> serials);
-
-// The serial numbers of all certificates issued to the tenant, revoked or not.
-std::vector<std::string> ListIssuedSerials(const ClusterDirectory& directory,
-                                           const std::string& name);
 
 }  // namespace keylease::deployment

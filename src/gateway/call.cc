@@ -16,7 +16,9 @@ absl::Status Call::ChargeBytes(uint64_t byte_count) {
 }
 
 Task<absl::StatusOr<v1::TenantResponse>> Call::CallCoordinator(v1::TenantRequest request) {
-  request.set_tenant(caller.name);
+  request.set_is_operator(caller.role == Role::kOperator);
+  if (!request.is_operator() || request.tenant().empty()) request.set_tenant(caller.name);
+  request.set_is_submit_only(caller.tenant_role == TenantRole::kSubmit);
   request.set_certificate_serial(caller.serial);
   // Parts of a request are stored in etcd, so their size must not be the tenant's choice.
   request.DiscardUnknownFields();

@@ -28,6 +28,7 @@ class Call {
   // Pool work that holds the call's memory captures this, because a cancellation does not stop it.
   std::shared_ptr<const void> GetCharges() const { return charges_; }
 
+  // Only an operator's `request` may name another tenant than the caller's.
   Task<absl::StatusOr<v1::TenantResponse>> CallCoordinator(v1::TenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> ReadTenant(v1::TenantRequest::ReadTenant read = {});
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/digest.h"
@@ -37,9 +38,49 @@ Task<absl::StatusOr<v1::ObjectReference>> FindCircuitVersion(Backend& backend,
         ErrorCode::kInvalidArgument,
         fmt::format("circuit_digest has {} bytes instead of {}", digest.size(), kDigestSize));
   }
-  std::string object_name = GetCircuitName(tenant.name(), digest);
-  if (object_name == registered.name()) co_return registered;
-  co_return co_await backend.GetStores().Stat(tenant.home_group(), std::move(object_name));
+  if (digest == registered.digest()) co_return registered;
+  if (const auto pending = tenant.pending_circuits().find(name);
+      pending != tenant.pending_circuits().end() && digest == pending->second.digest()) {
+    co_return pending->second;
+  }
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto objects,
+      co_await ListDefinitions(backend, tenant, GetCircuitName(tenant.name(), digest)));
+  if (!objects.empty()) co_return objects.front();
+  co_return MakeError(ErrorCode::kNotFound, fmt::format("circuit {} has no version {}",
+                                                        QuoteText(name), EncodeHex(digest)));
+}
+
+// Returns the names of the objects that hold a version of the circuit `name`. Only its JSON tells
+// to which name a version belongs that is not registered.
+Task<absl::StatusOr<std::vector<std::string>>> ListCircuitVersions(Call& call,
+                                                                   const v1::TenantRecord& tenant,
+                                                                   const std::string& name) {
+  std::map<std::string, std::string> names_by_digest;
+  for (const auto* circuits : {&tenant.circuits(), &tenant.pending_circuits()}) {
+    for (const auto& [circuit_name, source] : *circuits)
+      names_by_digest[source.digest()] = circuit_name;
+  }
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto objects,
+      co_await ListDefinitions(call.backend, tenant, GetCircuitName(tenant.name(), "")));
+  std::vector<std::string> object_names;
+  for (const v1::ObjectReference& object : objects) {
+    if (!names_by_digest.contains(object.digest())) {
+      KL_CO_ASSIGN_OR_RETURN(const auto charge,
+                             call.backend.GetLimits().ChargeBytes(tenant.name(), object.size()));
+      const absl::StatusOr<Buffer> json = co_await call.backend.GetStores().Get(object);
+      if (HasErrorCode(json.status(), ErrorCode::kDeleted)) continue;
+      KL_CO_RETURN_IF_ERROR(json.status());
+      const absl::StatusOr<CircuitSummary> circuit = co_await SummarizeCircuit(call, *json);
+      // A version that only an earlier release could parse must not block every deletion.
+      if (HasErrorCode(circuit.status(), ErrorCode::kInvalidCircuit)) continue;
+      KL_CO_RETURN_IF_ERROR(circuit.status());
+      names_by_digest[object.digest()] = circuit->name;
+    }
+    if (names_by_digest[object.digest()] == name) object_names.push_back(object.name());
+  }
+  co_return object_names;
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> FindPlanOfCircuit(Backend& backend,
@@ -161,19 +202,29 @@ Task<absl::StatusOr<v1::RegisterCircuitResponse>> RegisterCircuit(
   KL_CO_ASSIGN_OR_RETURN(const CircuitSummary circuit, co_await SummarizeCircuit(call, json));
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant,
                          co_await ReadTenantWithCircuit(call, circuit.name));
+  v1::TenantRequest::PutCircuit put;
+  put.set_name(circuit.name);
+  put.set_keep_registered_version(request.keep_registered_version());
+  const absl::StatusOr<v1::ObjectReference> object = co_await PutWithinQuota(
+      call.backend, tenant,
+      GetCircuitName(tenant.name(), circuit.digest, tenant.circuit_deletion_count()), json);
+  if (HasErrorCode(object.status(), ErrorCode::kDeleted)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the circuit was deleted during the registration");
+  }
+  KL_CO_ASSIGN_OR_RETURN(*put.mutable_object(), object);
+  KL_CO_RETURN_IF_ERROR(
+      co_await CommitCircuit(call, tenant, std::move(put), request.wait_for_keys()));
+  v1::RegisterCircuitResponse response;
+  response.set_circuit_name(circuit.name);
+  co_return response;
+}
 
-  v1::TenantRequest registration;
-  registration.mutable_put_circuit()->set_name(circuit.name);
-  registration.mutable_put_circuit()->set_keep_registered_version(
-      request.keep_registered_version());
-  KL_CO_ASSIGN_OR_RETURN(
-      *registration.mutable_put_circuit()->mutable_object(),
-      co_await PutWithinQuota(call.backend, tenant, GetCircuitName(tenant.name(), circuit.digest),
-                              json));
-  const auto registered = tenant.circuits().find(circuit.name);
-  if (request.wait_for_keys() && tenant.has_current() && registered != tenant.circuits().end() &&
-      registered->second.digest() != circuit.digest) {
-    v1::TenantRequest::PutCircuit& put = *registration.mutable_put_circuit();
+Task<absl::Status> CommitCircuit(Call& call, const v1::TenantRecord& tenant,
+                                 v1::TenantRequest::PutCircuit put, bool waits_for_keys) {
+  put.set_circuit_deletion_count(tenant.circuit_deletion_count());
+  const auto registered = tenant.circuits().find(put.name());
+  if (waits_for_keys && tenant.has_current() && registered != tenant.circuits().end() &&
+      registered->second.digest() != put.object().digest()) {
     const v1::ObjectReference& manifest = tenant.current().manifest();
     put.set_checked_manifest_digest(manifest.digest());
     KL_CO_ASSIGN_OR_RETURN(const bool can_run,
@@ -184,10 +235,25 @@ Task<absl::StatusOr<v1::RegisterCircuitResponse>> RegisterCircuit(
       put.set_is_pending(is_in_use);
     }
   }
-  v1::RegisterCircuitResponse response;
-  response.set_circuit_name(circuit.name);
-  KL_CO_RETURN_IF_ERROR((co_await call.CallCoordinator(std::move(registration))).status());
-  co_return response;
+  v1::TenantRequest registration;
+  *registration.mutable_put_circuit() = std::move(put);
+  co_return (co_await call.CallCoordinator(std::move(registration))).status();
+}
+
+Task<absl::StatusOr<v1::DeleteCircuitResponse>> DeleteCircuit(Call& call,
+                                                              v1::DeleteCircuitRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant());
+  // A repeated call finds nothing.
+  if (!tenant.circuits().contains(request.circuit_name())) co_return v1::DeleteCircuitResponse();
+  KL_CO_ASSIGN_OR_RETURN(const std::vector<std::string> object_names,
+                         co_await ListCircuitVersions(call, tenant, request.circuit_name()));
+  v1::TenantRequest deletion;
+  deletion.mutable_delete_circuit()->set_name(request.circuit_name());
+  deletion.mutable_delete_circuit()->mutable_object_names()->Assign(object_names.begin(),
+                                                                    object_names.end());
+  deletion.mutable_delete_circuit()->set_circuit_revision(tenant.circuit_revision());
+  KL_CO_RETURN_IF_ERROR((co_await call.CallCoordinator(std::move(deletion))).status());
+  co_return v1::DeleteCircuitResponse();
 }
 
 Task<absl::StatusOr<v1::GetCircuitResponse>> GetCircuit(Call& call, v1::GetCircuitRequest request) {

@@ -11,9 +11,16 @@ namespace keylease::gateway {
 Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenant,
                                  v1::TenantRequest::CommitManifest& commit);
 
+// Registers the stored circuit of `put`. `tenant` has at least the circuit of that name, and
+// `waits_for_keys` is as in RegisterCircuitRequest.
+Task<absl::Status> CommitCircuit(Call& call, const v1::TenantRecord& tenant,
+                                 v1::TenantRequest::PutCircuit put, bool waits_for_keys);
+
 Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call, v1::GetTenantRequest request);
 Task<absl::StatusOr<v1::RegisterCircuitResponse>> RegisterCircuit(
     Call& call, v1::RegisterCircuitRequest request);
+Task<absl::StatusOr<v1::DeleteCircuitResponse>> DeleteCircuit(Call& call,
+                                                              v1::DeleteCircuitRequest request);
 Task<absl::StatusOr<v1::GetCircuitResponse>> GetCircuit(Call& call, v1::GetCircuitRequest request);
 Task<absl::StatusOr<v1::GetPlanResponse>> GetPlan(Call& call, v1::GetPlanRequest request);
 

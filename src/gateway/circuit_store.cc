@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "absl/algorithm/container.h"
 #include "base/byte_size.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
@@ -120,6 +121,22 @@ Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json) {
   co_return co_await RunOnPool(call.backend.GetRuntime(), Pool::kCompute, parse);
 }
 
+Task<absl::StatusOr<std::vector<v1::ObjectReference>>> ListDefinitions(
+    Backend& backend, const v1::TenantRecord& tenant, std::string prefix) {
+  std::vector<v1::ObjectReference> references;
+  for (store::ListRequest request{.prefix = std::move(prefix)};;) {
+    KL_CO_ASSIGN_OR_RETURN(const auto objects,
+                           co_await backend.GetStores().List(tenant.home_group(), request));
+    for (const store::Object& object : objects) {
+      request.start_after = object.reference.name();
+      if (absl::c_linear_search(tenant.collectable_circuit_objects(), request.start_after))
+        continue;
+      references.push_back(object.reference);
+    }
+    if (objects.size() < request.limit) co_return references;
+  }
+}
+
 Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
                                                          const v1::TenantRecord& tenant,
                                                          std::string name, Buffer content) {
@@ -127,16 +144,11 @@ Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
   bool is_new = true;
   // The name for an empty digest is the prefix of all names.
   for (std::string prefix : {GetCircuitName(tenant.name(), ""), GetPlanName(tenant.name(), "")}) {
-    store::ListRequest request{.prefix = std::move(prefix)};
-    for (bool has_more = true; has_more;) {
-      KL_CO_ASSIGN_OR_RETURN(const auto objects,
-                             co_await backend.GetStores().List(tenant.home_group(), request));
-      for (const store::Object& object : objects) {
-        byte_count += std::max(object.reference.size(), kMinChargedObjectBytes);
-        if (object.reference.name() == name) is_new = false;
-        request.start_after = object.reference.name();
-      }
-      has_more = objects.size() == request.limit;
+    KL_CO_ASSIGN_OR_RETURN(const auto objects,
+                           co_await ListDefinitions(backend, tenant, std::move(prefix)));
+    for (const v1::ObjectReference& object : objects) {
+      byte_count += std::max(object.size(), kMinChargedObjectBytes);
+      if (object.name() == name) is_new = false;
     }
   }
   const v1::TenantSettings& settings = tenant.settings();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "compiler/compiler.h"
 #include "gateway/call.h"
@@ -23,7 +24,11 @@ struct PlanVariant {
 // Parses `json` in the caller's turn to compile, and fails as compiler::ParseCircuit does.
 Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json);
 
-// Circuits and plans are never deleted. Stores `content` unless it is new and exceeds the tenant's
+// Returns all of the tenant's circuits or plans with `prefix`, except those that are being deleted.
+Task<absl::StatusOr<std::vector<v1::ObjectReference>>> ListDefinitions(
+    Backend& backend, const v1::TenantRecord& tenant, std::string prefix);
+
+// Stores `content` unless it is new and exceeds the tenant's
 // circuit quota.
 Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
                                                          const v1::TenantRecord& tenant,

@@ -51,6 +51,7 @@ v1::TenantRequest MakeReadJobRequest(const std::string& job_id, uint32_t wait_ms
 
 Task<absl::StatusOr<v1::JobResponse>> RequestJob(Call& call, v1::TenantRequest request,
                                                  bool include_result) {
+  if (include_result) request.set_result_part_index(0);
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
                          co_await call.CallCoordinator(std::move(request)));
   v1::JobResponse response;
@@ -77,8 +78,10 @@ Task<absl::StatusOr<v1::JobResponse>> GetJob(Call& call, v1::GetJobRequest reque
 Task<absl::StatusOr<v1::GetResultPartResponse>> GetResultPart(Call& call,
                                                               v1::GetResultPartRequest request) {
   KL_CO_RETURN_IF_ERROR(ValidateJobId(request.job_id()));
+  v1::TenantRequest read = MakeReadJobRequest(request.job_id(), 0);
+  read.set_result_part_index(request.part_index());
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse reply,
-                         co_await call.CallCoordinator(MakeReadJobRequest(request.job_id(), 0)));
+                         co_await call.CallCoordinator(std::move(read)));
   KL_CO_RETURN_IF_ERROR(co_await AttachResultPart(call, reply.job(), request.part_index(),
                                                   v1::GetResultPartResponse::kPayloadFieldNumber));
   co_return v1::GetResultPartResponse();

@@ -1,17 +1,16 @@
 #include "metadata/commit_log.h"
 
 #include <fmt/format.h>
-#include <zstd.h>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/format_version.h"
 #include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
+#include "metadata/compression.h"
 
 namespace keylease::metadata {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 // One commit of the largest size, with its field tags and lengths.
 constexpr size_t kMaxSegmentBytes = kMaxCommitBytes + 32 * kMaxCommitMutationCount;
 // A checkpoint can write more than a batch holds, so it catches up. Both are within etcd's limits.
@@ -36,28 +35,12 @@ absl::StatusOr<std::string> EncodeSegment(const std::vector<Mutation>& mutations
     entry.set_key(mutation.key);
     if (mutation.value) entry.set_value(*mutation.value);
   }
-  const std::string bytes = segment.SerializeAsString();
-  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size =
-      ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), kCompressionLevel);
-  if (ZSTD_isError(size) != 0) {
-    return MakeError(ErrorCode::kInternal,
-                     fmt::format("cannot compress a log segment of {} bytes: {}", bytes.size(),
-                                 ZSTD_getErrorName(size)));
-  }
-  frame.resize(size);
-  return frame;
+  return CompressBytes("log segment", segment.SerializeAsString());
 }
 
 absl::StatusOr<std::vector<Mutation>> DecodeSegment(const std::string& frame) {
-  // The codes for an invalid header and an unknown size exceed the limit.
-  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  std::string bytes(size <= kMaxSegmentBytes ? size : 0, '\0');
-  if (size > kMaxSegmentBytes ||
-      ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != size) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("log segment of {} bytes is malformed", frame.size()));
-  }
+  KL_ASSIGN_OR_RETURN(const std::string bytes,
+                      DecompressBytes("log segment", frame, kMaxSegmentBytes));
   KL_ASSIGN_OR_RETURN(auto segment,
                       ParseVersioned<v1::LogSegment, kLogSegmentVersion>("log segment", bytes));
   std::vector<Mutation> mutations;

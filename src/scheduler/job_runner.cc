@@ -17,6 +17,7 @@ void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
   Job& job = *attempt.job;
   attempt.worker->compute_us += reported_trace.compute_us();
   ++attempt.worker->finished_task_count;
+  job.completion.compute_us += reported_trace.compute_us();
   if (job.completion.traces.size() >= kMaxTraceCount) return;
   v1::TaskTrace& trace = job.completion.traces.emplace_back(reported_trace);
   trace.set_worker(attempt.worker->name);

@@ -66,6 +66,8 @@ struct JobCompletion {
   bool has_losing_attempts = false;
   // Empty, or what the worker has sent as a copy of the only result.
   std::string result_content;
+  // The sum over all tasks that have reported, also those beyond `traces`.
+  uint64_t compute_us = 0;
 };
 
 struct AddressedCommand {

@@ -38,6 +38,13 @@ absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader
           header.job_id(), DescribeGeneration(header.identity()), DescribeGeneration(current)));
 }
 
+absl::Status CheckCircuitExists(const v1::TenantRecord& tenant, const std::string& name) {
+  if (tenant.circuit_deletion_count() == 0 || tenant.circuits().contains(name))
+    return absl::OkStatus();
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("circuit {} of tenant {} has been deleted", name, tenant.name()));
+}
+
 absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {
   if (IsSameGeneration(known.identity(), submitted.identity()) &&
       known.plan_digest() == submitted.plan_digest() &&
@@ -163,6 +170,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::GrantAdmission(
   static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
   const v1::JobHeader& header = request.admit_job();
   const v1::Plan& plan = *definition.plan.message;
+  KL_RETURN_IF_ERROR(CheckCircuitExists(tenant, plan.circuit_name()));
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, header.record_count()));
   NoiseCharges noise_charges =
       GetNoiseCharges(plan, *definition.manifest.message, header.record_count());
@@ -268,7 +276,8 @@ absl::Status AdmissionControl::CheckInputQuota(const v1::TenantRecord& tenant,
 }
 
 absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& tenant,
-                                                       v1::TenantRequest::AcceptJob& request) {
+                                                       v1::TenantRequest::AcceptJob& request,
+                                                       std::string_view certificate) {
   Admissions& admissions = admissions_[tenant.name()];
   const auto entry = admissions.find(request.header().job_id());
   const std::string prefix = entry == admissions.end() ? "" : GetJobInputPrefix(*entry->second.job);
@@ -281,6 +290,7 @@ absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& t
   JobPointer job = entry->second.job;
   absl::Status status = CheckGeneration(tenant, job->header());
   status.Update(parts_.table.CheckWatermark(tenant.name(), job->header().job_id()));
+  status.Update(CheckCircuitExists(tenant, job->circuit_name()));
   status.Update(CheckPublishedOutputs(tenant, entry->second.noise_charges));
   if (!status.ok()) {
     EndAdmission(tenant.name(), entry);
@@ -296,7 +306,7 @@ absl::StatusOr<JobPointer> AdmissionControl::AcceptJob(const v1::TenantRecord& t
       job->header().timeout_s() != 0 ? job->header().timeout_s() : kDefaultTimeoutSeconds;
   job->set_deadline_unix_ms(job->accepted_unix_ms() + timeout_s * 1000);
   jobs_.StartJob(job, std::move(admission.noise_charges),
-                 std::move(*request.mutable_input_content()));
+                 std::move(*request.mutable_input_content()), certificate);
   return job;
 }
 

@@ -19,7 +19,8 @@ class AdmissionControl {
 
   // Starts the job. Moves the inputs out of `request`.
   absl::StatusOr<JobPointer> AcceptJob(const v1::TenantRecord& tenant,
-                                       v1::TenantRequest::AcceptJob& request);
+                                       v1::TenantRequest::AcceptJob& request,
+                                       std::string_view certificate);
 
  private:
   // Exists only for an identifier that no job has. It holds no plan, since it costs a tenant

@@ -56,6 +56,13 @@ absl::Status MakeReusedSecretError(const v1::GenerationIdentity& identity) {
                                DescribeGeneration(identity)));
 }
 
+v1::AuditEvent MakeKeyEvent(v1::AuditAction action,
+                            const v1::TenantRequest::CommitManifest& request) {
+  return MakeEvent(action, request.certificate_serial(),
+                   fmt::format("generation {}", request.generation().identity().generation()),
+                   request.immediate() ? "immediate" : "");
+}
+
 void SetCurrentManifest(const v1::TenantRequest::CommitManifest& request,
                         v1::TenantRecord& tenant) {
   *tenant.mutable_current() = request.generation();
@@ -203,7 +210,7 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
   }
   if (is_current) {
     SetCurrentManifest(request, tenant);
-    parts_.registry.CommitTenant(tenant);
+    parts_.registry.CommitTenant(tenant, {MakeKeyEvent(v1::AUDIT_ACTION_CHANGE_KEYS, request)});
     return absl::OkStatus();
   }
 
@@ -223,7 +230,7 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
     tenant.set_is_draining(!request.immediate());
   }
   SetCurrentManifest(request, tenant);
-  parts_.registry.CommitTenant(tenant);
+  parts_.registry.CommitTenant(tenant, {MakeKeyEvent(v1::AUDIT_ACTION_GENERATE_KEYS, request)});
   LogEvent(LogLevel::kInfo, "generation_committed",
            {{"tenant", tenant.name()}, {"generation", identity.generation()}});
   if (tenant.has_retiring()) tasks_.Spawn(RetireGeneration(tenant));

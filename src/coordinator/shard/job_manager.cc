@@ -64,6 +64,25 @@ uint64_t GetStoredBytes(const v1::JobRecord& job) {
   return byte_count;
 }
 
+// For a job that has just got its outcome.
+void AddUsage(const v1::JobRecord& job, uint64_t compute_us, v1::TenantUsage& usage) {
+  usage.set_job_count(usage.job_count() + 1);
+  if (job.state() == v1::JOB_STATE_SUCCEEDED) {
+    usage.set_record_count(usage.record_count() + job.header().record_count());
+  } else {
+    usage.set_failed_job_count(usage.failed_job_count() + 1);
+  }
+  usage.set_compute_us(usage.compute_us() + compute_us);
+  for (const auto& input : job.inputs()) usage.set_input_bytes(usage.input_bytes() + input.size());
+  for (const auto& result : job.results())
+    usage.set_result_bytes(usage.result_bytes() + result.size());
+}
+
+bool CanRead(const std::optional<ResultReader>& reader, const v1::JobRecord& job) {
+  return reader && job.state() == v1::JOB_STATE_SUCCEEDED &&
+         std::cmp_less(reader->part_index, job.results_size());
+}
+
 v1::TenantResponse DescribeJob(const v1::JobRecord& job) {
   v1::TenantResponse response;
   *response.mutable_job() = job;
@@ -133,7 +152,7 @@ void JobManager::ResumeJob(const JobPointer& job) {
 }
 
 void JobManager::StartJob(const JobPointer& job, NoiseCharges noise_charges,
-                          std::string input_content) {
+                          std::string input_content, std::string_view certificate) {
   v1::TenantRecord* changed_tenant = nullptr;
   if (HasPublishedOutputs(noise_charges)) {
     changed_tenant = &parts_.registry.GetTenants().at(GetTenantName(*job));
@@ -142,7 +161,8 @@ void JobManager::StartJob(const JobPointer& job, NoiseCharges noise_charges,
   OpenJob& open_job = AddOpenJob(job);
   open_job.noise_charges = std::move(noise_charges);
   open_job.input_content = std::move(input_content);
-  parts_.table.Save(job, changed_tenant);
+  parts_.table.Save(job, changed_tenant,
+                    {AddJobEvent(v1::AUDIT_ACTION_SUBMIT_JOB, certificate, *job)});
   tasks_.Spawn(ScheduleAcceptedJob(job));
 }
 
@@ -207,17 +227,43 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
   tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
   if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
-  parts_.table.Save(job, &tenant);
+  AddUsage(*job, completion.compute_us, *tenant.mutable_usage());
+  std::vector<metadata::Mutation> events;
+  if (job->state() == v1::JOB_STATE_CANCELLED) {
+    events.push_back(
+        AddJobEvent(v1::AUDIT_ACTION_CANCEL_JOB, entry.mapped().cancelling_certificate, *job));
+  }
+  parts_.table.Save(job, &tenant, std::move(events));
   parts_.inputs.ReleaseJob(*job);
   parts_.archiver.ArchiveAfterDelay(job);
   tasks_.Spawn(AnnounceOutcome(job, std::move(entry.mapped().waiters),
                                std::move(completion.result_content)));
 }
 
-Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Promise<std::string>> waiters,
+metadata::Mutation JobManager::AddJobEvent(v1::AuditAction action, std::string_view certificate,
+                                           const v1::JobRecord& job, std::string detail) {
+  v1::AuditEvent event = MakeEvent(action, certificate, job.header().job_id(), std::move(detail));
+  event.set_circuit_name(job.circuit_name());
+  event.set_circuit_digest(job.circuit_digest());
+  return parts_.registry.GetAuditEvents().AddEvent(
+      parts_.registry.GetTenants().at(GetTenantName(job)), std::move(event));
+}
+
+metadata::Mutation JobManager::AddReadEvent(const ResultReader& reader, const v1::JobRecord& job) {
+  return AddJobEvent(v1::AUDIT_ACTION_READ_RESULT, reader.certificate, job,
+                     job.results_size() == 1 ? "" : fmt::format("part {}", reader.part_index));
+}
+
+Task<void> JobManager::AnnounceOutcome(JobPointer job, std::vector<Waiter> waiters,
                                        std::string result_content) {
+  // The waiters' reads become durable together with the outcome.
+  for (const Waiter& waiter : waiters) {
+    if (waiter.announced.IsOpen() && CanRead(waiter.reader, *job)) {
+      context_.session.Commit({AddReadEvent(*waiter.reader, *job)});
+    }
+  }
   co_await context_.session.WaitUntilDurable();
-  for (const auto& waiter : waiters) waiter.SetValue(result_content);
+  for (const Waiter& waiter : waiters) waiter.announced.SetValue(result_content);
   reporter_.AddOutcome(*job);
 }
 
@@ -234,8 +280,9 @@ Task<void> JobManager::FailJob(JobPointer job, absl::Status error) {
   CompleteJob(std::move(completion));
 }
 
-Task<void> JobManager::CancelJob(JobPointer job) {
+Task<void> JobManager::CancelJob(JobPointer job, std::string certificate) {
   if (HasOutcome(*job)) co_return;
+  GetOpenJob(*job).cancelling_certificate = std::move(certificate);
   Future<> finished(context_.runtime);
   // Once the scheduler has removed the job, the outcome must follow even if the caller is
   // cancelled.
@@ -246,8 +293,8 @@ Task<void> JobManager::CancelJob(JobPointer job) {
   if (!HasOutcome(*job)) co_await finished;
 }
 
-Task<void> JobManager::DeleteJob(JobPointer job) {
-  co_await CancelJob(job);
+Task<void> JobManager::DeleteJob(JobPointer job, std::string certificate) {
+  co_await CancelJob(job, certificate);
   if (job->deleted()) co_return;
   const bool was_archived = !parts_.table.IsRecent(*job);
   v1::TenantRecord& tenant = parts_.registry.GetTenants().at(GetTenantName(*job));
@@ -258,7 +305,7 @@ Task<void> JobManager::DeleteJob(JobPointer job) {
   ClearDigests(*job->mutable_results());
   job->mutable_header()->clear_plan_digest();
   job->mutable_header()->mutable_identity()->clear_parameters_digest();
-  parts_.table.Save(job, &tenant);
+  parts_.table.Save(job, &tenant, {AddJobEvent(v1::AUDIT_ACTION_DELETE_JOB, certificate, *job)});
   if (was_archived) parts_.archiver.ArchiveSoon(job);
 }
 
@@ -281,12 +328,13 @@ size_t JobManager::CountOpenJobs(const std::string& tenant, uint64_t generation)
   return count == counts.end() ? 0 : count->second;
 }
 
-Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(JobPointer job, Duration timeout) {
+Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(
+    JobPointer job, Duration timeout, std::optional<ResultReader> reader) {
   if (!HasOutcome(*job) && timeout > Duration::zero()) {
     Future<std::string> announced(context_.runtime);
     auto& waiters = GetOpenJob(*job).waiters;
-    std::erase_if(waiters, [](const auto& waiter) { return !waiter.IsOpen(); });
-    waiters.push_back(announced.GetPromise());
+    std::erase_if(waiters, [](const auto& waiter) { return !waiter.announced.IsOpen(); });
+    waiters.push_back({announced.GetPromise(), reader});
     std::optional<std::string> result_content;
     co_await WhenAny(
         context_.runtime,
@@ -309,6 +357,7 @@ Task<absl::StatusOr<v1::TenantResponse>> JobManager::WaitForJob(JobPointer job, 
     for (v1::TaskTrace& trace : progress.traces)
       *response.mutable_job()->add_tasks() = std::move(trace);
   }
+  if (CanRead(reader, *job)) context_.session.Commit({AddReadEvent(*reader, *job)});
   co_await context_.session.WaitUntilDurable();
   co_return response;
 }

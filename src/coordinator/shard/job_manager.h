@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "coordinator/shard/archiver.h"
@@ -26,6 +27,13 @@ struct ShardParts {
   Archiver& archiver;
 };
 
+// A caller that gets one part of a job's result, if the job has succeeded.
+struct ResultReader {
+  std::string certificate;
+  uint32_t part_index = 0;
+};
+
+// Each `certificate` is that of the audit event.
 class JobManager {
  public:
   // Resumes the table's recent jobs.
@@ -34,18 +42,20 @@ class JobManager {
 
   // Commits the acceptance of `job`, which holds an admission number, and then schedules it.
   // `input_content` is empty, or a copy of its only input.
-  void StartJob(const JobPointer& job, NoiseCharges noise_charges, std::string input_content);
+  void StartJob(const JobPointer& job, NoiseCharges noise_charges, std::string input_content,
+                std::string_view certificate);
 
   // Commits the outcome, unless the job already has one.
   void CompleteJob(scheduler::JobCompletion completion);
 
   // Returns the job once it has a durable outcome, or as it is after `timeout`.
-  Task<absl::StatusOr<v1::TenantResponse>> WaitForJob(JobPointer job, Duration timeout);
+  Task<absl::StatusOr<v1::TenantResponse>> WaitForJob(JobPointer job, Duration timeout,
+                                                      std::optional<ResultReader> reader = {});
 
   // Finishes once the job has an outcome, which is the earlier one if it had any.
-  Task<void> CancelJob(JobPointer job);
+  Task<void> CancelJob(JobPointer job, std::string certificate);
   // `job` is what JobTable::Find has just returned. It finishes before the deletion is durable.
-  Task<void> DeleteJob(JobPointer job);
+  Task<void> DeleteJob(JobPointer job, std::string certificate);
 
   void FailGeneration(const std::string& tenant, uint64_t generation);
   Task<void> WaitUntilDrained(std::string tenant, uint64_t generation);
@@ -56,13 +66,19 @@ class JobManager {
  private:
   using Deadlines = std::multimap<TimePoint, JobPointer>;
 
+  struct Waiter {
+    // Resumed once the outcome is durable, with JobCompletion::result_content.
+    Promise<std::string> announced;
+    std::optional<ResultReader> reader;
+  };
   struct OpenJob {
     Deadlines::iterator deadline;
     NoiseCharges noise_charges;
     // Until the scheduler takes it.
     std::string input_content;
-    // Each is resumed once the outcome is durable, with JobCompletion::result_content.
-    std::vector<Promise<std::string>> waiters;
+    std::vector<Waiter> waiters;
+    // Set once a cancellation has started.
+    std::string cancelling_certificate;
     // The scheduler has been told to remove the job, so it must not be added afterwards.
     bool is_failing = false;
   };
@@ -80,9 +96,13 @@ class JobManager {
   Task<void> ScheduleAcceptedJob(JobPointer job);
   Task<void> ScheduleJob(JobPointer job, bool has_noise_charges);
   Task<void> FailJob(JobPointer job, absl::Status error);
-  Task<void> AnnounceOutcome(JobPointer job, std::vector<Promise<std::string>> waiters,
+  Task<void> AnnounceOutcome(JobPointer job, std::vector<Waiter> waiters,
                              std::string result_content);
   void ExpireDeadlines();
+  // These return the mutations of audit events, which the caller commits.
+  metadata::Mutation AddJobEvent(v1::AuditAction action, std::string_view certificate,
+                                 const v1::JobRecord& job, std::string detail = {});
+  metadata::Mutation AddReadEvent(const ResultReader& reader, const v1::JobRecord& job);
 
   const ShardParts parts_;
   const ShardContext& context_;

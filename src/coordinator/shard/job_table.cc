@@ -119,8 +119,8 @@ Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
                       fmt::format("tenant {} has no job {}", tenant.name(), job_id));
 }
 
-void JobTable::Save(const JobPointer& job, v1::TenantRecord* tenant) {
-  std::vector<metadata::Mutation> mutations;
+void JobTable::Save(const JobPointer& job, v1::TenantRecord* tenant,
+                    std::vector<metadata::Mutation> mutations) {
   mutations.push_back(PutJob(*job));
   if (tenant != nullptr) {
     tenant->set_revision(tenant->revision() + 1);

@@ -39,8 +39,9 @@ class JobTable {
   Task<absl::StatusOr<JobPointer>> Find(const v1::TenantRecord& tenant, const std::string& job_id);
 
   // Makes `job` recent if it is not, and commits its present content. If the job has changed the
-  // usage of `tenant`, that is part of the same commit.
-  void Save(const JobPointer& job, v1::TenantRecord* tenant = nullptr);
+  // usage of `tenant`, that is part of the same commit, as are `mutations`.
+  void Save(const JobPointer& job, v1::TenantRecord* tenant,
+            std::vector<metadata::Mutation> mutations);
   // Forgets a recent job whose record or tombstone is durable in the tenant's home group.
   void RemoveArchived(const v1::JobRecord& job);
 

@@ -16,15 +16,22 @@ constexpr char kUsagePrefix[] = "usage/";
 constexpr char kWatermarkPrefix[] = "horizons/";
 constexpr char kArchivedPrefix[] = "archived/";
 constexpr char kJobPrefix[] = "jobs/";
+constexpr char kAuditPrefix[] = "audit/";
 
 std::string FormatJobKey(const v1::JobRecord& job) {
   return absl::StrCat(kJobPrefix, GetTenantName(job), "/", job.header().job_id());
+}
+
+std::string FormatAuditKey(const std::string& tenant, const AuditRecord& record) {
+  return absl::StrCat(kAuditPrefix, tenant, "/", absl::Hex(record.sequence, absl::kZeroPad16));
 }
 
 void CopyUsage(const v1::TenantRecord& source, v1::TenantRecord& target) {
   target.set_revision(source.revision());
   target.set_result_bytes(source.result_bytes());
   *target.mutable_secret_usage() = source.secret_usage();
+  *target.mutable_usage() = source.usage();
+  target.set_archived_audit_sequence(source.archived_audit_sequence());
 }
 
 absl::Status AddRecord(const std::string& key, const std::string& value, CellRecords& records) {
@@ -43,6 +50,10 @@ absl::Status AddRecord(const std::string& key, const std::string& value, CellRec
         ParseVersioned<v1::WatermarkRecord, kWatermarkRecordVersion>("watermark record", value));
   } else if (key.starts_with(kArchivedPrefix)) {
     records.greatest_archived_ids[name] = value;
+  } else if (key.starts_with(kAuditPrefix)) {
+    const size_t separator_index = name.find('/');
+    records.audit_events[name.substr(0, separator_index)].push_back(
+        {std::strtoull(&name[separator_index + 1], nullptr, 16), value});
   } else if (key.starts_with(kJobPrefix)) {
     KL_ASSIGN_OR_RETURN(records.jobs.emplace_back(),
                         ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", value));
@@ -143,5 +154,13 @@ Mutation PutJob(const v1::JobRecord& job) {
 }
 
 Mutation DeleteJobRecord(const v1::JobRecord& job) { return Mutation::Delete(FormatJobKey(job)); }
+
+Mutation PutAuditRecord(const std::string& tenant, const AuditRecord& record) {
+  return Mutation::Put(FormatAuditKey(tenant, record), record.content);
+}
+
+Mutation DeleteAuditRecord(const std::string& tenant, const AuditRecord& record) {
+  return Mutation::Delete(FormatAuditKey(tenant, record));
+}
 
 }  // namespace keylease::coordinator

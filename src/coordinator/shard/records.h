@@ -1,6 +1,7 @@
 // The keys of a cell's records in etcd, and their parsing.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,6 +13,12 @@
 
 namespace keylease::coordinator {
 
+struct AuditRecord {
+  uint64_t sequence;
+  // A serialized v1::AuditBlock of one event.
+  std::string content;
+};
+
 // Everything that a term recovers.
 struct CellRecords {
   v1::CellRecord cell;
@@ -21,6 +28,8 @@ struct CellRecords {
   // No archived job has a greater identifier, apart from those with a time in the future.
   std::map<std::string, std::string> greatest_archived_ids;
   std::vector<v1::JobRecord> jobs;
+  // By tenant, in order of sequence.
+  std::map<std::string, std::deque<AuditRecord>> audit_events;
 };
 
 absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot);
@@ -52,6 +61,8 @@ metadata::Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord r
 metadata::Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id);
 metadata::Mutation PutJob(const v1::JobRecord& job);
 metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);
+metadata::Mutation PutAuditRecord(const std::string& tenant, const AuditRecord& record);
+metadata::Mutation DeleteAuditRecord(const std::string& tenant, const AuditRecord& record);
 
 inline const std::string& GetTenantName(const v1::JobRecord& job) {
   return job.header().identity().tenant();

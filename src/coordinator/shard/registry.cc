@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
+#include "base/tenant_id.h"
 #include "net/identity.h"
 
 namespace keylease::coordinator {
@@ -44,7 +46,29 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
                      fmt::format("submission_window_s {} exceeds the limit of {}; 0 means no limit",
                                  settings.submission_window_s(), kMaxRetentionSeconds));
   }
+  if (settings.audit_retention_s() > kMaxRetentionSeconds) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("audit_retention_s {} exceeds the limit of {}; 0 keeps events forever",
+                    settings.audit_retention_s(), kMaxRetentionSeconds));
+  }
   return absl::OkStatus();
+}
+
+// An operation that is not listed here needs an admin certificate.
+bool IsAllowedForSubmit(v1::TenantRequest::OperationCase operation) {
+  using Request = v1::TenantRequest;
+  constexpr std::array kOperations = {
+      Request::kReadTenant, Request::kAdmitJob,  Request::kAcceptJob, Request::kReadJob,
+      Request::kCancelJob,  Request::kDeleteJob, Request::kListJobs};
+  return std::ranges::find(kOperations, operation) != kOperations.end();
+}
+
+// The event's detail has the settings that are present.
+v1::AuditEvent MakeSettingsEvent(v1::AuditAction action, const v1::TenantRecord& tenant,
+                                 const v1::TenantSettings& settings) {
+  return MakeEvent(action, kOperatorCertificate, GetNameOfTenant(tenant.name()),
+                   settings.ShortDebugString());
 }
 
 }  // namespace
@@ -60,6 +84,8 @@ v1::TenantSettings AddDefaults(const v1::TenantSettings& settings) {
   complete.set_result_quota_bytes(10'000 * kGigabyte);
   complete.set_key_quota_bytes(64 * kGigabyte);
   complete.set_circuit_quota_bytes(16 * kGigabyte);
+  // Six years.
+  complete.set_audit_retention_s(uint64_t{2192} * 24 * 3600);
   complete.MergeFrom(settings);
   return complete;
 }
@@ -71,7 +97,10 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant) {
 }
 
 Registry::Registry(const ShardContext& context, CellRecords& records)
-    : context_(context), tenants_(std::move(records.tenants)), changed_(context.runtime) {}
+    : context_(context),
+      tenants_(std::move(records.tenants)),
+      audit_events_(context.runtime, records),
+      changed_(context.runtime) {}
 
 absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
   const auto tenant = tenants_.find(name);
@@ -84,13 +113,23 @@ absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) 
 
 absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequest& request) {
   KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.tenant()));
+  if (request.is_operator()) return tenant;
+  if (tenant->state() != v1::TENANT_STATE_ACTIVE) {
+    return MakeError(
+        ErrorCode::kPermissionDenied,
+        fmt::format("the tenant {} for which certificate {} was issued has been deleted",
+                    GetNameOfTenant(tenant->name()), request.certificate_serial()));
+  }
   KL_RETURN_IF_ERROR(
       CheckNotRevoked(request.tenant(), request.certificate_serial(), tenant->revoked_serials()));
+  if (request.is_submit_only() && !IsAllowedForSubmit(request.operation_case())) {
+    return MakeSubmitRoleError(request.tenant(), request.certificate_serial());
+  }
   return tenant;
 }
 
 absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantRequest& request) {
-  KL_RETURN_IF_ERROR(ValidateName("tenant name", request.name()));
+  KL_RETURN_IF_ERROR(ValidateTenantId(request.name()));
   KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
   const auto [entry, is_new] = tenants_.try_emplace(request.name());
   v1::TenantRecord& tenant = entry->second;
@@ -99,11 +138,11 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
     return MakeError(ErrorCode::kAlreadyExists,
                      fmt::format("tenant {} already exists", request.name()));
   }
-  tenant.set_format_version(kTenantRecordVersion);
   tenant.set_name(request.name());
   tenant.set_home_group(context_.stores.ChooseGroup(request.name()));
   *tenant.mutable_settings() = AddDefaults(request.settings());
-  CommitTenant(tenant);
+  CommitTenant(tenant,
+               {MakeSettingsEvent(v1::AUDIT_ACTION_CREATE_TENANT, tenant, request.settings())});
   LogEvent(LogLevel::kInfo, "tenant_created", {{"tenant", tenant.name()}});
   return &tenant;
 }
@@ -111,42 +150,52 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
 absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantRequest& request) {
   KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.name()));
   KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
-  tenant->mutable_settings()->MergeFrom(request.settings());
-  for (const std::string& serial : request.revoke_serials()) {
-    if (!Contains(tenant->revoked_serials(), serial)) tenant->add_revoked_serials(serial);
+  if (request.delete_tenant()) {
+    DeleteTenant(*tenant);
+    return tenant;
   }
-  CommitTenant(*tenant);
+  if (tenant->state() != v1::TENANT_STATE_ACTIVE) {
+    return MakeError(ErrorCode::kNotFound,
+                     fmt::format("tenant {} has been deleted", tenant->name()));
+  }
+  std::vector<v1::AuditEvent> events;
+  if (request.settings().ByteSizeLong() > 0) {
+    tenant->mutable_settings()->MergeFrom(request.settings());
+    events.push_back(
+        MakeSettingsEvent(v1::AUDIT_ACTION_UPDATE_TENANT, *tenant, request.settings()));
+  }
+  for (const std::string& serial : request.revoke_serials()) {
+    if (Contains(tenant->revoked_serials(), serial)) continue;
+    tenant->add_revoked_serials(serial);
+    events.push_back(MakeEvent(v1::AUDIT_ACTION_REVOKE_CERTIFICATE, kOperatorCertificate, serial));
+  }
+  if (request.has_issued_certificate()) {
+    const auto& issued = request.issued_certificate();
+    events.push_back(MakeEvent(v1::AUDIT_ACTION_ISSUE_CERTIFICATE, kOperatorCertificate,
+                               issued.serial(), "role " + issued.role()));
+  }
+  if (!events.empty()) CommitTenant(*tenant, std::move(events));
   return tenant;
 }
 
-absl::Status Registry::PutCircuit(v1::TenantRecord& tenant,
-                                  const v1::TenantRequest::PutCircuit& request) {
-  if (request.keep_registered_version() && tenant.circuits().contains(request.name())) {
-    return absl::OkStatus();
-  }
-  if (!tenant.circuits().contains(request.name()) && tenant.circuits().size() >= kMaxCircuitCount) {
-    return MakeError(ErrorCode::kLimitExceeded,
-                     fmt::format("tenant {} has reached the limit of {} circuits; register this "
-                                 "one under an existing name",
-                                 tenant.name(), kMaxCircuitCount));
-  }
-  if (!request.checked_manifest_digest().empty() &&
-      request.checked_manifest_digest() != tenant.current().manifest().digest()) {
-    return MakeError(ErrorCode::kUnavailable, "the keys changed during the registration");
-  }
-  tenant.mutable_pending_circuits()->erase(request.name());
-  auto& circuits =
-      request.is_pending() ? *tenant.mutable_pending_circuits() : *tenant.mutable_circuits();
-  circuits[request.name()] = request.object();
+void Registry::DeleteTenant(v1::TenantRecord& tenant) {
+  if (tenant.state() != v1::TENANT_STATE_ACTIVE) return;
+  tenant.set_state(v1::TENANT_STATE_DELETING);
+  // Refuses a commit of keys that was authorized earlier and is waiting for its prefetch.
   tenant.set_circuit_revision(tenant.circuit_revision() + 1);
-  CommitTenant(tenant);
-  return absl::OkStatus();
+  CommitTenant(tenant, {MakeEvent(v1::AUDIT_ACTION_DELETE_TENANT, kOperatorCertificate,
+                                  GetNameOfTenant(tenant.name()))});
 }
 
-void Registry::CommitTenant(v1::TenantRecord& tenant) {
+void Registry::CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events) {
+  tenant.set_format_version(kTenantRecordVersion);
   tenant.set_revision(tenant.revision() + 1);
   MarkChanged(tenant.name());
-  context_.session.Commit({PutTenant(tenant)});
+  std::vector<metadata::Mutation> mutations = {PutTenant(tenant)};
+  for (v1::AuditEvent& event : events) {
+    mutations.push_back(audit_events_.AddEvent(tenant, std::move(event)));
+  }
+  context_.session.Commit(std::move(mutations));
 }
 
 void Registry::MarkChanged(const std::string& tenant) {

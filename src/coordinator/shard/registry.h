@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/shard/audit_events.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/shard_context.h"
 #include "keylease/v1/coordinator.pb.h"
@@ -13,8 +14,6 @@
 #include "runtime/synchronization.h"
 
 namespace keylease::coordinator {
-
-inline constexpr size_t kMaxCircuitCount = 1024;
 
 // Returns `settings` with a value in every field.
 v1::TenantSettings AddDefaults(const v1::TenantSettings& settings);
@@ -35,16 +34,21 @@ class Registry {
   std::map<std::string, v1::TenantRecord>& GetTenants() { return tenants_; }
   const std::map<std::string, v1::TenantRecord>& GetTenants() const { return tenants_; }
   absl::StatusOr<v1::TenantRecord*> FindTenant(const std::string& name);
-  // Also refuses a revoked certificate.
+  // Also refuses a deleted tenant, a revoked certificate and an operation beyond its role.
   absl::StatusOr<v1::TenantRecord*> AuthorizeTenant(const v1::TenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> CreateTenant(const v1::CreateTenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> UpdateTenant(const v1::UpdateTenantRequest& request);
-  absl::Status PutCircuit(v1::TenantRecord& tenant, const v1::TenantRequest::PutCircuit& request);
-  void CommitTenant(v1::TenantRecord& tenant);
+  // `events` describe the change, and are part of its commit.
+  void CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events = {});
+
+  RecentAuditEvents& GetAuditEvents() { return audit_events_; }
 
  private:
+  void DeleteTenant(v1::TenantRecord& tenant);
+
   const ShardContext& context_;
   std::map<std::string, v1::TenantRecord> tenants_;
+  RecentAuditEvents audit_events_;
   std::set<std::string> changed_tenants_;
   Condition changed_;
 };

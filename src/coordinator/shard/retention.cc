@@ -62,7 +62,7 @@ Task<void> RetentionSweeper::DeleteJob(const v1::TenantRecord& tenant, const std
   // The tenant may have deleted the job since the listing, which has released its bytes.
   const absl::StatusOr<JobPointer> job = co_await parts_.table.Find(tenant, job_id);
   if (!job.ok()) co_return;
-  co_await jobs_.DeleteJob(*job);
+  co_await jobs_.DeleteJob(*job, kServiceCertificate);
   while (parts_.table.IsRecent(**job)) co_await parts_.archiver.WaitForProgress();
 }
 

@@ -24,7 +24,16 @@ v1::TenantResponse DescribeTenant(v1::TenantRecord& tenant,
   if (circuit_name && tenant.circuits().contains(*circuit_name)) {
     response.mutable_tenant()->mutable_circuits()->insert(*tenant.circuits().find(*circuit_name));
   }
+  if (circuit_name && tenant.pending_circuits().contains(*circuit_name)) {
+    response.mutable_tenant()->mutable_pending_circuits()->insert(
+        *tenant.pending_circuits().find(*circuit_name));
+  }
   return response;
+}
+
+std::optional<ResultReader> GetResultReader(const v1::TenantRequest& request) {
+  if (!request.has_result_part_index()) return std::nullopt;
+  return ResultReader{request.certificate_serial(), request.result_part_index()};
 }
 
 }  // namespace
@@ -48,7 +57,9 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::CreateTenant(const v1::CreateTenan
 }
 
 Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenantRequest& request) {
-  co_return co_await CopyDurableTenant(registry_.UpdateTenant(request));
+  const absl::StatusOr<v1::TenantRecord*> tenant = registry_.UpdateTenant(request);
+  if (tenant.ok()) eraser_.MaybeStartErasure(**tenant);
+  co_return co_await CopyDurableTenant(tenant);
 }
 
 bool Shard::HasJobWithInputsPerCell(const std::string& tenant) {
@@ -86,6 +97,10 @@ Task<Shard::Result> Shard::ReturnWhenDurable(Result result) {
 Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord* const authorized, registry_.AuthorizeTenant(request));
   v1::TenantRecord& tenant = *authorized;
+  // Deletions may be what frees the space that the audit log needs.
+  if (!request.has_delete_job() && !request.has_list_audit_events()) {
+    KL_CO_RETURN_IF_ERROR(registry_.GetAuditEvents().CheckCapacity(tenant.name()));
+  }
   switch (request.operation_case()) {
     case v1::TenantRequest::kReadTenant: {
       std::optional<std::string> circuit_name;
@@ -94,13 +109,25 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, circuit_name));
     }
     case v1::TenantRequest::kPutCircuit:
-      KL_CO_RETURN_IF_ERROR(registry_.PutCircuit(tenant, request.put_circuit()));
+      KL_CO_RETURN_IF_ERROR(circuits_.PutCircuit(tenant, request));
       co_return co_await ReturnWhenDurable(v1::TenantResponse());
+    case v1::TenantRequest::kDeleteCircuit:
+      KL_CO_RETURN_IF_ERROR(circuits_.DeleteCircuit(tenant, request));
+      co_return co_await ReturnWhenDurable(v1::TenantResponse());
+    case v1::TenantRequest::kPublishModel:
+      co_return co_await ReturnWhenDurable(circuits_.PublishModel(tenant, request.publish_model()));
+    case v1::TenantRequest::kWithdrawModel:
+      co_return co_await ReturnWhenDurable(
+          circuits_.WithdrawModel(tenant, request.withdraw_model()));
+    case v1::TenantRequest::kListAuditEvents:
+      co_return co_await ReturnWhenDurable(
+          co_await audit_archive_.ListEvents(tenant, request.list_audit_events()));
     case v1::TenantRequest::kBeginKeyUpload:
       KL_CO_RETURN_IF_ERROR(
           co_await generations_.BeginKeyUpload(tenant, request.begin_key_upload()));
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
     case v1::TenantRequest::kCommitManifest:
+      request.mutable_commit_manifest()->set_certificate_serial(request.certificate_serial());
       KL_CO_RETURN_IF_ERROR(
           co_await generations_.CommitManifest(tenant, request.commit_manifest()));
       co_return co_await ReturnWhenDurable(v1::TenantResponse());
@@ -108,23 +135,24 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       co_return co_await admissions_.AdmitJob(tenant, request);
     case v1::TenantRequest::kAcceptJob: {
       KL_CO_ASSIGN_OR_RETURN(JobPointer job,
-                             admissions_.AcceptJob(tenant, *request.mutable_accept_job()));
-      co_return co_await jobs_.WaitForJob(std::move(job),
-                                          milliseconds(request.accept_job().wait_ms()));
+                             admissions_.AcceptJob(tenant, *request.mutable_accept_job(),
+                                                   request.certificate_serial()));
+      co_return co_await jobs_.WaitForJob(
+          std::move(job), milliseconds(request.accept_job().wait_ms()), GetResultReader(request));
     }
     case v1::TenantRequest::kReadJob: {
       KL_CO_ASSIGN_OR_RETURN(JobPointer job,
                              co_await table_.Find(tenant, request.read_job().job_id()));
-      co_return co_await jobs_.WaitForJob(std::move(job),
-                                          milliseconds(request.read_job().wait_ms()));
+      co_return co_await jobs_.WaitForJob(
+          std::move(job), milliseconds(request.read_job().wait_ms()), GetResultReader(request));
     }
     case v1::TenantRequest::kCancelJob: {
       KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, request.cancel_job()));
-      co_await jobs_.CancelJob(job);
+      co_await jobs_.CancelJob(job, request.certificate_serial());
       co_return co_await jobs_.WaitForJob(std::move(job), {});
     }
     case v1::TenantRequest::kDeleteJob:
-      co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request.delete_job()));
+      co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request));
     case v1::TenantRequest::kListJobs:
       co_return co_await ReturnWhenDurable(co_await table_.List(tenant, request.list_jobs()));
     case v1::TenantRequest::OPERATION_NOT_SET:
@@ -133,11 +161,12 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
   co_return MakeError(ErrorCode::kInvalidArgument, "this coordinator does not know the operation");
 }
 
-Task<Shard::Result> Shard::DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id) {
-  KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, job_id));
+Task<Shard::Result> Shard::DeleteJob(const v1::TenantRecord& tenant,
+                                     const v1::TenantRequest& request) {
+  KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, request.delete_job()));
   // The deletion of an archived job makes it recent again.
   if (!table_.IsRecent(*job)) KL_CO_RETURN_IF_ERROR(table_.CheckRecentJobLimit(tenant.name()));
-  co_await jobs_.DeleteJob(std::move(job));
+  co_await jobs_.DeleteJob(std::move(job), request.certificate_serial());
   co_return v1::TenantResponse();
 }
 

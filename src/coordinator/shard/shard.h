@@ -2,10 +2,13 @@
 #pragma once
 
 #include "coordinator/shard/admission_control.h"
+#include "coordinator/shard/audit_archive.h"
+#include "coordinator/shard/circuit_registry.h"
 #include "coordinator/shard/generation_manager.h"
 #include "coordinator/shard/job_manager.h"
 #include "coordinator/shard/key_collector.h"
 #include "coordinator/shard/retention.h"
+#include "coordinator/shard/tenant_eraser.h"
 #include "coordinator/shard/tombstone_merger.h"
 #include "keylease/v1/node.pb.h"
 
@@ -43,7 +46,7 @@ class Shard {
   using Result = absl::StatusOr<v1::TenantResponse>;
 
   Task<Result> RunOperation(v1::TenantRequest& request);
-  Task<Result> DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id);
+  Task<Result> DeleteJob(const v1::TenantRecord& tenant, const v1::TenantRequest& request);
   Task<Result> ReturnWhenDurable(Result result);
   Task<absl::StatusOr<v1::TenantRecord>> CopyDurableTenant(
       absl::StatusOr<v1::TenantRecord*> tenant);
@@ -62,6 +65,9 @@ class Shard {
   RetentionSweeper retention_{parts_, jobs_};
   TombstoneMerger tombstone_merger_{context_, registry_, table_};
   KeyCollector key_collector_{context_, registry_, backup_};
+  CircuitRegistry circuits_{context_, registry_, backup_};
+  AuditArchive audit_archive_{context_, registry_};
+  TenantEraser eraser_{parts_, jobs_};
 };
 
 }  // namespace keylease::coordinator

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "gateway/access.h"
+#include "gateway/audit_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/grpc/raw_call.h"
 #include "gateway/job_handlers.h"
@@ -99,6 +100,8 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod("RegisterCircuit", RegisterCircuit, kDefinitionCallBytes);
     AddTenantMethod("GetCircuit", GetCircuit, kDefinitionCallBytes);
     AddTenantMethod("GetPlan", GetPlan, kDefinitionCallBytes);
+    AddTenantMethod("DeleteCircuit", DeleteCircuit, kDefinitionCallBytes);
+    AddTenantMethod("ListAuditEvents", ListAuditEvents, kDefinitionCallBytes);
     AddTenantMethod("BeginKeyUpload", BeginKeyUpload, kDefinitionCallBytes);
     AddTenantMethod("UploadKey", UploadKey, kDefinitionCallBytes);
     AddTenantMethod("CommitKeys", CommitKeys, kDefinitionCallBytes);

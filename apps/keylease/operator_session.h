@@ -1,0 +1,20 @@
+// What an operator's command needs to call the gateways.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/gateway_pool.h"
+#include "deployment/cluster_client.h"
+
+namespace keylease::cli {
+
+struct OperatorSession {
+  static absl::StatusOr<OperatorSession> Open(const std::string& cluster_directory);
+
+  std::unique_ptr<deployment::ClusterClient> cluster;
+  // With the operator's certificate.
+  std::unique_ptr<client::GatewayPool> gateways;
+};
+
+}  // namespace keylease::cli

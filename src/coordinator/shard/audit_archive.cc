@@ -1,0 +1,241 @@
+#include "coordinator/shard/audit_archive.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "base/logging.h"
+#include "base/object_names.h"
+#include "metadata/compression.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::milliseconds kCheckInterval{200};
+// A record that is deleted within 6 s stays in the commit log, and never becomes an etcd key.
+constexpr std::chrono::milliseconds kFlushInterval{2000};
+constexpr std::chrono::seconds kSweepInterval{10};
+// A block with as many events, or as old, is not replaced any more.
+constexpr size_t kFullBlockEventCount = 512;
+constexpr uint64_t kFullBlockAgeUs = uint64_t{3600} * 1'000'000;
+constexpr size_t kMaxBlockBytes = size_t{1} << 30;
+constexpr size_t kMaxDeletionsPerCommit = 512;
+constexpr size_t kPageBlockCount = 16;
+constexpr int kPageEventCount = 10'000;
+constexpr size_t kSweepBlockCount = 100;
+constexpr size_t kNumberDigitCount = 16;
+
+// A block's name has its last sequence, its first sequence and the tenant's time at its creation.
+std::string FormatBlockName(const std::string& tenant, uint64_t last_sequence,
+                            uint64_t first_sequence, uint64_t cell_time_ms) {
+  return fmt::format("{}{:016x}-{:016x}-{:016x}", GetAuditPrefix(tenant), last_sequence,
+                     first_sequence, cell_time_ms);
+}
+
+uint64_t ParseNumber(const std::string& name, size_t offset) {
+  return std::strtoull(name.substr(offset, kNumberDigitCount).c_str(), nullptr, 16);
+}
+
+absl::StatusOr<v1::AuditBlock> ParseBlock(std::string_view content) {
+  return ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit block", content);
+}
+
+absl::StatusOr<v1::AuditBlock> DecodeBlock(std::string_view frame) {
+  KL_ASSIGN_OR_RETURN(const std::string content,
+                      metadata::DecompressBytes("audit block", frame, kMaxBlockBytes));
+  return ParseBlock(content);
+}
+
+// Adds the events after `last_sequence`, and advances it. Returns whether the page has room left.
+bool AppendEvents(v1::AuditBlock block, uint64_t& last_sequence,
+                  v1::ListAuditEventsResponse& page) {
+  for (v1::AuditEvent& event : *block.mutable_events()) {
+    if (event.sequence() <= last_sequence) continue;
+    last_sequence = event.sequence();
+    *page.add_events() = std::move(event);
+    if (page.events_size() == kPageEventCount) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+AuditArchive::AuditArchive(const ShardContext& context, Registry& registry)
+    : context_(context), registry_(registry), progressed_(context.runtime) {
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    if (!events.empty()) GetTenant(name).recovered_sequence = events.back().sequence;
+  }
+  tasks_.Spawn(RunPeriodically(context_.runtime, kCheckInterval, [this] { StartDueWork(); }));
+}
+
+AuditArchive::Tenant& AuditArchive::GetTenant(const std::string& name) {
+  return tenants_.try_emplace(name, context_.runtime).first->second;
+}
+
+void AuditArchive::StartDueWork() {
+  const TimePoint now = context_.runtime.GetTime();
+  for (auto& [name, tenant] : registry_.GetTenants()) {
+    Tenant& state = GetTenant(name);
+    if (state.is_busy || now < state.next_flush_time) continue;
+    const uint64_t retention_ms = tenant.settings().audit_retention_s() * 1000;
+    const bool is_sweep_due = retention_ms != 0 && now >= state.next_sweep_time &&
+                              retention_ms <= GetTenantTimeMs(context_, tenant);
+    if (!is_sweep_due && registry_.GetAuditEvents().GetEvents(name).empty()) continue;
+    // The jitter spreads the tenants' deletions over the transactions.
+    state.next_flush_time =
+        now + kFlushInterval - kCheckInterval * (context_.runtime.GenerateRandom() % 4);
+    if (is_sweep_due) state.next_sweep_time = now + kSweepInterval;
+    state.is_busy = true;
+    tasks_.Spawn(RunWork(tenant, is_sweep_due));
+  }
+}
+
+Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_blocks) {
+  co_await context_.session.WaitUntilCompared();
+  Tenant& state = GetTenant(tenant.name());
+  const Semaphore::Permit permit = co_await state.store_access.Acquire();
+  absl::Status status = co_await StoreEvents(tenant);
+  if (deletes_expired_blocks) status.Update(co_await DeleteExpiredBlocks(tenant));
+  if (!status.ok()) {
+    LogEvent(LogLevel::kWarning, "audit_archival_postponed",
+             {{"tenant", tenant.name()}, {"error", status}});
+  }
+  state.is_busy = false;
+  progressed_.NotifyAll();
+}
+
+Task<void> AuditArchive::Flush() {
+  std::map<std::string, uint64_t> last_sequences;
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    if (events.empty()) continue;
+    last_sequences[name] = events.back().sequence;
+    GetTenant(name).next_flush_time = {};
+  }
+  StartDueWork();
+  for (const auto& [name, sequence] : last_sequences) {
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    while (!events.empty() && events.front().sequence <= sequence) co_await progressed_.Wait();
+  }
+}
+
+Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {
+  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
+  if (events.empty()) co_return absl::OkStatus();
+  Tenant& state = GetTenant(tenant.name());
+  // Recovered events get a block of their own: after a loss of metadata, the stores may have events
+  // between them and this term's.
+  const bool is_recovered = events.front().sequence <= state.recovered_sequence;
+  const uint64_t last_sequence = is_recovered ? state.recovered_sequence : events.back().sequence;
+  const size_t event_count =
+      std::ranges::upper_bound(events, last_sequence, {}, &AuditRecord::sequence) - events.begin();
+  Block block = {.first_sequence = events.front().sequence};
+  if (state.open_block.first_sequence + kFullBlockAgeUs > last_sequence) block = state.open_block;
+  for (size_t index = 0; index < event_count; ++index) block.content += events[index].content;
+  block.event_count += event_count;
+  const std::string name = FormatBlockName(tenant.name(), last_sequence, block.first_sequence,
+                                           GetTenantTimeMs(context_, tenant));
+
+  co_await context_.session.WaitUntilDurable();
+  KL_CO_ASSIGN_OR_RETURN(
+      std::string frame,
+      co_await ProcessBytes(context_.runtime, block.content.size(), [content = block.content] {
+        return metadata::CompressBytes("audit block", content);
+      }));
+  KL_CO_RETURN_IF_ERROR(
+      (co_await context_.stores.Put(tenant.home_group(), name, Buffer(std::move(frame)))).status());
+  RemoveStoredEvents(tenant, event_count);
+
+  if (block.first_name.empty()) block.first_name = name;
+  const std::string first_name = block.first_name;
+  // The range below must not contain a block of an earlier term, whose other events would be lost.
+  const bool is_open = block.event_count < kFullBlockEventCount && !is_recovered;
+  state.open_block = is_open ? std::move(block) : Block();
+  if (first_name == name) co_return absl::OkStatus();
+  co_return co_await context_.stores.DeleteRange(tenant.home_group(), first_name, name);
+}
+
+void AuditArchive::RemoveStoredEvents(v1::TenantRecord& tenant, size_t event_count) {
+  std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
+  tenant.set_archived_audit_sequence(
+      std::max(tenant.archived_audit_sequence(), events[event_count - 1].sequence));
+  tenant.set_revision(tenant.revision() + 1);
+  std::vector<metadata::Mutation> mutations = {PutTenantUsage(tenant)};
+  for (; event_count > 0; --event_count) {
+    mutations.push_back(DeleteAuditRecord(tenant.name(), events.front()));
+    events.pop_front();
+    if (event_count == 1 || mutations.size() == kMaxDeletionsPerCommit) {
+      context_.session.Commit(std::exchange(mutations, {}));
+    }
+  }
+}
+
+// As for results, the retention period must pass both on the wall clock and in cell time.
+Task<absl::Status> AuditArchive::DeleteExpiredBlocks(const v1::TenantRecord& tenant) {
+  const std::string prefix = GetAuditPrefix(tenant.name());
+  KL_CO_ASSIGN_OR_RETURN(const std::vector<store::Object> blocks,
+                         co_await context_.stores.List(
+                             tenant.home_group(), {.prefix = prefix, .limit = kSweepBlockCount}));
+  const uint64_t retention_ms = tenant.settings().audit_retention_s() * 1000;
+  const auto first_kept = std::ranges::find_if_not(blocks, [&](const store::Object& block) {
+    const std::string& name = block.reference.name();
+    const uint64_t unix_ms = ParseNumber(name, prefix.size()) / 1000;
+    const uint64_t cell_time_ms = ParseNumber(name, name.size() - kNumberDigitCount);
+    return retention_ms != 0 && unix_ms + retention_ms <= context_.runtime.GetUnixMilliseconds() &&
+           cell_time_ms + retention_ms <= GetTenantTimeMs(context_, tenant);
+  });
+  if (first_kept == blocks.begin()) co_return absl::OkStatus();
+  if (first_kept == blocks.end()) GetTenant(tenant.name()).open_block = {};
+  co_await context_.session.WaitUntilDurable();
+  co_return co_await context_.stores.DeleteRange(
+      tenant.home_group(), prefix,
+      store::GetNameSuccessor(std::prev(first_kept)->reference.name()));
+}
+
+Task<absl::StatusOr<v1::TenantResponse>> AuditArchive::ListEvents(const v1::TenantRecord& tenant,
+                                                                  uint64_t start_after_sequence) {
+  const Semaphore::Permit permit = co_await GetTenant(tenant.name()).store_access.Acquire();
+  v1::TenantResponse response;
+  v1::ListAuditEventsResponse& page = *response.mutable_audit_page();
+  page.set_tenant(tenant.name());
+  page.set_has_more(true);
+  uint64_t last_sequence = start_after_sequence;
+  KL_CO_ASSIGN_OR_RETURN(
+      std::vector<store::Object> blocks,
+      co_await context_.stores.List(
+          tenant.home_group(), {GetAuditPrefix(tenant.name()),
+                                FormatBlockName(tenant.name(), start_after_sequence, UINT64_MAX, 0),
+                                2 * kPageBlockCount}));
+  // A block may lie within one of its next few, which must be read first.
+  std::ranges::stable_sort(blocks, {}, [](const store::Object& block) {
+    const std::string& name = block.reference.name();
+    return ParseNumber(name, name.size() - 2 * kNumberDigitCount - 1);
+  });
+  blocks.resize(std::min(blocks.size(), kPageBlockCount));
+  for (const store::Object& object : blocks) {
+    const absl::StatusOr<Buffer> frame = co_await context_.stores.Get(object.reference);
+    // A late deletion has replaced the block, so another listing finds its events.
+    if (HasErrorCode(frame.status(), ErrorCode::kDeleted)) {
+      co_return MakeError(ErrorCode::kUnavailable, "the audit log changed during the listing");
+    }
+    KL_CO_RETURN_IF_ERROR(frame.status());
+    KL_CO_ASSIGN_OR_RETURN(v1::AuditBlock block,
+                           co_await RunOnPool(context_.runtime, Pool::kHashing, [frame = *frame] {
+                             return DecodeBlock(frame.GetView());
+                           }));
+    if (!AppendEvents(std::move(block), last_sequence, page)) co_return response;
+  }
+  if (blocks.size() == kPageBlockCount) co_return response;
+  for (const AuditRecord& event : registry_.GetAuditEvents().GetEvents(tenant.name())) {
+    if (event.sequence <= last_sequence) continue;
+    KL_CO_ASSIGN_OR_RETURN(v1::AuditBlock block, ParseBlock(event.content));
+    if (!AppendEvents(std::move(block), last_sequence, page)) co_return response;
+  }
+  page.set_has_more(false);
+  co_return response;
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,163 @@
+#include "coordinator/shard/circuit_registry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/object_names.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr int kMaxModelVersionCount = 1024;
+
+v1::AuditAction GetRegistrationAction(const v1::TenantRecord& tenant,
+                                      const v1::TenantRequest::PutCircuit& put) {
+  if (IsCatalogObject(put.object().name())) return v1::AUDIT_ACTION_SUBSCRIBE_CIRCUIT;
+  const auto registered = tenant.circuits().find(put.name());
+  if (registered == tenant.circuits().end()) return v1::AUDIT_ACTION_REGISTER_CIRCUIT;
+  if (put.keep_registered_version()) return v1::AUDIT_ACTION_STORE_CIRCUIT_VERSION;
+  return registered->second.digest() == put.object().digest() ? v1::AUDIT_ACTION_REGISTER_CIRCUIT
+                                                              : v1::AUDIT_ACTION_REPLACE_CIRCUIT;
+}
+
+// The gateway has named or listed circuit objects by a record with `deletion_count`.
+absl::Status CheckNoDeletionSince(const v1::TenantRecord& tenant, uint64_t deletion_count) {
+  if (deletion_count == tenant.circuit_deletion_count()) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable, "a circuit was deleted during the call");
+}
+
+v1::AuditEvent MakeModelEvent(v1::AuditAction action, const v1::CatalogModel& model) {
+  v1::AuditEvent event =
+      MakeCircuitEvent(action, kOperatorCertificate, model.name(), model.source().digest());
+  event.set_detail(fmt::format("version {}", model.version()));
+  return event;
+}
+
+}  // namespace
+
+CircuitRegistry::CircuitRegistry(const ShardContext& context, Registry& registry,
+                                 RecordBackup& backup)
+    : context_(context), registry_(registry), backup_(backup) {
+  for (auto& [name, tenant] : registry_.GetTenants()) MaybeStartCollection(tenant);
+}
+
+absl::Status CircuitRegistry::PutCircuit(v1::TenantRecord& tenant,
+                                         const v1::TenantRequest& request) {
+  const v1::TenantRequest::PutCircuit& put = request.put_circuit();
+  KL_RETURN_IF_ERROR(CheckNoDeletionSince(tenant, put.circuit_deletion_count()));
+  v1::AuditEvent event =
+      MakeCircuitEvent(GetRegistrationAction(tenant, put), request.certificate_serial(), put.name(),
+                       put.object().digest());
+  if (event.action() == v1::AUDIT_ACTION_STORE_CIRCUIT_VERSION) {
+    context_.session.Commit({registry_.GetAuditEvents().AddEvent(tenant, std::move(event))});
+    return absl::OkStatus();
+  }
+  if (!tenant.circuits().contains(put.name()) && tenant.circuits().size() >= kMaxCircuitCount) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("tenant {} has reached the limit of {} circuits; remove one with "
+                                 "`keylease circuit delete`",
+                                 tenant.name(), kMaxCircuitCount));
+  }
+  if (!put.checked_manifest_digest().empty() &&
+      put.checked_manifest_digest() != tenant.current().manifest().digest()) {
+    return MakeError(ErrorCode::kUnavailable, "the keys changed during the registration");
+  }
+  tenant.mutable_pending_circuits()->erase(put.name());
+  auto& circuits =
+      put.is_pending() ? *tenant.mutable_pending_circuits() : *tenant.mutable_circuits();
+  circuits[put.name()] = put.object();
+  tenant.set_circuit_revision(tenant.circuit_revision() + 1);
+  if (put.is_pending()) event.set_detail("takes effect with its keys");
+  registry_.CommitTenant(tenant, {std::move(event)});
+  return absl::OkStatus();
+}
+
+absl::Status CircuitRegistry::DeleteCircuit(v1::TenantRecord& tenant,
+                                            const v1::TenantRequest& request) {
+  const v1::TenantRequest::DeleteCircuit& deletion = request.delete_circuit();
+  const std::string& name = deletion.name();
+  if (!tenant.circuits().contains(name)) return absl::OkStatus();
+  if (deletion.circuit_revision() != tenant.circuit_revision()) {
+    return MakeError(ErrorCode::kUnavailable, "the circuits or keys changed during the deletion");
+  }
+  v1::AuditEvent event =
+      MakeCircuitEvent(v1::AUDIT_ACTION_DELETE_CIRCUIT, request.certificate_serial(), name,
+                       tenant.circuits().at(name).digest());
+  tenant.mutable_circuits()->erase(name);
+  tenant.mutable_pending_circuits()->erase(name);
+  tenant.mutable_collectable_circuit_objects()->MergeFrom(deletion.object_names());
+  tenant.set_circuit_revision(tenant.circuit_revision() + 1);
+  tenant.set_circuit_deletion_count(tenant.circuit_deletion_count() + 1);
+  registry_.CommitTenant(tenant, {std::move(event)});
+  MaybeStartCollection(tenant);
+  return absl::OkStatus();
+}
+
+void CircuitRegistry::MaybeStartCollection(v1::TenantRecord& tenant) {
+  if (tenant.collectable_circuit_objects().empty()) return;
+  if (collecting_tenants_.insert(tenant.name()).second) tasks_.Spawn(CollectObjects(tenant));
+}
+
+Task<void> CircuitRegistry::CollectObjects(v1::TenantRecord& tenant) {
+  for (Backoff backoff(context_.runtime, {}); !tenant.collectable_circuit_objects().empty();) {
+    const auto names = tenant.collectable_circuit_objects();
+    co_await backup_.WaitUntilCopied(tenant);
+    std::vector<Task<absl::Status>> deletions;
+    for (const std::string& name : names) {
+      deletions.push_back(context_.stores.Delete(tenant.home_group(), name));
+    }
+    if (!(co_await WhenAllSucceed(context_.runtime, std::move(deletions))).ok()) {
+      co_await backoff.Wait();
+      continue;
+    }
+    // Later deletions have appended their names, and the tenant's deletion clears all.
+    auto& remaining_names = *tenant.mutable_collectable_circuit_objects();
+    remaining_names.DeleteSubrange(0, std::min(names.size(), remaining_names.size()));
+    registry_.CommitTenant(tenant);
+  }
+  collecting_tenants_.erase(tenant.name());
+}
+
+absl::StatusOr<v1::TenantResponse> CircuitRegistry::PublishModel(v1::TenantRecord& catalog,
+                                                                 v1::CatalogModel model) {
+  v1::CatalogModel newest;
+  for (const v1::CatalogModel& published : catalog.models()) {
+    if (published.name() == model.name()) newest = published;
+  }
+  v1::TenantResponse response;
+  if (!newest.is_withdrawn() && newest.source().digest() == model.source().digest()) {
+    *response.add_models() = std::move(newest);
+    return response;
+  }
+  if (catalog.models_size() >= kMaxModelVersionCount) {
+    return MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("the catalog has reached its limit of {} versions", kMaxModelVersionCount));
+  }
+  model.set_version(newest.version() + 1);
+  model.set_published_unix_ms(context_.runtime.GetUnixMilliseconds());
+  *catalog.add_models() = *response.add_models() = model;
+  registry_.CommitTenant(catalog, {MakeModelEvent(v1::AUDIT_ACTION_PUBLISH_MODEL, model)});
+  return response;
+}
+
+absl::StatusOr<v1::TenantResponse> CircuitRegistry::WithdrawModel(
+    v1::TenantRecord& catalog, const v1::ModelSelector& selector) {
+  v1::TenantResponse response;
+  std::vector<v1::AuditEvent> events;
+  for (v1::CatalogModel& model : *catalog.mutable_models()) {
+    if (model.name() != selector.name()) continue;
+    if (selector.version() != 0 && model.version() != selector.version()) continue;
+    if (!model.is_withdrawn())
+      events.push_back(MakeModelEvent(v1::AUDIT_ACTION_WITHDRAW_MODEL, model));
+    model.set_is_withdrawn(true);
+    *response.add_models() = model;
+  }
+  if (!events.empty()) registry_.CommitTenant(catalog, std::move(events));
+  return response;
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,39 @@
+// Changes the circuits of a shard's tenants, and the models of the catalog.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "coordinator/shard/record_backup.h"
+#include "coordinator/shard/registry.h"
+
+namespace keylease::coordinator {
+
+inline constexpr size_t kMaxCircuitCount = 1024;
+
+// Each method queues the commit of its change and of its audit event.
+class CircuitRegistry {
+ public:
+  CircuitRegistry(const ShardContext& context, Registry& registry, RecordBackup& backup);
+
+  absl::Status PutCircuit(v1::TenantRecord& tenant, const v1::TenantRequest& request);
+  absl::Status DeleteCircuit(v1::TenantRecord& tenant, const v1::TenantRequest& request);
+
+  // These two return the versions that they concern.
+  absl::StatusOr<v1::TenantResponse> PublishModel(v1::TenantRecord& catalog,
+                                                  v1::CatalogModel model);
+  absl::StatusOr<v1::TenantResponse> WithdrawModel(v1::TenantRecord& catalog,
+                                                   const v1::ModelSelector& selector);
+
+ private:
+  void MaybeStartCollection(v1::TenantRecord& tenant);
+  Task<void> CollectObjects(v1::TenantRecord& tenant);
+
+  const ShardContext& context_;
+  Registry& registry_;
+  RecordBackup& backup_;
+  std::set<std::string> collecting_tenants_;
+  TaskGroup tasks_;
+};
+
+}  // namespace keylease::coordinator

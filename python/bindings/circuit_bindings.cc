@@ -1,11 +1,13 @@
 // Parameters, circuits and plans.
 #include "base/digest.h"
 #include "client/bound_plan.h"
+#include "client/preprocessing.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
+#include "compiler/passes/plan_interface.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
-#include "python/bindings/bindings.h"
+#include "python/bindings/value_layout.h"
 
 namespace keylease::python {
 namespace {
@@ -13,23 +15,19 @@ namespace {
 using client::BoundPlan;
 using compiler::Circuit;
 
-// An input or output of a circuit or plan.
-struct ValueLayout {
-  std::string name;
-  size_t length;
-  bool is_complex;
-  std::vector<std::string> columns;
-  // Zero except for a plan's outputs.
-  double error_bound = 0;
-};
-
 ValueLayout DescribeNode(const compiler::CircuitNode& node) {
-  return {node.name, node.length, node.is_complex, node.columns};
+  ValueLayout layout{node.name, node.length, node.is_complex, node.columns};
+  if (node.operation == compiler::Operation::kInput) {
+    auto input = std::make_shared<v1::PlanInput>();
+    compiler::DescribeInputColumns(node, *input);
+    layout.input = std::move(input);
+  }
+  return layout;
 }
 
 template <typename PlanValue>
 std::vector<ValueLayout> DescribeValues(
-    const google::protobuf::RepeatedPtrField<PlanValue>& values) {
+    const BoundPlan& owner, const google::protobuf::RepeatedPtrField<PlanValue>& values) {
   std::vector<ValueLayout> layouts;
   for (const PlanValue& value : values) {
     layouts.push_back({value.name(),
@@ -38,17 +36,33 @@ std::vector<ValueLayout> DescribeValues(
                        {value.columns().begin(), value.columns().end()}});
     if constexpr (std::is_same_v<PlanValue, v1::PlanOutput>) {
       layouts.back().error_bound = value.error_bound();
+    } else {
+      layouts.back().input = {owner.plan, &value};
     }
   }
   return layouts;
+}
+
+// The cleartext evaluation checks neither ranges nor resolutions.
+std::unique_ptr<v1::PlanInput> DescribeUnboundedInput(const compiler::CircuitNode& node) {
+  auto input = std::make_unique<v1::PlanInput>();
+  compiler::DescribeInputColumns(node, *input);
+  input->clear_resolution();
+  std::ranges::fill(*input->mutable_minimum(), -compiler::kMaxNumber);
+  std::ranges::fill(*input->mutable_maximum(), compiler::kMaxNumber);
+  return input;
 }
 
 nb::list EvaluateCircuit(const Circuit& circuit, const std::vector<InputMatrix>& inputs) {
   std::vector<compiler::Records> records;
   {
     const ScopedGilRelease release;
-    for (const InputMatrix& input : inputs) {
-      records.emplace_back(input.data(), input.data() + input.size());
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const compiler::CircuitNode& node = circuit.nodes.at(index);
+      const std::span<const double> values(inputs[index].data(), inputs[index].size());
+      records.push_back(node.preprocessing ? Unwrap(client::PreprocessRecords(
+                                                 *DescribeUnboundedInput(node), values))
+                                           : compiler::Records(values.begin(), values.end()));
     }
     records = Unwrap(compiler::EvaluateCircuit(circuit, records));
   }
@@ -103,9 +117,9 @@ void BindPlan(nb::module_& module) {
                                               plan::GetRequiredKeys(*self.plan));
                    })
       .def_prop_ro("inputs",
-                   [](const BoundPlan& self) { return DescribeValues(self.plan->inputs()); })
+                   [](const BoundPlan& self) { return DescribeValues(self, self.plan->inputs()); })
       .def_prop_ro("outputs",
-                   [](const BoundPlan& self) { return DescribeValues(self.plan->outputs()); })
+                   [](const BoundPlan& self) { return DescribeValues(self, self.plan->outputs()); })
       .def("__str__", [](const BoundPlan& self) {
         return compiler::FormatPlanText(self.context->GetParameters(), *self.plan);
       });
@@ -115,12 +129,7 @@ void BindPlan(nb::module_& module) {
 
 void BindCircuits(nb::module_& module) {
   BindParameters(module);
-  nb::class_<ValueLayout>(module, "ValueLayout")
-      .def_ro("name", &ValueLayout::name)
-      .def_ro("length", &ValueLayout::length)
-      .def_ro("is_complex", &ValueLayout::is_complex)
-      .def_ro("columns", &ValueLayout::columns)
-      .def_ro("error_bound", &ValueLayout::error_bound);
+  BindValueLayout(module);
   BindPlan(module);
   nb::class_<Circuit>(module, "Circuit")
       .def_static(

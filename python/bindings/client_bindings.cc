@@ -153,9 +153,22 @@ nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks)
   return nb::make_tuple(plan, MoveToArray(std::move(rows.values)));
 }
 
-void BindRowLabels(Client& client, Batch& batch, std::vector<client::LabelColumn> columns) {
+// By row index.
+using SkipReasons = std::map<uint64_t, std::string>;
+
+client::RowLabels MakeRowLabels(std::vector<client::LabelColumn> columns,
+                                const SkipReasons& skip_reasons) {
+  client::RowLabels labels{std::move(columns)};
+  for (const auto& [row_index, reason] : skip_reasons) {
+    labels.skipped_rows.push_back({row_index, reason});
+  }
+  return labels;
+}
+
+void BindRowLabels(Client& client, Batch& batch, std::vector<client::LabelColumn> columns,
+                   const SkipReasons& skip_reasons) {
   Unwrap(client.GetLabelService().BindLabels(
-      batch, std::make_shared<client::RowLabels>(client::RowLabels{std::move(columns)})));
+      batch, std::make_shared<client::RowLabels>(MakeRowLabels(std::move(columns), skip_reasons))));
 }
 
 // In a read-only home directory the labels stay in the caller's objects only, and a later process
@@ -169,9 +182,10 @@ client::SharedLabels FindLabels(Client& client, const JobResult& result) {
   return Unwrap(client.GetLabelService().FindLabels(result.job.header()));
 }
 
-void CheckLabels(Client& client, const JobResult& result,
-                 std::vector<client::LabelColumn> columns) {
-  Unwrap(client.GetLabelService().CheckLabels(result.job.header(), {std::move(columns)}));
+void CheckLabels(Client& client, const JobResult& result, std::vector<client::LabelColumn> columns,
+                 const SkipReasons& skip_reasons) {
+  Unwrap(client.GetLabelService().CheckLabels(result.job.header(),
+                                              MakeRowLabels(std::move(columns), skip_reasons)));
 }
 
 void BindRecords(nb::module_& module) {

@@ -9,6 +9,7 @@ import itertools
 import math
 import sys
 from collections import deque
+from collections.abc import Iterable
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any, TypeAlias
@@ -37,6 +38,11 @@ def is_instance_of(candidate: object, module_name: str, *class_names: str) -> bo
     return module is not None and isinstance(
         candidate, tuple(getattr(module, name, ()) for name in class_names)
     )
+
+
+def is_plain_array(values: Any) -> bool:
+    """Return whether `values` is one of the accepted array or sequence types."""
+    return type(values) in _ARRAY_TYPES + SEQUENCE_TYPES
 
 
 def convert_numbers(values: Any, description: str, depth: int = 0) -> Numbers:
@@ -74,6 +80,27 @@ def convert_pandas_column(column: Any, description: str) -> Numbers:
         return _convert_scalars(list(column), description)
     dtype = complex if column.dtype.kind == "c" else float
     return np.asarray(column.to_numpy(dtype, na_value=np.nan))
+
+
+def list_cells(column: Any) -> list[Any]:
+    """Return the cells of a table's column, or of one row, as Python objects."""
+    if is_instance_of(column, "pyarrow", "Array", "ChunkedArray"):
+        return list(column.to_pylist())
+    if isinstance(column, np.ndarray):
+        return list(np.atleast_1d(column).tolist())
+    return [column] if isinstance(column, str) or not isinstance(column, Iterable) else list(column)
+
+
+def convert_cell(cell: Any) -> float:
+    """Return a real number, NaN for a missing value, or infinity for anything else."""
+    if _is_missing_type(type(cell)):
+        return math.nan
+    if not _is_scalar_type(type(cell)) or isinstance(cell, _COMPLEX_TYPES):
+        return math.inf
+    try:
+        return float(cell)
+    except (OverflowError, ValueError):
+        return math.inf
 
 
 def _is_missing_type(value_type: type) -> bool:

@@ -1,9 +1,10 @@
 """Conversion of records to and from the matrices of the C++ library."""
 
 import itertools
+import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, TypeAlias
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,9 +16,12 @@ from keylease._numbers import (
     SEQUENCE_TYPES,
     Floats,
     Numbers,
+    convert_cell,
     convert_numbers,
     convert_pandas_column,
     is_instance_of,
+    is_plain_array,
+    list_cells,
 )
 from keylease._tables import (
     RowIndex,
@@ -25,27 +29,39 @@ from keylease._tables import (
     get_common_index,
     has_column,
     match_columns,
+    open_matrix,
     open_table,
 )
-from keylease.errors import InvalidInputError
+from keylease.errors import InvalidArgumentError, InvalidInputError
 
 if TYPE_CHECKING:
     import pandas as pd
 
 Records: TypeAlias = "ArrayLike | pd.DataFrame | Mapping[str, Any] | Sequence[Mapping[str, Any]]"
 Inputs: TypeAlias = "Records | Mapping[str, Records]"
+OnInvalid: TypeAlias = Literal["refuse", "skip"]
 
 
 @dataclass(frozen=True)
 class ConvertedInputs:
-    """One matrix per given input, with one row per record, and the labels of those rows."""
+    """One matrix per given input, with one row per record.
+
+    Attributes:
+        row_index: The labels of all rows, skipped ones included.
+        skipped: By row index, why a row is not in the matrices.
+    """
 
     matrices: dict[str, Floats]
     row_index: "RowIndex | None"
+    skipped: dict[int, str] = field(default_factory=dict)
 
 
-def convert_inputs(inputs: Inputs, layouts: Sequence[ValueLayout]) -> ConvertedInputs:
+def convert_inputs(
+    inputs: Inputs, layouts: Sequence[ValueLayout], on_invalid: OnInvalid = "refuse"
+) -> ConvertedInputs:
     """Match `inputs` to the circuit's: by label where both have labels, and else by position."""
+    if on_invalid not in ("refuse", "skip"):
+        raise InvalidArgumentError(f"on_invalid is {on_invalid!r}, expected 'refuse' or 'skip'")
     all_columns = [column for layout in layouts for column in layout.columns]
     matrices = {}
     row_indexes = []
@@ -54,23 +70,117 @@ def convert_inputs(inputs: Inputs, layouts: Sequence[ValueLayout]) -> ConvertedI
         description = f"input {layout.name!r}"
         table = _open_records(records, layout, description)
         if table is None:
-            numbers = convert_numbers(records, description)
+            numbers = _read_array(records, layout, on_invalid, description)
         elif layout.columns:
             indexes = match_columns(layout.columns, table.column_labels, description, all_columns)
-            numbers = table.read_columns(indexes)
+            numbers = _read_table(table, indexes, layout, on_invalid)
         else:
             positional_labels[description] = table.column_labels
-            numbers = table.read_all_columns()
+            numbers = _read_table(table, range(len(table.column_labels)), layout, on_invalid)
         matrices[layout.name] = _shape_matrix(numbers, layout, description)
         row_indexes.append(None if table is None else table.row_index)
     check_positional_labels(positional_labels)
-    return ConvertedInputs(matrices, get_common_index(row_indexes))
+    converted = ConvertedInputs(matrices, get_common_index(row_indexes))
+    return _skip_invalid_rows(converted, layouts) if on_invalid == "skip" else converted
 
 
 def split_elements(columns: Floats, length: int, is_complex: bool) -> NDArray[Any]:
     """Return one row per record and one real or complex number per element."""
     elements = np.ascontiguousarray(columns).view(np.complex128) if is_complex else columns
     return elements.reshape(-1, length)
+
+
+def _count_columns(layout: ValueLayout) -> int:
+    """Return the columns of a record. A complex number counts once."""
+    return len(layout.column_kinds) or layout.length
+
+
+def _read_array(
+    records: Any, layout: ValueLayout, on_invalid: OnInvalid, description: str
+) -> Numbers:
+    kinds = set(layout.column_kinds)
+    if "text" not in kinds or not is_plain_array(records):
+        try:
+            return convert_numbers(records, description)
+        except InvalidInputError:
+            if not is_plain_array(records) or (on_invalid == "refuse" and "unused" not in kinds):
+                raise
+    table = open_matrix(records, _count_columns(layout), description)
+    return _read_table(table, range(len(table.column_labels)), layout, on_invalid)
+
+
+def _read_table(
+    table: Table, indexes: Sequence[int], layout: ValueLayout, on_invalid: OnInvalid
+) -> Numbers:
+    """Return the columns at `indexes`. When skipping, a cell that is no number gives infinity."""
+    kinds = layout.column_kinds or ["number"] * len(indexes)
+    if len(kinds) != len(indexes):
+        raise InvalidInputError(
+            f"input {layout.name!r} has {len(indexes)} columns, expected {len(kinds)}"
+        )
+
+    def read_numbers(selected: Sequence[int]) -> Numbers:
+        try:
+            return table.read_columns(selected)
+        except InvalidInputError:
+            if on_invalid == "refuse" or layout.is_complex:
+                raise
+        cells = (list_cells(table.get_column(index)) for index in selected)
+        return _stack_columns([list(map(convert_cell, column)) for column in cells], layout)
+
+    def read_column(position: int) -> Numbers:
+        if kinds[position] == "number":
+            return read_numbers([indexes[position]])
+        cells = list_cells(table.get_column(indexes[position]))
+        if kinds[position] == "unused":
+            return np.zeros(len(cells))
+        return _find_categories(cells, layout, position)
+
+    if set(kinds) <= {"number"}:
+        return read_numbers(indexes)
+    return _stack_columns([read_column(position) for position in range(len(kinds))], layout)
+
+
+def _stack_columns(columns: Sequence[Any], layout: ValueLayout) -> Numbers:
+    if len(lengths := sorted(set(map(len, columns)))) > 1:
+        raise InvalidInputError(f"input {layout.name!r} has columns of the lengths {lengths}")
+    return np.column_stack(columns)
+
+
+def _find_categories(cells: list[Any], layout: ValueLayout, column_index: int) -> Floats:
+    """A number matches the text that a CSV file has for it."""
+    categories: dict[str, float] = {}
+
+    def find_category(cell: Any) -> float:
+        if not isinstance(cell, str):
+            number = convert_cell(cell)
+            if not math.isfinite(number):
+                return number
+            cell = str(cell).removesuffix(".0")
+        if cell not in categories:
+            categories[cell] = layout.find_category(column_index, cell.encode(errors="replace"))
+        return categories[cell]
+
+    return np.fromiter(map(find_category, cells), np.float64, len(cells))
+
+
+def _skip_invalid_rows(records: ConvertedInputs, layouts: Sequence[ValueLayout]) -> ConvertedInputs:
+    row_counts = {name: len(matrix) for name, matrix in records.matrices.items()}
+    if len(set(row_counts.values())) > 1:
+        raise InvalidInputError(f"the inputs have different record counts: {row_counts}")
+    errors: dict[int, tuple[str, str]] = {}
+    for layout in layouts:
+        if layout.name in records.matrices:
+            errors = layout.find_invalid_rows(records.matrices[layout.name]) | errors
+    skipped = {index: "column {}: {}".format(*errors[index]) for index in sorted(errors)}
+    if not skipped:
+        return records
+    if len(skipped) in row_counts.values():
+        raise InvalidInputError(f"no record is valid; row index 0, {skipped[0]}")
+    matrices = {
+        name: np.delete(matrix, list(skipped), axis=0) for name, matrix in records.matrices.items()
+    }
+    return ConvertedInputs(matrices, records.row_index, skipped)
 
 
 def _assign_records(inputs: Any, layouts: Sequence[ValueLayout]) -> list[tuple[ValueLayout, Any]]:
@@ -94,7 +204,9 @@ def _open_records(records: Any, layout: ValueLayout, description: str) -> Table 
             "pass an array"
         )
     is_pandas_series = is_instance_of(records, "pandas", "Series")
-    if layout.length > 1 or not (is_pandas_series or is_instance_of(records, "polars", "Series")):
+    if _count_columns(layout) > 1 or not (
+        is_pandas_series or is_instance_of(records, "polars", "Series")
+    ):
         return open_table(records, description)
     # For an input of length 1 a series is a column, unless its index names the input's column.
     name = records.name if isinstance(records.name, str) and records.name else None
@@ -108,10 +220,10 @@ def _open_records(records: Any, layout: ValueLayout, description: str) -> Table 
                 "may be a column or a record; pass a data frame"
             )
     convert = convert_pandas_column if is_pandas_series else convert_numbers
-    column = convert(records, description)[:, np.newaxis]
     return Table(
         [name] if name and len(layout.columns) == 1 else layout.columns or [0],
-        lambda _indexes: column,
+        lambda _indexes: convert(records, description)[:, np.newaxis],
+        lambda _index: records,
         records.index if is_pandas_series else None,
     )
 
@@ -138,15 +250,16 @@ def check_positional_labels(labels_by_input: Mapping[str, list[Any]]) -> None:
 
 
 def _shape_matrix(array: Numbers, layout: ValueLayout, description: str) -> Floats:
+    length = _count_columns(layout)
     if array.ndim <= 1:
-        array = array.reshape(-1, 1) if layout.length == 1 else array.reshape(1, array.size)
+        array = array.reshape(-1, 1) if length == 1 else array.reshape(1, array.size)
     if array.dtype.kind == "c" and not layout.is_complex:
         raise InvalidInputError(f"{description} is real, but got complex numbers")
-    if array.ndim == 2 and layout.is_complex and array.shape[1] == layout.length:
+    if array.ndim == 2 and layout.is_complex and array.shape[1] == length:
         return np.ascontiguousarray(array, np.complex128).view(np.float64)
-    column_count = layout.length * (2 if layout.is_complex else 1)
+    column_count = length * (2 if layout.is_complex else 1)
     if array.ndim != 2 or array.shape[1] != column_count or array.dtype.kind == "c":
         raise InvalidInputError(
-            f"{description} has shape {array.shape}, expected (record_count, {layout.length})"
+            f"{description} has shape {array.shape}, expected (record_count, {length})"
         )
     return np.ascontiguousarray(array)

@@ -30,12 +30,14 @@ class Table:
     Attributes:
         column_labels: In the table's own order.
         read_columns: Returns the columns at the given indexes as a matrix.
+        get_column: Returns the column at the given index, as the table holds it.
         row_index: The row labels, if the table has any.
         is_single_row: Whether it was one labelled vector, such as a series.
     """
 
     column_labels: list[Any]
     read_columns: Callable[[Sequence[int]], Numbers]
+    get_column: Callable[[int], Any]
     row_index: "RowIndex | None" = None
     is_single_row: bool = False
 
@@ -59,6 +61,18 @@ def open_table(source: Any, description: str) -> Table | None:
     if type(source) in SEQUENCE_TYPES and len(source) > 0 and _split_row(source[0]):
         return _open_rows(source, description)
     return None
+
+
+def open_matrix(rows: Any, column_count: int, description: str) -> Table:
+    """Return an array or nested sequence, whose cells may have any type, as numbered columns."""
+    matrix = np.array(rows.tolist() if np.ma.is_masked(rows) else rows, dtype=object, ndmin=1)
+    if matrix.ndim == 1:
+        matrix = matrix.reshape((-1, 1) if column_count == 1 else (1, -1))
+    if matrix.ndim != 2 or matrix.shape[1] != column_count:
+        raise InvalidInputError(
+            f"{description} has shape {matrix.shape}, expected (record_count, {column_count})"
+        )
+    return _open_columns(range(column_count), list(matrix.T), description)
 
 
 def match_columns(
@@ -143,7 +157,7 @@ def _open_data_frame(frame: "pd.DataFrame", description: str) -> Table:
             ]
         )
 
-    return Table(labels, read_columns, frame.index)
+    return Table(labels, read_columns, lambda index: frame.iloc[:, index], frame.index)
 
 
 def _open_columns(
@@ -173,7 +187,7 @@ def _open_columns(
     is_single_row = all(
         isinstance(column, str) or not isinstance(column, Sized) for column in columns
     )
-    return Table(list(labels), read_columns, row_index, is_single_row)
+    return Table(list(labels), read_columns, columns.__getitem__, row_index, is_single_row)
 
 
 def _open_rows(rows: Sequence[Any], description: str) -> Table:

@@ -19,10 +19,16 @@ class EncryptedBatch:
         generation: The key generation under which it was encrypted.
     """
 
-    def __init__(self, batch: _core.MemoryBatch, row_index: "RowIndex | None" = None) -> None:
+    def __init__(
+        self,
+        batch: _core.MemoryBatch,
+        row_index: "RowIndex | None" = None,
+        skipped: dict[int, str] | None = None,
+    ) -> None:
         """Users get a batch from `Client.encrypt`, `load` or `merge` instead."""
         self._batch = batch
         self._row_index = row_index
+        self._skipped = skipped
         self.job_id = batch.job_id
         self.record_count = batch.record_count
         self.generation = batch.generation
@@ -38,7 +44,8 @@ class EncryptedBatch:
         batches = list(batches)
         merged = _core.MemoryBatch.merge([batch._batch for batch in batches])
         indexes = (batch._row_index for batch in batches if batch._row_index is not None)
-        return cls(merged, next(indexes, None))
+        skipped = (batch._skipped for batch in batches if batch._skipped)
+        return cls(merged, next(indexes, None), next(skipped, None))
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the file that `keylease submit` takes."""

@@ -13,7 +13,7 @@ from typing import Self, TypeAlias
 from keylease import _core
 from keylease._core import JobStatus, KeyReport, Parameters, Plan
 from keylease._deadline import Deadline, limit_time
-from keylease._records import ConvertedInputs, Inputs, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
 from keylease._row_labels import LabelTexts, convert_index, encode_index, is_row_numbering
 from keylease._tables import RowIndex
 from keylease.batch import EncryptedBatch
@@ -33,7 +33,8 @@ class Client:
     A `circuit` argument is the name of a registered circuit, or a `Circuit`, which runs as that
     version and is registered only if its name is free. `inputs` is an array or table with one row
     per record, or a mapping of input names to those. `timeout` limits the whole of a call, retries
-    included, in seconds.
+    included, in seconds. With `on_invalid="skip"`, an invalid record gets a row of NaN and an entry
+    in `Result.skipped`, instead of raising an error.
     """
 
     def __init__(
@@ -180,16 +181,21 @@ class Client:
             )
 
     def run(
-        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+        self,
+        circuit: Circuit | str,
+        inputs: Inputs,
+        *,
+        on_invalid: OnInvalid = "refuse",
+        timeout: float | None = None,
     ) -> Result:
         """Encrypt, submit, wait, and return the decrypted and verified result."""
         with limit_time(timeout):
             callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
-            records = convert_inputs(inputs, plan.inputs)
+            records = convert_inputs(inputs, plan.inputs, on_invalid)
             batch = self._prepare_batch(plan, records, callbacks)
             encrypted_result = self._connection.submit_and_wait(batch, callbacks)
-            return self._decrypt(encrypted_result, records.row_index, callbacks)
+            return self._decrypt(encrypted_result, records.row_index, records.skipped, callbacks)
 
     def run_many(
         self,
@@ -197,6 +203,7 @@ class Client:
         batches: Iterable[Inputs],
         *,
         max_in_flight: int = 64,
+        on_invalid: OnInvalid = "refuse",
         timeout: float | None = None,
     ) -> Iterator[Result]:
         """Run one job per element of `batches`, several at a time, and yield results in order.
@@ -219,10 +226,14 @@ class Client:
                 batch = self._prepare_batch(plan, records, callbacks)
                 return self._connection.start_job(batch.load_parts(callbacks))
 
-        def finish_job(job: Future[_core.PendingJob], row_index: "RowIndex | None") -> Result:
+        def finish_job(
+            job: Future[_core.PendingJob], row_index: "RowIndex | None", skipped: dict[int, str]
+        ) -> Result:
             callbacks = self._make_callbacks(check_stopped)
             with deadline.enforce():
-                return self._decrypt(job.result().take_result(callbacks), row_index, callbacks)
+                return self._decrypt(
+                    job.result().take_result(callbacks), row_index, skipped, callbacks
+                )
 
         # Separate pools, so that threads that wait for results never delay encryption.
         starters, finishers = (ThreadPoolExecutor(self._thread_count or None) for _ in range(2))
@@ -230,9 +241,11 @@ class Client:
         try:
             for inputs in batches:
                 # Copied, because `batches` may reuse its arrays.
-                records = copy.deepcopy(convert_inputs(inputs, plan.inputs))
+                records = copy.deepcopy(convert_inputs(inputs, plan.inputs, on_invalid))
                 job = starters.submit(start_job, records)
-                results.append(finishers.submit(finish_job, job, records.row_index))
+                results.append(
+                    finishers.submit(finish_job, job, records.row_index, records.skipped)
+                )
                 if len(results) == max_in_flight:
                     yield results.popleft().result()
             while results:
@@ -253,38 +266,51 @@ class Client:
             return Scorer(self, circuit.json_text)
 
     def submit(
-        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+        self,
+        circuit: Circuit | str,
+        inputs: Inputs,
+        *,
+        on_invalid: OnInvalid = "refuse",
+        timeout: float | None = None,
     ) -> "Job":
         """Encrypt and submit, and return once the job is accepted."""
         with limit_time(timeout):
             callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
-            records = convert_inputs(inputs, plan.inputs)
+            records = convert_inputs(inputs, plan.inputs, on_invalid)
             batch = self._prepare_batch(plan, records, callbacks)
             self._connection.save_labels(batch)
             return Job(
-                self, self._connection.submit(batch, callbacks, False).job_id, records.row_index
+                self,
+                self._connection.submit(batch, callbacks, False).job_id,
+                records.row_index,
+                records.skipped,
             )
 
     def encrypt(
-        self, circuit: Circuit | str, inputs: Inputs, *, timeout: float | None = None
+        self,
+        circuit: Circuit | str,
+        inputs: Inputs,
+        *,
+        on_invalid: OnInvalid = "refuse",
+        timeout: float | None = None,
     ) -> EncryptedBatch:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
         with limit_time(timeout):
             callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
-            records = convert_inputs(inputs, plan.inputs)
+            records = convert_inputs(inputs, plan.inputs, on_invalid)
             batch = self._prepare_batch(plan, records, callbacks, allow_missing_inputs=True)
             loaded_batch = batch.load_parts(callbacks)
             self._connection.save_labels(loaded_batch)
-            return EncryptedBatch(loaded_batch, records.row_index)
+            return EncryptedBatch(loaded_batch, records.row_index, records.skipped)
 
     def submit_batch(self, batch: EncryptedBatch, *, timeout: float | None = None) -> "Job":
         """Submit `batch`. Submitting it again returns the same job."""
         with limit_time(timeout):
             self._connection.save_labels(batch._batch)
             status = self._connection.submit(batch._batch, self._make_callbacks(), True)
-            return Job(self, status.job_id, batch._row_index)
+            return Job(self, status.job_id, batch._row_index, batch._skipped)
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for a job that any process of this tenant submitted."""
@@ -324,8 +350,11 @@ class Client:
         allow_missing_inputs: bool = False,
     ) -> _core.Batch:
         batch = self._connection.encrypt(plan, records.matrices, callbacks, allow_missing_inputs)
-        if records.row_index is not None:
-            self._connection.bind_labels(batch, encode_index(records.row_index))
+        if records.skipped:
+            columns = [] if records.row_index is None else encode_index(records.row_index)
+            self._connection.bind_labels(batch, columns, _redact_reasons(records.skipped))
+        elif records.row_index is not None:
+            self._connection.bind_labels(batch, encode_index(records.row_index), {})
             # A merge compares these labels too, but no result needs them saved.
             if plan.is_per_batch or is_row_numbering(records.row_index):
                 batch.drop_labels()
@@ -335,13 +364,14 @@ class Client:
         self,
         encrypted_result: _core.EncryptedResult,
         row_index: "RowIndex | None",
+        skipped: dict[int, str],
         callbacks: _core.Callbacks,
     ) -> Result:
-        """`row_index` is the one that the batch was bound to, or None for the saved labels."""
+        """Without `row_index` and `skipped`, to which the batch was bound, use the saved labels."""
         plan, values = self._connection.decrypt(encrypted_result, callbacks)
         status = encrypted_result.status
-        if row_index is not None:
-            return Result(status, plan, values, row_index, {})
+        if row_index is not None or skipped:
+            return Result(status, plan, values, row_index, skipped)
         try:
             saved = self._connection.find_labels(encrypted_result)
         except KeyleaseError as error:
@@ -357,8 +387,15 @@ class Client:
 class Job:
     """An accepted job. It continues if this object or its process ends."""
 
-    def __init__(self, client: Client, job_id: str, row_index: "RowIndex | None" = None) -> None:
+    def __init__(
+        self,
+        client: Client,
+        job_id: str,
+        row_index: "RowIndex | None" = None,
+        skipped: dict[int, str] | None = None,
+    ) -> None:
         self._client = client
+        self._skipped = skipped or {}
         self._row_index = row_index
         self.job_id = job_id
 
@@ -378,11 +415,14 @@ class Job:
                 None if timeout is None else timedelta(seconds=timeout),
                 callbacks,
             )
-            row_index = self._row_index
+            row_index, skipped = self._row_index, self._skipped
             if index is not None:
                 row_index = convert_index(index)
-                self._client._connection.check_labels(encrypted_result, encode_index(row_index))
-            return self._client._decrypt(encrypted_result, row_index, callbacks)
+                skipped = skipped or self._find_saved_skip_reasons(encrypted_result)
+                self._client._connection.check_labels(
+                    encrypted_result, encode_index(row_index), skipped
+                )
+            return self._client._decrypt(encrypted_result, row_index, skipped, callbacks)
 
     def get_status(self, *, timeout: float | None = None) -> JobStatus:
         """Return the job's current state."""
@@ -401,3 +441,18 @@ class Job:
 
     def __repr__(self) -> str:
         return f"<keylease.Job {self.job_id}>"
+
+    def _find_saved_skip_reasons(self, encrypted_result: _core.EncryptedResult) -> dict[int, str]:
+        try:
+            saved = self._client._connection.find_labels(encrypted_result)
+        except KeyleaseError:
+            return {}
+        return {} if saved is None else saved.skip_reasons
+
+
+def _redact_reasons(skipped: dict[int, str]) -> dict[int, str]:
+    """Remove the values from the reasons, which are saved in the home directory."""
+    return {
+        index: reason.partition(": ")[0] + ": the value is invalid"
+        for index, reason in skipped.items()
+    }

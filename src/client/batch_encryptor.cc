@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "client/chunk_encryption.h"
 #include "client/parallel.h"
-#include "client/record_validation.h"
+#include "client/preprocessing.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 
@@ -42,7 +42,8 @@ absl::StatusOr<std::vector<Input>> MatchInputs(const v1::Plan& plan, const Input
   for (const v1::PlanInput& input : plan.inputs()) {
     expected_names.push_back(QuoteText(input.name()));
     const auto source = sources.find(input.name());
-    if (source != sources.end()) inputs.push_back({&input, source->second});
+    if (source == sources.end()) continue;
+    inputs.push_back({&input, MakePreprocessedSource(input, source->second)});
   }
   if (inputs.size() == sources.size() && !inputs.empty() &&
       (allow_missing_inputs || inputs.size() == expected_names.size())) {
@@ -62,12 +63,6 @@ absl::StatusOr<uint64_t> CountValidRecords(const Input& input) {
   for (uint64_t record_count = 0;; ++record_count) {
     KL_ASSIGN_OR_RETURN(const bool has_record, input.source->ReadRecord(values));
     if (!has_record) return record_count;
-    for (size_t index = 0; index < values.size(); ++index) {
-      if (!IsValidValue(*input.description, index, values[index])) {
-        return MakeValueError(*input.description, index, values[index],
-                              input.source->DescribeValue(index));
-      }
-    }
   }
 }
 

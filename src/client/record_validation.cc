@@ -2,28 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
+#include <string>
 #include <utility>
 
-#include "base/identifiers.h"
 #include "base/status.h"
 
 namespace keylease::client {
-
-absl::Status MakeValueError(const v1::PlanInput& input, size_t column_index, double value,
-                            std::string_view location) {
-  if (std::isnan(value)) {
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("{}: the value of input {} is missing (NaN); fill it in or remove "
-                                 "the record",
-                                 location, QuoteText(input.name())));
-  }
-  return MakeError(ErrorCode::kInputOutOfRange,
-                   fmt::format("{}: {} is outside the range [{}, {}] of input {}; correct the "
-                               "value, or widen the range and register the circuit again",
-                               location, value, input.minimum(column_index),
-                               input.maximum(column_index), QuoteText(input.name())));
-}
 
 void InvalidRecords::AddError(absl::Status error) {
   is_record_valid_ = false;

@@ -1,25 +1,13 @@
-// Validation of cleartext values against a plan, and what becomes of the records that fail it.
+// What becomes of the records that have invalid values.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "absl/status/status.h"
-#include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {
-
-// Whether `value` may be encrypted as that column of `input`.
-inline bool IsValidValue(const v1::PlanInput& input, size_t column_index, double value) {
-  return value >= input.minimum(column_index) && value <= input.maximum(column_index);
-}
-
-// Returns INVALID_INPUT or INPUT_OUT_OF_RANGE for a value that IsValidValue refuses. `location` is
-// as in `row 7, column "age"`.
-absl::Status MakeValueError(const v1::PlanInput& input, size_t column_index, double value,
-                            std::string_view location);
 
 enum class OnInvalid {
   // No record is encrypted.

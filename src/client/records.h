@@ -14,7 +14,8 @@
 namespace keylease::client {
 
 // The records of one circuit input. Each pass over them must give the same values. A record has
-// one number per element, or two for a complex input: real, then imaginary. Not thread-safe.
+// one number per element, or two for a complex input: real, then imaginary. If the input has
+// preprocessing, a record has the columns that this reads (preprocessing.h). Not thread-safe.
 class RecordSource {
  public:
   virtual ~RecordSource() = default;

@@ -32,6 +32,23 @@ bool HasValidColumns(const Port& port) {
          port.known_answer_size() % column_count == 0;
 }
 
+// Whether the client can preprocess a record within the plan's arrays.
+bool HasValidPreprocessing(const v1::PlanInput& input) {
+  const auto& columns = input.preprocessing().columns();
+  const auto is_valid_element = [&](const v1::Preprocessing::Element& element) {
+    if (std::cmp_greater_equal(element.column_index(), columns.size())) return false;
+    const int category_count = columns[element.column_index()].categories_size();
+    const auto is_category = [&](double value) { return value >= 0 && value < category_count; };
+    const auto& values = element.encoding().values();
+    return values.size() == element.encoding().codes_size() &&
+           (category_count == 0 || std::ranges::all_of(values, is_category));
+  };
+  const auto& elements = input.preprocessing().elements();
+  return (input.resolution().empty() || input.resolution_size() == input.minimum_size()) &&
+         (!input.has_preprocessing() || (elements.size() == input.minimum_size() &&
+                                         std::ranges::all_of(elements, is_valid_element)));
+}
+
 // The block has up to `max_length` elements in `period` slots of each record.
 template <typename Port>
 bool HasValidBlock(const v1::Plan& plan, const Port& block, uint64_t max_length, uint64_t period) {
@@ -70,6 +87,7 @@ bool HasValidLayout(const v1::Plan& plan) {
   return plan.records_per_chunk() > 0 && plan.chunks_per_part() > 0 && !plan.stages().empty() &&
          !plan.inputs().empty() && !plan.outputs().empty() &&
          std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
+         std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
          std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
          std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
          std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
@@ -150,8 +168,9 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
-  const bool has_input_step = std::ranges::any_of(
-      plan.inputs(), [](const v1::PlanInput& input) { return !input.resolution().empty(); });
+  const bool has_input_step = std::ranges::any_of(plan.inputs(), [](const v1::PlanInput& input) {
+    return !input.resolution().empty() || input.has_preprocessing();
+  });
   const bool has_output_step = std::ranges::any_of(plan.outputs(), [](const auto& output) {
     return output.exact_resolution() > 0 || output.applies_softmax();
   });

@@ -150,6 +150,7 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
   if (const std::optional<double> number = ParseGroupedNumber(cell, layout_.decimal_separator)) {
     return *number;
   }
+  if (const std::optional<double> number = ParseBoolean(cell)) return *number;
   const char other_separator = layout_.decimal_separator == '.' ? ',' : '.';
   std::string problem =
       fmt::format("{} is not a number; write one as in -1234{}5 or remove the row", QuoteText(cell),

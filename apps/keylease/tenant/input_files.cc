@@ -5,13 +5,16 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 #include <map>
 
+#include "apps/common/csv/number_format.h"
 #include "apps/common/interruption.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/column_matching.h"
+#include "client/preprocessing.h"
 
 namespace keylease::cli {
 namespace {
@@ -64,6 +67,7 @@ struct Input {
   size_t first_column;
   // Of the current record.
   std::vector<double> values;
+  std::vector<double> elements;
 };
 
 // Inputs that name the same file share it, so that they see the same rows.
@@ -73,6 +77,20 @@ struct InputFile {
   TableSchema schema;
   std::unique_ptr<TableReader> reader;
 };
+
+// Returns the number that stands for a cell, or infinity, which is invalid in every column.
+absl::StatusOr<double> ReadCell(const Input& input, const TableReader& reader, size_t index) {
+  const size_t column = input.first_column + index;
+  const std::string& text = reader.GetText(column);
+  if (reader.IsEmptyRecord()) return INFINITY;
+  if (client::HasTextCategories(*input.description, index)) {
+    const double category = client::FindCategory(*input.description, index, text);
+    return category == client::kUnknownCategory && IsMissingValue(text) ? NAN : category;
+  }
+  absl::StatusOr<double> value = reader.GetNumber(column);
+  if (value.ok() || reader.ContradictsDecimalSeparator(column)) return value;
+  return IsMissingValue(text) ? NAN : INFINITY;
+}
 
 // Reads the files side by side, one record at a time.
 class InputReader {
@@ -128,7 +146,7 @@ class InputReader {
  private:
   absl::Status AddInput(const v1::PlanInput& input, const std::string& path) {
     KL_ASSIGN_OR_RETURN(const FileId id, GetFileId(path));
-    const size_t column_count = input.minimum_size();
+    const size_t column_count = client::GetRecordColumnCount(input);
     auto file = std::ranges::find(files_, id, &InputFile::id);
     if (file == files_.end()) {
       file = files_.insert(file, {path, id, {.id_column = options_.id_column}});
@@ -145,7 +163,8 @@ class InputReader {
     }
     std::vector<std::string>& names = file->schema.column_names;
     inputs_.push_back({&input, static_cast<size_t>(file - files_.begin()), names.size(),
-                       std::vector<double>(column_count)});
+                       std::vector<double>(column_count),
+                       std::vector<double>(input.minimum_size())});
     names.insert(names.end(), input.columns().begin(), input.columns().end());
     file->schema.column_count = std::max(names.size(), column_count);
     result_.sources[input.name()] =
@@ -204,20 +223,21 @@ class InputReader {
   absl::Status ReadValues(Input& input, std::string& skip_reason) {
     const TableReader& reader = *files_[input.file_index].reader;
     for (size_t index = 0; index < input.values.size(); ++index) {
-      const size_t column = input.first_column + index;
-      const absl::StatusOr<double> value = reader.GetNumber(column);
-      if (value.ok() && client::IsValidValue(*input.description, index, *value)) {
-        input.values[index] = *value;
-        continue;
-      }
-      if (reader.ContradictsDecimalSeparator(column)) return value.status();
-      const std::string location = reader.DescribeCell(column);
-      invalid_records_.AddError(
-          value.ok() ? client::MakeValueError(*input.description, index, *value, location)
-                     : value.status());
-      if (skip_reason.empty()) skip_reason = location + ": the value is invalid";
-      if (reader.IsEmptyRecord()) break;
+      KL_ASSIGN_OR_RETURN(input.values[index], ReadCell(input, reader, index));
     }
+    const auto add_error = [&](size_t index, const absl::Status& error) {
+      if (reader.IsEmptyRecord() && !skip_reason.empty()) return;
+      const size_t column = input.first_column + index;
+      const std::string location = reader.DescribeCell(column);
+      // The reader's error quotes a cell that is no number.
+      const bool is_parsed =
+          std::isfinite(input.values[index]) ||
+          (client::HasTextCategories(*input.description, index) && !reader.IsEmptyRecord());
+      invalid_records_.AddError(is_parsed ? AddContext(error, location)
+                                          : reader.GetNumber(column).status());
+      if (skip_reason.empty()) skip_reason = location + ": the value is invalid";
+    };
+    client::PreprocessRecord(*input.description, input.values, input.elements, add_error);
     return absl::OkStatus();
   }
 

@@ -13,6 +13,7 @@
 #include "base/identifiers.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
+#include "client/preprocessing.h"
 #include "client/reference_rows.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
@@ -127,10 +128,11 @@ class ReferenceCheck {
 
   absl::Status CheckRows(const v1::Plan& plan, const client::ResultRows& rows) {
     std::vector<compiler::Records> inputs;
-    for (const auto& records : inputs_->records) {
-      KL_ASSIGN_OR_RETURN(
-          inputs.emplace_back(),
-          records->ReadRecords(plan.is_per_batch() ? plan.max_records() : rows.row_count));
+    const uint64_t record_count = plan.is_per_batch() ? plan.max_records() : rows.row_count;
+    for (int index = 0; index < plan.inputs_size(); ++index) {
+      KL_ASSIGN_OR_RETURN(const auto records, inputs_->records[index]->ReadRecords(record_count));
+      KL_ASSIGN_OR_RETURN(inputs.emplace_back(),
+                          client::PreprocessRecords(plan.inputs(index), records));
     }
     KL_ASSIGN_OR_RETURN(const auto expected, client::EvaluateReferenceRows(circuit_, inputs));
     error_.AddRows(plan, rows.values, expected);

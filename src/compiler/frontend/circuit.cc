@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/frontend/preprocessing.h"
 
 namespace keylease::compiler {
 namespace {
@@ -77,6 +78,7 @@ absl::Status ParseInput(FieldReader& fields, CircuitNode& input) {
                             input.minimum[index], input.maximum[index]);
   }
   if (fields.HasField("resolution")) KL_RETURN_IF_ERROR(ParseInputResolution(fields, input));
+  if (fields.HasField("preprocessing")) return ParsePreprocessing(fields, input);
   return fields.HasField("columns") ? ParseColumns(fields, input) : absl::OkStatus();
 }
 

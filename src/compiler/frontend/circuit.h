@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -10,6 +11,10 @@
 
 #include "absl/status/statusor.h"
 #include "compiler/frontend/operations.h"
+
+namespace keylease::v1 {
+class Preprocessing;
+}  // namespace keylease::v1
 
 namespace keylease::compiler {
 
@@ -49,6 +54,8 @@ struct CircuitNode {
   std::vector<double> maximum;
   // Of an input or of `round`: empty, or one entry per element. Zero admits any value.
   std::vector<double> resolution;
+  // Null, or how the client derives the elements. `columns` then names the columns that it reads.
+  std::shared_ptr<const v1::Preprocessing> preprocessing;
 
   // `constant` or `bias`, with one entry per element.
   std::vector<double> constants;

@@ -11,8 +11,8 @@
 namespace keylease::compiler {
 namespace {
 
-// Circuit, nodes, node, weights, row.
-constexpr size_t kMaxNestingDepth = 5;
+// Circuit, inputs, input, preprocessing, entry, categories.
+constexpr size_t kMaxNestingDepth = 6;
 constexpr size_t kMaxValueCount = 2 * kMaxWeightCount;
 constexpr size_t kMaxTextBytes = 256;
 

@@ -1,0 +1,73 @@
+#include "python/bindings/value_layout.h"
+
+#include <fmt/format.h>
+#include <nanobind/stl/pair.h>
+
+#include <map>
+#include <span>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "client/preprocessing.h"
+
+namespace keylease::python {
+namespace {
+
+const v1::PlanInput& GetInput(const ValueLayout& layout) {
+  if (!layout.input) throw nb::type_error("the layout is that of an output");
+  return *layout.input;
+}
+
+// For an input with preprocessing, returns "number", "text" or "unused" per column.
+std::vector<std::string> ListColumnKinds(const ValueLayout& layout) {
+  const v1::PlanInput& input = GetInput(layout);
+  std::vector<std::string> kinds(input.preprocessing().columns_size(), "unused");
+  for (const v1::Preprocessing::Element& element : input.preprocessing().elements()) {
+    const size_t index = element.column_index();
+    kinds[index] = client::HasTextCategories(input, index) ? "text" : "number";
+  }
+  return kinds;
+}
+
+double FindCategory(const ValueLayout& layout, size_t column_index, const nb::bytes& text) {
+  const v1::PlanInput& input = GetInput(layout);
+  if (column_index >= client::GetRecordColumnCount(input)) throw nb::index_error();
+  return client::FindCategory(input, column_index, {text.c_str(), text.size()});
+}
+
+// Returns the first error of each invalid row of `records`, by row index, with the label of its
+// column.
+std::map<uint64_t, std::pair<std::string, std::string>> FindInvalidRows(
+    const ValueLayout& layout, const InputMatrix& records) {
+  const v1::PlanInput& input = GetInput(layout);
+  const size_t column_count = client::GetRecordColumnCount(input);
+  if (records.shape(1) != column_count) throw nb::value_error("the column count differs");
+  std::vector<double> elements(input.minimum_size());
+  std::map<uint64_t, std::pair<std::string, std::string>> errors;
+  for (uint64_t row_index = 0; row_index < records.shape(0); ++row_index) {
+    const auto add_error = [&](size_t index, const absl::Status& error) {
+      const std::string label = layout.columns.empty() ? fmt::format("index {}", index)
+                                                       : QuoteText(layout.columns[index]);
+      errors.try_emplace(row_index, label, std::string(error.message()));
+    };
+    client::PreprocessRecord(input, {records.data() + row_index * column_count, column_count},
+                             elements, add_error);
+  }
+  return errors;
+}
+
+}  // namespace
+
+void BindValueLayout(nb::module_& module) {
+  nb::class_<ValueLayout>(module, "ValueLayout")
+      .def_ro("name", &ValueLayout::name)
+      .def_ro("length", &ValueLayout::length)
+      .def_ro("is_complex", &ValueLayout::is_complex)
+      .def_ro("columns", &ValueLayout::columns)
+      .def_ro("error_bound", &ValueLayout::error_bound)
+      .def_prop_ro("column_kinds", ListColumnKinds)
+      .def("find_category", FindCategory)
+      .def("find_invalid_rows", FindInvalidRows, ReleaseGil());
+}
+
+}  // namespace keylease::python

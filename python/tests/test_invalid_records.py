@@ -1,0 +1,78 @@
+"""Raw records: declared preprocessing, and `on_invalid="skip"`."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import keylease
+
+INPUT = {
+    "name": "x",
+    "length": 2,
+    "min": 0,
+    "max": 9,
+    "columns": ["dose", "group"],
+    "preprocessing": [
+        {"column": "dose", "missing": 7},
+        {"column": "group", "categories": ["A", "2"], "codes": [1, 2], "missing": 3},
+    ],
+}
+CIRCUIT = keylease.Circuit(
+    json.dumps({"name": "raw", "inputs": [INPUT], "nodes": [], "outputs": ["x"]})
+)
+COLUMNS = {"group": ["A", None, "2"], "dose": [1.0, 2.0, None]}
+
+
+@pytest.mark.parametrize(
+    "records",
+    [
+        COLUMNS,
+        pd.DataFrame(COLUMNS),
+        pd.DataFrame(COLUMNS).astype("category"),
+        pd.DataFrame(COLUMNS).convert_dtypes(),
+        pd.DataFrame(COLUMNS).to_dict("records"),
+        pl.DataFrame(COLUMNS),
+        pa.table(COLUMNS),
+        [[1, "A"], [2, None], [np.nan, 2]],
+        np.array([[1, "A"], [2, np.nan], [None, "2"]], object),
+    ],
+    ids=lambda records: type(records).__name__,
+)
+def test_every_kind_of_table_is_preprocessed_alike(records):
+    assert CIRCUIT.evaluate(records)["x"].tolist() == [[1, 1], [2, 3], [7, 2]]
+
+
+def test_invalid_records_are_skipped_in_their_rows(client):
+    client.register_circuit(CIRCUIT)
+    client.generate_keys("model-512")
+    frame = pd.DataFrame(
+        {"dose": [55.5, 1, "high", None, 2], "group": ["A", "A", "A", "2", "B"]}, list("vwxyz")
+    )
+    expected = [[np.nan] * 2, [1, 1], [np.nan] * 2, [7, 2], [np.nan] * 2]
+    with pytest.raises(keylease.InvalidInputError, match="not a category"):
+        client.run(CIRCUIT, frame.iloc[3:])
+    result = client.run(CIRCUIT, frame, on_invalid="skip")
+    assert "55.5 is outside the range" in result.skipped[0]
+    job = client.submit(CIRCUIT, frame, on_invalid="skip")
+    from_home = client.get_job(job.job_id).get_result()
+    assert "55.5" not in from_home.skipped[0]
+    batch = client.encrypt(CIRCUIT, frame, on_invalid="skip")
+    for other in (
+        result,
+        from_home,
+        job.get_result(),
+        client.get_job(job.job_id).get_result(index=frame.index),
+        client.submit_batch(batch).get_result(),
+        *client.run_many(CIRCUIT, [frame], on_invalid="skip"),
+    ):
+        assert list(other.skipped) == [0, 2, 4]
+        assert other.to_frame().index.equals(frame.index)
+        np.testing.assert_allclose(other.values, expected, atol=other.error_bound)
+    unlabelled = client.run(CIRCUIT, frame.to_numpy(), on_invalid="skip")
+    np.testing.assert_allclose(unlabelled.to_frame(), expected, atol=result.error_bound)
+    with pytest.raises(keylease.InvalidInputError, match="no record is valid"):
+        client.run(CIRCUIT, frame.iloc[:1], on_invalid="skip")

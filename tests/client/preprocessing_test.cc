@@ -1,0 +1,99 @@
+// From a circuit's "preprocessing" field to the elements that the client encrypts.
+#include "client/preprocessing.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/status.h"
+#include "compiler/frontend/circuit.h"
+#include "compiler/passes/plan_interface.h"
+
+namespace keylease::client {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+absl::StatusOr<v1::PlanInput> ParseInput(size_t length, std::string_view entries) {
+  KL_ASSIGN_OR_RETURN(
+      const compiler::Circuit circuit,
+      compiler::ParseCircuit(fmt::format(
+          R"({{"name": "c", "nodes": [], "outputs": ["x"], "inputs": [{{"name": "x", "length": {},
+           "min": 0, "max": 9, "columns": ["a", "b"], "preprocessing": [{}]}}]}})",
+          length, entries)));
+  v1::PlanInput input;
+  compiler::DescribeInputColumns(circuit.nodes[0], input);
+  return input;
+}
+
+std::vector<double> Preprocess(const v1::PlanInput& input, const std::vector<double>& records) {
+  return PreprocessRecords(input, records).value();
+}
+
+std::string GetError(const v1::PlanInput& input, const std::vector<double>& records) {
+  return std::string(PreprocessRecords(input, records).status().message());
+}
+
+TEST(PreprocessingTest, MissingValuesAreImputedOrRefused) {
+  const v1::PlanInput input =
+      ParseInput(2, R"({"column": "b", "missing": 5, "missing_marker": -1}, {"column": "a"})")
+          .value();
+  EXPECT_THAT(Preprocess(input, {1, NAN, 2, -1, 3, 4}), ElementsAre(5, 1, 5, 2, 4, 3));
+  EXPECT_THAT(GetError(input, {1, 1, NAN, 1}), HasSubstr("row index 1, column \"a\": the value"));
+  EXPECT_THAT(GetError(input, {1, 10}), HasSubstr("column \"b\": 10 is outside the range"));
+  EXPECT_THAT(GetError(input, {1, INFINITY}), HasSubstr("not a finite number"));
+}
+
+TEST(PreprocessingTest, RankCountsTheThresholdsBelowTheValue) {
+  const v1::PlanInput input = ParseInput(1, R"({"column": "a", "thresholds": [-1, 0.5]})").value();
+  // No element reads column "b".
+  EXPECT_THAT(Preprocess(input, {-1e99, NAN, -1, NAN, 0.5, NAN, std::nextafter(0.5, 1), NAN}),
+              ElementsAre(0, 0, 1, 2));
+  EXPECT_THAT(GetError(input, {INFINITY, 0}), HasSubstr("not a finite number"));
+}
+
+TEST(PreprocessingTest, CategoriesAreEncodedPerElement) {
+  const v1::PlanInput input = ParseInput(3, R"(
+      {"column": "a", "categories": [" m", "f"], "codes": [1, 2], "unknown": 3, "missing": 4},
+      {"column": "a", "categories": ["d"], "codes": 5, "unknown": 6, "missing": 7},
+      {"column": "b", "categories": [30, 10], "codes": [8, 9]})")
+                                  .value();
+  const auto find = [&](std::string_view text) { return FindCategory(input, 0, text); };
+  EXPECT_THAT(Preprocess(input, {find("m"), 10, find("d "), 30, find("M"), 10, NAN, 10}),
+              ElementsAre(1, 6, 9, 3, 5, 8, 3, 6, 9, 4, 7, 9));
+  EXPECT_THAT(GetError(input, {find("f"), 20}),
+              HasSubstr(R"(not a category of input "x", which has "10", "30")"));
+}
+
+TEST(PreprocessingTest, ValuesAreSnappedToTheirResolution) {
+  v1::PlanInput input;
+  input.add_minimum(0.1);
+  input.add_maximum(0.3);
+  input.add_resolution(0.1);
+  EXPECT_THAT(Preprocess(input, {0.1 + 0.2, 0.20000001, 0.09999999}),
+              ElementsAre(3 * 0.1, 0.2, 0.1));
+  EXPECT_THAT(GetError(input, {0.2000002}), HasSubstr("not a multiple of the resolution 0.1"));
+  EXPECT_THAT(GetError(input, {0.4}), HasSubstr("outside the range"));
+}
+
+TEST(PreprocessingTest, InvalidDeclarationsAreRefused) {
+  const std::pair<const char*, const char*> cases[] = {
+      {R"({"column": "c"})", "not in \"columns\""},
+      {R"({"column": "a", "missing": 10})", "outside the element's range"},
+      {R"({"column": "a", "thresholds": [2, 2]})", "ascending"},
+      {R"({"column": "a", "thresholds": [1], "categories": [1]})", "exclude each other"},
+      {R"({"column": "a", "categories": [1, "f"], "codes": 0})", "all texts or all numbers"},
+      {R"({"column": "a", "categories": ["f", "f "], "codes": 0})", "repeats"},
+      {R"({"column": "b", "categories": ["f"], "codes": 0})", "has text categories"},
+      {R"({"column": "a", "logarithm": true})", "unknown"}};
+  for (const auto& [entry, message] : cases) {
+    const auto input = ParseInput(2, fmt::format(R"({}, {{"column": "b"}})", entry));
+    EXPECT_THAT(std::string(input.status().message()), HasSubstr(message));
+  }
+}
+
+}  // namespace
+}  // namespace keylease::client

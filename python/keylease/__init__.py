@@ -31,11 +31,12 @@ from keylease.errors import (
     VerificationFailedError,
 )
 from keylease.estimators import convert_sklearn
+from keylease.functions import exp, log, relu, sigmoid, softmax, sqrt, tanh
 from keylease.inputs import Input
 from keylease.result import Result
 from keylease.scorer import Scorer
 from keylease.seal import SealSecret
-from keylease.values import Value, exp, sigmoid, tanh
+from keylease.values import Value
 
 __all__ = [
     "AlreadyExistsError",
@@ -78,6 +79,10 @@ __all__ = [
     "__version__",
     "convert_sklearn",
     "exp",
+    "log",
+    "relu",
     "sigmoid",
+    "softmax",
+    "sqrt",
     "tanh",
 ]

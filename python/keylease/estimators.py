@@ -13,8 +13,9 @@ from keylease._records import Records, check_positional_labels
 from keylease._tables import match_columns, open_table
 from keylease.circuit import DEFAULT_MAX_ERROR, Circuit
 from keylease.errors import InvalidCircuitError
+from keylease.functions import sigmoid
 from keylease.inputs import DEFAULT_MARGIN, Input, estimate_ranges
-from keylease.values import ConstantLike, sigmoid
+from keylease.values import ConstantLike
 
 _TRANSFORMERS = (
     "IncrementalPCA",

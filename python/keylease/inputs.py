@@ -29,6 +29,7 @@ class Input(Value):
         minimum: ConstantLike,
         maximum: ConstantLike,
         columns: Sequence[str] | None = None,
+        resolution: "ConstantLike | None" = None,
         is_complex: bool = False,
     ) -> None:
         """Declare an input.
@@ -40,6 +41,8 @@ class Input(Value):
             maximum: The largest valid value: one number, or one per element.
             columns: The names by which the columns of a data frame or CSV file are matched. By
                 default, the labels of `minimum` or `maximum` if they have any.
+            resolution: The number of which valid values are multiples, which comparisons need: one
+                number, or one per element. Zero admits any value.
             is_complex: Whether elements are complex. The range then applies to both parts.
         """
         names = _convert_column_names(columns)
@@ -60,6 +63,9 @@ class Input(Value):
         fields = {"name": name, "length": length, "min": lower.tolist(), "max": upper.tolist()}
         if names is not None:
             fields["columns"] = list(names)
+        if resolution is not None:
+            resolutions = convert_constant(resolution, "resolution", columns=names)
+            fields["resolution"] = resolutions.align(element_names).tolist()
         if is_complex:
             fields["type"] = "complex"
         super().__init__(Node("input", (), length, fields, element_names))
@@ -76,6 +82,7 @@ class Input(Value):
         *,
         margin: float = DEFAULT_MARGIN,
         columns: Sequence[str] | None = None,
+        resolution: "ConstantLike | None" = None,
     ) -> "Input":
         """Declare a real input whose ranges are those of `samples`, widened by `margin`.
 
@@ -99,7 +106,7 @@ class Input(Value):
             else:
                 check_positional_labels({"samples": table.column_labels})
         lower, upper = estimate_ranges(matrix, margin)
-        return cls(name, minimum=lower, maximum=upper, columns=names)
+        return cls(name, minimum=lower, maximum=upper, columns=names, resolution=resolution)
 
 
 def estimate_ranges(matrix: Floats, margin: float) -> tuple[Floats, Floats]:

@@ -2,16 +2,17 @@
 
 import operator
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NoReturn, TypeAlias
+from typing import Any, NoReturn, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from keylease._constants import Constant, convert_constant
 from keylease._numbers import Floats
-from keylease.errors import InvalidCircuitError
+from keylease._tables import match_columns
+from keylease.errors import InvalidCircuitError, InvalidInputError
 
 ConstantLike: TypeAlias = "ArrayLike | Mapping[str, float]"
 Operand: TypeAlias = "Value | ConstantLike"
@@ -29,6 +30,7 @@ class Node:
         names: The name of each element, by which labelled constants are matched.
         is_selection: Whether the user chose the elements' order, by indexing.
         is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
+        is_condition: Whether it comes from comparisons, so that every element is 1 or 0.
     """
 
     operation: str
@@ -38,6 +40,7 @@ class Node:
     names: tuple[str, ...] | None = None
     is_selection: bool = False
     is_scalar: bool = False
+    is_condition: bool = False
 
 
 class Value:
@@ -66,26 +69,29 @@ class Value:
         Value.__init__(self, state["node"])
 
     def __bool__(self) -> NoReturn:
-        raise TypeError("an encrypted value has no truth value: circuits cannot branch")
+        raise TypeError(
+            "an encrypted value has no truth value: circuits cannot branch; use np.where, "
+            "np.minimum, np.maximum, and & or | between comparisons"
+        )
 
     def __eq__(self, other: object) -> NoReturn:
-        raise TypeError("encrypted values cannot be compared")
+        raise TypeError("encrypted values cannot be compared by ==; write (x >= c) & (x <= c)")
 
     def __array__(self, *_arguments: object, **_options: object) -> NoReturn:
         raise TypeError(
             "an encrypted value cannot be an element of a NumPy array; select elements with "
-            "x[[0, 1]], combine values with operators, as in (a + b) / 2, and put a data frame "
-            "or series on the right of @"
+            "x[[0, 1]], join values with np.concatenate, and put a data frame or series on the "
+            "right of @"
         )
 
     def __add__(self, other: Operand) -> "Value":
-        return self._combine("add", other)
+        return self.combine("add", other)
 
     def __sub__(self, other: Operand) -> "Value":
-        return self._combine("subtract", other)
+        return self.combine("subtract", other)
 
     def __mul__(self, other: Operand) -> "Value":
-        return self._combine("multiply", other)
+        return self.combine("multiply", other)
 
     def __radd__(self, other: ConstantLike) -> "Value":
         return self + other
@@ -99,19 +105,61 @@ class Value:
     def __neg__(self) -> "Value":
         return self * -1
 
-    def __truediv__(self, divisor: ConstantLike) -> "Value":
+    def __abs__(self) -> "Value":
+        return map_elements("abs", self)
+
+    def __round__(self, ndigits: int = 0) -> "Value":
+        return map_elements("round", self, resolution=10.0 ** -operator.index(ndigits))
+
+    def __truediv__(self, divisor: Operand) -> "Value":
+        if isinstance(divisor, Value):
+            return self.combine("divide", divisor)
         divisors = convert_constant(divisor, "divisor")
         if not divisors.numbers.all():
             raise InvalidCircuitError("divisor contains zero")
         return self._combine_constant("multiply", replace(divisors, numbers=1 / divisors.numbers))
 
-    def __pow__(self, exponent: int) -> "Value":
-        is_integer = isinstance(exponent, int | np.integer) and hasattr(exponent, "__index__")
-        if not is_integer or not 1 <= int(exponent) <= _MAX_EXPONENT:
-            raise InvalidCircuitError(
-                f"exponent is {exponent!r}, expected a positive integer of at most {_MAX_EXPONENT}"
-            )
-        return self.evaluate_polynomial([0] * int(exponent) + [1])
+    def __rtruediv__(self, dividend: ConstantLike) -> "Value":
+        return map_elements("inverse", self) * dividend
+
+    def __pow__(self, exponent: Operand) -> "Value":
+        if isinstance(exponent, Value):
+            return map_elements("exp", exponent * map_elements("log", self))
+        exponents = convert_constant(exponent, "exponent")
+        if exponents.numbers.ndim > 0:
+            return map_elements("exp", map_elements("log", self) * exponent)
+        number = float(exponents.numbers)
+        if number.is_integer() and 0 <= number <= _MAX_EXPONENT:
+            return self.evaluate_polynomial([0] * int(number) + [1])
+        return map_elements("power", self, exponent=number)
+
+    def __rpow__(self, base: ConstantLike) -> "Value":
+        bases = convert_constant(base, "base")
+        if (bases.numbers <= 0).any():
+            raise InvalidCircuitError(f"the base of ** is {base!r:.80}, expected positive numbers")
+        logarithms = replace(bases, numbers=np.log(bases.numbers))
+        return map_elements("exp", self._combine_constant("multiply", logarithms))
+
+    def __gt__(self, other: Operand) -> "Value":
+        return self.combine("greater", other)._mark_condition()
+
+    def __ge__(self, other: Operand) -> "Value":
+        return self.combine("greater_equal", other)._mark_condition()
+
+    def __lt__(self, other: Operand) -> "Value":
+        return ~(self >= other)
+
+    def __le__(self, other: Operand) -> "Value":
+        return ~(self > other)
+
+    def __invert__(self) -> "Value":
+        return (1 - check_condition(self))._mark_condition()
+
+    def __and__(self, other: "Value") -> "Value":
+        return (check_condition(self) * check_condition(other))._mark_condition()
+
+    def __or__(self, other: "Value") -> "Value":
+        return ~(~self & ~check_condition(other))
 
     def __matmul__(self, other: Operand) -> "Value":
         if isinstance(other, Value):
@@ -132,24 +180,30 @@ class Value:
     def __imul__(self, other: Operand) -> "Value":
         return self._assign(self * other)
 
-    def __itruediv__(self, divisor: ConstantLike) -> "Value":
+    def __itruediv__(self, divisor: Operand) -> "Value":
         return self._assign(self / divisor)
 
-    def __ipow__(self, exponent: int) -> "Value":
+    def __ipow__(self, exponent: Operand) -> "Value":
         return self._assign(self**exponent)
 
     def __imatmul__(self, other: Operand) -> "Value":
         return self._assign(self @ other)
 
-    def __getitem__(self, key: int | slice | Sequence[int]) -> "Value":
+    def __getitem__(self, key: int | str | slice | Sequence[int] | Sequence[str]) -> "Value":
+        if isinstance(key, str):
+            return self[self._find_elements([key])[0]]
+        if isinstance(key, list) and key and all(isinstance(name, str) for name in key):
+            return self[self._find_elements(key)]
         is_supported = type(key) in (int, slice, list, range, np.ndarray, type(...))
         selected = (
-            np.arange(len(self))[key] if is_supported or isinstance(key, np.integer) else None
+            np.arange(len(self))[cast(Any, key)]
+            if is_supported or isinstance(key, np.integer)
+            else None
         )
         if selected is None or selected.ndim > 1:
             raise TypeError(
-                f"the index {key!r:.80} is not an integer, a slice, or a list or array of integers "
-                "or booleans; a value has one dimension"
+                f"the index {key!r:.80} is not an integer, a column name, a slice, or a list or "
+                "array of those or of booleans; a value has one dimension"
             )
         indexes = np.atleast_1d(selected).tolist()
         entries = [[row, column, 1] for row, column in enumerate(indexes)]
@@ -163,6 +217,7 @@ class Value:
                 names=None if names is None else tuple(names[index] for index in indexes),
                 is_selection=True,
                 is_scalar=selected.ndim == 0,
+                is_condition=_is_condition(self.node, indexes),
             )
         )
         if type(key) in (slice, type(...)):
@@ -171,20 +226,18 @@ class Value:
         return value
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        if method != "__call__" or options:
+        from keylease._numpy_functions import UFUNCS
+
+        if method != "__call__" or options or ufunc.__name__ not in UFUNCS:
             return NotImplemented
-        if ufunc.__name__ in _UNARY_UFUNCS:
-            return _UNARY_UFUNCS[ufunc.__name__](self)
-        forward_name, reflected_name = _BINARY_UFUNCS.get(ufunc.__name__, ("", ""))
-        name, other = (
-            (forward_name, inputs[-1]) if inputs[0] is self else (reflected_name, inputs[0])
-        )
-        return getattr(self, name)(other) if name else NotImplemented
+        return UFUNCS[ufunc.__name__](*inputs)
 
     def __array_function__(self, function: Any, _types: Any, arguments: Any, options: Any) -> Any:
-        if function not in _ARRAY_FUNCTIONS:
+        from keylease._numpy_functions import ARRAY_FUNCTIONS
+
+        if function not in ARRAY_FUNCTIONS:
             return NotImplemented
-        return _ARRAY_FUNCTIONS[function](*arguments, **options)
+        return ARRAY_FUNCTIONS[function](*arguments, **options)
 
     def apply_affine(self, weights: ConstantLike, bias: ConstantLike = 0) -> "Value":
         """Return `weights @ self + bias`."""
@@ -200,7 +253,20 @@ class Value:
 
     def sum_records(self) -> "Value":
         """Return the element-wise sum over the batch. The circuit must set `max_records`."""
-        return _map_elements("sum_records", self)
+        return map_elements("sum_records", self)
+
+    def mean_records(self) -> "Value":
+        """Return the element-wise mean over the batch's actual records."""
+        return map_elements("mean_records", self)
+
+    def var_records(self) -> "Value":
+        """Return the element-wise variance over the batch, as `np.var(records, axis=0)`."""
+        mean = self.mean_records()
+        return (self * self).mean_records() - mean * mean
+
+    def count_records(self) -> "Value":
+        """Return the number of records in the batch, as a vector of length 1."""
+        return Value(Node("count_records", (self.node,), 1, is_scalar=True))
 
     def rotate(self, steps: int) -> "Value":
         """Return y with `y[i] = self[(i + steps) % len(self)]`, as `np.roll(self, -steps)`."""
@@ -221,7 +287,8 @@ class Value:
         return Value(Node("convolve", (self.node,), length, fields))
 
     def evaluate_polynomial(
-        self, coefficients: "ArrayLike | np.poly1d | np.polynomial.Polynomial"
+        self,
+        coefficients: "ArrayLike | np.poly1d | np.polynomial.Polynomial | np.polynomial.Chebyshev",
     ) -> "Value":
         """Apply a polynomial to each element. A list or array starts with the lowest degree."""
         if isinstance(coefficients, np.poly1d):
@@ -229,16 +296,35 @@ class Value:
         if isinstance(coefficients, np.polynomial.Polynomial):
             offset, scale = coefficients.mapparms()
             return (self * float(scale) + float(offset)).evaluate_polynomial(coefficients.coef)
+        if isinstance(coefficients, np.polynomial.Chebyshev):
+            series = coefficients.convert(coefficients.domain, window=(-1, 1))
+            minimum, maximum = map(float, series.domain)
+            return map_elements(
+                "chebyshev", self, coefficients=series.coef.tolist(), min=minimum, max=maximum
+            )
         numbers = convert_constant(coefficients, "coefficients").align()
-        return _map_elements("polynomial", self, coefficients=numbers.tolist())
+        return map_elements("polynomial", self, coefficients=numbers.tolist())
 
     def conjugate(self) -> "Value":
         """Return the complex conjugate."""
-        return _map_elements("conjugate", self)
+        return map_elements("conjugate", self)
 
     def switch_key(self, target: str) -> "Value":
         """Return this value under the named secret `target`. Valid only as an output."""
-        return _map_elements("switch_key", self, target=target)
+        return map_elements("switch_key", self, target=target)
+
+    def _find_elements(self, names: Sequence[Any]) -> list[int]:
+        if self.node.names is None:
+            raise InvalidCircuitError(
+                f"the value has no names to look up {names[0]!r}; declare the input's columns"
+            )
+        try:
+            return match_columns(names, self.node.names, "the index")
+        except InvalidInputError as error:
+            raise InvalidCircuitError(str(error)) from None
+
+    def _mark_condition(self) -> "Value":
+        return Value(replace(self.node, is_condition=True))
 
     def _count_windows(self, window: int) -> int:
         if not 1 <= window <= len(self):
@@ -280,7 +366,8 @@ class Value:
             raise InvalidCircuitError(f"lengths {len(self)} and {length} cannot be broadcast")
         return replace(self[[0] * length].node, names=None, is_selection=False)
 
-    def _combine(self, operation: str, other: Operand) -> "Value":
+    def combine(self, operation: str, other: Operand) -> "Value":
+        """Apply the circuit language's element-wise `operation` of two operands."""
         if not isinstance(other, Value):
             return self._combine_constant(operation, convert_constant(other, "constant"))
         length = max(len(self), len(other))
@@ -308,30 +395,47 @@ class Value:
                 fields={"constant": numbers.item() if numbers.size == 1 else numbers.tolist()},
                 names=names if names and len(names) == operand.length else None,
                 is_scalar=operand.is_scalar and numbers.ndim == 0,
+                is_condition=False,
             )
         )
 
 
-def sigmoid(value: Value) -> Value:
-    """Return `1 / (1 + exp(-value))`, element-wise."""
-    return _map_elements("sigmoid", value)
-
-
-def tanh(value: Value) -> Value:
-    """Return the hyperbolic tangent, element-wise."""
-    return _map_elements("tanh", value)
-
-
-def exp(value: Value) -> Value:
-    """Return the exponential, element-wise."""
-    return _map_elements("exp", value)
-
-
-def _map_elements(operation: str, value: Value, **fields: object) -> Value:
+def map_elements(operation: str, value: Value, **fields: object) -> Value:
     """Apply an operation that keeps the length and the names."""
     if not isinstance(value, Value):
         raise TypeError(f"{operation} takes a keylease.Value, but got a {type(value).__name__}")
-    return Value(replace(value.node, operation=operation, operands=(value.node,), fields=fields))
+    return Value(
+        replace(
+            value.node,
+            operation=operation,
+            operands=(value.node,),
+            fields=fields,
+            is_condition=False,
+        )
+    )
+
+
+def check_condition(value: object) -> Value:
+    """Return `value`, or raise `TypeError` unless each of its elements is known to be 1 or 0."""
+    if isinstance(value, Value) and _is_condition(value.node, range(len(value))):
+        return value
+    raise TypeError(
+        f"{value!r:.80} is not a condition; use a comparison, or an input element with minimum 0, "
+        "maximum 1 and resolution 1"
+    )
+
+
+def _is_condition(node: Node, indexes: Sequence[int]) -> bool:
+    if node.operation != "input":
+        return node.is_condition
+
+    def has_field(name: str, expected: float) -> bool:
+        numbers: Any = node.fields.get(name)
+        if isinstance(numbers, list):
+            return all(numbers[index] == expected for index in indexes)
+        return bool(numbers == expected)
+
+    return has_field("resolution", 1) and has_field("min", 0) and has_field("max", 1)
 
 
 def _combine_names(left: Node, right: Node) -> tuple[str, ...] | None:
@@ -344,32 +448,3 @@ def _combine_names(left: Node, right: Node) -> tuple[str, ...] | None:
             f"and {list(right.names)!s:.120}; declare them in one order, or reorder one by indexing"
         )
     return None
-
-
-_UNARY_UFUNCS: dict[str, Callable[[Value], Value]] = {
-    "conjugate": Value.conjugate,
-    "exp": exp,
-    "expit": sigmoid,
-    "negative": operator.neg,
-    "square": lambda value: value * value,
-    "tanh": tanh,
-}
-
-# The methods for a value as the left operand and as the right one.
-_BINARY_UFUNCS = {
-    "add": ("__add__", "__radd__"),
-    "divide": ("__truediv__", ""),
-    "matmul": ("__matmul__", "__rmatmul__"),
-    "multiply": ("__mul__", "__rmul__"),
-    "power": ("__pow__", ""),
-    "subtract": ("__sub__", "__rsub__"),
-}
-
-_ARRAY_FUNCTIONS: dict[object, Callable[..., Value]] = {
-    np.dot: lambda left, right: (
-        left @ right if isinstance(left, Value) else right.apply_affine(left)
-    ),
-    np.mean: Value.mean,
-    np.roll: lambda value, shift: value.rotate(-operator.index(shift)),
-    np.sum: Value.sum,
-}

@@ -71,10 +71,10 @@ def test_shared_values_are_computed_once_and_names_never_collide():
     [
         (lambda x: x + np.ones(5), "lengths 6 and 5"),
         (lambda x: x @ MATRIX, "do not fit"),
-        (lambda x: x / x, "divisor must be"),
         (lambda x: x / 0, "zero"),
         (lambda x: x * np.nan, "finite"),
-        (lambda x: x**0.5, "positive integer"),
+        (lambda x: (-2) ** x, "positive numbers"),
+        (lambda x: x["age"], "no names"),
         (lambda x: x.rolling_sum(7), "1 to 6"),
         (lambda x: x + declare_input(), '"x"'),
         (lambda x: x.sum_records(), "max_records"),
@@ -85,7 +85,7 @@ def test_invalid_expression_is_refused(function, message):
         Circuit.from_outputs("invalid", function(declare_input()))
 
 
-@pytest.mark.parametrize("function", [bool, np.log, np.max, lambda x: x == 1, lambda x: x > 0])
+@pytest.mark.parametrize("function", [bool, np.sin, np.sort, lambda x: x == 1, lambda x: ~x])
 def test_unsupported_operation_is_a_type_error(function):
     with pytest.raises(TypeError):
         function(declare_input())

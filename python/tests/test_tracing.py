@@ -5,7 +5,7 @@ import operator
 import numpy as np
 import pytest
 
-from keylease import Circuit, Input
+from keylease import Circuit, Input, InvalidCircuitError
 
 RECORD = np.array([1.0, 2, 4, 7, 3])
 
@@ -85,3 +85,55 @@ def test_numpy_integers_do_not_overflow(shift):
 def test_error_names_the_cause(function, message):
     with pytest.raises(TypeError, match=message):
         trace(function)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x / x[::-1] + 3 / x + RECORD / x,
+        lambda x: x**-1.5 + x**0 + 0.9**x + x ** (x[0] / 4) + np.power(x, RECORD / 9),
+        lambda x: np.log(x) + np.log10(x) + np.log2(x) + np.log1p(x) + np.sqrt(x) + abs(x - 3),
+        lambda x: (
+            np.minimum(3, x) + np.maximum(x, x[::-1]) + np.clip(x, 2, 4) + np.clip(x, None, 2)
+        ),
+        lambda x: (x < 2) * 1 + (x <= 2) * 2 + (x > 4) * 4 + (x >= x[::-1]) * 8 + (x > RECORD) * 16,
+        lambda x: (RECORD[::-1] < x) * 1 + (np.float64(3) >= x) * 2,
+        lambda x: np.where((x > 1) & ~(x > 4) | (x[0] > 5), x, -1) + np.where(x < 3, RECORD, 5),
+        lambda x: np.where(RECORD > 3, 0.5, x),
+        lambda x: np.select([x < 2, x < 4], [10, x], -1),
+        lambda x: np.digitize(x, [2, 4]) + 3 * np.digitize(x, [2, 4], right=True),
+        lambda x: np.concatenate([x[3:], [8, 9], np.diff(x), np.diff(x, 2), np.cumsum(x)]),
+        lambda x: np.stack([np.var(x), np.std(x, ddof=1), np.max(x), np.min(x), np.prod(x)]),
+        lambda x: np.round(x / 3, 1),
+    ],
+)
+def test_numpy_function_keeps_its_meaning(function):
+    np.testing.assert_allclose(trace(function), function(RECORD))
+
+
+def test_chebyshev_series_keeps_its_domain():
+    series = np.polynomial.Chebyshev([3, 2, 0.1], domain=[-10, 12], window=[0, 1])
+    np.testing.assert_allclose(trace(lambda x: x.evaluate_polynomial(series)), series(RECORD))
+
+
+def test_elements_are_selected_by_name_and_a_flag_is_a_condition():
+    maximum = {"age": 99, "smoker": 1}
+    x = Input("x", minimum=0, maximum=maximum, resolution={"smoker": 1, "age": 0})
+    circuit = Circuit.from_outputs("test", np.where(x["smoker"], x[["smoker", "age"]], 7))
+    outputs = circuit.evaluate({"age": [50, 60], "smoker": [True, False]})["output"]
+    assert outputs.tolist() == [[1, 50], [7, 7]]
+    with pytest.raises(TypeError, match="not a condition"):
+        np.where(x["age"], 1, 2)
+    with pytest.raises(TypeError, match="not a condition"):
+        np.where((x > 0) * 2, 1, 2)
+    with pytest.raises(InvalidCircuitError, match='no column "sex"'):
+        x["sex"]
+
+
+def test_cohort_statistics_use_the_actual_record_count():
+    x = Input("x", 5, minimum=0, maximum=10)
+    outputs = {"count": x.count_records(), "mean": x.mean_records(), "variance": x.var_records()}
+    records = np.array([RECORD, RECORD[::-1], RECORD + 1])
+    actual = Circuit.from_outputs("test", outputs, max_records=100).evaluate(records)
+    expected = [3, *records.mean(axis=0), *records.var(axis=0)]
+    np.testing.assert_allclose(np.hstack(list(actual.values()))[0], expected)

@@ -1,4 +1,4 @@
-// `keylease keys generate|extend|add-target|status`.
+// `keylease keys generate|activate|extend|add-target|status`.
 #include <fmt/format.h>
 
 #include <set>
@@ -6,6 +6,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/credential_commands.h"
 #include "apps/keylease/tenant/session.h"
 #include "base/byte_size.h"
 #include "base/identifiers.h"
@@ -24,6 +25,8 @@ struct KeyOptions : SessionOptions {
   std::optional<std::string> steps;
   bool immediate = false;
   bool leave_seal = false;
+  bool prepare = false;
+  bool discard_prepared = false;
   std::string target;
 };
 
@@ -52,6 +55,8 @@ absl::StatusOr<client::KeyOptions> MakeKeyOptions(const KeyOptions& options, con
                                                   const ckks::ParameterChoice& parameters) {
   client::KeyOptions key_options{.immediate = options.immediate,
                                  .leave_seal = options.leave_seal,
+                                 .prepare = options.prepare,
+                                 .discard_prepared = options.discard_prepared,
                                  .progress = session.progress};
   if (options.steps) {
     KL_ASSIGN_OR_RETURN(const std::vector<int64_t> steps, ParseSteps(*options.steps));
@@ -106,12 +111,24 @@ CommandResult RunGenerate(const KeyOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto report,
                       session.client->GetKeyService().Generate(parameters, key_options));
   KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeUpload(report));
-  if (options.steps) {
+  output.json["prepared"] = options.prepare;
+  if (options.prepare) {
+    output.text +=
+        "It is prepared. Copy secrets/ to the other hosts that decrypt, then run `keylease keys "
+        "activate`.\n";
+  } else if (options.steps) {
     output.text +=
         "Circuits may run several times faster after `keylease keys extend`, which adds the keys "
         "that suit them.\n";
   }
   return output;
+}
+
+CommandResult RunActivate(const SessionOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const auto report,
+                      session.client->GetKeyService().Activate(session.progress));
+  return DescribeUpload(report);
 }
 
 CommandResult RunExtend(const KeyOptions& options) {
@@ -134,18 +151,39 @@ CommandResult RunAddTarget(const KeyOptions& options) {
                           options.target)};
 }
 
+std::string DescribeHost(const client::KeyStatus& status) {
+  std::string text = fmt::format(
+      "This host {} encrypt and {} decrypt{}{}.\n", status.can_encrypt ? "can" : "cannot",
+      status.can_decrypt ? "can" : "cannot", status.problem.empty() ? "" : ": ", status.problem);
+  if (status.prepared_generation == 0) return text;
+  return text + fmt::format("Generation {} is prepared, and this host {} its secret.\n",
+                            status.prepared_generation,
+                            status.has_prepared_secret ? "has" : "lacks");
+}
+
 CommandResult RunStatus(const SessionOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, session.client->GetKeyService().GetManifest());
-  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
-  KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeManifest(manifest));
-  const double used_fraction = tenant.noise_budget_used_fraction();
+  KL_ASSIGN_OR_RETURN(const client::KeyStatus status, session.client->GetKeyService().GetStatus());
+  CommandOutput output{.json = {{"generation", 0}}};
+  const double used_fraction = status.noise_budget_used_fraction;
+  if (status.manifest.has_identity()) {
+    KL_ASSIGN_OR_RETURN(output, DescribeManifest(status.manifest));
+    output.text +=
+        fmt::format("Its results have used {:.3g}% of its noise budget.{}\n", 100 * used_fraction,
+                    used_fraction >= kAdvisedNoiseBudgetFraction
+                        ? " Replace the secret with `keylease keys generate`."
+                        : "");
+  }
   output.json["noise_budget_used_fraction"] = used_fraction;
-  output.text +=
-      fmt::format("Its results have used {:.3g}% of its noise budget.{}\n", 100 * used_fraction,
-                  used_fraction >= kAdvisedNoiseBudgetFraction
-                      ? " Replace the secret with `keylease keys generate`."
-                      : "");
+  output.json["can_encrypt"] = status.can_encrypt;
+  output.json["can_decrypt"] = status.can_decrypt;
+  output.json["secrets_encrypted"] = session.client->GetKeyService().GetKeyring().IsProtected();
+  if (!status.problem.empty()) output.json["problem"] = status.problem;
+  if (status.prepared_generation != 0) {
+    output.json["prepared_generation"] = status.prepared_generation;
+    output.json["has_prepared_secret"] = status.has_prepared_secret;
+  }
+  output.text += DescribeHost(status);
   return output;
 }
 
@@ -171,6 +209,15 @@ void RegisterKeyCommands(CommandRegistry& registry) {
         "After a compromise: fail the previous generation's jobs and withdraw all targets");
     app.add_flag("--leave-seal", options.leave_seal,
                  "Create a secret in the home although the current one is in SEAL");
+    app.add_flag("--prepare", options.prepare,
+                 "Upload the generation, but keep the current one until `keys activate`");
+    app.add_flag("--discard-prepared", options.discard_prepared,
+                 "Discard a prepared generation instead of refusing");
+    AddSessionOptions(app, options);
+  }
+  {
+    auto [app, options] = registry.AddCommand("keys", "activate",
+                                              "Make the prepared generation current", RunActivate);
     AddSessionOptions(app, options);
   }
   {
@@ -185,9 +232,10 @@ void RegisterKeyCommands(CommandRegistry& registry) {
     app.add_option("NAME", options.target, "The name that circuits give as `target`")->required();
     AddSessionOptions(app, options);
   }
-  auto [app, options] =
-      registry.AddCommand("keys", "status", "Show the current generation", RunStatus);
+  auto [app, options] = registry.AddCommand(
+      "keys", "status", "Show the generations, and what this host can do", RunStatus);
   AddSessionOptions(app, options);
+  RegisterSecretCommands(registry);
 }
 
 }  // namespace keylease::cli

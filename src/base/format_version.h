@@ -44,6 +44,8 @@ inline constexpr uint32_t kScenarioVersion = 1;
 inline constexpr uint32_t kClientConfigVersion = 1;
 
 inline constexpr uint32_t kSecretFileVersion = 1;
+inline constexpr uint32_t kProtectedFileVersion = 1;
+inline constexpr uint32_t kWardConfigVersion = 1;
 
 inline constexpr uint32_t kBatchFileVersion = 2;
 inline constexpr uint32_t kLabelFileVersion = 2;

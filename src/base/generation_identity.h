@@ -21,11 +21,13 @@ inline bool IsSameGeneration(const v1::GenerationIdentity& left,
          left.parameters_digest() == right.parameters_digest();
 }
 
+inline absl::Status MakeNoKeysError(const std::string& tenant) {
+  return MakeError(ErrorCode::kMissingKey,
+                   fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant));
+}
+
 inline absl::Status CheckTenantHasKeys(const v1::TenantRecord& tenant) {
-  if (tenant.has_current()) return absl::OkStatus();
-  return MakeError(
-      ErrorCode::kMissingKey,
-      fmt::format("tenant {} has no keys; run `keylease keys generate`", tenant.name()));
+  return tenant.has_current() ? absl::OkStatus() : MakeNoKeysError(tenant.name());
 }
 
 // For messages, as in "generation 3 (secret key 5f2a91c4)".

@@ -105,7 +105,10 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
       gateways_(std::move(gateways)),
       keys_(*gateways_, keyring_, thread_count),
       jobs_(*gateways_, &label_store_),
-      labels_(home_directory, keyring_, label_store_, jobs_) {}
+      labels_(home_directory, keyring_, label_store_, jobs_, [this](const v1::JobHeader& header) {
+        const absl::StatusOr<BoundPlan> plan = GetJobPlan(header);
+        return plan.ok() && plan->plan->allows_public_key();
+      }) {}
 
 Client::~Client() { Close(); }
 
@@ -224,7 +227,7 @@ absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
   KL_ASSIGN_OR_RETURN(const uint64_t record_count, ValidateRecords(*plan.plan, sources, options));
   KL_ASSIGN_OR_RETURN(BoundPlan batch_plan, GetBatchPlan(plan, record_count));
   if (!cipher) {
-    KL_ASSIGN_OR_RETURN(cipher, LoadSecretKey(batch_plan));
+    KL_ASSIGN_OR_RETURN(cipher, LoadEncryptionKey(batch_plan));
   }
   if (options.thread_count == 0) options.thread_count = thread_count_;
   return EncryptValidRecords(std::move(batch_plan), std::move(cipher), sources, record_count,
@@ -281,6 +284,7 @@ absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
+  keyring_.GetHistory().MarkObserved(plan.identity.generation());
   plan.is_conventional = request.conventional();
   lock.lock();
   InsertBounded(plan_digests_by_request_, cache_key, plan.digest, kMaxCachedPlanCount);
@@ -329,6 +333,15 @@ absl::StatusOr<std::shared_ptr<const SecretKey>> Client::LoadSecretKey(const Bou
   auto secret = std::make_shared<const SecretKey>(plan.context, seed);
   InsertBounded(secret_keys_, cache_key, secret, kMaxCachedSecretKeyCount);
   return secret;
+}
+
+absl::StatusOr<std::shared_ptr<const SlotCipher>> Client::LoadEncryptionKey(const BoundPlan& plan) {
+  absl::StatusOr<std::shared_ptr<const SecretKey>> secret = LoadSecretKey(plan);
+  if (!HasErrorCode(secret.status(), ErrorCode::kMissingKey)) return secret;
+  if (plan.plan->allows_public_key()) return keys_.GetPublicKeys().OpenCipher(plan);
+  if (!keyring_.LoadWardConfig().ok()) return secret;
+  return AddContext(secret.status(), fmt::format(R"(circuit {} lacks "encryption": "public_key")",
+                                                 QuoteText(plan.plan->circuit_name())));
 }
 
 absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,

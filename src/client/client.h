@@ -103,6 +103,8 @@ class Client {
                                       std::optional<BoundPlan> cached_plan);
   std::optional<BoundPlan> FindPlan(const std::string& digest);
   absl::StatusOr<std::shared_ptr<const SecretKey>> LoadSecretKey(const BoundPlan& plan);
+  // The secret key, or else the public key if the plan allows it.
+  absl::StatusOr<std::shared_ptr<const SlotCipher>> LoadEncryptionKey(const BoundPlan& plan);
   absl::StatusOr<ResultKeys> LoadResultKeys(const BoundPlan& plan,
                                             std::shared_ptr<const SlotCipher> cipher);
 

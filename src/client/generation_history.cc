@@ -64,9 +64,18 @@ absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation) const {
   return absl::OkStatus();
 }
 
+void GenerationHistory::MarkObserved(uint64_t generation) const {
+  for (uint64_t newest = newest_observed_; newest < generation;) {
+    if (!newest_observed_.compare_exchange_weak(newest, generation)) continue;
+    MarkAcknowledged(generation).IgnoreError();
+    return;
+  }
+}
+
 uint64_t GenerationHistory::GetNewestAcknowledged() const {
-  const std::vector<uint64_t> generations = ListAcknowledged(directory_);
-  return generations.empty() ? 0 : std::ranges::max(generations);
+  std::vector<uint64_t> generations = ListAcknowledged(directory_);
+  generations.push_back(newest_observed_);
+  return std::ranges::max(generations);
 }
 
 absl::Status GenerationHistory::CreateMarker(const std::string& name) const {

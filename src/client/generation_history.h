@@ -4,6 +4,7 @@
 // secrets for another.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -27,6 +28,9 @@ class GenerationHistory {
   bool IsPending(std::string_view secret_key_id) const;
 
   absl::Status MarkAcknowledged(uint64_t generation) const;
+  // Records that the service has reported `generation` as current, on a host that did not make it.
+  // In a read-only home, only this object remembers it.
+  void MarkObserved(uint64_t generation) const;
   // Zero if this home has not seen an acknowledgment.
   uint64_t GetNewestAcknowledged() const;
 
@@ -34,6 +38,7 @@ class GenerationHistory {
   absl::Status CreateMarker(const std::string& name) const;
 
   std::filesystem::path directory_;
+  mutable std::atomic<uint64_t> newest_observed_ = 0;
 };
 
 // Fails with STALE_GENERATION if the service's `current` generation is older than

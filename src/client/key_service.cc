@@ -9,6 +9,7 @@
 
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
+#include "client/home_seed.h"
 #include "client/key_generator.h"
 #include "client/parallel.h"
 #include "client/upload_window.h"
@@ -52,71 +53,34 @@ std::vector<v1::KeySlice> RemoveCoveredSlices(const std::vector<v1::KeySlice>& s
   return remaining;
 }
 
-// Whether the tenant's generation has other parameters, under which `circuit` compiles.
-bool NeedsCurrentParameters(const v1::GetTenantResponse& tenant,
-                            const ckks::ParameterChoice& parameters,
-                            const compiler::Circuit& circuit) {
-  const auto current = ckks::ParameterChoice::FromProto(tenant.manifest().parameters());
-  return current.ok() && !(*current == parameters) && compiler::Compile(circuit, *current).ok();
-}
-
-// Removes the circuits that do not compile under `parameters`, and returns their errors.
-absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
-    const v1::GetTenantResponse& tenant, const ckks::ParameterChoice& parameters,
-    std::vector<compiler::Circuit>& circuits) {
-  std::vector<std::string> errors;
-  for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
-    absl::Status status = compiler::Compile(circuit, parameters).status();
-    if (status.ok()) {
-      circuits.push_back(std::move(circuit));
-      continue;
-    }
-    if (NeedsCurrentParameters(tenant, parameters, circuit)) return status;
-    errors.emplace_back(status.message());
-  }
-  return errors;
-}
-
-std::vector<std::string> ListTargets(const compiler::Circuit& circuit) {
-  std::vector<std::string> targets;
-  for (const compiler::CircuitNode& node : circuit.nodes) {
-    if (!node.target.empty()) targets.push_back(node.target);
-  }
-  return targets;
-}
-
-// Removes the circuits that switch to a withdrawn target, and returns the reasons.
-std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
-                                                 std::vector<compiler::Circuit>& circuits) {
-  std::vector<std::string> errors;
-  std::erase_if(circuits, [&](const compiler::Circuit& circuit) {
-    for (const std::string& target : ListTargets(circuit)) {
-      if (!keyring.IsTargetWithdrawn(target)) continue;
-      errors.push_back(fmt::format(
-          "circuit {}: an immediate regeneration has withdrawn target {}, whose holder could "
-          "recover the new secret; add a target with another name, register the circuit with it, "
-          "and run `keylease keys extend`",
-          QuoteText(circuit.name), QuoteText(target)));
-      return true;
-    }
-    return false;
-  });
-  return errors;
-}
-
 absl::Status CheckSecurity(const v1::GetTenantResponse& tenant,
                            const ckks::ParameterChoice& parameters, const KeyOptions& options) {
   if (parameters.IsSecure()) return absl::OkStatus();
   const bool has_consent =
       options.allow_insecure_parameters || parameters.GetName().starts_with("model-");
   if (has_consent && tenant.allow_insecure_parameters()) return absl::OkStatus();
-  return MakeError(
-      ErrorCode::kInsecureParameters,
-      fmt::format("parameters {} at N = {} are below 128-bit security, and {}; use auto, small, "
-                  "medium or full",
-                  parameters.GetName(), parameters.GetFixed()->GetRingDegree(),
-                  has_consent ? "this cluster does not allow that"
-                              : "allow_insecure_parameters is not set"));
+  return MakeError(ErrorCode::kInsecureParameters,
+                   fmt::format("parameters {} at N = {} are beyond the security limit of their "
+                               "ring degree, and {}; use auto, small, "
+                               "medium or full",
+                               parameters.GetName(), parameters.GetFixed()->GetRingDegree(),
+                               has_consent ? "this cluster does not allow that"
+                                           : "allow_insecure_parameters is not set"));
+}
+
+absl::Status CheckPreparation(const v1::GetTenantResponse& tenant, const KeyOptions& options) {
+  if (options.prepare && options.immediate) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "prepare and immediate exclude each other: a prepared generation leaves the "
+                     "current secret in use");
+  }
+  if (!tenant.has_prepared() || options.immediate || options.discard_prepared) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("{} is prepared, and other hosts may have its secret; run `keylease "
+                               "keys activate`, or pass --discard-prepared",
+                               DescribeGeneration(tenant.prepared().identity())));
 }
 
 }  // namespace
@@ -131,21 +95,19 @@ absl::StatusOr<std::vector<v1::KeySlice>> ListStepKeys(const ckks::ParameterChoi
 
 absl::StatusOr<KeyReport> KeyService::Generate(const ckks::ParameterChoice& parameters,
                                                const KeyOptions& options) const {
-  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters, options));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse previous, GetTenant());
-  if (!options.leave_seal) KL_RETURN_IF_ERROR(CheckSecretIsNotInSeal(previous.manifest()));
-  if (options.immediate && previous.has_manifest()) {
-    // A switch key reveals the new secret to whoever has taken a target with the old one.
-    std::vector<std::string> targets;
-    for (const v1::ManifestEntry& key : previous.manifest().keys()) {
-      if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
-    }
-    KL_ASSIGN_OR_RETURN(const auto circuits, GetCircuits(previous));
-    for (const compiler::Circuit& circuit : circuits) {
-      std::ranges::move(ListTargets(circuit), std::back_inserter(targets));
-    }
-    KL_RETURN_IF_ERROR(keyring_.WithdrawTargets(std::move(targets)));
+  if (const v1::GenerationIdentity& prepared = previous.prepared().identity();
+      options.prepare && !options.immediate && !options.discard_prepared &&
+      prepared.parameters_digest() == parameters.GetDigest()) {
+    // The secret may be on other hosts already, so a repeated preparation keeps it.
+    const absl::StatusOr<SecretSeed> seed = keyring_.LoadGeneration(prepared);
+    if (seed.ok()) return InstallGeneration(prepared, parameters, *seed, options);
   }
+  KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity, GetNextIdentity(parameters, options));
+  if (!options.leave_seal) KL_RETURN_IF_ERROR(CheckSecretIsNotInSeal(previous.manifest()));
+  if (options.immediate && previous.has_manifest()) KL_RETURN_IF_ERROR(WithdrawTargets(previous));
+  // Copies of the home then share the seed, which keys idempotent submissions.
+  LoadHomeSeed(keyring_.GetHomeDirectory()).IgnoreError();
   // Whatever compromised the current secret may have compromised a pending one too.
   for (bool allow_resume = !options.immediate;; allow_resume = false) {
     KL_ASSIGN_OR_RETURN(
@@ -172,15 +134,20 @@ absl::StatusOr<KeyReport> KeyService::Generate(const ckks::ParameterChoice& para
   }
 }
 
-absl::StatusOr<KeyReport> KeyService::InstallGeneration(const v1::GenerationIdentity& identity,
-                                                        const ckks::ParameterChoice& parameters,
-                                                        const SecretSeed& seed,
-                                                        const KeyOptions& options) const {
-  KL_ASSIGN_OR_RETURN(const KeySelection selection,
+absl::StatusOr<KeyReport> KeyService::InstallGeneration(
+    const v1::GenerationIdentity& identity, const ckks::ParameterChoice& parameters,
+    const SecretSeed& seed, const KeyOptions& options,
+    std::span<const v1::KeySlice> stored_slices) const {
+  KL_ASSIGN_OR_RETURN(KeySelection selection,
                       options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
-                                     : SelectKeys(parameters));
+                                     : SelectKeys(parameters, stored_slices));
+  plan::MergeKeys(stored_slices, selection.slices);
   KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
                       MakeKeyFactory(identity, parameters, seed, selection.slices));
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  KL_RETURN_IF_ERROR(public_keys_.UploadKeys(
+      identity, parameters, tenant.manifest(),
+      {.is_required = selection.needs_public_keys, .allow_new_signing_key = options.immediate}));
   KL_ASSIGN_OR_RETURN(KeyReport report,
                       Install(identity, parameters, selection.slices, make_key, options));
   report.skipped_circuit_errors = selection.skipped_circuit_errors;
@@ -198,6 +165,12 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
                       options.slices
                           ? KeySelection{RemoveCoveredSlices(*options.slices, existing_keys)}
                           : SelectKeys(parameters, existing_keys));
+  if (selection.needs_public_keys && !keyring_.HasSealFingerprint(manifest.identity()) &&
+      !public_keys_.CheckCanEncrypt(manifest).ok()) {
+    KL_RETURN_IF_ERROR(keyring_.LoadGeneration(manifest.identity()).status());
+    KL_RETURN_IF_ERROR(
+        public_keys_.UploadKeys(manifest.identity(), parameters, manifest, {.is_required = true}));
+  }
   const std::vector<v1::KeySlice>& slices = selection.slices;
   if (slices.empty())
     return KeyReport{.manifest = manifest,
@@ -220,25 +193,7 @@ absl::StatusOr<ckks::ParameterChoice> KeyService::GetDefaultParameters() const {
 absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   if (tenant.has_manifest()) return tenant.manifest();
-  return MakeError(ErrorCode::kMissingKey,
-                   fmt::format("tenant {} has no keys yet; run `keylease keys generate`",
-                               QuoteText(tenant.tenant())));
-}
-
-absl::StatusOr<KeySelection> KeyService::SelectKeys(
-    const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
-  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
-  KL_ASSIGN_OR_RETURN(std::vector<compiler::Circuit> circuits, GetCircuits(tenant));
-  KeySelection selection{.skipped_circuit_errors = RemoveWithdrawnCircuits(keyring_, circuits)};
-  auto slices = compiler::SelectKeys(circuits, parameters, existing_keys);
-  if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
-    KL_ASSIGN_OR_RETURN(auto errors, RemoveInvalidCircuits(tenant, parameters, circuits));
-    std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
-    if (circuits.empty() && !tenant.has_manifest()) return slices.status();
-    slices = compiler::SelectKeys(circuits, parameters, existing_keys);
-  }
-  KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
-  return selection;
+  return MakeNoKeysError(tenant.tenant());
 }
 
 absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
@@ -246,6 +201,7 @@ absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KL_RETURN_IF_ERROR(CheckSecurity(tenant, parameters, options));
+  KL_RETURN_IF_ERROR(CheckPreparation(tenant, options));
   v1::GenerationIdentity identity;
   identity.set_tenant(tenant.tenant());
   identity.set_generation(std::max(tenant.manifest().identity().generation(), newest_acknowledged) +
@@ -297,30 +253,20 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   commit.mutable_key_digests()->Add(key_digests.begin(), key_digests.end());
   const GenerationHistory& history = keyring_.GetHistory();
   KL_RETURN_IF_ERROR(history.ClearPending(identity.secret_key_id()));
-  KL_ASSIGN_OR_RETURN(report.manifest, Commit(commit, options.progress));
-  KL_RETURN_IF_ERROR(history.MarkAcknowledged(identity.generation()));
+  KL_ASSIGN_OR_RETURN(report.manifest, options.prepare ? Prepare(commit, slices, options)
+                                                       : Commit(commit, options.progress));
+  if (!options.prepare) KL_RETURN_IF_ERROR(history.MarkAcknowledged(identity.generation()));
   return report;
 }
 
 absl::StatusOr<v1::GetTenantResponse> KeyService::GetTenant() const {
-  return gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest());
-}
-
-absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
-    const v1::GetTenantResponse& tenant) const {
-  std::vector<v1::GetCircuitRequest> requests;
-  for (const std::string& name : tenant.circuit_names()) {
-    requests.emplace_back().set_circuit_name(name);
-    if (!tenant.pending_circuit_digests().contains(name)) continue;
-    requests.emplace_back().set_circuit_name(name);
-    requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
+  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(auto tenant, gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
+  if (tenant.prepared().identity().generation() <= newest_acknowledged) {
+    tenant.clear_prepared();
   }
-  std::vector<compiler::Circuit> circuits;
-  for (const v1::GetCircuitRequest& request : requests) {
-    KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
-    KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
-  }
-  return circuits;
+  keyring_.GetHistory().MarkObserved(tenant.manifest().identity().generation());
+  return tenant;
 }
 
 absl::Status KeyService::CheckSecretIsNotInSeal(const v1::Manifest& manifest) const {
@@ -332,8 +278,7 @@ absl::Status KeyService::CheckSecretIsNotInSeal(const v1::Manifest& manifest) co
   const auto is_from_seal = [&](const v1::ManifestEntry& key) {
     return ckks::GetKeyEncoding(*parameters.GetFixed(), key) == ckks::KeyEncoding::kBothHalves;
   };
-  std::error_code ignored;
-  if (!std::filesystem::exists(keyring_.GetSealFingerprintPath(manifest.identity()), ignored) &&
+  if (!keyring_.HasSealFingerprint(manifest.identity()) &&
       std::ranges::none_of(manifest.keys(), is_from_seal)) {
     return absl::OkStatus();
   }

@@ -12,6 +12,7 @@
 #include "client/gateway_pool.h"
 #include "client/keyring.h"
 #include "client/progress.h"
+#include "client/public_key_service.h"
 #include "compiler/compiler.h"
 
 namespace keylease::client {
@@ -23,16 +24,21 @@ struct KeyOptions {
   // For a new generation after a compromise: fails the previous one's jobs instead of draining
   // them, and withdraws every switch_key target.
   bool immediate = false;
-  // Accepts custom parameters below 128-bit security, if the cluster does too. The model-N sets
-  // need no such consent, because they are insecure by definition.
+  // Accepts custom parameters beyond the security limit of their ring degree, if the cluster does
+  // too. The model-N sets need no such consent, because they are insecure by definition.
   bool allow_insecure_parameters = false;
   // Permits a secret in the keyring although the current generation's is in SEAL.
   bool leave_seal = false;
+  // Uploads the next generation, but leaves the current one in use until KeyService::Activate.
+  bool prepare = false;
+  // Permits a new generation although another is prepared, and discards that one. So does
+  // `immediate`.
+  bool discard_prepared = false;
   ProgressCallback progress;
 };
 
 struct KeyReport {
-  // After the change.
+  // After the change. That of a prepared generation has only the keys' slices.
   v1::Manifest manifest;
   // Without the keys that an interrupted upload had already stored.
   size_t uploaded_key_count = 0;
@@ -41,10 +47,27 @@ struct KeyReport {
   std::vector<std::string> skipped_circuit_errors;
 };
 
+// The tenant's generations, and what this host can do with them.
+struct KeyStatus {
+  // Of the current generation. Empty if the first generation is only prepared.
+  v1::Manifest manifest;
+  double noise_budget_used_fraction = 0;
+  // With the secret, or else with the public key for the circuits that allow it.
+  bool can_encrypt = false;
+  bool can_decrypt = false;
+  // Why this host cannot do one of those.
+  std::string problem;
+  // Zero if no generation is prepared.
+  uint64_t prepared_generation = 0;
+  bool has_prepared_secret = false;
+};
+
 struct KeySelection {
   std::vector<v1::KeySlice> slices;
   // For each circuit that got no keys, the reason.
   std::vector<std::string> skipped_circuit_errors;
+  // Whether a circuit has `"encryption": "public_key"`.
+  bool needs_public_keys = false;
 };
 
 // ListWholeKeys for a generation. Fails under `auto`, where a rotation has no ring.
@@ -58,7 +81,10 @@ using KeyFactory = std::function<absl::StatusOr<ckks::SerializedKey>(const v1::K
 class KeyService {
  public:
   KeyService(GatewayPool& gateways, const Keyring& keyring, size_t thread_count)
-      : gateways_(gateways), keyring_(keyring), thread_count_(thread_count) {}
+      : gateways_(gateways),
+        keyring_(keyring),
+        thread_count_(thread_count),
+        public_keys_(gateways, keyring) {}
 
   // Creates the next generation and returns once it is acknowledged. Repeating an interrupted call
   // uploads only the missing keys, unless `immediate` is set. If a concurrent call takes the
@@ -66,11 +92,24 @@ class KeyService {
   // keyring.
   absl::StatusOr<KeyReport> Generate(const ckks::ParameterChoice& parameters,
                                      const KeyOptions& options = {}) const;
+  // Adds the keys that the prepared generation lacks by now, makes it current, and returns once it
+  // is acknowledged. This host must have its secret. Repeating an interrupted call is harmless.
+  absl::StatusOr<KeyReport> Activate(const ProgressCallback& progress = {}) const;
   // Adds the keys that the current generation lacks.
   absl::StatusOr<KeyReport> Extend(const KeyOptions& options = {}) const;
   // Creates a named secret for switch_key outputs. Sends nothing.
   absl::Status AddTarget(std::string_view name) const { return keyring_.AddTarget(name).status(); }
 
+  // Lets the home directory `ward_home` encrypt for the circuits that allow a public key. Creates
+  // the signing key and the public keys if they are missing. A new home gets this one's gateway
+  // addresses, and with `share_certificate` also its certificate.
+  absl::Status CreateWard(const std::filesystem::path& ward_home, bool share_certificate) const;
+  // Fails with STALE_GENERATION if the service would accept a batch of `identity` although this
+  // host knows a newer generation, as after a restore. Makes a call only for such an older batch.
+  absl::Status CheckServiceIsNewest(const v1::GenerationIdentity& identity) const;
+
+  // Fails with MISSING_KEY before the first generation is prepared or current.
+  absl::StatusOr<KeyStatus> GetStatus() const;
   // Those of the current generation, or `auto` before the first.
   absl::StatusOr<ckks::ParameterChoice> GetDefaultParameters() const;
   // Fails with MISSING_KEY before the first generation.
@@ -90,14 +129,25 @@ class KeyService {
                                     const ckks::ParameterChoice& parameters,
                                     const std::vector<v1::KeySlice>& slices,
                                     const KeyFactory& make_key, const KeyOptions& options) const;
+  const PublicKeyService& GetPublicKeys() const { return public_keys_; }
   const Keyring& GetKeyring() const { return keyring_; }
 
  private:
-  absl::StatusOr<KeyReport> InstallGeneration(const v1::GenerationIdentity& identity,
-                                              const ckks::ParameterChoice& parameters,
-                                              const SecretSeed& seed,
-                                              const KeyOptions& options) const;
+  // Installs `stored_slices`, and the keys that `options` or the circuits need besides.
+  absl::StatusOr<KeyReport> InstallGeneration(
+      const v1::GenerationIdentity& identity, const ckks::ParameterChoice& parameters,
+      const SecretSeed& seed, const KeyOptions& options,
+      std::span<const v1::KeySlice> stored_slices = {}) const;
+  absl::StatusOr<KeyReport> ActivatePrepared(const v1::PreparedGeneration& prepared,
+                                             const ProgressCallback& progress) const;
+  absl::StatusOr<v1::Manifest> Prepare(const v1::CommitKeysRequest& commit,
+                                       const std::vector<v1::KeySlice>& slices,
+                                       const KeyOptions& options) const;
+  // Omits a prepared generation that is not newer than one this host has seen, as after a restore.
   absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
+  // Succeeds if the keyring has the secret of `identity`, or its SEAL fingerprint.
+  absl::Status CheckHasSecret(const v1::GenerationIdentity& identity) const;
+  absl::Status WithdrawTargets(const v1::GetTenantResponse& tenant) const;
   absl::StatusOr<std::vector<compiler::Circuit>> GetCircuits(
       const v1::GetTenantResponse& tenant) const;
   absl::Status CheckSecretIsNotInSeal(const v1::Manifest& manifest) const;
@@ -112,6 +162,7 @@ class KeyService {
   GatewayPool& gateways_;
   const Keyring& keyring_;
   const size_t thread_count_;
+  const PublicKeyService public_keys_;
 };
 
 }  // namespace keylease::client

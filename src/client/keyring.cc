@@ -1,5 +1,3 @@
-// A secret file is the magic bytes, a 32-bit little-endian format version, the secret key
-// identifier, the seed, the parameter digest (zeros for a target), and the SHA-256 of all that.
 #include "client/keyring.h"
 
 #include <fcntl.h>
@@ -11,72 +9,25 @@
 #include <cerrno>
 #include <optional>
 
-#include "absl/cleanup/cleanup.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "base/format_version.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
+#include "base/protected_file.h"
 #include "base/status.h"
-#include "client/little_endian.h"
+#include "client/secret_file.h"
+#include "client/ward_config.h"
 
 namespace keylease::client {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr mode_t kDirectoryMode = 0700;
 constexpr std::string_view kTargetPrefix = "target-";
-constexpr std::string_view kMagic = "KLSECRET";
-constexpr size_t kIdOffset = kMagic.size() + sizeof(uint32_t);
-constexpr size_t kSeedOffset = kIdOffset + kSecretKeyIdSize;
-constexpr size_t kParametersOffset = kSeedOffset + sizeof(SecretSeed::bytes);
-constexpr size_t kChecksumOffset = kParametersOffset + kDigestSize;
-constexpr size_t kFileSize = kChecksumOffset + kDigestSize;
-constexpr size_t kMaxFileSize = 1 << 20;
-
-struct SecretFile {
-  SecretSeed seed;
-  std::string parameters_digest;
-};
-
-absl::Status WriteSecretFile(const fs::path& path, const SecretFile& secret) {
-  std::string content(kMagic);
-  content.reserve(kFileSize);
-  const absl::Cleanup cleanser = [&content] { OPENSSL_cleanse(content.data(), content.size()); };
-  AppendField(content, kSecretFileVersion);
-  content += secret.seed.secret_key_id;
-  AppendField(content, secret.seed.bytes);
-  content += secret.parameters_digest;
-  content.resize(kChecksumOffset);
-  content += ComputeDigest(content);
-  KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kPrivateFileMode));
-  KL_RETURN_IF_ERROR(file->Append(content));
-  return file->CommitNew();
-}
-
-absl::StatusOr<SecretFile> ReadSecretFile(const fs::path& path) {
-  KL_ASSIGN_OR_RETURN(std::string content, ReadFile(path, kMaxFileSize));
-  const absl::Cleanup cleanser = [&content] { OPENSSL_cleanse(content.data(), content.size()); };
-  const std::string_view bytes = content;
-  const std::string description = "secret key file " + QuoteText(path.string());
-  if (bytes.starts_with(kMagic) && bytes.size() >= kIdOffset) {
-    KL_RETURN_IF_ERROR(CheckFormatVersion(description, LoadField<uint32_t>(bytes, kMagic.size()),
-                                          kSecretFileVersion));
-  }
-  if (bytes.size() != kFileSize ||
-      bytes.substr(kChecksumOffset) != ComputeDigest(bytes.substr(0, kChecksumOffset))) {
-    return MakeError(ErrorCode::kDataLoss, description + " is corrupt; restore it from a backup");
-  }
-  SecretFile secret;
-  secret.seed.secret_key_id = bytes.substr(kIdOffset, kSecretKeyIdSize);
-  std::copy_n(bytes.begin() + kSeedOffset, secret.seed.bytes.size(), secret.seed.bytes.begin());
-  secret.parameters_digest = bytes.substr(kParametersOffset, kDigestSize);
-  return secret;
-}
+constexpr std::string_view kSigningFile = "signing.key";
 
 // NFS grants an exclusive lock only on a file that is open for writing, so never on a directory.
 absl::StatusOr<FileLock> LockFile(const fs::path& path, int extra_flags = 0) {
@@ -130,7 +81,7 @@ std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
 absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
                                                        std::string_view parameters_digest,
                                                        bool allow_resume) const {
-  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
   // Held until the secret is locked, so that no other process takes it for an interrupted one.
   KL_ASSIGN_OR_RETURN(const FileLock directory_lock, LockDirectory(directory_));
   if (allow_resume) {
@@ -172,7 +123,7 @@ absl::StatusOr<SecretSeed> Keyring::LoadGeneration(const v1::GenerationIdentity&
 
 absl::StatusOr<SecretSeed> Keyring::AddTarget(std::string_view name) const {
   KL_ASSIGN_OR_RETURN(const fs::path path, GetTargetPath(name));
-  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
   const SecretFile secret{.seed = SecretSeed::Generate()};
   const absl::Status status = WriteSecretFile(path, secret);
   if (HasErrorCode(status, ErrorCode::kAlreadyExists)) {
@@ -201,7 +152,7 @@ absl::StatusOr<SecretSeed> Keyring::LoadTarget(std::string_view name) const {
 }
 
 absl::Status Keyring::WithdrawTargets(std::vector<std::string> names) const {
-  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
   for (const std::string& stem : ListStems(directory_, ".key")) {
     if (stem.starts_with(kTargetPrefix)) names.push_back(stem.substr(kTargetPrefix.size()));
   }
@@ -217,10 +168,46 @@ bool Keyring::IsTargetWithdrawn(std::string_view name) const {
   return fs::exists(GetWithdrawalPath(name), ignored);
 }
 
+absl::StatusOr<SecretSeed> Keyring::LoadSigningSeed() const {
+  KL_ASSIGN_OR_RETURN(const SecretFile secret, ReadSecretFile(directory_ / kSigningFile));
+  return secret.seed;
+}
+
+absl::StatusOr<SecretSeed> Keyring::CreateSigningSeed() const {
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
+  const absl::Status status = WriteSecretFile(directory_ / kSigningFile, {SecretSeed::Generate()});
+  if (!HasErrorCode(status, ErrorCode::kAlreadyExists)) KL_RETURN_IF_ERROR(status);
+  return LoadSigningSeed();
+}
+
+absl::StatusOr<v1::WardConfig> Keyring::LoadWardConfig() const {
+  const absl::StatusOr<SecretSeed> seed = LoadSigningSeed();
+  if (seed.ok()) return DeriveWardConfig(*seed);
+  return ReadWardConfig(home_directory_);
+}
+
+bool Keyring::IsProtected() const { return IsDirectoryProtected(directory_); }
+
+absl::Status Keyring::SetPassphrase(const std::optional<std::string>& passphrase) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
+  KL_ASSIGN_OR_RETURN(const FileLock directory_lock, LockDirectory(directory_));
+  std::vector<fs::path> paths;
+  for (const std::string& stem : ListStems(directory_, ".key")) {
+    paths.push_back(directory_ / (stem + ".key"));
+  }
+  KL_RETURN_IF_ERROR(SetDirectoryProtection(directory_, paths, passphrase));
+  return passphrase ? InheritGroupAccess(directory_ / kPassphraseCheckFile) : absl::OkStatus();
+}
+
 fs::path Keyring::GetSealFingerprintPath(const v1::GenerationIdentity& identity) const {
   return seal_directory_ / fmt::format("{}{}.fingerprint",
                                        GetGenerationPrefix(identity.generation()),
                                        EncodeHex(identity.secret_key_id()));
+}
+
+bool Keyring::HasSealFingerprint(const v1::GenerationIdentity& identity) const {
+  std::error_code ignored;
+  return fs::exists(GetSealFingerprintPath(identity), ignored);
 }
 
 std::vector<v1::GenerationIdentity> Keyring::ListSealGenerations() const {

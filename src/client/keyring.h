@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,15 +27,17 @@ struct PendingSecret {
   FileLock lock{nullptr, &fclose};
 };
 
-// Each secret is one file of mode 0600, synchronized before any method returns it and never
-// changed or removed. Safe for concurrent threads and processes.
+// Each secret is one private file, synchronized before any method returns it, never removed, and
+// changed only by SetPassphrase. Safe for concurrent threads and processes.
 class Keyring {
  public:
   explicit Keyring(const std::filesystem::path& home_directory)
-      : directory_(home_directory / "secrets"),
+      : home_directory_(home_directory),
+        directory_(home_directory / "secrets"),
         seal_directory_(home_directory / "seal"),
         history_(home_directory) {}
 
+  const std::filesystem::path& GetHomeDirectory() const { return home_directory_; }
   const GenerationHistory& GetHistory() const { return history_; }
 
   // Creates a pending secret for a generation that the service does not have yet. With
@@ -55,8 +58,20 @@ class Keyring {
   absl::Status WithdrawTargets(std::vector<std::string> names) const;
   bool IsTargetWithdrawn(std::string_view name) const;
 
+  // The seed of the key that signs public keys. Loading fails with NOT_FOUND before the creation.
+  absl::StatusOr<SecretSeed> LoadSigningSeed() const;
+  absl::StatusOr<SecretSeed> CreateSigningSeed() const;
+  // That of the signing key, or else the home's ward.json. Fails with NOT_FOUND without either.
+  absl::StatusOr<v1::WardConfig> LoadWardConfig() const;
+
+  // Whether new secrets are encrypted at rest. See base/protected_file.h.
+  bool IsProtected() const;
+  // Encrypts all present and later secrets, or decrypts them if `passphrase` has no value.
+  absl::Status SetPassphrase(const std::optional<std::string>& passphrase) const;
+
   // The file that identifies a secret that stays in SEAL. See seal/seal_generation.h.
   std::filesystem::path GetSealFingerprintPath(const v1::GenerationIdentity& identity) const;
+  bool HasSealFingerprint(const v1::GenerationIdentity& identity) const;
   // The generation and secret key identifier of each such file.
   std::vector<v1::GenerationIdentity> ListSealGenerations() const;
 
@@ -66,6 +81,7 @@ class Keyring {
   absl::StatusOr<std::filesystem::path> GetTargetPath(std::string_view name) const;
   std::filesystem::path GetWithdrawalPath(std::string_view name) const;
 
+  std::filesystem::path home_directory_;
   std::filesystem::path directory_;
   std::filesystem::path seal_directory_;
   GenerationHistory history_;

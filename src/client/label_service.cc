@@ -7,6 +7,7 @@
 
 #include "base/identifiers.h"
 #include "client/home_seed.h"
+#include "client/ward_config.h"
 
 namespace keylease::client {
 namespace {
@@ -19,8 +20,11 @@ constexpr size_t kExpiryCheckSampleSize = 16;
 
 absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels) const {
   KL_RETURN_IF_ERROR(ValidateLabels(*labels, batch.GetHeader().record_count()));
-  KL_ASSIGN_OR_RETURN(const SecretSeed key, LoadKey(batch.GetHeader().identity()));
-  v1::LabelBinding binding = ComputeLabelBinding(key, *labels);
+  std::optional<SecretSeed> key = FindWardKey(batch.GetHeader());
+  if (!key) {
+    KL_ASSIGN_OR_RETURN(key, LoadKey(batch.GetHeader().identity()));
+  }
+  v1::LabelBinding binding = ComputeLabelBinding(*key, *labels);
   batch.SetLabels(std::move(binding), std::move(labels));
   return absl::OkStatus();
 }
@@ -64,11 +68,14 @@ absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLab
                                  header.job_id()));
   }
   KL_RETURN_IF_ERROR(ValidateLabels(labels, header.record_count()));
+  const auto is_bound_under = [&](const SecretSeed& key) {
+    const std::string hmac = ComputeLabelBinding(key, labels).hmac();
+    return ComputeLabelCommitment(header.job_id(), hmac) == header.label_commitment();
+  };
+  const std::optional<SecretSeed> ward_key = FindWardKey(header);
+  if (ward_key && is_bound_under(*ward_key)) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const SecretSeed key, LoadKey(header.identity()));
-  const std::string hmac = ComputeLabelBinding(key, labels).hmac();
-  if (ComputeLabelCommitment(header.job_id(), hmac) == header.label_commitment()) {
-    return absl::OkStatus();
-  }
+  if (is_bound_under(key)) return absl::OkStatus();
   return MakeError(
       ErrorCode::kInvalidInput,
       fmt::format("the row labels, or their order, differ from those of job {}{}", header.job_id(),
@@ -83,6 +90,12 @@ absl::StatusOr<SecretSeed> LabelService::LoadKey(const v1::GenerationIdentity& i
   key = LoadHomeSeed(home_directory_);
   if (HasErrorCode(key.status(), ErrorCode::kIoError)) return process_key_;
   return key;
+}
+
+std::optional<SecretSeed> LabelService::FindWardKey(const v1::JobHeader& header) const {
+  if (!allows_public_key_(header)) return std::nullopt;
+  const absl::StatusOr<v1::WardConfig> config = keyring_.LoadWardConfig();
+  return config.ok() ? std::optional(GetLabelKey(*config)) : std::nullopt;
 }
 
 void LabelService::MaybeRemoveExpiredLabels() {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -15,11 +16,20 @@ namespace keylease::client {
 // Thread-safe.
 class LabelService {
  public:
-  LabelService(std::filesystem::path home_directory, const Keyring& keyring,
-               const LabelStore& store, const JobService& jobs)
-      : home_directory_(std::move(home_directory)), keyring_(keyring), store_(store), jobs_(jobs) {}
+  // Tells whether the plan of a batch allows encryption with a public key.
+  using PublicKeyPredicate = std::function<bool(const v1::JobHeader&)>;
 
-  // Gives `batch` the labels and their HMAC, under its generation's secret or else the home's seed.
+  LabelService(std::filesystem::path home_directory, const Keyring& keyring,
+               const LabelStore& store, const JobService& jobs,
+               PublicKeyPredicate allows_public_key)
+      : home_directory_(std::move(home_directory)),
+        keyring_(keyring),
+        store_(store),
+        jobs_(jobs),
+        allows_public_key_(std::move(allows_public_key)) {}
+
+  // Gives `batch` the labels and their HMAC. Its key is the wards' label key if wards can encrypt
+  // for the batch's plan, or else the generation's secret, or else the home's seed.
   absl::Status BindLabels(Batch& batch, SharedLabels labels) const;
 
   // Saves the labels of `batch`, if this process or this home directory has them, for FindLabels in
@@ -40,12 +50,14 @@ class LabelService {
 
  private:
   absl::StatusOr<SecretSeed> LoadKey(const v1::GenerationIdentity& identity) const;
+  std::optional<SecretSeed> FindWardKey(const v1::JobHeader& header) const;
   void MaybeRemoveExpiredLabels();
 
   const std::filesystem::path home_directory_;
   const Keyring& keyring_;
   const LabelStore& store_;
   const JobService& jobs_;
+  const PublicKeyPredicate allows_public_key_;
   // Replaces the home's seed where that cannot be created, as in a read-only directory.
   const SecretSeed process_key_ = SecretSeed::Generate();
 

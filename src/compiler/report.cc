@@ -163,6 +163,7 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
                  {"key_bytes", plan::GetKeyBytes(parameters, keys)},
                  {"whole_key_bytes", GetWholeKeyBytes(parameters, keys.size())},
                  {"keys", FormatKeysJson(parameters, keys)}};
+  if (plan.allows_public_key()) report["encryption"] = "public_key";
   if (plan.max_published_outputs() > 0) {
     report["max_published_outputs"] = plan.max_published_outputs();
   }

@@ -180,6 +180,7 @@ Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call,
   v1::GetTenantResponse response;
   response.set_tenant(tenant.name());
   response.set_generation_acknowledged(!tenant.has_retiring());
+  if (tenant.has_prepared()) *response.mutable_prepared() = tenant.prepared();
   response.set_allow_insecure_parameters(call.backend.GetSettings().allow_insecure_parameters());
   response.set_submission_window_s(tenant.settings().submission_window_s());
   for (const auto& circuit : tenant.circuits()) response.add_circuit_names(circuit.first);

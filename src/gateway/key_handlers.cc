@@ -11,6 +11,7 @@
 #include "base/format_version.h"
 #include "base/generation_identity.h"
 #include "base/object_names.h"
+#include "ckks/evaluator/public_key_format.h"
 #include "ckks/keys/key_format.h"
 #include "ckks/ring/parameter_choice.h"
 #include "gateway/circuit_handlers.h"
@@ -50,6 +51,13 @@ void SetFormatVersion(const ckks::ParameterChoice& parameters, v1::Manifest& man
                                   : kChainKeyManifestVersion);
 }
 
+std::string GetPublicKeyName(const Call& call, const v1::GenerationIdentity& identity,
+                             std::string_view ring_digest) {
+  return fmt::format("{}public-keys/{}",
+                     GetGenerationPrefix(call.caller.name, identity.secret_key_id()),
+                     EncodeHex(ring_digest));
+}
+
 // Objects of a secret key are refused once they have been collected.
 absl::Status ExplainDeletion(const absl::Status& status, const v1::GenerationIdentity& identity) {
   if (!HasErrorCode(status, ErrorCode::kDeleted)) return status;
@@ -71,9 +79,10 @@ Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity
   if (!parameters.IsSecure() && !call.backend.GetSettings().allow_insecure_parameters()) {
     co_return MakeError(
         ErrorCode::kInsecureParameters,
-        fmt::format("parameter set {} is below 128-bit security; use auto, small, "
-                    "medium or full, or a test cluster with --allow-insecure-parameters",
-                    parameters.GetName()));
+        fmt::format(
+            "parameter set {} is beyond the security limit of its ring degree; use auto, small, "
+            "medium or full, or a test cluster with --allow-insecure-parameters",
+            parameters.GetName()));
   }
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
@@ -267,6 +276,64 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
   // An earlier upload of this key may have gone to another group.
   if (status.ok() || HasErrorCode(status, ErrorCode::kAlreadyExists)) co_return response;
   co_return ExplainDeletion(status, identity);
+}
+
+Task<absl::StatusOr<v1::PreparedGeneration>> PrepareKeys(Call& call,
+                                                         v1::PrepareKeysRequest request) {
+  v1::PreparedGeneration& generation = *request.mutable_generation();
+  KL_CO_ASSIGN_OR_RETURN(const Upload upload,
+                         co_await OpenUpload(call, generation.identity(), generation.parameters()));
+  // The tenant's record stores this message, so it keeps only validated fields.
+  request.DiscardUnknownFields();
+  *generation.mutable_parameters() = upload.parameters.ToProto();
+  v1::TenantRequest preparation;
+  *preparation.mutable_prepare_generation() = request;
+  KL_CO_RETURN_IF_ERROR((co_await call.CallCoordinator(std::move(preparation))).status());
+  co_return generation;
+}
+
+Task<absl::StatusOr<v1::PutPublicKeyResponse>> PutPublicKey(Call& call,
+                                                            v1::PutPublicKeyRequest request) {
+  request.DiscardUnknownFields();
+  const v1::PublicKey& key = request.key();
+  KL_CO_ASSIGN_OR_RETURN(const Upload upload,
+                         co_await OpenUpload(call, key.identity(), request.parameters()));
+  KL_CO_ASSIGN_OR_RETURN(const ckks::Parameters ring,
+                         upload.parameters.FindRing(key.ring_digest()));
+  KL_CO_RETURN_IF_ERROR(ckks::ValidatePublicKey(ring, key));
+  KL_CO_RETURN_IF_ERROR(call.ChargeBytes(key.ByteSizeLong()));
+  const auto object = co_await call.backend.GetStores().Put(
+      upload.tenant.home_group(), GetPublicKeyName(call, key.identity(), key.ring_digest()),
+      Buffer(key.SerializeAsString()));
+  if (!HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) {
+    KL_CO_RETURN_IF_ERROR(ExplainDeletion(object.status(), key.identity()));
+  }
+  co_return v1::PutPublicKeyResponse();
+}
+
+Task<absl::StatusOr<v1::GetPublicKeyResponse>> GetPublicKey(Call& call,
+                                                            v1::GetPublicKeyRequest request) {
+  KL_CO_RETURN_IF_ERROR(call.ValidateIdentity(request.identity()));
+  if (request.ring_digest().size() != kDigestSize) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        fmt::format("ring_digest has {} bytes instead of {}",
+                                    request.ring_digest().size(), kDigestSize));
+  }
+  v1::TenantRequest::ReadTenant without_circuits;
+  without_circuits.set_circuit_name("");
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant(without_circuits));
+  const auto object = co_await call.backend.GetStores().Stat(
+      tenant.home_group(), GetPublicKeyName(call, request.identity(), request.ring_digest()));
+  absl::Status status = object.status();
+  if (status.ok()) {
+    status = co_await call.AttachObject(v1::GetPublicKeyResponse::kKeyFieldNumber, *object);
+  }
+  if (HasErrorCode(status, ErrorCode::kDeleted)) {
+    co_return MakeError(ErrorCode::kStaleGeneration,
+                        DescribeGeneration(request.identity()) + " has been retired");
+  }
+  KL_CO_RETURN_IF_ERROR(status);
+  co_return v1::GetPublicKeyResponse();
 }
 
 Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKeysRequest request) {

@@ -18,5 +18,11 @@ Task<absl::StatusOr<v1::BeginKeyUploadResponse>> BeginKeyUpload(Call& call,
 Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyRequest request,
                                                   RequestReader<v1::UploadKeyRequest> read_next);
 Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKeysRequest request);
+Task<absl::StatusOr<v1::PreparedGeneration>> PrepareKeys(Call& call,
+                                                         v1::PrepareKeysRequest request);
+Task<absl::StatusOr<v1::PutPublicKeyResponse>> PutPublicKey(Call& call,
+                                                            v1::PutPublicKeyRequest request);
+Task<absl::StatusOr<v1::GetPublicKeyResponse>> GetPublicKey(Call& call,
+                                                            v1::GetPublicKeyRequest request);
 
 }  // namespace keylease::gateway

@@ -29,7 +29,7 @@ uint64_t SumBlockBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
 ckks::CiphertextHeader GetWireHeader(const v1::Plan& plan, const v1::PlanInput& block,
                                      uint32_t record_count) {
   return {{.basis = {GetPrimes(plan, block)},
-           .is_seeded = true,
+           .is_seeded = !plan.allows_public_key(),
            .compaction = GetCompaction(plan, block, record_count)},
           block.scale()};
 }

@@ -37,15 +37,17 @@ void AddSessionOptions(CLI::App& app, SessionOptions& options) {
       ->check(CLI::Range(0.0, 86400.0).description(""));
 }
 
+absl::StatusOr<std::string> GetHomeDirectory(const SessionOptions& options) {
+  if (!options.home.empty()) return options.home;
+  if (const char* home = std::getenv("KEYLEASE_HOME"); home != nullptr && *home != '\0')
+    return home;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the tenant's directory is unknown; pass --home TENANT_DIR or set "
+                   "KEYLEASE_HOME");
+}
+
 absl::StatusOr<Session> Session::Open(const SessionOptions& options) {
-  const char* default_home = std::getenv("KEYLEASE_HOME");
-  const std::string home =
-      options.home.empty() && default_home != nullptr ? default_home : options.home;
-  if (home.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the tenant's directory is unknown; pass --home TENANT_DIR or set "
-                     "KEYLEASE_HOME");
-  }
+  KL_ASSIGN_OR_RETURN(const std::string home, GetHomeDirectory(options));
   client::ClientOptions client_options;
   if (options.retry_timeout_s >= 0) {
     const std::chrono::milliseconds timeout(static_cast<int64_t>(options.retry_timeout_s * 1000));

@@ -17,6 +17,8 @@ struct SessionOptions {
 };
 
 void AddSessionOptions(CLI::App& app, SessionOptions& options);
+// That of --home, or else $KEYLEASE_HOME.
+absl::StatusOr<std::string> GetHomeDirectory(const SessionOptions& options);
 
 struct Session {
   static absl::StatusOr<Session> Open(const SessionOptions& options);

@@ -40,19 +40,34 @@ absl::StatusOr<v1::Manifest> GetExtendedManifest(Client& client,
                                DescribeGeneration(manifest.identity())));
 }
 
-// A generation with a retired secret would protect nothing, and would reset its noise budget.
-absl::Status CheckSecretIsNew(const Client& client, const SealCipher& cipher) {
+// Returns the identifier of an interrupted import of this secret for `next`, or else a new one. A
+// generation with a retired secret would protect nothing, and would reset its noise budget.
+absl::StatusOr<std::string> ChooseSecretKeyId(const Client& client, const SealCipher& cipher,
+                                              const v1::GenerationIdentity& next) {
+  std::string secret_key_id = GenerateRandomBytes(kSecretKeyIdSize);
   for (const v1::GenerationIdentity& identity : GetKeyring(client).ListSealGenerations()) {
-    if (GetKeyring(client).GetHistory().IsPending(identity.secret_key_id()) ||
-        !CheckGenerationSecret(client, identity, cipher).ok()) {
-      continue;
+    if (!CheckGenerationSecret(client, identity, cipher).ok()) continue;
+    if (!GetKeyring(client).GetHistory().IsPending(identity.secret_key_id())) {
+      return MakeError(ErrorCode::kKeyMismatch,
+                       fmt::format("the SEAL decryptor holds the secret key of {}; create a new "
+                                   "secret key for a new generation, or extend the current one",
+                                   DescribeGeneration(identity)));
     }
-    return MakeError(ErrorCode::kKeyMismatch,
-                     fmt::format("the SEAL decryptor holds the secret key of {}; create a new "
-                                 "secret key for a new generation, or extend the current one",
-                                 DescribeGeneration(identity)));
+    if (identity.generation() == next.generation()) {
+      secret_key_id = identity.secret_key_id();
+    }
   }
-  return absl::OkStatus();
+  return secret_key_id;
+}
+
+// The service refuses the identifier of an abandoned upload that it has collected.
+bool IsUploadRefused(Client& client, const v1::GenerationIdentity& identity,
+                     const ckks::Parameters& parameters) {
+  v1::BeginKeyUploadRequest request;
+  *request.mutable_identity() = identity;
+  *request.mutable_parameters() = parameters.ToProto();
+  const auto upload = client.GetGatewayPool().Call(&GatewayPool::Calls::BeginKeyUpload, request);
+  return HasErrorCode(upload.status(), ErrorCode::kGenerationConflict);
 }
 
 absl::StatusOr<v1::GenerationIdentity> ChooseIdentity(Client& client,
@@ -66,8 +81,12 @@ absl::StatusOr<v1::GenerationIdentity> ChooseIdentity(Client& client,
   }
   KL_ASSIGN_OR_RETURN(v1::GenerationIdentity identity,
                       client.GetKeyService().GetNextIdentity(parameters, options.key_options));
-  KL_RETURN_IF_ERROR(CheckSecretIsNew(client, cipher));
-  identity.set_secret_key_id(GenerateRandomBytes(kSecretKeyIdSize));
+  KL_ASSIGN_OR_RETURN(*identity.mutable_secret_key_id(),
+                      ChooseSecretKeyId(client, cipher, identity));
+  if (GetKeyring(client).HasSealFingerprint(identity) &&
+      IsUploadRefused(client, identity, parameters)) {
+    identity.set_secret_key_id(GenerateRandomBytes(kSecretKeyIdSize));
+  }
   return identity;
 }
 

@@ -2,9 +2,12 @@
 // docs/compiler.md.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "ckks/evaluator/evaluator.h"
+#include "ckks/evaluator/public_key_format.h"
 #include "ckks/ring/parameters.h"
 
 namespace keylease::compiler {
@@ -41,6 +44,34 @@ class NoiseModel {
     const double variance = degree_ * kErrorStddev * kErrorStddev;
     return {kGaussianTailFactor * std::sqrt(variance) + GetEncodingBound(),
             variance + degree_ / 12};
+  }
+
+  // Encryption with a public key, with the encoding of the input. `divisor` is the prime of
+  // ckks::SelectEncryptionDivisor, or 1.
+  Noise GetPublicKeyNoise(double divisor) const {
+    const Noise noise = MakeProductNoise(degree_ * GetPublicKeyVariance(divisor));
+    return {noise.bound + GetEncodingBound(), noise.variance + degree_ / 12};
+  }
+
+  // Of one coefficient, without the encoding: (e u + e0 + e1 s) / divisor for ternary u and s, and
+  // the rounding of the division.
+  double GetPublicKeyVariance(double divisor) const {
+    const double error_variance = kErrorStddev * kErrorStddev * (1 + 4 * degree_ / 3);
+    return error_variance / divisor / divisor + (divisor > 1 ? (1 + 2 * degree_ / 3) / 12 : 0);
+  }
+
+  // The tail factor of a weighted sum of `term_count` such coefficients. They share the secret, so
+  // the weights may select the frequencies at which it is large. The factor is Bernstein's bound
+  // for 2^-89; see journal/public-key-encryption.md.
+  double GetPublicKeyTailFactor(size_t term_count) const {
+    constexpr double kLogInverseProbability = 62.4;
+    return kCoefficientTailFactor +
+           kLogInverseProbability * std::sqrt(std::min(0.5, term_count / degree_));
+  }
+
+  double GetEncryptionDivisor(ckks::PrimeSet primes) const {
+    const std::optional<size_t> index = ckks::SelectEncryptionDivisor(parameters_, primes);
+    return index ? static_cast<double>(parameters_.GetPrime(*index)) : 1;
   }
 
   // A division of a ciphertext, such as a rescale.

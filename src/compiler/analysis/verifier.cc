@@ -114,7 +114,11 @@ class Verifier {
     const GraphNode& node = GetNode();
     ErrorSite site{.added_error = ErrorBound::FromSource(
                        kFloatingPoint, ckks::kEncoderRelativeError * node.magnitude)};
-    AddNoise(kEncryption, model_.GetEncryptionNoise(), GetScale(node_id_), site);
+    const Noise noise =
+        graph_.allows_public_key
+            ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(node_id_).data))
+            : model_.GetEncryptionNoise();
+    AddNoise(kEncryption, noise, GetScale(node_id_), site);
     values_[node_id_] = {network_.AddSite(std::move(site)), &node};
     CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_), node_id_);
   }

@@ -34,6 +34,7 @@ class CoefficientEmitter {
     plan_.mutable_coefficient_layout()->set_record_stride(stride_);
     plan_.set_records_per_chunk(blocking_.GetRecordsPerChunk(parameters_.GetRingDegree()));
     plan_.set_reserves_known_answer(true);
+    plan_.set_allows_public_key(circuit.allows_public_key);
     stage_.set_name(circuit.nodes[circuit.outputs.back()].name);
     for (size_t index = 0; index < circuit.input_count; ++index) AddInput(circuit.nodes[index]);
     for (const size_t index : circuit.outputs) AddOutput(circuit.nodes[index]);

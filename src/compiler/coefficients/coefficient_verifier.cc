@@ -5,6 +5,7 @@
 
 #include "compiler/analysis/compaction_error.h"
 #include "compiler/analysis/noise_model.h"
+#include "plan/basis.h"
 #include "plan/ports.h"
 
 namespace keylease::compiler {
@@ -26,6 +27,7 @@ class CoefficientVerifier {
                       const v1::Plan& plan)
       : circuit_(circuit),
         parameters_(parameters),
+        model_(parameters),
         plan_(plan),
         prime_(parameters.GetPrime(0)),
         inputs_(plan::ListBlocks(plan.inputs())),
@@ -59,7 +61,11 @@ class CoefficientVerifier {
 
   void AddInput(const v1::PlanInput& block) {
     first_columns_.push_back(columns_.size());
-    const double variance = kErrorStddev * kErrorStddev + 1.0 / 12 +
+    const double encryption_variance =
+        plan_.allows_public_key() ? model_.GetPublicKeyVariance(
+                                        model_.GetEncryptionDivisor(plan::GetPrimes(plan_, block)))
+                                  : kErrorStddev * kErrorStddev;
+    const double variance = encryption_variance + 1.0 / 12 +
                             GetCompactionVariance(prime_, block.compact_format().c0_bit_count());
     for (size_t index = 0; index < block.length(); ++index) {
       const size_t column = columns_.size();
@@ -140,8 +146,10 @@ class CoefficientVerifier {
     OutputError row;
     row.error.parts[kConstantEncoding] = weight_error * (1 + kUnitRoundoff * differences_.size());
     row.error.parts[kFloatingPoint] = range.error + std::abs(block.offsets(index) - range.center);
-    row.error.parts[kEncryption] =
-        encoding_bound + kCoefficientTailFactor * std::sqrt(encryption_variance);
+    const double tail_factor = plan_.allows_public_key()
+                                   ? model_.GetPublicKeyTailFactor(weights.size())
+                                   : kCoefficientTailFactor;
+    row.error.parts[kEncryption] = encoding_bound + tail_factor * std::sqrt(encryption_variance);
     row.error.parts[kKeySwitching] = kCoefficientTailFactor * std::sqrt(key_variance);
     row.noise_bound = row.error.parts[kEncryption] + row.error.parts[kKeySwitching];
     row.noise_stddev = std::sqrt(encryption_variance + key_variance);
@@ -151,6 +159,7 @@ class CoefficientVerifier {
 
   const AffineCircuit& circuit_;
   const ckks::Parameters& parameters_;
+  const NoiseModel model_;
   const v1::Plan& plan_;
   const uint64_t prime_;
   // By value index.

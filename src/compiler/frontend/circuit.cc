@@ -268,6 +268,7 @@ class CircuitParser {
                           fields.GetCount("max_records", 1, kMaxBatchRecords));
     }
     KL_RETURN_IF_ERROR(ParsePublication(fields));
+    if (fields.HasField("encryption")) KL_RETURN_IF_ERROR(ParseEncryption(fields));
     KL_ASSIGN_OR_RETURN(circuit_.max_error, fields.GetNumber("max_error", kDefaultMaxError));
     if (circuit_.max_error <= 0) {
       return MakeCircuitError("\"max_error\" is {}, but must be positive", circuit_.max_error);
@@ -278,6 +279,14 @@ class CircuitParser {
     }
     return MakeCircuitError("\"source_error\" is {}, but must be at least 0 and below max_error {}",
                             circuit_.source_error, circuit_.max_error);
+  }
+
+  absl::Status ParseEncryption(FieldReader& fields) {
+    KL_ASSIGN_OR_RETURN(const std::string encryption, fields.GetText("encryption"));
+    circuit_.allows_public_key = encryption == "public_key";
+    if (circuit_.allows_public_key || encryption == "secret_key") return absl::OkStatus();
+    return MakeCircuitError(R"("encryption" is {}, but must be "secret_key" or "public_key")",
+                            QuoteText(encryption));
   }
 
   absl::Status ParsePublication(FieldReader& fields) {

@@ -93,6 +93,8 @@ struct Circuit {
   double source_error = 0;
   // Positive if the circuit has `publish`.
   uint64_t max_published_outputs = 0;
+  // Whether it has `"encryption": "public_key"`.
+  bool allows_public_key = false;
   // Zero if the circuit sets no limit.
   uint64_t max_records = 0;
   // In topological order. The first `input_count` are the inputs.

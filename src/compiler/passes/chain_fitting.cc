@@ -129,7 +129,11 @@ class ChainFitter {
     double& scale = min_scales_[id];
     scale = kMinRelativeScale / std::max(node.magnitude, 0x1p-60);
     if (node.kind == NodeKind::kInput) {
-      scale = std::max(scale, limits_[id].rounding.GetMinScale(model_.GetEncryptionNoise()));
+      // This assumes that the input leaves a prime to divide by. The verifier does not.
+      const Noise noise = graph_.allows_public_key
+                              ? model_.GetPublicKeyNoise(std::exp2(ckks::kMinPrimeBits))
+                              : model_.GetEncryptionNoise();
+      scale = std::max(scale, limits_[id].rounding.GetMinScale(noise));
       return;
     }
     if (structure_[id].rescale_count > 0 || node.MaySwitchKeys()) {

@@ -163,6 +163,8 @@ struct Layout {
 struct Graph : Layout {
   // The most chunks that kSumChunks adds.
   uint64_t max_chunk_count = 1;
+  // As in Circuit.
+  bool allows_public_key = false;
   // In topological order. The first nodes are the circuit's inputs.
   std::vector<GraphNode> nodes;
   size_t input_count = 0;

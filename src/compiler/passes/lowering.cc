@@ -103,6 +103,7 @@ class Lowering {
         budget_(budget) {
     static_cast<Layout&>(graph_) = layout;
     graph_.input_count = circuit_.input_count;
+    graph_.allows_public_key = circuit_.allows_public_key;
     graph_.max_chunk_count =
         (circuit_.max_records + layout.GetRecordsPerChunk() - 1) / layout.GetRecordsPerChunk();
   }

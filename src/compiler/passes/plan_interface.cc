@@ -138,6 +138,7 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
   plan.set_circuit_digest(circuit.digest);
   plan.set_max_error(circuit.max_error);
   plan.set_max_published_outputs(circuit.max_published_outputs);
+  plan.set_allows_public_key(circuit.allows_public_key);
   plan.set_is_per_batch(circuit.IsPerBatch());
   plan.set_depends_on_batch_class(true);
   SetWireBytes(parameters, plan.inputs(), plan);

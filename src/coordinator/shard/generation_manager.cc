@@ -37,16 +37,32 @@ absl::Status MakeConflictError(const v1::TenantRecord& tenant,
                                DescribeGeneration(tenant.current().identity())));
 }
 
-v1::KeyUpload* FindUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity) {
-  for (v1::KeyUpload& upload : *tenant.mutable_uploads()) {
-    if (IsSameGeneration(upload.identity(), identity)) return &upload;
-  }
-  return nullptr;
+// Whether a commit can make `identity` the next generation.
+bool IsCandidate(const v1::TenantRecord& tenant, const v1::GenerationIdentity& identity) {
+  const auto has_identity = [&](const auto& record) {
+    return IsSameGeneration(record.identity(), identity);
+  };
+  return has_identity(tenant.prepared()) || std::ranges::any_of(tenant.uploads(), has_identity);
 }
 
-bool IsKnownIdentity(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity) {
-  return IsSameGeneration(identity, tenant.current().identity()) ||
-         FindUpload(tenant, identity) != nullptr;
+bool IsKnownIdentity(const v1::TenantRecord& tenant, const v1::GenerationIdentity& identity) {
+  return IsSameGeneration(identity, tenant.current().identity()) || IsCandidate(tenant, identity);
+}
+
+// Removes `identity` from the candidates, and keeps its keys.
+void RemoveCandidate(const v1::GenerationIdentity& identity, v1::TenantRecord& tenant) {
+  if (IsSameGeneration(identity, tenant.prepared().identity())) tenant.clear_prepared();
+  auto& uploads = *tenant.mutable_uploads();
+  const auto upload = std::ranges::find_if(uploads, [&](const v1::KeyUpload& other) {
+    return IsSameGeneration(other.identity(), identity);
+  });
+  if (upload != uploads.end()) uploads.erase(upload);
+}
+
+void AbandonPreparedGeneration(v1::TenantRecord& tenant) {
+  if (!tenant.has_prepared()) return;
+  tenant.add_collectable_secret_key_ids(tenant.prepared().identity().secret_key_id());
+  tenant.clear_prepared();
 }
 
 absl::Status MakeReusedSecretError(const v1::GenerationIdentity& identity) {
@@ -79,7 +95,7 @@ void SetCurrentManifest(const v1::TenantRequest::CommitManifest& request,
 bool IsSecretKeyIdUsed(const v1::TenantRecord& tenant, const std::string& id) {
   const auto has_id = [&](const auto& record) { return record.identity().secret_key_id() == id; };
   const auto& collectable_ids = tenant.collectable_secret_key_ids();
-  return has_id(tenant.current()) || has_id(tenant.retiring()) ||
+  return has_id(tenant.current()) || has_id(tenant.retiring()) || has_id(tenant.prepared()) ||
          std::any_of(tenant.uploads().begin(), tenant.uploads().end(), has_id) ||
          std::find(collectable_ids.begin(), collectable_ids.end(), id) != collectable_ids.end();
 }
@@ -140,6 +156,27 @@ absl::Status GenerationManager::AddUpload(v1::TenantRecord& tenant,
   return absl::OkStatus();
 }
 
+Task<absl::Status> GenerationManager::PrepareGeneration(v1::TenantRecord& tenant,
+                                                        const v1::PrepareKeysRequest& request) {
+  const v1::GenerationIdentity& identity = request.generation().identity();
+  if (!IsCandidate(tenant, identity)) co_return MakeConflictError(tenant, identity);
+  if (!IsSameGeneration(identity, tenant.prepared().identity())) {
+    if (tenant.has_prepared() && !request.discard_prepared()) {
+      co_return MakeError(ErrorCode::kGenerationConflict,
+                          fmt::format("tenant {} has prepared {} meanwhile", tenant.name(),
+                                      DescribeGeneration(tenant.prepared().identity())));
+    }
+    AbandonPreparedGeneration(tenant);
+    RemoveCandidate(identity, tenant);
+    *tenant.mutable_prepared() = request.generation();
+    parts_.registry.CommitTenant(tenant);
+    LogEvent(LogLevel::kInfo, "generation_prepared",
+             {{"tenant", tenant.name()}, {"generation", identity.generation()}});
+  }
+  co_await parts_.backup.WaitUntilCopied(tenant);
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> GenerationManager::CommitManifest(
     v1::TenantRecord& tenant, const v1::TenantRequest::CommitManifest& request) {
   absl::Status status =
@@ -159,7 +196,7 @@ Task<absl::Status> GenerationManager::CommitManifest(
 Task<absl::Status> GenerationManager::CommitAndWait(
     v1::TenantRecord& tenant, const v1::TenantRequest::CommitManifest& request) {
   const bool replaces_keys = tenant.has_current() && !tenant.has_retiring() &&
-                             FindUpload(tenant, request.generation().identity()) != nullptr;
+                             IsCandidate(tenant, request.generation().identity());
   if (replaces_keys) {
     const std::string& manifest_name = request.generation().manifest().name();
     if (prefetches_.try_emplace(manifest_name, false).second) {
@@ -193,7 +230,7 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
                                               const v1::TenantRequest::CommitManifest& request) {
   const v1::GenerationIdentity& identity = request.generation().identity();
   const bool is_current = IsSameGeneration(identity, tenant.current().identity());
-  if (!is_current && FindUpload(tenant, identity) == nullptr) {
+  if (!is_current && !IsCandidate(tenant, identity)) {
     return MakeConflictError(tenant, identity);
   }
   if (tenant.has_retiring() && request.immediate() && tenant.is_draining()) {
@@ -220,11 +257,9 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
         fmt::format("generation {} is still draining", tenant.retiring().identity().generation()),
         milliseconds(200));
   }
-  auto& uploads = *tenant.mutable_uploads();
-  uploads.erase(std::find_if(uploads.begin(), uploads.end(), [&](const v1::KeyUpload& upload) {
-    return IsSameGeneration(upload.identity(), identity);
-  }));
-  while (!uploads.empty()) AbandonOldestUpload(tenant);
+  RemoveCandidate(identity, tenant);
+  while (!tenant.uploads().empty()) AbandonOldestUpload(tenant);
+  AbandonPreparedGeneration(tenant);
   if (tenant.has_current()) {
     *tenant.mutable_retiring() = tenant.current();
     tenant.set_is_draining(!request.immediate());

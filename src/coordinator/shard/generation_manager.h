@@ -21,6 +21,10 @@ class GenerationManager {
   Task<absl::Status> BeginKeyUpload(v1::TenantRecord& tenant,
                                     const v1::GenerationIdentity& identity);
 
+  // Exempts an open upload from expiry, until it or another upload is committed.
+  Task<absl::Status> PrepareGeneration(v1::TenantRecord& tenant,
+                                       const v1::PrepareKeysRequest& request);
+
   // Succeeds once the generation is acknowledged, or returns UNAVAILABLE after a few seconds.
   // Repeating the request is harmless.
   Task<absl::Status> CommitManifest(v1::TenantRecord& tenant,

@@ -126,6 +126,10 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       KL_CO_RETURN_IF_ERROR(
           co_await generations_.BeginKeyUpload(tenant, request.begin_key_upload()));
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
+    case v1::TenantRequest::kPrepareGeneration:
+      KL_CO_RETURN_IF_ERROR(
+          co_await generations_.PrepareGeneration(tenant, request.prepare_generation()));
+      co_return co_await ReturnWhenDurable(v1::TenantResponse());
     case v1::TenantRequest::kCommitManifest:
       request.mutable_commit_manifest()->set_certificate_serial(request.certificate_serial());
       KL_CO_RETURN_IF_ERROR(

@@ -105,6 +105,9 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod("BeginKeyUpload", BeginKeyUpload, kDefinitionCallBytes);
     AddTenantMethod("UploadKey", UploadKey, kDefinitionCallBytes);
     AddTenantMethod("CommitKeys", CommitKeys, kDefinitionCallBytes);
+    AddTenantMethod("PrepareKeys", PrepareKeys, kDefinitionCallBytes);
+    AddTenantMethod("PutPublicKey", PutPublicKey, kDefinitionCallBytes);
+    AddTenantMethod("GetPublicKey", GetPublicKey, kDefinitionCallBytes);
     AddTenantMethod("UploadJobPart", UploadJobPart, kJobCallBytes, CheckInputCapacity);
     AddTenantMethod("SubmitJob", SubmitJob, kJobCallBytes, CheckInputCapacity);
     AddTenantMethod("GetJob", GetJob, kJobCallBytes);

@@ -1,0 +1,38 @@
+# Rotation in two steps, and secrets at rest
+
+## Problem
+
+With several hosts, 0.3.0 made a generation current before its secret could be copied. The other hosts failed while their
+`keys status` looked healthy, and running `keys generate` there broke the first. A new secret was also unreadable to a
+service account's group.
+
+## Preparing
+
+| Option | Outcome |
+|---|---|
+| A flag on the commit | Rejected: a gateway that ignores the field would activate |
+| Only a marker in the home | Rejected: the upload expires after 7 days, a ninth upload evicts it, and other hosts cannot see it |
+| A call that moves the upload to a field of its own in the tenant's record | Chosen. The activation is the existing commit, so P4's path is unchanged |
+
+A plain `keys generate` beside a prepared generation is refused. Replacing it would silently invalidate the distributed
+secret, and activating it would surprise a caller who wants a new one.
+
+The activation needs the secret on its host: a generation whose secret is lost would stop the tenant. It selects switch
+keys again, because a target may have been withdrawn since.
+
+## After a restore
+
+Only the host that made a generation used to remember it. Now every host records the newest one that it sees, and a
+restored prepared generation that is not newer is ignored. A commit is durable before any response shows it, so an
+observation can be ahead of the service only after a loss of metadata.
+
+## At rest
+
+| Option | Outcome |
+|---|---|
+| One data key per directory, wrapped by the passphrase | Rejected: a secret that is copied alone to another host would not open |
+| The unlock command in `client.json` | Rejected: that file comes from the operator, who could then run commands on a hospital's host |
+| Each file holds its salt; the environment gives the passphrase or the command | Chosen. Files written together share a salt, so a process derives one key |
+
+An encrypted file ends with a plain checksum, because GCM's tag cannot tell corruption from a wrong passphrase, and
+`keys restore` replaces only corrupt files.

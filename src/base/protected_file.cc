@@ -1,0 +1,240 @@
+// An encrypted file is the magic bytes, a format version of one byte, the salt, the nonce, the
+// ciphertext, the tag, and the SHA-256 of all that, which tells corruption from a wrong passphrase.
+#include "base/protected_file.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stdexcept>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMagic = "KLPROTEC";
+constexpr size_t kSaltOffset = kMagic.size() + 1;
+constexpr size_t kSaltSize = 16;
+constexpr size_t kNonceOffset = kSaltOffset + kSaltSize;
+constexpr size_t kNonceSize = 12;
+constexpr size_t kHeaderSize = kNonceOffset + kNonceSize;
+constexpr size_t kTagSize = 16;
+constexpr size_t kMaxFileSize = 1 << 20;
+constexpr size_t kMaxPassphraseSize = 4096;
+// One derivation takes 128 MiB.
+constexpr uint64_t kScryptCost = 1 << 17;
+constexpr uint64_t kScryptBlockSize = 8;
+constexpr uint64_t kScryptMemoryLimit = 256 << 20;
+
+struct FileKey {
+  ~FileKey() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
+
+  std::string salt;
+  std::array<uint8_t, 32> bytes{};
+};
+
+struct OpenedFile {
+  ~OpenedFile() { OPENSSL_cleanse(content.data(), content.size()); }
+
+  std::string content;
+  // Empty for a plain file.
+  std::optional<FileKey> key;
+};
+
+const uint8_t* GetBytes(std::string_view text) {
+  return reinterpret_cast<const uint8_t*>(text.data());
+}
+
+FileKey DeriveKey(std::string_view passphrase, std::string salt) {
+  FileKey key{std::move(salt)};
+  if (EVP_PBE_scrypt(passphrase.data(), passphrase.size(), GetBytes(key.salt), key.salt.size(),
+                     kScryptCost, kScryptBlockSize, 1, kScryptMemoryLimit, key.bytes.data(),
+                     key.bytes.size()) != 1) {
+    throw std::runtime_error("OpenSSL cannot derive a key with scrypt");
+  }
+  return key;
+}
+
+enum class Direction { kDecrypt = 0, kEncrypt = 1 };
+
+// Encryption writes `tag`. Decryption returns nothing unless `tag` matches.
+std::optional<std::string> ApplyCipher(Direction direction, const FileKey& key,
+                                       std::string_view header, std::string_view input,
+                                       std::string& tag) {
+  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
+                                                                          EVP_CIPHER_CTX_free);
+  std::string output(input.size(), 0);
+  auto* const output_bytes = reinterpret_cast<uint8_t*>(output.data());
+  const bool is_encryption = direction == Direction::kEncrypt;
+  int size = 0;
+  const bool is_valid =
+      EVP_CipherInit(cipher.get(), EVP_aes_256_gcm(), key.bytes.data(),
+                     GetBytes(header.substr(kNonceOffset)), static_cast<int>(direction)) == 1 &&
+      EVP_CipherUpdate(cipher.get(), nullptr, &size, GetBytes(header), kHeaderSize) == 1 &&
+      (input.empty() || EVP_CipherUpdate(cipher.get(), output_bytes, &size, GetBytes(input),
+                                         static_cast<int>(input.size())) == 1) &&
+      (is_encryption ||
+       EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_SET_TAG, kTagSize, tag.data()) == 1) &&
+      EVP_CipherFinal_ex(cipher.get(), output_bytes + output.size(), &size) == 1 &&
+      (!is_encryption ||
+       EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag.data()) == 1);
+  return is_valid ? std::optional(std::move(output)) : std::nullopt;
+}
+
+std::string Encrypt(const FileKey& key, std::string_view content) {
+  std::string bytes(kMagic);
+  bytes += static_cast<char>(kProtectedFileVersion);
+  bytes += key.salt + GenerateRandomBytes(kNonceSize);
+  std::string tag(kTagSize, 0);
+  const auto ciphertext = ApplyCipher(Direction::kEncrypt, key, bytes, content, tag);
+  if (!ciphertext) throw std::runtime_error("OpenSSL cannot encrypt with AES-256-GCM");
+  bytes += *ciphertext + tag;
+  return bytes + ComputeDigest(bytes);
+}
+
+// `bytes` end with the tag.
+std::optional<OpenedFile> Decrypt(const FileKey& key, std::string_view bytes) {
+  std::string tag(bytes.substr(bytes.size() - kTagSize));
+  std::optional<std::string> content =
+      ApplyCipher(Direction::kDecrypt, key, bytes,
+                  bytes.substr(kHeaderSize, bytes.size() - kHeaderSize - kTagSize), tag);
+  if (!content) return std::nullopt;
+  return OpenedFile{*std::move(content), key};
+}
+
+// Tries `other_passphrase` before the configured one.
+absl::StatusOr<OpenedFile> OpenFile(const fs::path& path,
+                                    const std::optional<std::string>& other_passphrase = {}) {
+  KL_ASSIGN_OR_RETURN(std::string stored, ReadFile(path, kMaxFileSize));
+  if (!stored.starts_with(kMagic)) return OpenedFile{std::move(stored)};
+  const std::string description = "encrypted file " + QuoteText(path.string());
+  const std::string_view bytes = std::string_view(stored).substr(0, stored.size() - kDigestSize);
+  if (stored.size() < kHeaderSize + kTagSize + kDigestSize ||
+      !stored.ends_with(ComputeDigest(bytes))) {
+    return MakeError(ErrorCode::kDataLoss, description + " is corrupt; restore it from a backup");
+  }
+  KL_RETURN_IF_ERROR(
+      CheckFormatVersion(description, GetBytes(bytes)[kMagic.size()], kProtectedFileVersion));
+
+  static auto& mutex = *new std::mutex;
+  static auto& keys_by_salt = *new std::map<std::string, FileKey>;
+  const std::lock_guard lock(mutex);
+  const std::string salt(bytes.substr(kSaltOffset, kSaltSize));
+  std::optional<OpenedFile> file;
+  if (keys_by_salt.contains(salt)) file = Decrypt(keys_by_salt.at(salt), bytes);
+  if (!file && other_passphrase) file = Decrypt(DeriveKey(*other_passphrase, salt), bytes);
+  if (!file) {
+    const absl::StatusOr<std::string> passphrase = GetPassphrase();
+    KL_RETURN_IF_ERROR(AddContext(passphrase.status(), description));
+    file = Decrypt(DeriveKey(*passphrase, salt), bytes);
+  }
+  if (!file) {
+    return MakeError(ErrorCode::kFailedPrecondition, "the passphrase is wrong for " + description);
+  }
+  keys_by_salt.insert_or_assign(salt, *file->key);
+  return *std::move(file);
+}
+
+// Keeps the owner, group and mode.
+absl::Status ReplaceContent(const fs::path& path, std::string_view content) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return MakeFileError("read", path, errno);
+  KL_RETURN_IF_ERROR(WriteFileAtomically(path, content, kPrivateFileMode));
+  if (chown(path.c_str(), attributes.st_uid, attributes.st_gid) != 0 ||
+      chmod(path.c_str(), attributes.st_mode) != 0) {
+    return MakeFileError("restore the owner and mode of", path, errno);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> GetPassphrase() {
+  if (const char* text = std::getenv("KEYLEASE_PASSPHRASE"); text != nullptr && *text != '\0') {
+    return text;
+  }
+  const char* command = std::getenv("KEYLEASE_PASSPHRASE_COMMAND");
+  if (command != nullptr && *command != '\0') return RunPassphraseCommand(command);
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "a passphrase is required; set KEYLEASE_PASSPHRASE, or "
+                   "KEYLEASE_PASSPHRASE_COMMAND to a command that prints it");
+}
+
+absl::StatusOr<std::string> RunPassphraseCommand(const std::string& command) {
+  // Standard input may hold the records of a job.
+  FILE* const output = popen(("exec < /dev/null\n" + command).c_str(), "re");
+  if (output == nullptr) return MakeFileError("start", "the passphrase command", errno);
+  std::string passphrase(kMaxPassphraseSize + 1, 0);
+  passphrase.resize(fread(passphrase.data(), 1, passphrase.size(), output));
+  const bool has_succeeded = pclose(output) == 0;
+  const bool is_complete = passphrase.size() <= kMaxPassphraseSize;
+  if (passphrase.ends_with('\n')) passphrase.pop_back();
+  if (has_succeeded && is_complete && !passphrase.empty()) return passphrase;
+  // The command may contain a credential, so the message does not quote it.
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("the passphrase command must exit with 0 and print 1 to {} bytes",
+                               kMaxPassphraseSize));
+}
+
+bool IsDirectoryProtected(const fs::path& directory) {
+  std::error_code ignored;
+  return fs::exists(directory / kPassphraseCheckFile, ignored);
+}
+
+absl::StatusOr<std::string> ReadProtectedFile(const fs::path& path) {
+  KL_ASSIGN_OR_RETURN(const OpenedFile file, OpenFile(path));
+  return file.content;
+}
+
+absl::StatusOr<std::string> ProtectContent(const fs::path& directory, std::string_view content) {
+  if (!IsDirectoryProtected(directory)) return std::string(content);
+  const fs::path path = directory / kPassphraseCheckFile;
+  KL_ASSIGN_OR_RETURN(const OpenedFile check, OpenFile(path));
+  if (check.key) return Encrypt(*check.key, content);
+  return MakeError(ErrorCode::kDataLoss,
+                   QuoteText(path.string()) + " is corrupt; restore it from a backup");
+}
+
+absl::Status SetDirectoryProtection(const fs::path& directory, std::span<const fs::path> files,
+                                    const std::optional<std::string>& new_passphrase) {
+  if (new_passphrase && new_passphrase->empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the new passphrase is empty");
+  }
+  std::vector<OpenedFile> opened_files;
+  for (const fs::path& path : files) {
+    KL_ASSIGN_OR_RETURN(opened_files.emplace_back(), OpenFile(path, new_passphrase));
+  }
+  const fs::path check_path = directory / kPassphraseCheckFile;
+  std::optional<FileKey> key;
+  if (new_passphrase) {
+    key = DeriveKey(*new_passphrase, GenerateRandomBytes(kSaltSize));
+    KL_RETURN_IF_ERROR(WriteFileAtomically(check_path, Encrypt(*key, ""), kPrivateFileMode));
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    const std::string& content = opened_files[index].content;
+    KL_RETURN_IF_ERROR(key ? ReplaceContent(files[index], Encrypt(*key, content))
+                           : ReplaceContent(files[index], content));
+  }
+  std::error_code error;
+  if (!key) fs::remove(check_path, error);
+  return error ? MakeFileError("remove", check_path, error.value()) : SyncDirectory(directory);
+}
+
+}  // namespace keylease

@@ -1,0 +1,40 @@
+// Files that may be encrypted at rest, with AES-256-GCM under a key that scrypt derives from a
+// passphrase. Each file can be decrypted by itself, so it can be copied to another host.
+//
+// The passphrase is $KEYLEASE_PASSPHRASE, or else the output of the shell command in
+// $KEYLEASE_PASSPHRASE_COMMAND. A process keeps the derived keys. All functions are thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+
+namespace keylease {
+
+// Exists in a directory whose new files are encrypted, and confirms their passphrase.
+inline constexpr std::string_view kPassphraseCheckFile = "passphrase-check";
+
+// Fails with FAILED_PRECONDITION if neither variable is set.
+absl::StatusOr<std::string> GetPassphrase();
+// Returns the standard output of a shell command, without its final newline.
+absl::StatusOr<std::string> RunPassphraseCommand(const std::string& command);
+
+bool IsDirectoryProtected(const std::filesystem::path& directory);
+
+// Returns the content of a plain or an encrypted file.
+absl::StatusOr<std::string> ReadProtectedFile(const std::filesystem::path& path);
+// Returns what a new file in `directory` stores for `content`: encrypted if that is protected.
+absl::StatusOr<std::string> ProtectContent(const std::filesystem::path& directory,
+                                           std::string_view content);
+
+// Encrypts `files` and the later files of `directory` under `new_passphrase`, or decrypts them if
+// it has no value. Changes nothing unless all can be read. Repeat an interrupted call.
+absl::Status SetDirectoryProtection(const std::filesystem::path& directory,
+                                    std::span<const std::filesystem::path> files,
+                                    const std::optional<std::string>& new_passphrase);
+
+}  // namespace keylease

@@ -1,0 +1,118 @@
+// The methods of KeyService that derive the required keys from the registered circuits.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/identifiers.h"
+#include "client/key_service.h"
+
+namespace keylease::client {
+namespace {
+
+using Calls = GatewayPool::Calls;
+
+// Whether the tenant's generation has other parameters, under which `circuit` compiles.
+bool NeedsCurrentParameters(const v1::GetTenantResponse& tenant,
+                            const ckks::ParameterChoice& parameters,
+                            const compiler::Circuit& circuit) {
+  const auto current = ckks::ParameterChoice::FromProto(tenant.manifest().parameters());
+  return current.ok() && !(*current == parameters) && compiler::Compile(circuit, *current).ok();
+}
+
+// Removes the circuits that do not compile under `parameters`, and returns their errors.
+absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
+    const v1::GetTenantResponse& tenant, const ckks::ParameterChoice& parameters,
+    std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
+    absl::Status status = compiler::Compile(circuit, parameters).status();
+    if (status.ok()) {
+      circuits.push_back(std::move(circuit));
+      continue;
+    }
+    if (NeedsCurrentParameters(tenant, parameters, circuit)) return status;
+    errors.emplace_back(status.message());
+  }
+  return errors;
+}
+
+std::vector<std::string> ListTargets(const compiler::Circuit& circuit) {
+  std::vector<std::string> targets;
+  for (const compiler::CircuitNode& node : circuit.nodes) {
+    if (!node.target.empty()) targets.push_back(node.target);
+  }
+  return targets;
+}
+
+// Removes the circuits that switch to a withdrawn target, and returns the reasons.
+std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
+                                                 std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  std::erase_if(circuits, [&](const compiler::Circuit& circuit) {
+    for (const std::string& target : ListTargets(circuit)) {
+      if (!keyring.IsTargetWithdrawn(target)) continue;
+      errors.push_back(fmt::format(
+          "circuit {}: an immediate regeneration has withdrawn target {}, whose holder could "
+          "recover the new secret; add a target with another name, register the circuit with it, "
+          "and run `keylease keys extend`",
+          QuoteText(circuit.name), QuoteText(target)));
+      return true;
+    }
+    return false;
+  });
+  return errors;
+}
+
+}  // namespace
+
+absl::StatusOr<KeySelection> KeyService::SelectKeys(
+    const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  KL_ASSIGN_OR_RETURN(std::vector<compiler::Circuit> circuits, GetCircuits(tenant));
+  KeySelection selection{.skipped_circuit_errors = RemoveWithdrawnCircuits(keyring_, circuits)};
+  auto slices = compiler::SelectKeys(circuits, parameters, existing_keys);
+  if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
+    KL_ASSIGN_OR_RETURN(auto errors, RemoveInvalidCircuits(tenant, parameters, circuits));
+    std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
+    if (circuits.empty() && !tenant.has_manifest()) return slices.status();
+    slices = compiler::SelectKeys(circuits, parameters, existing_keys);
+  }
+  KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
+  selection.needs_public_keys =
+      std::ranges::any_of(circuits, &compiler::Circuit::allows_public_key);
+  return selection;
+}
+
+absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
+    const v1::GetTenantResponse& tenant) const {
+  std::vector<v1::GetCircuitRequest> requests;
+  for (const std::string& name : tenant.circuit_names()) {
+    requests.emplace_back().set_circuit_name(name);
+    if (!tenant.pending_circuit_digests().contains(name)) continue;
+    requests.emplace_back().set_circuit_name(name);
+    requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
+  }
+  std::vector<compiler::Circuit> circuits;
+  for (const v1::GetCircuitRequest& request : requests) {
+    KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
+    KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
+  }
+  return circuits;
+}
+
+// A switch key reveals the new secret to whoever has taken a target with the old one.
+absl::Status KeyService::WithdrawTargets(const v1::GetTenantResponse& tenant) const {
+  std::vector<std::string> targets;
+  for (const v1::ManifestEntry& key : tenant.manifest().keys()) {
+    if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
+  }
+  KL_ASSIGN_OR_RETURN(const auto circuits, GetCircuits(tenant));
+  for (const compiler::Circuit& circuit : circuits) {
+    std::ranges::move(ListTargets(circuit), std::back_inserter(targets));
+  }
+  return keyring_.WithdrawTargets(std::move(targets));
+}
+
+}  // namespace keylease::client

@@ -11,6 +11,7 @@
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/position_tag.h"
 
 namespace keylease::client {
 namespace {
@@ -37,6 +38,10 @@ absl::StatusOr<ckks::Ciphertext> ParseResult(const ckks::Context& context,
   if (header.shape.compaction != expected.shape.compaction) {
     return MakeError(ErrorCode::kVerificationFailed,
                      "has other coefficients or bit counts than the plan");
+  }
+  if (header.tag.Contradicts(expected.tag)) {
+    return MakeError(ErrorCode::kVerificationFailed,
+                     "was computed from other chunks or columns than its position names");
   }
   return ciphertext;
 }
@@ -83,6 +88,23 @@ absl::StatusOr<Slots> DecryptCoefficients(const SlotCipher& cipher, const v1::Pl
   return Slots(values->begin(), values->end());
 }
 
+absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::Plan& plan,
+                                           const v1::PlanInput& block,
+                                           std::span<const double> records,
+                                           uint64_t first_record_index) {
+  const ckks::CiphertextHeader header =
+      plan::GetWireHeader(plan, block, records.size() / block.minimum_size());
+  const EncryptionOptions options{header.shape.basis.data, header.scale, header.shape.compaction};
+  if (plan.has_coefficient_layout()) {
+    KL_ASSIGN_OR_RETURN(const std::vector<double> coefficients,
+                        compiler::PackCoefficients(plan, block, records, first_record_index));
+    return cipher.EncryptCoefficients(coefficients, options);
+  }
+  KL_ASSIGN_OR_RETURN(const Slots slots,
+                      compiler::PackInput(plan, block, records, first_record_index));
+  return cipher.EncryptSlots(slots, options);
+}
+
 }  // namespace
 
 std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
@@ -104,26 +126,17 @@ std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::Pla
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
                                          std::span<const double> records) {
-  const uint64_t first_record_index = chunk_index * plan.records_per_chunk();
-  const auto [shape, scale] =
-      plan::GetWireHeader(plan, block, records.size() / block.minimum_size());
-  const EncryptionOptions options{shape.basis.data, scale, shape.compaction};
-  if (plan.has_coefficient_layout()) {
-    KL_ASSIGN_OR_RETURN(const std::vector<double> coefficients,
-                        compiler::PackCoefficients(plan, block, records, first_record_index));
-    return cipher.EncryptCoefficients(coefficients, options);
-  }
-  KL_ASSIGN_OR_RETURN(const Slots slots,
-                      compiler::PackInput(plan, block, records, first_record_index));
-  return cipher.EncryptSlots(slots, options);
+  KL_ASSIGN_OR_RETURN(std::string ciphertext, EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk()));
+  ckks::SetTag(plan::GetBlockTag(block, chunk_index), ciphertext);
+  return ciphertext;
 }
 
 absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context& context,
                                    const v1::Plan& plan, const v1::PlanOutput& block,
                                    const ChunkRange& chunk, std::string_view ciphertext) {
-  KL_ASSIGN_OR_RETURN(
-      const ckks::Ciphertext parsed,
-      ParseResult(context, plan::GetWireHeader(plan, block, chunk.record_count), ciphertext));
+  ckks::CiphertextHeader expected = plan::GetWireHeader(plan, block, chunk.record_count);
+  expected.tag = plan::GetBlockTag(block, chunk.index, chunk.summed_count);
+  KL_ASSIGN_OR_RETURN(const ckks::Ciphertext parsed, ParseResult(context, expected, ciphertext));
   if (plan.has_coefficient_layout()) return DecryptCoefficients(cipher, plan, block, chunk, parsed);
   KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(cipher, context, parsed,
                                                       block.compact_format().repetition_count()));

@@ -15,6 +15,8 @@ struct ChunkRange {
   // Counted from the start of the job.
   uint64_t index = 0;
   uint32_t record_count = 0;
+  // For the result of a per-batch plan, how many chunks it sums.
+  uint64_t summed_count = 1;
 };
 
 // Returns the columns of `block` from `records`, which have all columns of `input`.
@@ -31,7 +33,7 @@ absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Pla
 // do not affect them.
 //
 // Returns VERIFICATION_FAILED, with a message that continues "output NAME", if the ciphertext does
-// not have the planned form or its records do not match their checksum.
+// not have the planned form and position, or its records do not match their checksum.
 absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context& context,
                                    const v1::Plan& plan, const v1::PlanOutput& block,
                                    const ChunkRange& chunk, std::string_view ciphertext);

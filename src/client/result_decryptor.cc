@@ -110,8 +110,7 @@ absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> col
   return absl::OkStatus();
 }
 
-absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, uint64_t job_chunk_count,
-                          ResultRows& rows) {
+absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultRows& rows) {
   const v1::Plan& plan = *bound.plan;
   const v1::PlanOutput& output = *task.block;
   absl::StatusOr<Slots> records =
@@ -127,7 +126,7 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, uint64_
   for (size_t record_index = 0; record_index < records->size() / output.length(); ++record_index) {
     const auto elements =
         std::span(*records).subspan(record_index * output.length(), output.length());
-    if (plan.is_per_batch()) compiler::SubtractKnownAnswers(output, job_chunk_count, elements);
+    if (plan.is_per_batch()) compiler::SubtractKnownAnswers(output, task.chunk.summed_count, elements);
     KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
     if (record_index >= task.chunk.record_count) {
       KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
@@ -180,6 +179,8 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
                   .column_count = GetResultColumnCount(*plan.plan)};
   rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
   const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
+  const uint64_t summed_count =
+      plan.plan->is_per_batch() ? plan::GetChunkCount(*plan.plan, header.record_count()) : 1;
 
   std::vector<ChunkTask> tasks;
   size_t first_column_index = 0;
@@ -194,7 +195,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
         const size_t row_index = chunk_index * rows_per_chunk;
         const ChunkRange chunk{
             (rows.first_row_index + row_index) / rows_per_chunk,
-            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index))};
+            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)), summed_count};
         tasks.push_back({blocks[index], block_index, cipher,
                          value->ciphertexts(chunk_index * blocks.size() + index), chunk,
                          row_index * rows.column_count + first_column_index});
@@ -204,8 +205,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   }
   rows.values.resize(rows.row_count * rows.column_count);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
-    return DecryptChunk(plan, tasks[index], plan::GetChunkCount(*plan.plan, header.record_count()),
-                        rows);
+    return DecryptChunk(plan, tasks[index], rows);
   }));
   return rows;
 }

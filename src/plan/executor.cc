@@ -10,6 +10,7 @@
 #include "plan/coefficient_product.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/position_tag.h"
 
 namespace keylease::plan {
 namespace {
@@ -114,7 +115,10 @@ class Execution {
         continue;
       }
       for (const uint32_t value : stage.input_values()) {
-        if (!produced.contains(value)) KL_RETURN_IF_ERROR(CheckInput(value));
+        if (!produced.contains(value)) {
+          KL_RETURN_IF_ERROR(CheckInput(value));
+          KL_RETURN_IF_ERROR(ReadChunkTag(value));
+        }
       }
       produced.insert(stage.output_values().begin(), stage.output_values().end());
       for (const Instruction& instruction : stage.instructions()) {
@@ -141,6 +145,16 @@ class Execution {
         fmt::format("value {} is missing, or lacks the plan's shape of {} polynomials "
                     "on {} limbs at scale {}",
                     index, expected.polynomial_count(), expected.limb_count(), expected.scale()));
+  }
+
+  absl::Status ReadChunkTag(uint32_t index) {
+    const ckks::Tag tag = inputs_.at(index).tag.Shift(-int64_t{GetTagOffset(plan_, index)});
+    if (tag.Contradicts(chunk_tag_)) {
+      return MakeError(ErrorCode::kPlanMismatch,
+                       fmt::format("value {} is of other chunks than the values before it", index));
+    }
+    if (tag.IsPresent()) chunk_tag_ = tag;
+    return absl::OkStatus();
   }
 
   const ckks::Parameters& GetParameters() const { return evaluator_.GetContext().GetParameters(); }
@@ -175,6 +189,7 @@ class Execution {
 
   void StoreValue(uint32_t index, Ciphertext value) {
     value.scale = plan_.values(index).scale();
+    value.tag = chunk_tag_.Shift(GetTagOffset(plan_, index));
     values_.insert_or_assign(index, std::move(value));
   }
 
@@ -436,6 +451,8 @@ class Execution {
   ExecutionResources& resources_;
   std::vector<uint32_t> remaining_uses_;
   ValueMap values_;
+  // Of the chunk, or of all chunks in per-batch stages.
+  ckks::Tag chunk_tag_;
 };
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "ckks/keys/resident_key.h"
 #include "plan/noise_budget.h"
 #include "plan/ports.h"
+#include "plan/position_tag.h"
 
 namespace keylease::plan {
 namespace {
@@ -122,6 +123,10 @@ absl::Status CheckCiphertext(const ckks::Parameters& parameters,
                     header.shape.polynomial_count, header.shape.basis.data.GetCount(), header.scale,
                     expected.shape.basis.data.GetCount(), expected.scale));
   }
+  if (header.tag.Contradicts(expected.tag)) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     "a ciphertext was encrypted for another position in the batch");
+  }
   if (header.shape.compaction == expected.shape.compaction) return absl::OkStatus();
   return MakeError(ErrorCode::kPlanMismatch,
                    "a ciphertext has other coefficients or bit counts than the plan gives the "
@@ -141,8 +146,10 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
   for (size_t index = 0; index < count; ++index) {
     const uint64_t chunk_index =
         uint64_t{part_index} * plan.chunks_per_part() + index / blocks.size();
-    const ckks::CiphertextHeader expected = GetWireHeader(
-        plan, *blocks[index % blocks.size()], GetChunkRecordCount(plan, record_count, chunk_index));
+    const v1::PlanInput& block = *blocks[index % blocks.size()];
+    ckks::CiphertextHeader expected =
+        GetWireHeader(plan, block, GetChunkRecordCount(plan, record_count, chunk_index));
+    expected.tag = GetBlockTag(block, chunk_index);
     KL_RETURN_IF_ERROR(CheckCiphertext(parameters, expected, value.ciphertexts(index)));
   }
   return absl::OkStatus();

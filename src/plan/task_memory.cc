@@ -94,6 +94,20 @@ TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages
   return memory;
 }
 
+uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count) {
+  uint64_t byte_count = 0;
+  for (const bool is_per_batch : {false, true}) {
+    std::vector<uint32_t> stages;
+    for (int index = 0; index < plan.stages_size(); ++index) {
+      if (plan.stages(index).is_per_batch() == is_per_batch) stages.push_back(index);
+    }
+    if (stages.empty()) continue;
+    byte_count = std::max(byte_count,
+                          GetTaskMemory(plan, stages, is_per_batch ? 1 : chunk_count).GetMinBytes());
+  }
+  return byte_count;
+}
+
 uint64_t GetStepBytes(const v1::Plan& plan, absl::Span<const uint32_t> stages) {
   uint64_t peak_bytes = 0;
   for (const uint32_t stage : stages) {

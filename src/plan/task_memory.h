@@ -16,6 +16,9 @@ inline constexpr uint64_t kTransferCopyCount = 2;
 // An input or a result up to this size may travel through the coordinator as well as the stores.
 inline constexpr size_t kMaxInlinePayloadBytes = size_t{32} << 10;
 
+// What one task may use of a worker's minimum workspace of 64 MiB.
+inline constexpr size_t kMinTaskWorkspaceBytes = size_t{48} << 20;
+
 struct TaskMemory {
   // What the task holds until it has computed, if its largest step takes `step_bytes`. The second
   // copy of the input part is freed before the first step.
@@ -39,6 +42,9 @@ struct TaskMemory {
 // `stages` is ascending and not empty.
 TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages,
                          uint32_t chunk_count);
+
+// The workspace that a job with parts of `chunk_count` chunks needs if its plan is not cut.
+uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count);
 
 // The memory of one executor call for consecutive `stages` on one chunk, without their constants.
 uint64_t GetStepBytes(const v1::Plan& plan, absl::Span<const uint32_t> stages);

@@ -6,6 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -50,7 +51,7 @@ absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
   }
   const uint32_t chunk_count = plan::GetPartChunkCount(plan, header.record_count(), 0);
   uint64_t& workspace_bytes = cached->second.workspace_bytes_by_chunk_count[chunk_count];
-  if (workspace_bytes == 0) workspace_bytes = GetUncutWorkspaceBytes(plan, chunk_count);
+  if (workspace_bytes == 0) workspace_bytes = plan::GetUncutWorkspaceBytes(plan, chunk_count);
   return TaskNeeds{cached->second.stage_key_bytes, workspace_bytes};
 }
 
@@ -81,7 +82,7 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(source.parameters()));
   const std::vector<plan::KeyRequirement> ring_keys = keyset.ListKeys(parameters.GetDigest());
   const WorkerBudgets budgets = pool_.ChooseBudgets(
-      {GetLargestStageKeyBytes(keys), GetUncutWorkspaceBytes(source, chunk_count)});
+      {GetLargestStageKeyBytes(keys), plan::GetUncutWorkspaceBytes(source, chunk_count)});
   std::vector<StageGroup> groups = GroupStages(source, keys, chunk_count, budgets, tuning_);
   for (BoundPlan& plan : cuts.plans) {
     if (plan.key_budget_bytes == budgets.key_bytes && HaveSameCuts(plan.groups, groups)) {

@@ -225,17 +225,11 @@ uint64_t GetLargestStageKeyBytes(std::span<const std::vector<plan::KeyRequiremen
   return byte_count;
 }
 
-uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count) {
-  const uint32_t chunk_stage_count = CountChunkStages(plan);
-  return std::max(GetWorkspaceBytes(plan, 0, chunk_stage_count, chunk_count),
-                  GetWorkspaceBytes(plan, chunk_stage_count, plan.stages_size(), 1));
-}
-
 std::vector<StageGroup> GroupStages(const v1::Plan& plan, const StageKeys& keys,
                                     uint32_t chunk_count, const WorkerBudgets& budgets,
                                     const Tuning& tuning) {
   Boundaries boundaries = KeyCutter(plan, keys, budgets.key_bytes, tuning).ChooseBoundaries();
-  const uint64_t uncut_bytes = GetUncutWorkspaceBytes(plan, chunk_count);
+  const uint64_t uncut_bytes = plan::GetUncutWorkspaceBytes(plan, chunk_count);
   const uint64_t limit_bytes = uncut_bytes <= budgets.task_workspace_bytes
                                    ? budgets.task_workspace_bytes
                                    : std::min<uint64_t>(kMaxOversizedGrowthFactor * uncut_bytes,

@@ -19,9 +19,6 @@ absl::StatusOr<StageKeys> FindPlanKeys(const v1::Plan& plan, const plan::Keyset&
 
 uint64_t GetLargestStageKeyBytes(std::span<const std::vector<plan::KeyRequirement>> keys);
 
-// The workspace that a job with parts of `chunk_count` chunks needs if its plan is not cut.
-uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count);
-
 // A value that one group takes from an earlier one.
 struct GroupInput {
   uint32_t value = 0;

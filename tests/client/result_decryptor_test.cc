@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
+#include "client/chunk_encryption.h"
 #include "client/key_generator.h"
 #include "client/output_noise.h"
 #include "compiler/compiler.h"
-#include "compiler/passes/packing.h"
 #include "plan/executor.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -49,15 +49,22 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
     const v1::Plan& plan = *bound_.plan;
     const v1::PlanInput& input = plan.inputs(0);
     const uint32_t count = plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index);
-    const Slots slots =
-        compiler::PackInput(plan, input, std::vector(size_t{count} * input.minimum_size(), value),
-                            chunk_index * plan.records_per_chunk())
-            .value();
+    const std::vector records(size_t{count} * input.minimum_size(), value);
     plan::ValueMap inputs;
     inputs[0] = ckks::ParseCiphertext(
-                    *context_, secret_->Encrypt(slots, input.limb_count(), input.scale()).value())
+                    *context_, EncryptBlock(*secret_, plan, input, chunk_index, records).value())
                     .value();
+    if (!has_tags_) inputs[0].tag = {};
     return RunStages(false, inputs, count);
+  }
+
+  absl::StatusOr<ResultRows> SumChunks(const std::vector<uint64_t>& indices) {
+    plan::ValueMap sums;
+    for (const uint64_t index : indices) {
+      plan::ValueMap values = RunChunk(index, 0.5);
+      EXPECT_THAT(plan::AccumulateBatchValues(evaluator_, *bound_.plan, values, sums), IsOk());
+    }
+    return Decrypt({Serialize(RunStages(true, sums, 1))});
   }
 
   std::string Serialize(const plan::ValueMap& values) const {
@@ -91,6 +98,8 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
   v1::JobHeader header_;
   // Is added to the first value of each constant.
   double constant_change_ = 0;
+  // Batches of older clients have none, and rely on the known answers alone.
+  bool has_tags_ = true;
 
  private:
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override {
@@ -178,6 +187,7 @@ TEST_F(ResultDecryptorTest, KnownAnswerDetectsASlightlyWrongWeight) {
 }
 
 TEST_F(ResultDecryptorTest, SwappedFullCiphertextsAreRejected) {
+  has_tags_ = false;
   CompilePlan(kUnitInput, kHalving, 189);
   std::vector<std::string> ciphertexts;
   for (const uint64_t index : {0, 1, 2}) {
@@ -186,6 +196,28 @@ TEST_F(ResultDecryptorTest, SwappedFullCiphertextsAreRejected) {
   EXPECT_THAT(Decrypt(ciphertexts), IsOk());
   std::swap(ciphertexts[0], ciphertexts[1]);
   EXPECT_THAT(Decrypt(ciphertexts), FailsWith(ErrorCode::kVerificationFailed, "known-answer"));
+}
+
+TEST_F(ResultDecryptorTest, SwappedCiphertextsWithoutRoomForAKnownAnswerAreRejected) {
+  for (const int length : {256, 1024}) {
+    CompilePlan(fmt::format(R"("length": {}, "min": 0, "max": 1)", length), kHalving,
+                2048 / length);
+    ASSERT_FALSE(bound_.plan->reserves_known_answer());
+    const std::string first = Serialize(RunChunk(0, 0.25));
+    const std::string second = Serialize(RunChunk(1, 0.75));
+    EXPECT_THAT(Decrypt({first, second}), IsOk());
+    EXPECT_THAT(Decrypt({second, first}), FailsWith(ErrorCode::kVerificationFailed, "position"));
+  }
+}
+
+TEST_F(ResultDecryptorTest, AnotherValueInPlaceOfAFullCiphertextIsRejected) {
+  CompilePlan(kUnitInput, kHalving, 64);
+  ASSERT_EQ(bound_.plan->records_per_chunk(), 64);
+  plan::ValueMap values = RunChunk(0, 0.5);
+  EXPECT_THAT(Decrypt({Serialize(values)}), IsOk());
+  ckks::Tag& tag = values.at(bound_.plan->outputs(0).value_index()).tag;
+  tag = tag.Shift(1);
+  EXPECT_THAT(Decrypt({Serialize(values)}), FailsWith(ErrorCode::kVerificationFailed, "position"));
 }
 
 // The output has no known answer and no imaginary part that must be zero.
@@ -211,17 +243,19 @@ TEST_F(ResultDecryptorTest, BatchSumWithAMissingOrRepeatedChunkIsRejected) {
   CompilePlan(kUnitInput, R"({"name": "sum", "op": "sum_records", "inputs": ["x"]},
                              {"name": "y", "op": "add", "inputs": ["sum"], "constant": 3})",
               150);
-  const auto sum_chunks = [&](const std::vector<uint64_t>& indices) {
-    plan::ValueMap sums;
-    for (const uint64_t index : indices) {
-      plan::ValueMap values = RunChunk(index, 0.5);
-      EXPECT_THAT(plan::AccumulateBatchValues(evaluator_, *bound_.plan, values, sums), IsOk());
-    }
-    return Decrypt({Serialize(RunStages(true, sums, 1))});
-  };
-  EXPECT_NEAR(sum_chunks({0, 1, 2}).value().values[0], 78, 0.001);
-  EXPECT_THAT(sum_chunks({0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
-  EXPECT_THAT(sum_chunks({0, 0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
+  has_tags_ = false;
+  EXPECT_NEAR(SumChunks({0, 1, 2}).value().values[0], 78, 0.001);
+  EXPECT_THAT(SumChunks({0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
+  EXPECT_THAT(SumChunks({0, 0, 2}), FailsWith(ErrorCode::kVerificationFailed, ""));
+}
+
+TEST_F(ResultDecryptorTest, NonlinearFunctionOfAnIncompleteBatchSumIsRejected) {
+  CompilePlan(kUnitInput, R"({"name": "sum", "op": "sum_records", "inputs": ["x"]},
+                             {"name": "y", "op": "multiply", "inputs": ["sum", "sum"]})",
+              150, 150);
+  EXPECT_NEAR(SumChunks({0, 1, 2}).value().values[0], 75 * 75, 0.001);
+  EXPECT_THAT(SumChunks({0, 2}), FailsWith(ErrorCode::kVerificationFailed, "other chunks"));
+  EXPECT_THAT(SumChunks({0, 0, 2}), FailsWith(ErrorCode::kVerificationFailed, "other chunks"));
 }
 
 }  // namespace

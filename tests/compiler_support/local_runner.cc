@@ -181,7 +181,7 @@ absl::Status LocalRunner::CompareBlock(const Chunk& chunk, const v1::PlanOutput&
   const uint64_t chunk_index = chunk.first_record / plan_->records_per_chunk();
   KL_ASSIGN_OR_RETURN(client::Slots records,
                       client::DecryptBlock(GetSecret(block.switch_target()), *context_, *plan_,
-                                           block, {chunk_index, chunk.record_count}, bytes));
+                                           block, {chunk_index, chunk.record_count, plan_->is_per_batch() ? chunk_count_ : 1}, bytes));
   for (size_t record = 0; record < records.size() / block.length(); ++record) {
     const auto elements = std::span(records).subspan(record * block.length(), block.length());
     if (plan_->is_per_batch()) SubtractKnownAnswers(block, chunk_count_, elements);

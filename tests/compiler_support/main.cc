@@ -8,6 +8,7 @@
 #include "compiler/slot_planner.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/compiler_support/random_circuit.h"
 #include "tests/compiler_support/sample_circuits.h"
@@ -49,8 +50,8 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
   fmt::print(
       "| Plan | Ring | Limbs | Stages | Keys | Key MB | Estimated ms | Best ms | Median ms | Worst "
       "ms | "
-      "Input KB | Result KB | log2 count | Decryption bound | Bound / error "
-      "|\n|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|\n");
+      "Input KB | Result KB | Task MB | log2 count | Decryption bound | Bound / error "
+      "|\n|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|-|\n");
   for (size_t index = 0; index < contenders.size(); ++index) {
     const v1::Plan& plan = contenders[index].plan;
     const std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
@@ -60,12 +61,12 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
     const double bound = plan.outputs(0).unrounded_error_bound();
     fmt::print(
         "| {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.0f} | {:.0f} | "
-        "{:.1f} | {:.1e} | {:.1f} |\n",
+        "{:.0f} | {:.1f} | {:.1e} | {:.1f} |\n",
         contenders[index].label, plan.parameters().ring_degree(), plan.inputs(0).limb_count(),
         plan.stages_size(), keys.size(), plan::GetKeyBytes(GetRing(plan), keys) / 1e6,
         plan::GetCostMicroseconds(plan) / 1000, times.front(), times[times.size() / 2],
         times.back(), worst[index].input_bytes / 1e3, worst[index].result_bytes / 1e3,
-        std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
+        plan::GetUncutWorkspaceBytes(plan, plan.chunks_per_part()) / 1e6, std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "ckks/evaluator/ciphertext.h"
 
+#include <cstddef>
 #include <cstring>
 
 #include "base/digest.h"
@@ -14,14 +15,16 @@ namespace {
 constexpr uint32_t kMagic = 0x54434C4B;  // "KLCT"
 // Version 1 holds two or three whole polynomials on a basis of the chain. It is written whenever it
 // suffices, so that every client reads the results of the plans that it can encrypt for.
-constexpr uint32_t kChainVersion = 1;
-constexpr uint32_t kCiphertextFormatVersion = 2;
+constexpr uint16_t kChainVersion = 1;
+constexpr uint16_t kCiphertextFormatVersion = 2;
 
 // Followed by a WireExtension in version 2, by the seed if there is one, and then by the bit-packed
 // limbs of each stored polynomial.
 struct WireHeader {
   uint32_t magic = kMagic;
-  uint32_t format_version = kChainVersion;
+  uint16_t format_version = kChainVersion;
+  // A reader that knows no tags takes this for the version's high half, and refuses it.
+  Tag tag;
   // Zero in version 2.
   uint16_t limb_count = 0;
   uint16_t polynomial_count = 0;
@@ -54,8 +57,8 @@ bool FitsChainVersion(const Parameters& parameters, const CiphertextShape& shape
 
 // The bytes before the seed.
 std::string SerializeHeader(const Parameters& parameters, const CiphertextShape& shape,
-                            double scale) {
-  WireHeader header{.polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
+                            double scale, Tag tag) {
+  WireHeader header{.tag = tag, .polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
                     .is_seeded = shape.is_seeded,
                     .scale = scale};
   parameters.GetDigest().copy(header.parameters_digest, kDigestSize);
@@ -129,7 +132,7 @@ std::vector<StoredLimb> ListStoredLimbs(const Parameters& parameters,
 }
 
 std::string Serialize(const Context& context, std::span<const Polynomial> polynomials,
-                      std::string_view seed, double scale,
+                      std::string_view seed, double scale, Tag tag,
                       const std::optional<Compaction>& compaction) {
   const Parameters& parameters = context.GetParameters();
   const CiphertextShape shape{polynomials.front().GetBasis(), seed.empty() ? polynomials.size() : 2,
@@ -138,7 +141,7 @@ std::string Serialize(const Context& context, std::span<const Polynomial> polyno
                         ValidateCiphertextShape(parameters, shape).ok(),
                     "a ciphertext is serialized with its own context and a valid shape");
   const std::vector<StoredLimb> stored_limbs = ListStoredLimbs(parameters, shape);
-  std::string bytes = SerializeHeader(parameters, shape, scale).append(seed);
+  std::string bytes = SerializeHeader(parameters, shape, scale, tag).append(seed);
   bytes.resize(stored_limbs.back().end);
   for (const StoredLimb& stored : stored_limbs) {
     const LimbKernels& kernels = context.GetKernels(stored.prime_index);
@@ -156,7 +159,7 @@ std::string Serialize(const Context& context, std::span<const Polynomial> polyno
 }  // namespace
 
 Ciphertext Ciphertext::Clone(PrimeSet data) const {
-  Ciphertext copy{{}, scale};
+  Ciphertext copy{{}, scale, tag};
   for (const Polynomial& polynomial : polynomials) {
     const Basis& basis = polynomial.GetBasis();
     copy.polynomials.push_back(
@@ -194,19 +197,24 @@ size_t GetSerializedCiphertextBytes(const Parameters& parameters, const Cipherte
 }
 
 std::string SerializeCiphertext(const Context& context, const Ciphertext& ciphertext) {
-  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, std::nullopt);
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag, std::nullopt);
 }
 
 std::string SerializeCompactCiphertext(const Context& context, const Ciphertext& ciphertext,
                                        const Compaction& compaction) {
-  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, compaction);
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag, compaction);
 }
 
 std::string SerializeSeededCiphertext(const Context& context, const Polynomial& c0,
                                       std::string_view seed, double scale,
                                       const std::optional<Compaction>& compaction) {
   CheckPrecondition(seed.size() == kSeedSize, "a seed has kSeedSize bytes");
-  return Serialize(context, {&c0, 1}, seed, scale, compaction);
+  return Serialize(context, {&c0, 1}, seed, scale, {}, compaction);
+}
+
+void SetTag(Tag tag, std::string& bytes) {
+  CheckPrecondition(bytes.size() >= sizeof(WireHeader), "a tag is set in a whole ciphertext");
+  std::memcpy(&bytes[offsetof(WireHeader, tag)], &tag, sizeof(tag));
 }
 
 absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& parameters,
@@ -226,7 +234,7 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
   KL_RETURN_IF_ERROR(ValidateCiphertextShape(parameters, shape));
   KL_RETURN_IF_ERROR(ValidateScale(header.scale));
   // Each shape has one header, so this checks the version and every unused field.
-  if (!bytes.starts_with(SerializeHeader(parameters, shape, header.scale))) {
+  if (!bytes.starts_with(SerializeHeader(parameters, shape, header.scale, header.tag))) {
     return MakeArgumentError("the ciphertext has an invalid header of format version {}",
                              header.format_version);
   }
@@ -235,14 +243,14 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
     return MakeArgumentError("the ciphertext has {} bytes, but its header implies {}", bytes.size(),
                              expected_size);
   }
-  return CiphertextHeader{shape, header.scale};
+  return CiphertextHeader{shape, header.scale, header.tag};
 }
 
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes) {
   const Parameters& parameters = context.GetParameters();
   KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
   const CiphertextShape& shape = header.shape;
-  Ciphertext ciphertext{{}, header.scale};
+  Ciphertext ciphertext{{}, header.scale, header.tag};
   for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
     if (stored.polynomial_index == ciphertext.polynomials.size()) {
       ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);

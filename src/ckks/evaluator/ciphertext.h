@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "ckks/evaluator/compaction.h"
+#include "ckks/evaluator/tag.h"
 #include "ckks/ring/polynomial.h"
 
 namespace keylease::ckks {
@@ -27,6 +28,7 @@ struct Ciphertext {
 
   std::vector<Polynomial> polynomials;
   double scale = 0;
+  Tag tag;
 };
 
 struct CiphertextShape {
@@ -43,6 +45,7 @@ struct CiphertextShape {
 struct CiphertextHeader {
   CiphertextShape shape;
   double scale = 0;
+  Tag tag;
 };
 
 // A seeded or compact ciphertext has two polynomials over Q.
@@ -60,6 +63,9 @@ std::string SerializeCompactCiphertext(const Context& context, const Ciphertext&
 std::string SerializeSeededCiphertext(const Context& context, const Polynomial& c0,
                                       std::string_view seed, double scale,
                                       const std::optional<Compaction>& compaction = {});
+
+// Replaces the tag of a serialized ciphertext.
+void SetTag(Tag tag, std::string& bytes);
 
 // Checks the format version, parameter digest, shape, scale and total length. Reads no residue.
 absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& parameters,

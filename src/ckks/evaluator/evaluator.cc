@@ -102,7 +102,10 @@ Evaluator::Evaluator(std::shared_ptr<const Context> context, ParallelFor paralle
     : context_(std::move(context)), parallel_for_(std::move(parallel_for)) {}
 
 absl::Status Evaluator::AddInPlace(Ciphertext& target, const Ciphertext& operand) const {
-  return AddCiphertext(*context_, operand, 1, 1, target);
+  const Tag tag = target.tag + operand.tag;
+  KL_RETURN_IF_ERROR(AddCiphertext(*context_, operand, 1, 1, target));
+  target.tag = tag;
+  return absl::OkStatus();
 }
 
 absl::Status Evaluator::AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand,

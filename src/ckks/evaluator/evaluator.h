@@ -68,7 +68,7 @@ class Evaluator {
   const Context& GetContext() const { return *context_; }
 
   // The scales must be equal, and so must the special primes if both operands have any. The result
-  // has those, the common data primes and the larger polynomial count.
+  // has those, the common data primes, the larger polynomial count and the sum of the tags.
   absl::Status AddInPlace(Ciphertext& target, const Ciphertext& operand) const;
   // Adds the operand as MultiplyScalarInPlace(operand, value, scale) would leave it, in one pass.
   absl::Status AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand, double value,

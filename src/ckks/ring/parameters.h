@@ -78,8 +78,9 @@ class Parameters {
   // SHA-256 of the ring degree and the primes.
   const std::string& GetDigest() const { return digest_; }
 
-  // Whether the whole pool is within the HomomorphicEncryption.org limit for 128-bit classical
-  // security with a ternary secret, which SEAL also applies.
+  // Whether the whole pool is within the limit of the 2018 HomomorphicEncryption.org standard for a
+  // ternary secret, which SEAL also applies. Today's estimates give at least 125 bits of classical
+  // security there, and at least 128 for every built-in set that passes.
   bool IsSecure() const;
 
   // The Galois element that moves slot i + steps to slot i, for any `steps`. This is the only

@@ -7,6 +7,7 @@
 #include "compiler/analysis/job_cost.h"
 #include "plan/coefficient_product.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 
 namespace keylease::compiler {
 namespace {
@@ -123,7 +124,7 @@ double EstimateCost(const AffineCircuit& circuit, const ckks::Parameters& parame
                                   kTemporaryPolynomialCount + constant_count;
   const size_t weight_bytes =
       stride == 1 ? pair_count * kScalarWeightBytes : constant_count * stride * kBlockWeightBytes;
-  if (polynomial_count * degree * sizeof(uint64_t) > kMaxCoefficientTaskBytes ||
+  if (polynomial_count * degree * sizeof(uint64_t) > plan::kMinTaskWorkspaceBytes ||
       weight_bytes > kMaxWeightBytes) {
     return INFINITY;
   }

@@ -11,10 +11,6 @@
 
 namespace keylease::compiler {
 
-// A coefficient plan has one stage, which a worker cannot split. This is what one task may use of a
-// worker's minimum workspace of 64 MiB.
-inline constexpr size_t kMaxCoefficientTaskBytes = size_t{48} << 20;
-
 struct Blocking {
   // The products that one block of weights takes, with a key switch between two of them.
   size_t GetStepCount() const { return is_convolution ? 1 : record_stride; }

@@ -1,7 +1,6 @@
 #include "compiler/passes/plan_interface.h"
 
 #include "base/byte_size.h"
-#include "compiler/coefficients/blocking.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/known_answers.h"
 #include "compiler/passes/result_compaction.h"
@@ -88,7 +87,7 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
   plan.set_chunks_per_part(std::max<uint64_t>(1, kTargetPartBytes / chunk_bytes));
   while (plan.has_coefficient_layout() && plan.chunks_per_part() > 1 &&
          plan::GetTaskMemory(plan, {0}, plan.chunks_per_part()).GetMinBytes() >
-             kMaxCoefficientTaskBytes) {
+             plan::kMinTaskWorkspaceBytes) {
     plan.set_chunks_per_part(plan.chunks_per_part() - 1);
   }
   const uint64_t capacity = plan::kMaxPartCount * plan.chunks_per_part() * plan.records_per_chunk();

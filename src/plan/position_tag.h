@@ -1,0 +1,33 @@
+// The tags that tie each ciphertext to its position in a job.
+//
+// The client tags each input, the executor passes the tags on, and a sum over the batch adds them.
+// So the client can tell a result from that of another chunk or block, and a complete sum from one
+// that lacks or repeats a chunk, even if the ciphertext has no room for a known answer.
+#pragma once
+
+#include <cstdint>
+
+#include "ckks/evaluator/tag.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::plan {
+
+// The sum of the tags of `count` chunks from `first_index` on. Stored batches depend on it.
+inline ckks::Tag GetChunkTag(uint64_t first_index, uint64_t count = 1) {
+  // Coprime to the tags' modulus, and larger than most plans' count of values.
+  constexpr uint64_t kChunkStride = 40'507;
+  return ckks::Tag::FromInteger((count * first_index + count * (count + 1) / 2) * kChunkStride);
+}
+
+// What a value's tag adds to that of its chunks. An addend of a sum over the batch adds nothing.
+inline uint32_t GetTagOffset(const v1::Plan& plan, uint32_t value_index) {
+  return plan.values(value_index).is_summed_over_batch() ? 0 : value_index;
+}
+
+// The tag of an input or output block that is computed from `chunk_count` chunks.
+template <typename Port>
+ckks::Tag GetBlockTag(const Port& block, uint64_t first_chunk_index, uint64_t chunk_count = 1) {
+  return GetChunkTag(first_chunk_index, chunk_count).Shift(block.value_index());
+}
+
+}  // namespace keylease::plan

@@ -126,7 +126,9 @@ std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::Pla
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
                                          std::span<const double> records) {
-  KL_ASSIGN_OR_RETURN(std::string ciphertext, EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk()));
+  KL_ASSIGN_OR_RETURN(
+      std::string ciphertext,
+      EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk()));
   ckks::SetTag(plan::GetBlockTag(block, chunk_index), ciphertext);
   return ciphertext;
 }

@@ -126,7 +126,8 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultR
   for (size_t record_index = 0; record_index < records->size() / output.length(); ++record_index) {
     const auto elements =
         std::span(*records).subspan(record_index * output.length(), output.length());
-    if (plan.is_per_batch()) compiler::SubtractKnownAnswers(output, task.chunk.summed_count, elements);
+    if (plan.is_per_batch())
+      compiler::SubtractKnownAnswers(output, task.chunk.summed_count, elements);
     KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
     if (record_index >= task.chunk.record_count) {
       KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
@@ -195,7 +196,8 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
         const size_t row_index = chunk_index * rows_per_chunk;
         const ChunkRange chunk{
             (rows.first_row_index + row_index) / rows_per_chunk,
-            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)), summed_count};
+            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)),
+            summed_count};
         tasks.push_back({blocks[index], block_index, cipher,
                          value->ciphertexts(chunk_index * blocks.size() + index), chunk,
                          row_index * rows.column_count + first_column_index});

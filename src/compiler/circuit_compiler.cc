@@ -6,16 +6,23 @@
 #include "ckks/ring/catalog.h"
 #include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
-#include "compiler/passes/column_layout.h"
 #include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
+#include "compiler/passes/lowering.h"
+#include "compiler/passes/plan_interface.h"
+#include "compiler/passes/splitting.h"
+#include "compiler/passes/vector_expansion.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 
 namespace keylease::compiler {
 namespace {
 
 // A smaller batch would leave most slots of the column layout empty.
 constexpr uint64_t kMinColumnRecordCount = 2048;
+// The slots per element that windows overlap, up to a limit, below which a ring is not tried.
+constexpr size_t kSlotsPerOverlap = 4;
+constexpr size_t kMaxWindowSlotCount = 16384;
 
 bool LacksKey(const absl::StatusOr<v1::Plan>& plan) {
   return HasErrorCode(plan.status(), ErrorCode::kMissingKey);
@@ -47,9 +54,10 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
                                  CompileOptions options)
     : choice_(std::move(choice)),
       options_(std::move(options)),
-      prepared_(circuit, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
+      circuit_(ExpandVectorOperations(circuit)),
+      prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
   if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
-    affine_ = ComposeAffineCircuit(circuit, prepared_.budget);
+    affine_ = ComposeAffineCircuit(circuit_, prepared_.budget);
   }
 }
 
@@ -106,8 +114,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
   KeepBetter(PlanWithAvailableKeys(parameters, layout), record_count, plan);
   // With fewer records per chunk all steps shrink, so keys that suit no larger layout may serve.
   while (LacksKey(plan) && layout.record_capacity > 1 && !prepared_.budget.IsExhausted()) {
-    layout =
-        ResizeLayout(prepared_.circuit, parameters, layout, 2 * layout.record_period, record_count);
+    layout = ResizeLayout(circuit_, parameters, layout, 2 * layout.record_period, record_count);
     KeepBetter(PlanLayout(parameters, layout, true), record_count, plan);
   }
   return plan;
@@ -120,12 +127,12 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
     CompileOptions options = options_;
     options.record_count = record_count;
     std::optional<v1::Plan> plan =
-        PlanInCoefficients(prepared_.circuit, *affine_, ring, options, prepared_.budget);
+        PlanInCoefficients(circuit_, *affine_, ring, options, prepared_.budget);
     if (plan) return *std::move(plan);
   }
   std::vector<Layout> layouts = ListFittedLayouts(prepared_, ring, record_count);
-  if (is_column_compiler_) {
-    // Columns have no idle slots for lanes, and take their pairs if they have any.
+  if (is_split_) {
+    // Pieces leave no idle slots for lanes, and take their pairs if they have any.
     std::erase_if(layouts, std::mem_fn(&Layout::uses_lanes));
     layouts.resize(std::min<size_t>(layouts.size(), 1));
   }
@@ -133,7 +140,11 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   for (const Layout& layout : layouts) {
     KeepBetter(PlanWithAvailableKeys(ring, layout), record_count, best);
   }
-  if (ring.IsCatalogPool() && !is_column_compiler_ && (best.ok() || LacksKey(best))) {
+  if (const std::optional<Layout> folded = FoldBestLayout(ring, layouts, record_count)) {
+    Attempt plan = PlanWithAvailableKeys(ring, *folded);
+    if (plan.ok()) KeepBetter(std::move(plan), record_count, best);
+  }
+  if (ring.IsCatalogPool() && !is_split_ && (best.ok() || LacksKey(best))) {
     if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
     }
@@ -141,7 +152,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   if (best.ok() || prepared_.budget.IsExhausted()) return best;
   // Scales of one prime each take more limbs, but suit any graph.
   absl::StatusOr<Layout> layout = GetPlainLayout(prepared_, ring, record_count);
-  if (layout.ok() && is_column_compiler_ && !layouts.empty()) {
+  if (layout.ok() && is_split_ && !layouts.empty()) {
     layout = layouts.front();
     layout->has_fitted_scales = false;
   }
@@ -149,6 +160,26 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   KeepBetter(layout.ok() ? PlanWithAvailableKeys(ring, *layout) : layout.status(), record_count,
              best);
   return best;
+}
+
+std::optional<Layout> CircuitCompiler::FoldBestLayout(const ckks::Parameters& pool,
+                                                      const std::vector<Layout>& layouts,
+                                                      uint64_t record_count) {
+  if (!pool.IsCatalogPool()) return std::nullopt;
+  std::optional<Layout> best;
+  double best_cost = INFINITY;
+  for (const Layout& layout : layouts) {
+    const Attempt& plan = PlanLayout(pool, layout, false);
+    if (!plan.ok()) continue;
+    if (const double cost = EstimateJobMicroseconds(*plan, record_count); cost < best_cost) {
+      best = layout;
+      best_cost = cost;
+    }
+  }
+  for (size_t index = 0; best && index < circuit_.input_count; ++index) {
+    best->folds_inputs |= CanFoldInput(prepared_.folded, *best, index);
+  }
+  return best && best->folds_inputs ? best : std::nullopt;
 }
 
 // A larger ring never costs less per record, so the first pool that works is the best.
@@ -161,24 +192,75 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_coun
   return best;
 }
 
-std::unique_ptr<CircuitCompiler::Rewrite> CircuitCompiler::MakeRewrite(
-    std::optional<Circuit> circuit) const {
+// The slots that overlap the next segment are wasted, and a larger ring wastes a smaller share.
+CircuitCompiler::Attempt CircuitCompiler::CompileSegmentsForCatalog(uint64_t record_count) {
+  const size_t min_slot_count =
+      std::min(kSlotsPerOverlap * GetMaxWindowOverlap(circuit_), kMaxWindowSlotCount);
+  Attempt best;
+  for (const ckks::Parameters& pool : ckks::GetCatalog()) {
+    if (pool.GetSlotCount() < min_slot_count) continue;
+    KeepBetter(CompileSegments(pool, record_count), record_count, best);
+    if (best.ok() || prepared_.budget.IsExhausted()) break;
+  }
+  return best;
+}
+
+// A ciphertext holds one record, so the plan is the same for every batch size.
+const CircuitCompiler::Attempt& CircuitCompiler::CompileSegments(const ckks::Parameters& ring,
+                                                                 uint64_t record_count) {
+  depends_on_parameters_ = true;
+  const auto [entry, is_new] = segment_attempts_.try_emplace({ring.GetDigest(), record_count > 0});
+  Attempt& plan = entry->second;
+  if (!is_new) return plan;
+  const std::optional<Circuit> segments =
+      SplitIntoSegments(circuit_, ring.GetSlotCount(), ring.IsCatalogPool());
+  if (!segments) {
+    return plan = MakeCircuitError(
+               "its values of up to {} elements cannot be cut into segments of the {} slots of "
+               "parameter set {}: that takes too many nodes, or a softmax is that long",
+               GetMaxLength(circuit_), ring.GetSlotCount(), ring.GetName());
+  }
+  CircuitCompiler compiler(*segments, ring, options_);
+  compiler.affine_.reset();
+  compiler.is_split_ = true;
+  plan = compiler.CompileForChoice(ring, record_count);
+  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
+  if (plan.ok()) plan = JoinBlocks(circuit_, *std::move(plan));
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::ParameterChoice& choice,
+                                                           uint64_t record_count) {
+  const ckks::Parameters* fixed = choice.GetFixed();
+  const size_t slot_count = (fixed ? *fixed : ckks::GetCatalog().back()).GetSlotCount();
+  if (!is_split_ && GetMaxLength(circuit_) > slot_count) {
+    return fixed ? CompileSegments(*fixed, record_count) : CompileSegmentsForCatalog(record_count);
+  }
+  return !fixed                   ? CompileForCatalog(record_count)
+         : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
+                                  : CompileForFixedSet(*fixed, record_count);
+}
+
+std::unique_ptr<CircuitCompiler> CircuitCompiler::MakeRewrite(
+    const std::optional<Circuit>& circuit) const {
   if (!circuit) return nullptr;
-  auto rewrite = std::make_unique<Rewrite>(Rewrite{*std::move(circuit)});
   CompileOptions options = options_;
   options.max_work_units /= 4;
-  rewrite->compiler = std::make_unique<CircuitCompiler>(rewrite->circuit, choice_, options);
-  rewrite->compiler->affine_.reset();
-  return rewrite;
+  auto compiler = std::make_unique<CircuitCompiler>(*circuit, choice_, options);
+  compiler->affine_.reset();
+  return compiler;
 }
 
 std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
-  if (!columns_) columns_ = MakeRewrite(SplitIntoColumns(prepared_.circuit));
+  if (!columns_) columns_ = MakeRewrite(SplitIntoColumns(circuit_));
   if (!columns_) return std::nullopt;
-  columns_->compiler->is_column_compiler_ = true;
-  Attempt plan = columns_->compiler->CompilePlan(record_count);
-  if (!plan.ok()) return std::nullopt;
-  return JoinColumns(prepared_.circuit, *std::move(plan));
+  columns_->is_split_ = true;
+  columns_->prepared_.budget.Reset();
+  Attempt plan = columns_->CompileForCatalog(record_count);
+  if (!plan.ok() || plan::GetUncutWorkspaceBytes(*plan, 1) > options_.max_task_bytes) {
+    return std::nullopt;
+  }
+  return JoinBlocks(circuit_, *std::move(plan));
 }
 
 std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Parameters& pool,
@@ -190,10 +272,10 @@ std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Paramete
       pool.GetSlotCount()) {
     record_period *= kHoistedSumRadix;
   }
-  std::unique_ptr<Rewrite>& rewrite = repetitions_[record_period];
-  if (!rewrite) rewrite = MakeRewrite(RepeatInputs(prepared_.circuit, record_period));
+  std::unique_ptr<CircuitCompiler>& rewrite = repetitions_[record_period];
+  if (!rewrite) rewrite = MakeRewrite(RepeatInputs(circuit_, record_period));
   if (!rewrite) return std::nullopt;
-  CircuitCompiler& compiler = *rewrite->compiler;
+  CircuitCompiler& compiler = *rewrite;
   compiler.prepared_.budget.Reset();
   Attempt best;
   for (const Layout& layout : ListFittedLayouts(compiler.prepared_, pool, record_count)) {
@@ -202,7 +284,7 @@ std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Paramete
     }
   }
   if (!best.ok()) return std::nullopt;
-  return OmitRepetitions(prepared_.circuit, pool, record_period, *std::move(best));
+  return OmitRepetitions(circuit_, pool, record_period, *std::move(best));
 }
 
 std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
@@ -211,9 +293,8 @@ std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
   for (const std::string_view name : {"small", "medium", "full", "auto"}) {
     const ckks::ParameterChoice other = *ckks::ParameterChoice::FromName(name);
     if (other == choice_) continue;
-    const Attempt plan = other.GetFixed() ? CompileForFixedSet(*other.GetFixed(), record_count)
-                                          : CompileForCatalog(record_count);
-    if (plan.ok()) return fmt::format("parameter set {} would do", name);
+    if (CompileForChoice(other, record_count).ok())
+      return fmt::format("parameter set {} would do", name);
     if (prepared_.budget.IsExhausted()) return "other parameter sets were not all tried";
   }
   return fmt::format("no other built-in secure parameter set would do, so {}", kRemedy);
@@ -222,16 +303,16 @@ std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   prepared_.budget.Reset();
   const uint64_t batch_class = plan::GetBatchClass(record_count);
-  const ckks::Parameters* fixed = choice_.GetFixed();
-  Attempt plan = !fixed                   ? CompileForCatalog(batch_class)
-                 : fixed->IsCatalogPool() ? CompileForRing(*fixed, batch_class)
-                                          : CompileForFixedSet(*fixed, batch_class);
-  if (!fixed && !is_column_compiler_ && batch_class >= kMinColumnRecordCount &&
+  Attempt plan = CompileForChoice(choice_, batch_class);
+  if (!choice_.GetFixed() && batch_class >= kMinColumnRecordCount &&
       (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan))) {
     if (auto columns = CompileColumns(batch_class))
       KeepBetter(*std::move(columns), batch_class, plan);
   }
-  if (plan.ok()) return plan;
+  if (plan.ok()) {
+    LimitPartWorkspace(options_.max_task_bytes, *plan);
+    return plan;
+  }
   absl::Status status = plan.status();
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && depends_on_parameters_ &&
       !prepared_.budget.IsExhausted()) {
@@ -241,7 +322,7 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
         MakeCircuitError("{}; {}", std::string(status.message()), SuggestParameters(batch_class));
     options_.available_keys = std::move(available_keys);
   }
-  return AddContext(status, "circuit " + QuoteText(prepared_.circuit.name));
+  return AddContext(status, "circuit " + QuoteText(circuit_.name));
 }
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,

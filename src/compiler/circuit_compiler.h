@@ -15,7 +15,7 @@ namespace keylease::compiler {
 // Keeps the plans that it has tried, so that another batch size costs little. Not thread-safe.
 class CircuitCompiler {
  public:
-  // Ignores `options.record_count`. `circuit` must outlive the compiler.
+  // Ignores `options.record_count`.
   CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice choice, CompileOptions options);
 
   // See Compile.
@@ -23,11 +23,6 @@ class CircuitCompiler {
 
  private:
   using Attempt = absl::StatusOr<v1::Plan>;
-  // A circuit with the same function, and its compiler.
-  struct Rewrite {
-    Circuit circuit;
-    std::unique_ptr<CircuitCompiler> compiler;
-  };
 
   bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
@@ -38,25 +33,37 @@ class CircuitCompiler {
   Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);
   Attempt CompileForRing(const ckks::Parameters& ring, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
+  Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // The layout of `layouts` that costs least with any keys, with its real inputs folded. No value
+  // if it has none to fold.
+  std::optional<Layout> FoldBestLayout(const ckks::Parameters& pool,
+                                       const std::vector<Layout>& layouts, uint64_t record_count);
+  // For a circuit with a value that is longer than the slots.
+  Attempt CompileSegmentsForCatalog(uint64_t record_count);
+  const Attempt& CompileSegments(const ckks::Parameters& ring, uint64_t record_count);
   // The plan with one element per ciphertext, if the circuit has one.
   std::optional<v1::Plan> CompileColumns(uint64_t record_count);
   // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
   // give a record `record_period` slots.
   std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
                                              uint64_t record_count);
-  // Null for a rewrite that does not apply.
-  std::unique_ptr<Rewrite> MakeRewrite(std::optional<Circuit> circuit) const;
+  // The compiler of a circuit with the same function, or null for a rewrite that does not apply.
+  std::unique_ptr<CircuitCompiler> MakeRewrite(const std::optional<Circuit>& circuit) const;
   std::string SuggestParameters(uint64_t record_count);
 
   const ckks::ParameterChoice choice_;
   CompileOptions options_;
+  const Circuit circuit_;
   PreparedCircuit prepared_;
   // Set if the circuit is affine and the parameters are from the catalog.
   std::optional<AffineCircuit> affine_;
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.
-  std::unique_ptr<Rewrite> columns_;
-  std::map<size_t, std::unique_ptr<Rewrite>> repetitions_;
-  bool is_column_compiler_ = false;
+  std::unique_ptr<CircuitCompiler> columns_;
+  std::map<size_t, std::unique_ptr<CircuitCompiler>> repetitions_;
+  // By parameter digest, and by whether the batch size is known.
+  std::map<std::pair<std::string, bool>, Attempt> segment_attempts_;
+  // Whether the circuit is from SplitIntoColumns or SplitIntoSegments.
+  bool is_split_ = false;
   std::map<std::tuple<std::string, Layout, bool>, Attempt> attempts_;
   bool depends_on_parameters_ = false;
 };

@@ -61,6 +61,9 @@ struct CompileOptions {
   // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
+  // What a task may use on the worker with the most workspace. Parts shrink to fit it, and a batch
+  // takes columns only if they fit.
+  uint64_t max_task_bytes = UINT64_MAX;
   // Bounds the compile time to a few seconds; see journal/review-compiler-and-client.md.
   uint64_t max_work_units = 5'000'000'000;
 };

@@ -15,6 +15,7 @@ class WorkBudget {
 
   void Charge(uint64_t work_units) { used_work_units_ += work_units; }
   void Reset() { used_work_units_ = 0; }
+  uint64_t GetUsedWorkUnits() const { return used_work_units_; }
   bool IsExhausted() const { return used_work_units_ > max_work_units_; }
   absl::Status Check() const {
     if (!IsExhausted()) return absl::OkStatus();

@@ -45,12 +45,13 @@ struct RotationOperands {
 // The values of one chunk.
 class Execution {
  public:
-  Execution(const ckks::Evaluator& evaluator, const v1::Plan& plan, const ValueMap& inputs,
-            uint32_t record_count, ExecutionResources& resources)
+  Execution(const ckks::Evaluator& evaluator, const v1::Plan& plan, const ChunkInputs& chunk,
+            ExecutionResources& resources)
       : evaluator_(evaluator),
         plan_(plan),
-        inputs_(inputs),
-        record_count_(record_count),
+        inputs_(*chunk.values),
+        record_count_(chunk.record_count),
+        job_record_count_(std::max<uint64_t>(chunk.job_record_count, chunk.record_count)),
         resources_(resources),
         remaining_uses_(plan.values_size()) {}
 
@@ -346,8 +347,9 @@ class Execution {
     const ckks::Context& context = evaluator_.GetContext();
     const size_t capacity = GetRecordCapacity(plan_);
     std::vector<std::complex<double>> slots(context.GetParameters().GetSlotCount());
+    const double weight = mask.divides_by_record_count() ? 1.0 / job_record_count_ : 1;
     for (size_t first = 0; first < slots.size(); first += capacity) {
-      std::fill_n(slots.begin() + first, record_count_, 1.0);
+      std::fill_n(slots.begin() + first, record_count_, weight);
       if (mask.keeps_known_answer()) slots[first + record_count_] = {0, 1};
     }
     return ckks::Encode(context, slots, {mask.scale(), {primes}});
@@ -448,6 +450,7 @@ class Execution {
   const v1::Plan& plan_;
   const ValueMap& inputs_;
   uint32_t record_count_;
+  uint64_t job_record_count_;
   ExecutionResources& resources_;
   std::vector<uint32_t> remaining_uses_;
   ValueMap values_;
@@ -501,7 +504,7 @@ absl::StatusOr<std::vector<ValueMap>> ExecuteStagesOnChunks(const ckks::Evaluato
   std::vector<Execution> executions;
   executions.reserve(chunks.size());
   for (const ChunkInputs& chunk : chunks) {
-    executions.emplace_back(evaluator, plan, *chunk.values, chunk.record_count, resources);
+    executions.emplace_back(evaluator, plan, chunk, resources);
   }
   return Execution::Run(executions, stages);
 }

@@ -53,6 +53,8 @@ absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v
 struct ChunkInputs {
   const ValueMap* values = nullptr;
   uint32_t record_count = 0;
+  // Of the whole job, by which a mean divides. Zero if the chunk is the whole job.
+  uint64_t job_record_count = 0;
 };
 
 // ExecuteStages for one or more chunks, with identical results. The chunks advance together, so

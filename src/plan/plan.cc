@@ -94,6 +94,14 @@ bool HasValidLayout(const v1::Plan& plan) {
          std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
 }
 
+bool HasMean(const v1::Plan& plan) {
+  return std::ranges::any_of(plan.stages(), [](const v1::Stage& stage) {
+    return std::ranges::any_of(stage.instructions(), [](const v1::Instruction& instruction) {
+      return instruction.mask_records().divides_by_record_count();
+    });
+  });
+}
+
 absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedValue& value) {
   const v1::GenerationIdentity& expected = header.identity();
   const v1::GenerationIdentity& actual = value.identity();
@@ -181,7 +189,10 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   const bool has_output_step = std::ranges::any_of(plan.outputs(), [](const auto& output) {
     return output.exact_resolution() > 0 || output.applies_softmax();
   });
-  if (has_input_step || has_output_step) return 3;
+  const bool has_folded_input =
+      std::ranges::any_of(ListBlocks(plan.inputs()),
+                          [](const auto* block) { return block->compact_format().is_folded(); });
+  if (has_input_step || has_output_step || has_folded_input || HasMean(plan)) return 3;
   const absl::StatusOr<ckks::Parameters> parameters =
       ckks::Parameters::FromProto(plan.parameters());
   const bool is_in_catalog = parameters.ok() && parameters->IsCatalogPool();
@@ -189,8 +200,9 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
                                      [](const auto& output) { return output.lane_period() > 0; });
   const bool has_compact_result =
       std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_compact_format);
-  return is_in_catalog || has_lanes || has_compact_result || plan.max_published_outputs() > 0 ||
-                 plan.reserves_known_answer()
+  const bool has_blocks = !plan.inputs().empty() && !plan.inputs(0).blocks().empty();
+  return is_in_catalog || has_blocks || has_lanes || has_compact_result ||
+                 plan.max_published_outputs() > 0 || plan.reserves_known_answer()
              ? 2
              : 1;
 }

@@ -53,6 +53,10 @@ std::optional<ckks::Compaction> GetCompaction(const v1::Plan& plan, const Port& 
                                               uint32_t record_count) {
   if (!block.has_compact_format()) return std::nullopt;
   const v1::CompactFormat& format = block.compact_format();
+  if (format.is_folded()) {
+    return ckks::Compaction{.selection = {.end = plan.parameters().ring_degree() / 2},
+                            .is_folded = true};
+  }
   const uint32_t stride = plan.coefficient_layout().record_stride();
   const ckks::CoefficientSelection selection =
       plan.has_coefficient_layout()

@@ -102,8 +102,8 @@ uint64_t GetUncutWorkspaceBytes(const v1::Plan& plan, uint32_t chunk_count) {
       if (plan.stages(index).is_per_batch() == is_per_batch) stages.push_back(index);
     }
     if (stages.empty()) continue;
-    byte_count = std::max(byte_count,
-                          GetTaskMemory(plan, stages, is_per_batch ? 1 : chunk_count).GetMinBytes());
+    byte_count = std::max(
+        byte_count, GetTaskMemory(plan, stages, is_per_batch ? 1 : chunk_count).GetMinBytes());
   }
   return byte_count;
 }

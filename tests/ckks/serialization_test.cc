@@ -100,9 +100,10 @@ TEST_F(CiphertextFormatTest, RefusesMalformedBytes) {
   std::vector<std::string> malformed = {
       "", bytes_.substr(0, 55), bytes_.substr(0, bytes_.size() - 1), bytes_ + '\0',
       bytes_.substr(0, bytes_.size() - 8) + std::string(8, '\xFF')};
-  // Every byte of the header, except those of the scale's mantissa and low exponent bits.
+  // Every byte of the header, except those of the tag and of the scale's mantissa and low exponent
+  // bits.
   for (size_t index = 0; index < 56; ++index) {
-    if (index >= 16 && index < 23) continue;
+    if (index == 6 || index == 7 || (index >= 16 && index < 23)) continue;
     malformed.push_back(bytes_);
     malformed.back()[index] ^= '\x81';
   }

@@ -28,6 +28,29 @@ TEST(LayoutTest, MatrixProductsOfEverySizeAreWithinTheBound) {
   ExpectVerifiedBatches(kMatrixCircuit, {1, 700, 4096, 400'000});
 }
 
+TEST(LayoutTest, MeansAreOverAllPartsOfTheBatch) {
+  ExpectVerifiedBatches(R"({
+    "name": "variance", "max_records": 100000,
+    "inputs": [{"name": "x", "length": 3, "min": -1, "max": 1}],
+    "nodes": [{"name": "square", "op": "multiply", "inputs": ["x", "x"]},
+              {"name": "moment", "op": "mean_records", "inputs": ["square"]},
+              {"name": "mean", "op": "mean_records", "inputs": ["x"]},
+              {"name": "mean_square", "op": "multiply", "inputs": ["mean", "mean"]},
+              {"name": "y", "op": "subtract", "inputs": ["moment", "mean_square"]}],
+    "outputs": ["y"]})",
+                        {2, 70'000});
+}
+
+TEST(LayoutTest, RollingSumsOverADayOfSamplesAreWithinTheBound) {
+  const TestCluster cluster;
+  TestTenant tenant(cluster, "north", R"({
+    "name": "rolling", "inputs": [{"name": "x", "length": 86400, "min": -1, "max": 1}],
+    "nodes": [{"name": "y", "op": "rolling_sum", "inputs": ["x"], "window": 60}],
+    "outputs": ["y"]})",
+                    "auto");
+  EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(7)), absl::OkStatus());
+}
+
 TEST(LayoutTest, ScoresOfEverySizeAreWithinTheBound) {
   ExpectVerifiedBatches(kRiskCircuit, {1, 60'000});
 }

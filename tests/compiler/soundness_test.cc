@@ -1,6 +1,7 @@
 // Each way in which CKKS gives silent garbage, under encryption.
 #include <numeric>
 
+#include "plan/noise_budget.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/random_circuit.h"
 
@@ -209,13 +210,26 @@ TEST(Soundness, BoundIncludesTheNoiseOfATwoPrimeDigit) {
   EXPECT_NEAR(bound / expected_bound, 1, 0.01);
 }
 
-// An output without any noise, and a circuit without keys that compiles only with fitted scales.
-TEST(Soundness, RandomCircuitsThatOnceFailed) {
-  for (const uint64_t seed : {120891, 131070}) {
-    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed);
-    ASSERT_TRUE(outcome.ok()) << "seed " << seed << ": " << outcome.status();
-    EXPECT_EQ(outcome->refusal, "");
-  }
+TEST(Soundness, AnOutputWithoutAnyNoiseHasASafeOutputCount) {
+  const Json constant = {
+      {"op", "affine"}, {"row_count", 8}, {"entries", Json::array()}, {"bias", 1.3464545516102975}};
+  const v1::Plan plan = VerifyCircuit(MakeChain(4, 0, 0.45, {constant}, {{"max_error", 1e-12}}),
+                                      GetParameters("model-256"))
+                            .plan;
+  EXPECT_GE(plan::GetSafeOutputCount(plan::ParsePlan(plan.SerializeAsString()).value()),
+            plan::kMinSafeOutputCount);
+}
+
+TEST(Soundness, ACircuitThatNeedsFittedScalesAndNoKeyCompilesWithAnEmptyKeyset) {
+  const Json weights = {{0.25}, {-1.5e7}, {0.3}, {1.8e-38}};
+  const Circuit circuit = MakeChain(1, -1.13, 0.128,
+                                    {{{"op", "multiply"}, {"constant", 7.2e-33}},
+                                     MakeNode("add", {"n0", "x"}),
+                                     {{"op", "affine"}, {"weights", weights}, {"bias", -0.9}}},
+                                    {{"max_error", 0.01}, {"outputs", {"n1", "n2"}}});
+  const ckks::Parameters parameters = GetParameters("model-256");
+  ASSERT_FALSE(Compile(circuit, parameters, {.key_form = KeyForm::kChain}).ok());
+  VerifyCircuit(circuit, parameters, {.available_keys = std::vector<v1::KeySlice>()});
 }
 
 class RandomCircuits : public testing::TestWithParam<uint64_t> {};

@@ -113,7 +113,7 @@ absl::Status LocalRunner::RunGroup(std::vector<Chunk>& chunks) {
   std::vector<plan::ValueMap> inputs(chunks.size());
   std::vector<plan::ChunkInputs> arguments;
   for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
-    arguments.push_back({&inputs[chunk], chunks[chunk].record_count});
+    arguments.push_back({&inputs[chunk], chunks[chunk].record_count, record_count_});
     for (const uint32_t stage : group_) {
       for (const uint32_t index : plan_->stages(stage).input_values()) {
         if (!chunks[chunk].values.contains(index)) continue;
@@ -179,9 +179,11 @@ absl::Status LocalRunner::CompareBlock(const Chunk& chunk, const v1::PlanOutput&
                       plan::SerializeResult(evaluator_, *plan_, block, chunk.record_count, result));
   report_.result_bytes += bytes.size();
   const uint64_t chunk_index = chunk.first_record / plan_->records_per_chunk();
-  KL_ASSIGN_OR_RETURN(client::Slots records,
-                      client::DecryptBlock(GetSecret(block.switch_target()), *context_, *plan_,
-                                           block, {chunk_index, chunk.record_count, plan_->is_per_batch() ? chunk_count_ : 1}, bytes));
+  KL_ASSIGN_OR_RETURN(
+      client::Slots records,
+      client::DecryptBlock(
+          GetSecret(block.switch_target()), *context_, *plan_, block,
+          {chunk_index, chunk.record_count, plan_->is_per_batch() ? chunk_count_ : 1}, bytes));
   for (size_t record = 0; record < records.size() / block.length(); ++record) {
     const auto elements = std::span(records).subspan(record * block.length(), block.length());
     if (plan_->is_per_batch()) SubtractKnownAnswers(block, chunk_count_, elements);
@@ -215,6 +217,7 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
   KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, total_count));
+  record_count_ = total_count;
   chunk_count_ = plan::GetChunkCount(plan, total_count);
   std::vector<Chunk> chunks(chunk_count_);
   for (size_t index = 0; index < chunks.size(); ++index) {

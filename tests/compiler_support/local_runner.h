@@ -83,6 +83,7 @@ class LocalRunner : private plan::ExecutionResources {
   const v1::Plan* plan_ = nullptr;
   RunOptions options_;
   std::vector<uint32_t> group_;
+  uint64_t record_count_ = 0;
   uint64_t chunk_count_ = 0;
   std::vector<size_t> sample_counts_;
   RunReport report_;

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <ctime>
 
 #include "base/file_io.h"
 #include "compiler/slot_planner.h"
@@ -42,6 +43,7 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
     const std::vector<Records> inputs =
         DrawInputs(circuit, record_count == 0 ? plan.records_per_chunk() : record_count, random);
     const RunReport report = runner.Run(circuit, plan, inputs).value();
+    if (report.bound_fraction > 1) fmt::print("{} exceeds its bound\n", label);
     if (run >= contenders.size()) times_ms[index].push_back(1000 * report.execution_s);
     worst[index].unrounded_error = std::max(worst[index].unrounded_error, report.unrounded_error);
     worst[index].input_bytes = report.input_bytes;
@@ -66,7 +68,8 @@ void PrintComparison(const std::vector<Contender>& contenders, size_t round_coun
         plan.stages_size(), keys.size(), plan::GetKeyBytes(GetRing(plan), keys) / 1e6,
         plan::GetCostMicroseconds(plan) / 1000, times.front(), times[times.size() / 2],
         times.back(), worst[index].input_bytes / 1e3, worst[index].result_bytes / 1e3,
-        plan::GetUncutWorkspaceBytes(plan, plan.chunks_per_part()) / 1e6, std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
+        plan::GetUncutWorkspaceBytes(plan, plan.chunks_per_part()) / 1e6,
+        std::log2(plan::GetSafeOutputCount(plan)), bound, bound / worst[index].unrounded_error);
   }
 }
 
@@ -154,10 +157,15 @@ void CompareBatchSizes(uint64_t seed, size_t round_count) {
   }
 }
 
-// One circuit's plan for a batch of one full ciphertext.
-void TimeCircuit(const std::string& path, const ckks::ParameterChoice& choice, size_t round_count) {
+// One circuit's plan for a batch of `record_count`, or of one full ciphertext for zero.
+void TimeCircuit(const std::string& path, const ckks::ParameterChoice& choice,
+                 uint64_t record_count, size_t round_count) {
   const Circuit circuit = ParseCircuit(ReadFile(path, kMaxCircuitBytes).value()).value();
-  PrintComparison({{circuit.name, circuit, Compile(circuit, choice).value()}}, round_count);
+  const std::clock_t start = std::clock();
+  const v1::Plan plan = Compile(circuit, choice, {.record_count = record_count}).value();
+  fmt::print("Compiled to {} bytes in {:.2f} s\n", plan.ByteSizeLong(),
+             static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+  PrintComparison({{circuit.name, circuit, plan, record_count}}, round_count);
 }
 
 void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
@@ -228,6 +236,8 @@ int RunMeasurement(int argument_count, char** arguments) {
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   std::string path;
   application.add_option("--file", path, "The circuit to time");
+  uint64_t record_count = 0;
+  application.add_option("--records", record_count, "Its batch size");
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
       ->check(CLI::PositiveNumber);
@@ -235,7 +245,7 @@ int RunMeasurement(int argument_count, char** arguments) {
   // As in a worker, so that page faults are not timed.
   ckks::SetMaxIdleBytes(size_t{1} << 30);
   if (measurement == "circuit") {
-    TimeCircuit(path, ckks::ParameterChoice::FromName(parameter_name).value(), count);
+    TimeCircuit(path, ckks::ParameterChoice::FromName(parameter_name).value(), record_count, count);
     return 0;
   }
   if (measurement == "random") {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
+#include "ckks/ring/catalog.h"
 #include "compiler/compiler.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
@@ -37,15 +38,21 @@ class CircuitGenerator {
     for (size_t count = DrawCount(1, 3); count > 0; --count) {
       circuit["inputs"].push_back(DrawInput(DrawChance(0.7) ? length : DrawLength()));
     }
-    if (kind_ == CircuitKind::kDotProducts) ReplaceInputsByDotProducts();
+    if (kind_ == CircuitKind::kDotProducts ||
+        (kind_ == CircuitKind::kLongVectors && DrawChance(0.25)))
+      ReplaceInputsByDotProducts();
     for (size_t count = DrawCount(1, 8); count > 0; --count) AddNode(DrawOperand());
     if (!is_affine_ && DrawChance(0.2)) {
       circuit["max_records"] = DrawChance(0.2) ? DrawCount(1, 3) : DrawCount(1, 600);
       const std::array<Value, 2> addends = {DrawOperand(), values_.back()};
       values_.clear();
       for (Value sum : addends) {
+        constexpr std::array kOperations = {"sum_records", "sum_records", "mean_records",
+                                            "mean_records", "count_records"};
+        const std::string operation = kOperations[DrawCount(0, kOperations.size() - 1)];
+        if (operation == "count_records") sum = {sum.name, 1};
         sum.is_per_batch = true;
-        AppendNode({{"op", "sum_records"}, {"inputs", {sum.name}}}, sum);
+        AppendNode({{"op", operation}, {"inputs", {sum.name}}}, sum);
       }
       for (size_t count = DrawCount(0, 3); count > 0; --count) AddNode(DrawOperand());
     }
@@ -66,6 +73,9 @@ class CircuitGenerator {
 
   size_t DrawLength() {
     const size_t limit = std::min(max_length_, size_t{1} << DrawCount(0, 7));
+    if (kind_ == CircuitKind::kLongVectors && DrawChance(0.8)) {
+      return DrawCount(max_length_ / 3, max_length_);
+    }
     if (DrawChance(0.03)) return max_length_ - DrawCount(0, 1);
     return DrawChance(0.35) ? limit : DrawCount(limit / 2 + 1, limit);
   }
@@ -145,7 +155,8 @@ class CircuitGenerator {
     }
     node["row_count"] = value.length;
     node["entries"] = Json::array();
-    const double density = DrawCount(0, 12) / static_cast<double>(column_count);
+    const size_t max_diagonal_count = kind_ == CircuitKind::kLongVectors ? 3 : 12;
+    const double density = DrawCount(0, max_diagonal_count) / static_cast<double>(column_count);
     for (size_t offset = 0; offset < column_count; ++offset) {
       if (!DrawChance(std::min(density, 1.0))) continue;
       for (size_t row = DrawCount(0, 1); row < value.length; ++row) {
@@ -181,6 +192,14 @@ class CircuitGenerator {
       node["steps"] = static_cast<int64_t>(DrawCount(0, 6 * length) - 3 * length);
     } else if (operation == "affine") {
       DrawAffine(node, value);
+    } else if (operation == "concatenate") {
+      for (size_t count = DrawCount(0, 2); count > 0; --count) {
+        const Value& part = values_[DrawCount(0, values_.size() - 1)];
+        if (value.length + part.length > max_length_) continue;
+        node["inputs"].push_back(part.name);
+        value.length += part.length;
+        value.is_complex |= part.is_complex;
+      }
     } else if (operation == "sum") {
       value.length = 1;
     } else if (operation == "rolling_sum") {
@@ -200,8 +219,9 @@ class CircuitGenerator {
   void AddNode(Value value) {
     // The last five are not affine, and the last three are for real values only.
     static constexpr std::array kOperations = {
-        "add",         "subtract", "multiply",   "multiply",  "rotate",  "affine", "affine", "sum",
-        "rolling_sum", "convolve", "polynomial", "conjugate", "sigmoid", "tanh",   "exp"};
+        "add",        "subtract",  "multiply",    "multiply", "rotate",      "affine",
+        "affine",     "sum",       "rolling_sum", "convolve", "concatenate", "cumulative_sum",
+        "polynomial", "conjugate", "sigmoid",     "tanh",     "exp"};
     const std::string operation =
         kOperations[DrawCount(0, kOperations.size() - (is_affine_         ? 6
                                                        : value.is_complex ? 4
@@ -306,6 +326,9 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
   };
   add_feature("a reserved known answer", plan.reserves_known_answer());
   for (const auto* input : plan::ListBlocks(plan.inputs())) {
+    add_feature("folded inputs", input->compact_format().is_folded());
+    add_feature("segments", !plan.inputs(0).blocks().empty() && plan.records_per_chunk() == 1 &&
+                                !plan.has_coefficient_layout());
     add_feature("pairs", input->has_paired_elements());
     add_feature("repeated inputs", input->compact_format().repetition_count() > 1);
   }
@@ -315,7 +338,8 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     add_feature("repeated slots", output->compact_format().repetition_count() > 1);
   }
   const uint32_t stride = plan.coefficient_layout().record_stride();
-  add_feature("columns in slots", stride == 0 && !plan.inputs(0).blocks().empty());
+  add_feature("columns in slots",
+              stride == 0 && !plan.inputs(0).blocks().empty() && plan.records_per_chunk() > 1);
   add_feature("columns in coefficients", stride == 1);
   for (const v1::PlanConstant& constant : plan.constants()) {
     add_feature("kernels", constant.has_kernel());
@@ -328,6 +352,7 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     }
     for (const v1::Instruction& instruction : stage.instructions()) {
       add_feature("two-prime digits", instruction.allows_two_prime_digits());
+      add_feature("means", instruction.mask_records().divides_by_record_count());
       add_feature("hoisted sums", instruction.sum_rotations().is_unweighted());
       add_feature("fitted rescales", instruction.rescale().source_primes() != 0);
     }
@@ -375,12 +400,18 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   // Only `auto` has the layouts that these kinds take, and the columns that suit short vectors.
   constexpr std::array kKinds = {CircuitKind::kAny, CircuitKind::kAffine, CircuitKind::kAny,
                                  CircuitKind::kDotProducts};
-  const CircuitKind kind = choice.GetFixed() ? CircuitKind::kAny : kKinds[seed % 4];
+  const size_t slot_count =
+      (choice.GetFixed() ? *choice.GetFixed() : ckks::GetCatalog().back()).GetSlotCount();
+  // A long vector takes seconds in a large ring.
+  const bool is_long = slot_count <= 1024 ? seed % 8 == 7 : seed % 64 == 63;
+  const CircuitKind kind = is_long             ? CircuitKind::kLongVectors
+                           : choice.GetFixed() ? CircuitKind::kAny
+                                               : kKinds[seed % 4];
   const bool is_large_batch = !choice.GetFixed() && seed % 4 == 2;
-  const size_t max_length = choice.GetFixed() ? choice.GetFixed()->GetSlotCount()
-                            : is_large_batch  ? 6
-                                              : 256;
-  const std::string json = GenerateRandomCircuit(seed, std::min<size_t>(256, max_length), kind);
+  const size_t max_length = is_long          ? slot_count * (slot_count <= 1024 ? 5 : 2)
+                            : is_large_batch ? 6
+                                             : std::min<size_t>(256, slot_count);
+  const std::string json = GenerateRandomCircuit(seed, max_length, kind);
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
@@ -410,7 +441,8 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
       return MakeViolation("an unavailable key");
   }
   const absl::Status status = CheckPlan(circuit, *plan, random, outcome);
-  if (!status.ok()) return AddContext(status, fmt::format("{} at {}", json, choice.GetName()));
+  if (!status.ok())
+    return AddContext(status, fmt::format("{:.20000} at {}", json, choice.GetName()));
   return outcome;
 }
 

@@ -17,6 +17,8 @@ enum class CircuitKind {
   kAffine,
   // Each input is read by one dot product only.
   kDotProducts,
+  // Most vectors have at least a third of the maximum length.
+  kLongVectors,
 };
 
 // The JSON text of a valid circuit. Its values may be too large or its depth too great to compile.

@@ -43,7 +43,8 @@ struct WireExtension {
   uint32_t period = 0;
   uint32_t run_length = 0;
   uint32_t end = 0;
-  uint16_t c0_bit_count = 0;
+  uint8_t c0_bit_count = 0;
+  uint8_t is_folded = 0;
   uint16_t c1_bit_count = 0;
 };
 static_assert(sizeof(WireExtension) == 32);
@@ -58,7 +59,8 @@ bool FitsChainVersion(const Parameters& parameters, const CiphertextShape& shape
 // The bytes before the seed.
 std::string SerializeHeader(const Parameters& parameters, const CiphertextShape& shape,
                             double scale, Tag tag) {
-  WireHeader header{.tag = tag, .polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
+  WireHeader header{.tag = tag,
+                    .polynomial_count = static_cast<uint16_t>(shape.polynomial_count),
                     .is_seeded = shape.is_seeded,
                     .scale = scale};
   parameters.GetDigest().copy(header.parameters_digest, kDigestSize);
@@ -69,13 +71,11 @@ std::string SerializeHeader(const Parameters& parameters, const CiphertextShape&
   }
   header.format_version = kCiphertextFormatVersion;
   const Compaction compaction = shape.compaction.value_or(Compaction{{0, 0, 0}});
-  const WireExtension extension{shape.basis.data.GetMask(),
-                                shape.basis.special.GetMask(),
-                                compaction.selection.period,
-                                compaction.selection.run_length,
-                                compaction.selection.end,
-                                static_cast<uint16_t>(compaction.c0_bit_count),
-                                static_cast<uint16_t>(compaction.c1_bit_count)};
+  const WireExtension extension{
+      shape.basis.data.GetMask(),  shape.basis.special.GetMask(),
+      compaction.selection.period, compaction.selection.run_length,
+      compaction.selection.end,    static_cast<uint8_t>(compaction.c0_bit_count),
+      compaction.is_folded,        static_cast<uint16_t>(compaction.c1_bit_count)};
   return std::string(reinterpret_cast<const char*>(&header), sizeof(header))
       .append(reinterpret_cast<const char*>(&extension), sizeof(extension));
 }
@@ -93,7 +93,8 @@ CiphertextShape ReadShape(const Parameters& parameters, const WireHeader& header
   if (extension.end != 0) {
     shape.compaction = {{extension.period, extension.run_length, extension.end},
                         extension.c0_bit_count,
-                        extension.c1_bit_count};
+                        extension.c1_bit_count,
+                        extension.is_folded != 0};
   }
   return shape;
 }
@@ -122,7 +123,8 @@ std::vector<StoredLimb> ListStoredLimbs(const Parameters& parameters,
       if (const std::optional<Compaction>& compaction = shape.compaction) {
         limb.codec.emplace(parameters.GetPrime(prime_index),
                            index == 0 ? compaction->selection : all,
-                           index == 0 ? compaction->c0_bit_count : compaction->c1_bit_count);
+                           index == 0 ? compaction->c0_bit_count : compaction->c1_bit_count,
+                           index == 0 && compaction->is_folded);
       }
       offset += limb.codec ? limb.codec->GetByteCount() : parameters.GetPackedBytes({prime_index});
       limb.end = offset;
@@ -197,12 +199,14 @@ size_t GetSerializedCiphertextBytes(const Parameters& parameters, const Cipherte
 }
 
 std::string SerializeCiphertext(const Context& context, const Ciphertext& ciphertext) {
-  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag, std::nullopt);
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag,
+                   std::nullopt);
 }
 
 std::string SerializeCompactCiphertext(const Context& context, const Ciphertext& ciphertext,
                                        const Compaction& compaction) {
-  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag, compaction);
+  return Serialize(context, ciphertext.polynomials, {}, ciphertext.scale, ciphertext.tag,
+                   compaction);
 }
 
 std::string SerializeSeededCiphertext(const Context& context, const Polynomial& c0,

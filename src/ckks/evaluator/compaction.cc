@@ -109,11 +109,12 @@ double GetCompactionErrorBound(uint64_t prime, uint32_t bit_count) {
 }
 
 CompactLimbCodec::CompactLimbCodec(uint64_t prime, const CoefficientSelection& selection,
-                                   uint32_t bit_count)
+                                   uint32_t bit_count, bool is_folded)
     : prime_(prime),
       selection_(selection),
       bit_count_(bit_count == 0 ? CountBits(prime) : bit_count),
-      is_exact_(IsExact(prime, bit_count)) {}
+      is_exact_(IsExact(prime, bit_count)),
+      is_folded_(is_folded) {}
 
 void CompactLimbCodec::Encode(const LimbKernels& kernels, std::span<const uint64_t> limb,
                               uint8_t* bytes) const {
@@ -125,6 +126,9 @@ void CompactLimbCodec::Encode(const LimbKernels& kernels, std::span<const uint64
   const uint32_t bit_count = bit_count_;
   const uint64_t mask = (uint64_t{1} << bit_count) - 1;
   const uint64_t ratio = is_exact_ ? 0 : (Uint128{1} << (64 + bit_count)) / prime;
+  for (size_t index = 1; is_folded_ && index < limb.size() / 2; ++index) {
+    coefficients[index] -= coefficients[limb.size() - index];
+  }
   BitWriter writer(bytes);
   ForEachSelected(selection_, [&](size_t index) {
     const uint64_t residue = coefficients[index] + (coefficients[index] >> 63 & prime);

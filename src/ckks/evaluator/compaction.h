@@ -32,6 +32,9 @@ struct Compaction {
   // ciphertext has no c1_bit_count.
   uint32_t c0_bit_count = 0;
   uint32_t c1_bit_count = 0;
+  // Whether coefficient N - i of c0 is first subtracted from each selected coefficient i. If those
+  // are the first half, the sum of the ciphertext and its conjugate is as with all of c0.
+  bool is_folded = false;
 };
 
 absl::Status ValidateCompaction(const Parameters& parameters, PrimeSet primes,
@@ -44,7 +47,8 @@ double GetCompactionErrorBound(uint64_t prime, uint32_t bit_count);
 // The rest is for src/ckks: one limb as bit-packed coefficients, padded to a whole byte.
 class CompactLimbCodec {
  public:
-  CompactLimbCodec(uint64_t prime, const CoefficientSelection& selection, uint32_t bit_count);
+  CompactLimbCodec(uint64_t prime, const CoefficientSelection& selection, uint32_t bit_count,
+                   bool is_folded);
 
   size_t GetByteCount() const { return (selection_.GetCount() * bit_count_ + 7) / 8; }
 
@@ -58,6 +62,7 @@ class CompactLimbCodec {
   CoefficientSelection selection_;
   uint32_t bit_count_;
   bool is_exact_;
+  bool is_folded_;
 };
 
 }  // namespace keylease::ckks

@@ -64,8 +64,7 @@ class GainAnalysis {
   }
 
   void AddTermEdges(const GraphNode& node, const Term& term, std::vector<ErrorEdge>& edges) const {
-    double factor = std::abs(term.coefficient);
-    if (node.kind == NodeKind::kSumChunks) factor *= graph_.max_chunk_count;
+    double factor = std::abs(term.coefficient) * graph_.GetBatchGain(node);
     if (!term.right) {
       edges.push_back({used_sites_[term.left],
                        {factor},
@@ -95,7 +94,9 @@ std::vector<NodeShares> ListShares(const Graph& graph) {
   std::vector<NodeShares> shares(graph.nodes.size());
   for (NodeId id = graph.nodes.size(); id-- > 0;) {
     const GraphNode& node = graph.nodes[id];
-    const bool sets_scale = node.kind == NodeKind::kInput || node.GetMinRescaleCount() > 0;
+    // The division after a folded input's conjugation has more noise than its encryption.
+    const bool sets_scale = node.kind == NodeKind::kInput || node.GetMinRescaleCount() > 0 ||
+                            graph.nodes[node.GetOperand()].is_folded;
     const bool has_weights =
         node.kind == NodeKind::kTransform || node.kind == NodeKind::kMaskRecords;
     shares[id] = {sets_scale ? std::max(cofactor_counts[id], kMinShare) : 0,

@@ -312,8 +312,12 @@ class Verifier {
   void AddMask(uint32_t operand, uint32_t result, double mask_scale) {
     CheckFitsModulus(mask_scale, result);
     ErrorSite site;
+    // The encoder's floating-point error reaches the unused indices too. It is relative to the
+    // weight, which in a mean is at most one over the count of chunks.
+    const double weight = GetNode().divides_by_record_count ? 1.0 / graph_.max_chunk_count : 1;
     const double magnitude = AddPlaintextProduct(
-        values_[operand], {1}, CheckScale(result, GetScale(operand) * mask_scale), site);
+        values_[operand], {weight}, CheckScale(result, GetScale(operand) * mask_scale), site);
+    site.edges.back().gains = {graph_.GetBatchGain(GetNode())};
     site.added_error.parts[kConstantEncoding] = magnitude * model_.GetEncodingBound() / mask_scale;
     values_[result] = {network_.AddSite(std::move(site))};
   }

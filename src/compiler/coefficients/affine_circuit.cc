@@ -11,6 +11,7 @@ namespace {
 
 // Of all nodes together. It bounds both time and memory.
 constexpr uint64_t kMaxProductCount = uint64_t{1} << 23;
+constexpr size_t kMaxColumnCount = 32768;
 constexpr uint64_t kWorkPerProduct = 16;
 
 uint64_t CountProducts(const LinearMap& outer, const LinearMap& inner) {
@@ -75,7 +76,7 @@ std::optional<AffineCircuit> ComposeAffineCircuit(const Circuit& circuit, WorkBu
   if (circuit.IsPerBatch()) return std::nullopt;
   AffineCircuit affine{.first_columns = {0}};
   for (const CircuitNode& input : std::span(circuit.nodes).first(circuit.input_count)) {
-    if (input.is_complex || affine.centers.size() + input.length > kMaxVectorLength) {
+    if (input.is_complex || affine.centers.size() + input.length > kMaxColumnCount) {
       return std::nullopt;
     }
     for (size_t index = 0; index < input.length; ++index) {

@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kDefaultMaxError = 0.001;
 // The sum of all nodes' lengths.
-constexpr size_t kMaxElementCount = size_t{1} << 21;
+constexpr size_t kMaxElementCount = size_t{1} << 23;
 // Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
 constexpr double kMaxMultiple = 1e9;
 
@@ -334,9 +334,7 @@ class CircuitParser {
   absl::Status CheckTotalSize(const CircuitNode& node) {
     element_count_ += node.length;
     weight_count_ += node.entries.size();
-    if (node.operation == Operation::kConvolve) {
-      weight_count_ += node.coefficients.size() * node.length;
-    }
+    if (node.operation == Operation::kConvolve) weight_count_ += node.coefficients.size();
     if (element_count_ <= kMaxElementCount && weight_count_ <= kMaxWeightCount) {
       return absl::OkStatus();
     }

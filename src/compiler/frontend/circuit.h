@@ -21,9 +21,9 @@ namespace keylease::compiler {
 inline constexpr size_t kMaxCircuitBytes = size_t{64} << 20;
 // Inputs and nodes together.
 inline constexpr size_t kMaxNodeCount = 1024;
-inline constexpr size_t kMaxVectorLength = 32768;
+inline constexpr size_t kMaxVectorLength = size_t{1} << 20;
 inline constexpr size_t kMaxPolynomialDegree = 8191;
-// The weights of all affine and convolve nodes together.
+// The weights of all affine nodes and the kernels of all convolve nodes together.
 inline constexpr size_t kMaxWeightCount = size_t{1} << 22;
 inline constexpr uint64_t kMaxBatchRecords = 1'000'000'000;
 inline constexpr uint64_t kMaxPublishedOutputs = 1'000'000'000'000;

@@ -181,7 +181,8 @@ bool IsBatchSum(const Circuit& circuit, const CircuitNode& node) {
   return node.is_per_batch && !circuit.nodes[node.operands.front()].is_per_batch;
 }
 
-// Per node, whether an output depends on it.
+}  // namespace
+
 std::vector<bool> ListUsedNodes(const Circuit& circuit) {
   std::vector<bool> is_used(circuit.nodes.size());
   for (const size_t output : circuit.outputs) is_used[output] = true;
@@ -191,8 +192,6 @@ std::vector<bool> ListUsedNodes(const Circuit& circuit) {
   }
   return is_used;
 }
-
-}  // namespace
 
 uint64_t EstimateEvaluationWork(const Circuit& circuit) {
   const std::vector<bool> is_used = ListUsedNodes(circuit);

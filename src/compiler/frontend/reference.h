@@ -20,4 +20,7 @@ absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
 // The work units that EvaluateCircuit takes per record.
 uint64_t EstimateEvaluationWork(const Circuit& circuit);
 
+// Per node, whether an output depends on it.
+std::vector<bool> ListUsedNodes(const Circuit& circuit);
+
 }  // namespace keylease::compiler

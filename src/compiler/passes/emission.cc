@@ -287,6 +287,7 @@ class Emitter {
     v1::Instruction::MaskRecords& mask = *emitted.instruction.mutable_mask_records();
     mask.set_scale(GetPlaintextScale());
     mask.set_keeps_known_answer(graph_.reserves_known_answer && !is_per_batch_);
+    mask.set_divides_by_record_count(GetNode().divides_by_record_count);
     return AddResult(emitted, {basis}, GetScale().unrescaled_scale);
   }
 
@@ -443,7 +444,7 @@ class Emitter {
     // The giant step will rotate the weights back.
     Diagonal diagonal = GetNode().diagonals[pending.diagonal_index];
     for (std::vector<double>* part : {&diagonal.weights, &diagonal.imaginary_weights}) {
-      if (!part->empty()) std::rotate(part->rbegin(), part->rbegin() + giant_step, part->rend());
+      if (part->size() > 1) std::rotate(part->rbegin(), part->rbegin() + giant_step, part->rend());
     }
     term.set_constant(AddConstant(diagonal, GetPlaintextScale(), GetSwitchedBasis()));
     emitted.constants.push_back(term.constant());

@@ -49,11 +49,7 @@ class CircuitFolder {
   FoldedCircuit Fold() && {
     CountUses();
     for (size_t index = result_.circuit.input_count; index < nodes_.size(); ++index) {
-      const Operation operation = nodes_[index].operation;
-      if (result_.use_counts[index] == 0 || !GetTraits(operation).is_exact ||
-          operation == Operation::kConcatenate) {
-        continue;
-      }
+      if (result_.use_counts[index] == 0 || !GetTraits(nodes_[index].operation).is_exact) continue;
       if (nodes_[index].operands.size() == 1) {
         FoldComposition(index);
       } else if (!FactorRotations(index)) {
@@ -81,7 +77,10 @@ class CircuitFolder {
 
   std::optional<LinearNode> GetLinearNode(size_t index) {
     const CircuitNode& node = nodes_[index];
-    if (node.operands.size() != 1 || read_entry_count_ > kMaxReadEntries) return std::nullopt;
+    if (node.operands.size() != 1 || read_entry_count_ > kMaxReadEntries ||
+        IsLongConvolution(node)) {
+      return std::nullopt;
+    }
     const size_t source = node.operands[0];
     std::optional<LinearMap> map = GetLinearMap(node, nodes_[source].length);
     if (!map) return std::nullopt;

@@ -125,6 +125,7 @@ std::vector<Range> Graph::DeriveRanges(const GraphNode& node) const {
 
 NodeId Graph::AddNode(GraphNode node, size_t source) {
   node.source = source;
+  has_mean |= node.divides_by_record_count;
   node.period = GetPeriod(*this, node);
   node.is_per_batch = node.kind == NodeKind::kSumChunks;
   for (const NodeId operand : node.GetOperands()) {
@@ -149,14 +150,20 @@ size_t Graph::GetMaxPeriod() const {
 
 double Graph::GetAddendCount(NodeId id) const {
   if (nodes[id].is_per_batch) return nodes[id].addend_count;
-  return IsPerBatch() ? max_chunk_count * record_capacity : 1;
+  // The mean of one record has all of its noise.
+  return IsPerBatch() && !has_mean ? max_chunk_count * record_capacity : 1;
+}
+
+double Graph::GetBatchGain(const GraphNode& node) const {
+  if (node.kind == NodeKind::kSumChunks) return max_chunk_count;
+  return node.divides_by_record_count ? 1.0 / (max_chunk_count * record_capacity) : 1;
 }
 
 ErrorBound Graph::DeriveIdealError(const GraphNode& node) const {
   const auto get_error = [&](NodeId operand) {
     return nodes[operand].starts_region ? ErrorBound() : ideal_errors[operand];
   };
-  const double gain = node.kind == NodeKind::kSumChunks ? max_chunk_count : node.GetLinearGain();
+  const double gain = GetBatchGain(node) * node.GetLinearGain();
   ErrorBound result = node.added_error;
   double magnitude_sum = GetMaxMagnitude(node.constants);
   for (const Term& term : node.terms) {

@@ -86,12 +86,16 @@ struct GraphNode {
   std::vector<double> constants;
   // Rescale even without a product, so that the result can have any scale.
   bool forces_rescale = false;
-  // kTransform: leave the rescale to the rotation sums that follow.
+  // kTransform, or a sum of such: leave the rescale to the rotation sums that follow.
   bool defers_rescale = false;
   // kRotationSum: also add the conjugate of each term.
   bool adds_conjugate = false;
+  // kMaskRecords: also divide by the batch's record count.
+  bool divides_by_record_count = false;
   // kInput: the second half of the elements is in the imaginary parts of the first.
   bool has_paired_elements = false;
+  // kInput: it holds half of each element, and only its sum with its conjugate is read.
+  bool is_folded = false;
   std::vector<Diagonal> diagonals;
   // kRotate: in positions, or in slots with `crosses_records`.
   int64_t steps = 0;
@@ -149,6 +153,8 @@ struct Layout {
   size_t sum_radix = 2;
   // Whether an input that only matrices read has two elements in each slot.
   bool pairs_elements = false;
+  // Whether the other real inputs send half of their coefficients, at the cost of a conjugation.
+  bool folds_inputs = false;
   // Whether the polynomial of an output is evaluated in idle slots.
   bool uses_lanes = false;
   // Whether the primes will be fitted to the graph, which lets a cubic take a single rescale.
@@ -165,6 +171,8 @@ struct Graph : Layout {
   uint64_t max_chunk_count = 1;
   // As in Circuit.
   bool allows_public_key = false;
+  // Whether a node has `divides_by_record_count`.
+  bool has_mean = false;
   // In topological order. The first nodes are the circuit's inputs.
   std::vector<GraphNode> nodes;
   size_t input_count = 0;
@@ -183,6 +191,9 @@ struct Graph : Layout {
   // How many of the node's slots, over all chunks and record indices, one output slot adds up.
   // Their noise is uncorrelated, so its variance grows with this count and not with its square.
   double GetAddendCount(NodeId id) const;
+  // The factor on the error of the node's operand that the batch's size brings. The analyses take
+  // every batch for the largest, and a mean of fewer records has no larger error.
+  double GetBatchGain(const GraphNode& node) const;
 
  private:
   // The distance from the exact function that a new node inherits from its operands and adds.

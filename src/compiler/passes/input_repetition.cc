@@ -11,6 +11,8 @@
 namespace keylease::compiler {
 namespace {
 
+constexpr size_t kMaxRepeatedLength = 32768;
+
 // The slots that one repetition of the input's pairs takes.
 size_t GetPairPeriod(const CircuitNode& input) { return std::bit_ceil(input.length) / 2; }
 
@@ -108,7 +110,7 @@ void ShortenInput(const CircuitNode& node, size_t record_period, v1::PlanInput& 
 }  // namespace
 
 std::optional<Circuit> RepeatInputs(const Circuit& circuit, size_t record_period) {
-  if (circuit.IsPerBatch() || 2 * record_period > kMaxVectorLength) return std::nullopt;
+  if (circuit.IsPerBatch() || 2 * record_period > kMaxRepeatedLength) return std::nullopt;
   std::optional<Circuit> repeated;
   for (size_t index = 0; index < circuit.input_count; ++index) {
     if (!ShouldRepeat(circuit, index, record_period)) continue;

@@ -222,7 +222,8 @@ bool CanSumKnownAnswers(const Circuit& circuit) {
                               operation == Operation::kChebyshev ||
                               !GetTraits(operation).is_exact ||
                               (operation == Operation::kMultiply && node.operands.size() == 2);
-    return node.is_per_batch && (node.is_complex || is_nonlinear);
+    return node.is_per_batch &&
+           (node.is_complex || is_nonlinear || operation == Operation::kMeanRecords);
   });
 }
 

@@ -7,8 +7,8 @@
 
 namespace keylease::compiler {
 
-// Whether every per-batch node is real and affine. A known answer can then travel through the sum
-// over the batch in the imaginary part.
+// Whether every per-batch node is real, affine and no mean. A known answer can then travel through
+// the sum over the batch in the imaginary part.
 bool CanSumKnownAnswers(const Circuit& circuit);
 
 // Sets `known_answer` of the plan's inputs and outputs. The records lie where the outputs change

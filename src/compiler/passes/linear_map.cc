@@ -53,6 +53,12 @@ std::vector<std::span<const MatrixEntry>> SplitRows(const LinearMap& map) {
   return rows;
 }
 
+size_t CountColumns(const LinearMap& map) {
+  size_t count = 0;
+  for (const MatrixEntry& entry : map.entries) count = std::max<size_t>(count, entry.column + 1);
+  return count;
+}
+
 // The largest sum of magnitudes in a row.
 double GetNorm(const LinearMap& map) {
   std::vector<double> sums(map.bias.size());
@@ -102,6 +108,12 @@ DiagonalLayout MakeLayout(const LinearMap& map, size_t offset_period, size_t ope
 
 LinearMap MakeIdentityMap(size_t length) { return MakeConvolutionMap(length, {1}, 1); }
 
+bool IsLongConvolution(const CircuitNode& node) {
+  return node.operation == Operation::kConvolve &&
+         (node.length >= kMinLongVectorLength ||
+          node.coefficients.size() * node.length > kMaxRollingSumEntries);
+}
+
 std::optional<LinearMap> GetLinearMap(const CircuitNode& node, size_t operand_length) {
   if (node.operands.size() != 1) return std::nullopt;
   switch (node.operation) {
@@ -113,6 +125,7 @@ std::optional<LinearMap> GetLinearMap(const CircuitNode& node, size_t operand_le
     case Operation::kAffine:
       return LinearMap{node.entries, node.constants};
     case Operation::kConvolve:
+      if (node.coefficients.size() * node.length > kMaxWeightCount) return std::nullopt;
       return MakeConvolutionMap(node.length, node.coefficients, node.dilation);
     case Operation::kSum:
       return MakeConvolutionMap(1, std::vector<double>(operand_length, 1), 1);
@@ -155,7 +168,7 @@ LinearMap AddMaps(const LinearMap& left, const LinearMap& right, double sign) {
   const auto left_rows = SplitRows(left);
   const auto right_rows = SplitRows(right);
   LinearMap map{.bias = left.bias};
-  RowAccumulator accumulator(kMaxVectorLength);
+  RowAccumulator accumulator(std::max(CountColumns(left), CountColumns(right)));
   for (uint32_t row = 0; row < map.bias.size(); ++row) {
     accumulator.AddRow(left_rows[row], 1);
     accumulator.AddRow(right_rows[row], sign);

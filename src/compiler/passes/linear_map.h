@@ -8,6 +8,9 @@
 
 namespace keylease::compiler {
 
+// From this length on, a window is not worth describing position by position.
+inline constexpr size_t kMinLongVectorLength = 2048;
+
 // Bounds how far a folded map is from the exact composition, through floating-point rounding: by
 // `relative` times the operand's largest magnitude, plus `absolute`.
 struct FoldingError {
@@ -25,7 +28,11 @@ struct LinearMap {
 
 LinearMap MakeIdentityMap(size_t length);
 
-// No value if the node is not affine in one operand, or is a rolling sum with too many entries.
+// Whether the node is a convolution that is not to be treated as a matrix in the slots.
+bool IsLongConvolution(const CircuitNode& node);
+
+// No value if the node is not affine in one operand, or is a rolling sum or a convolution with too
+// many entries.
 std::optional<LinearMap> GetLinearMap(const CircuitNode& node, size_t operand_length);
 
 // outer(inner(x)) for x of `column_count` elements, or no value if that takes too long.

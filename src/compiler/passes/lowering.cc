@@ -8,6 +8,7 @@
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/polynomial_lowering.h"
+#include "compiler/passes/sum_builder.h"
 
 namespace keylease::compiler {
 namespace {
@@ -17,7 +18,14 @@ constexpr size_t kMaxGraphNodeCount = 8192;
 constexpr size_t kMaxGraphNumberCount = size_t{1} << 23;
 constexpr size_t kMaxApproximationCount = 64;
 constexpr int kMaxToleranceAdjustments = 6;
-constexpr uint64_t kWorkPerRange = 10;
+
+// A matrix product whose positions are still to be summed modulo `stride`. Products of one shape
+// are added first, so that they share that sum's key switches and its rescale.
+struct PartialProduct {
+  NodeId node = 0;
+  size_t stride = 0;
+  bool is_paired = false;
+};
 
 // A sum that is not yet a graph node. Consecutive additions and scalar factors collect in one
 // expression, so that its products share one relinearization and one rescale.
@@ -26,6 +34,8 @@ struct Expression {
   // Empty, or one per position of a period.
   std::vector<double> constants;
   double folding_error = 0;
+  // Only for a node whose one use is an addition.
+  std::vector<PartialProduct> partial_products;
 
   static Expression FromNode(NodeId id) { return {{{1, id}}}; }
   bool IsScaledNode() const {
@@ -109,6 +119,7 @@ class Lowering {
   }
 
   absl::StatusOr<Graph> Run() && {
+    for (source_ = 0; source_ < circuit_.input_count; ++source_) AddInput(circuit_.nodes[source_]);
     for (source_ = 0; source_ < circuit_.nodes.size(); ++source_) {
       const CircuitNode& node = circuit_.nodes[source_];
       expressions_.emplace_back();
@@ -161,10 +172,6 @@ class Lowering {
 
   NodeId AddNode(GraphNode node) { return graph_.AddNode(std::move(node), source_); }
 
-  NodeId AddUnaryNode(NodeKind kind, NodeId operand, std::vector<Range> ranges = {}) {
-    return AddNode({.kind = kind, .terms = {{1, operand}}, .ranges = std::move(ranges)});
-  }
-
   size_t GetDepth(const Term& term) const {
     const size_t depth = graph_.nodes[term.left].depth;
     return term.right ? std::max(depth, graph_.nodes[*term.right].depth) + 1 : depth;
@@ -210,15 +217,16 @@ class Lowering {
 
   absl::StatusOr<Expression> LowerNode(const CircuitNode& node) {
     using enum Operation;
-    constexpr std::array kLowered = {
-        kInput,      kAdd,      kSubtract,   kMultiply, kRotate, kAffine, kSum,       kSumRecords,
-        kRollingSum, kConvolve, kPolynomial, kSigmoid,  kTanh,   kExp,    kConjugate, kSwitchKey};
+    constexpr std::array kLowered = {kInput,      kAdd,         kSubtract,   kMultiply,   kRotate,
+                                     kAffine,     kSum,         kSumRecords, kRollingSum, kConvolve,
+                                     kPolynomial, kMeanRecords, kSigmoid,    kTanh,       kExp,
+                                     kConjugate,  kSwitchKey};
     if (std::ranges::count(kLowered, node.operation) == 0) {
       return MakeCircuitError("the compiler cannot lower {}", GetTraits(node.operation).name);
     }
     switch (node.operation) {
       case Operation::kInput:
-        return Expression::FromNode(LowerInput(node));
+        return Expression::FromNode(LowerInput());
       case Operation::kAdd:
       case Operation::kSubtract:
         return LowerAddition(node);
@@ -226,7 +234,7 @@ class Lowering {
         return LowerMultiplication(node);
       case Operation::kAffine:
       case Operation::kConvolve:
-        return LowerMatrix(node);
+        return IsLongConvolution(node) ? LowerConvolution(node) : LowerMatrix(node);
       default:
         return LowerUnaryNode(node, GetNode(node.operands[0]));
     }
@@ -240,16 +248,21 @@ class Lowering {
         if (node.steps != 0 && node.length != graph_.nodes[operand].period) {
           return LowerMatrix(node);
         }
-        return Expression::FromNode(AddRotation(operand, node.steps));
+        return Expression::FromNode(sums_.AddRotation(operand, node.steps));
       case Operation::kSum:
         return LowerSum(node, operand, argument.length);
       case Operation::kSumRecords:
-        return Expression::FromNode(argument.is_per_batch ? operand : LowerBatchSum(operand));
+      case Operation::kMeanRecords:
+        if (argument.is_per_batch) return Expression::FromNode(operand);
+        return Expression::FromNode(sums_.AddBatchSum(
+            operand,
+            {circuit_.max_records, node.operation == Operation::kMeanRecords, HasArithmeticUse()}));
       case Operation::kRollingSum:
-        return Expression::FromNode(AddWindowSum(operand, node.window));
+        return Expression::FromNode(sums_.AddRollingSum(operand, node.window));
       case Operation::kConjugate:
-        return Expression::FromNode(node.is_complex ? AddUnaryNode(NodeKind::kConjugate, operand)
-                                                    : operand);
+        return Expression::FromNode(
+            node.is_complex ? AddNode({.kind = NodeKind::kConjugate, .terms = {{1, operand}}})
+                            : operand);
       case Operation::kSwitchKey:
         return Expression::FromNode(AddNode(
             {.kind = NodeKind::kSwitchKey, .terms = {{1, operand}}, .target = node.target}));
@@ -274,19 +287,29 @@ class Lowering {
     return call;
   }
 
-  NodeId LowerInput(const CircuitNode& input) {
+  NodeId LowerInput() {
+    if (!graph_.nodes[source_].is_folded) return source_;
+    return AddNode({.kind = NodeKind::kRotationSum,
+                    .terms = {{1, source_}},
+                    .adds_conjugate = true,
+                    .diagonals = {{}}});
+  }
+
+  void AddInput(const CircuitNode& input) {
     const bool is_paired = graph_.pairs_elements && CanPairElements(folded_, source_);
     GraphNode node{.kind = NodeKind::kInput,
                    .has_paired_elements = is_paired,
+                   .is_folded = graph_.folds_inputs && CanFoldInput(folded_, graph_, source_),
                    .period = std::bit_ceil(input.length) / (is_paired ? 2 : 1)};
     node.ranges.resize(node.period);
     for (size_t index = 0; index < input.length; ++index) {
-      const Interval interval{input.minimum[index], input.maximum[index]};
+      const Interval interval =
+          Interval{input.minimum[index], input.maximum[index]} * (node.is_folded ? 0.5 : 1);
       Range& range = node.ranges[index % node.period];
       if (index < node.period) range.real = interval;
       if (index >= node.period || input.is_complex) range.imaginary = interval;
     }
-    return AddNode(std::move(node));
+    AddNode(std::move(node));
   }
 
   // x + conj(x) and x * conj(x) are real, which range analysis alone would not find.
@@ -316,7 +339,42 @@ class Lowering {
     AddExpression(node.operands.size() == 2 ? expressions_[node.operands[1]]
                                             : Expression{.constants = PadConstants(node.constants)},
                   sign, sum);
+    if (node.operands.size() == 2) {
+      for (const PartialProduct& product : expressions_[node.operands[1]].partial_products) {
+        AddPartialProduct(product, sum);
+      }
+    }
+    if (!IsOnlyAdded()) CompletePartialProducts(sum);
     return sum;
+  }
+
+  // Whether the current node's one use is an addition of two nodes.
+  bool IsOnlyAdded() const {
+    if (folded_.use_counts[source_] != 1) return false;
+    for (size_t index = source_ + 1; index < circuit_.nodes.size(); ++index) {
+      const CircuitNode& node = circuit_.nodes[index];
+      if (folded_.use_counts[index] == 0 || std::ranges::count(node.operands, source_) == 0)
+        continue;
+      return node.operation == Operation::kAdd && node.operands.size() == 2;
+    }
+    return false;
+  }
+
+  void AddPartialProduct(const PartialProduct& product, Expression& sum) {
+    const auto get_shape = [&](const PartialProduct& other) {
+      const GraphNode& node = graph_.nodes[other.node];
+      return std::tuple(node.period, node.depth, other.stride, other.is_paired);
+    };
+    const auto match = std::ranges::find(sum.partial_products, get_shape(product), get_shape);
+    if (match == sum.partial_products.end()) return sum.partial_products.push_back(product);
+    match->node = AddNode({.terms = {{1, match->node}, {1, product.node}},
+                           .defers_rescale = graph_.nodes[product.node].defers_rescale});
+  }
+
+  void CompletePartialProducts(Expression& sum) {
+    for (const auto& [node, stride, is_paired] : std::exchange(sum.partial_products, {})) {
+      sum.terms.push_back({1, sums_.AddPeriodSum(node, stride, is_paired)});
+    }
   }
 
   absl::StatusOr<Expression> LowerMultiplication(const CircuitNode& node) {
@@ -362,59 +420,29 @@ class Lowering {
                  .terms = {{1, operand}},
                  .defers_rescale = has_sum && graph_.sum_radix > 2,
                  .diagonals = MakeDiagonals(map, layout, operand_period, period, is_paired)});
-    if (has_sum) matrix_sums_[source_] = {product, is_paired ? 2.0 : 1.0};
-    result.terms = {
-        {1, has_sum ? AddPeriodSum(product, layout.offset_period, is_paired) : product}};
+    result.terms.clear();
+    if (has_sum) {
+      matrix_sums_[source_] = {product, is_paired ? 2.0 : 1.0};
+      result.partial_products = {{product, layout.offset_period, is_paired}};
+    } else {
+      result.terms = {{1, product}};
+    }
+    if (!IsOnlyAdded()) CompletePartialProducts(result);
     return result;
   }
 
-  NodeId AddRotation(NodeId operand, size_t steps) {
-    if (steps == 0) return operand;
-    const auto [entry, is_new] = rotations_.try_emplace({operand, steps});
-    if (is_new) {
-      entry->second = AddNode(
-          {.kind = NodeKind::kRotate, .terms = {{1, operand}}, .steps = static_cast<int>(steps)});
+  // One weight per diagonal. The padding gets the windows that wrap around.
+  absl::StatusOr<Expression> LowerConvolution(const CircuitNode& node) {
+    const NodeId operand = GetNode(node.operands[0]);
+    GraphNode product{.kind = NodeKind::kTransform, .terms = {{1, operand}}};
+    for (size_t tap = 0; tap < node.coefficients.size(); ++tap) {
+      if (node.coefficients[tap] == 0) continue;
+      product.diagonals.push_back({tap * node.dilation, {node.coefficients[tap]}});
     }
-    return entry->second;
-  }
-
-  // addend + rotate(operand, steps).
-  NodeId AddRotatedSum(NodeId addend, NodeId operand, size_t steps) {
-    return AddNode({.terms = {{1, addend}, {1, AddRotation(operand, steps)}}});
-  }
-
-  // Sums the positions that are congruent modulo `period`, which becomes the result's period.
-  // `adds_conjugate` requires a radix above 2.
-  NodeId AddPeriodSum(NodeId sum, size_t period, bool adds_conjugate = false) {
-    const bool owes_rescale = graph_.nodes[sum].defers_rescale;
-    while (graph_.nodes[sum].period > period || adds_conjugate) {
-      const size_t term_count = std::min(graph_.sum_radix, graph_.nodes[sum].period / period);
-      const size_t stride = graph_.nodes[sum].period / term_count;
-      if (graph_.sum_radix == 2) {
-        sum = AddRotatedSum(sum, sum, stride);
-      } else {
-        GraphNode node{.kind = NodeKind::kRotationSum, .terms = {{1, sum}}};
-        for (size_t index = 0; index < term_count; ++index)
-          node.diagonals.push_back({index * stride});
-        node.adds_conjugate = term_count < graph_.sum_radix && std::exchange(adds_conjugate, false);
-        node.forces_rescale = owes_rescale && stride == period && !adds_conjugate;
-        sum = AddNode(std::move(node));
-      }
-      graph_.nodes[sum].period = stride;
-      graph_.nodes[sum].ranges.resize(stride);
-    }
-    return sum;
-  }
-
-  // Doubles the window, and prepends the partial windows of the set bits. All steps are powers of
-  // two.
-  NodeId AddWindowSum(NodeId block, size_t window) {
-    std::optional<NodeId> sum;
-    for (size_t size = 1;; size *= 2) {
-      if ((window & size) != 0) sum = sum ? AddRotatedSum(block, *sum, size) : block;
-      if (2 * size > window) return *sum;
-      block = AddRotatedSum(block, block, size);
-    }
+    if (product.diagonals.empty()) return Expression{{{0, operand}}};
+    budget_.Charge(kWorkPerRange * product.diagonals.size() * graph_.nodes[operand].period);
+    KL_RETURN_IF_ERROR(CheckLimits());
+    return Expression::FromNode(AddNode(std::move(product)));
   }
 
   absl::StatusOr<Expression> LowerSum(const CircuitNode& node, NodeId operand, size_t length) {
@@ -428,47 +456,7 @@ class Lowering {
     }
     const double rounding_error = 0x1p-48 * graph_.nodes[operand].period * std::abs(padding_sum);
     return Expression{
-        {{1, AddPeriodSum(operand, 1)}}, PadConstants({-padding_sum}), rounding_error};
-  }
-
-  // Record index 0 of the result holds the sum over all record indices. The others mix positions,
-  // within the largest magnitude of `ranges`.
-  NodeId AddRecordSum(NodeId sum, const std::vector<Range>& ranges) {
-    for (size_t steps = 1; steps < graph_.record_capacity; steps *= 2) {
-      const NodeId rotated = AddSlotRotation(sum, static_cast<int64_t>(steps), ranges);
-      sum = AddNode({.terms = {{1, sum}, {1, rotated}}, .ranges = ranges});
-      graph_.nodes[rotated].addend_count = graph_.record_capacity / (2 * steps);
-    }
-    return sum;
-  }
-
-  NodeId AddSlotRotation(NodeId operand, int64_t steps, const std::vector<Range>& ranges) {
-    return AddNode({.kind = NodeKind::kRotate,
-                    .terms = {{1, operand}},
-                    .steps = steps,
-                    .crosses_records = true,
-                    .ranges = ranges});
-  }
-
-  NodeId LowerBatchSum(NodeId operand) {
-    std::vector<Range> ranges = graph_.nodes[operand].ranges;
-    for (Range& range : ranges) {
-      const Range largest = range * static_cast<double>(circuit_.max_records);
-      const Interval known_answers = range.real * static_cast<double>(graph_.max_chunk_count);
-      range = {range.real.Join(largest.real), range.imaginary.Join(largest.imaginary)};
-      if (graph_.reserves_known_answer) range.imaginary = range.imaginary.Join(known_answers);
-    }
-    const auto capacity = static_cast<int64_t>(graph_.record_capacity);
-    if (capacity == 1) return AddUnaryNode(NodeKind::kSumChunks, operand, ranges);
-    const NodeId masked = AddUnaryNode(NodeKind::kMaskRecords, operand);
-    const NodeId sum = AddRecordSum(AddUnaryNode(NodeKind::kSumChunks, masked, ranges), ranges);
-    if (!HasArithmeticUse()) return sum;
-
-    // Later nodes rely on `ranges` in every slot, so copy the sum to all record indices.
-    const NodeId start = AddNode({.terms = {{1, sum}}, .starts_region = true});
-    const NodeId first = AddUnaryNode(NodeKind::kMaskRecords, start);
-    const NodeId copies = AddRecordSum(AddSlotRotation(first, 1 - capacity, ranges), ranges);
-    return AddNode({.terms = {{1, copies}}, .region = Region{start}});
+        {{1, sums_.AddPeriodSum(operand, 1)}}, PadConstants({-padding_sum}), rounding_error};
   }
 
   bool HasArithmeticUse() const {
@@ -489,9 +477,9 @@ class Lowering {
   WorkBudget& budget_;
   Graph graph_;
   size_t source_ = 0;
+  SumBuilder sums_{graph_, source_, budget_};
   // Per circuit node.
   std::vector<Expression> expressions_;
-  std::map<std::pair<NodeId, size_t>, NodeId> rotations_;
   // By circuit node, the matrix products that end with a sum over their period.
   std::map<size_t, ArgumentSum> matrix_sums_;
   size_t checked_node_count_ = 0;
@@ -513,6 +501,11 @@ bool CanPairElements(const FoldedCircuit& folded, size_t node_index) {
                     2 * node.length <= std::bit_ceil(input.length);
   }
   return reader_count == folded.use_counts[node_index];
+}
+
+bool CanFoldInput(const FoldedCircuit& folded, const Layout& layout, size_t node_index) {
+  return !folded.circuit.nodes[node_index].is_complex && folded.use_counts[node_index] > 0 &&
+         !(layout.pairs_elements && CanPairElements(folded, node_index));
 }
 
 absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, const Layout& layout,

@@ -85,18 +85,25 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
   // A result part may be twice as large, because results are not seeded.
   const uint64_t chunk_bytes = std::max(input_bytes, plan.is_per_batch() ? 0 : output_bytes / 2);
   plan.set_chunks_per_part(std::max<uint64_t>(1, kTargetPartBytes / chunk_bytes));
-  while (plan.has_coefficient_layout() && plan.chunks_per_part() > 1 &&
-         plan::GetTaskMemory(plan, {0}, plan.chunks_per_part()).GetMinBytes() >
-             plan::kMinTaskWorkspaceBytes) {
-    plan.set_chunks_per_part(plan.chunks_per_part() - 1);
-  }
-  const uint64_t capacity = plan::kMaxPartCount * plan.chunks_per_part() * plan.records_per_chunk();
-  plan.set_max_records(circuit.max_records == 0 ? capacity
-                                                : std::min(capacity, circuit.max_records));
+  plan.set_max_records(circuit.max_records == 0 ? UINT64_MAX : circuit.max_records);
+  // A coefficient plan has one stage, which a worker cannot split.
+  LimitPartWorkspace(plan.has_coefficient_layout() ? plan::kMinTaskWorkspaceBytes : UINT64_MAX,
+                     plan);
   return absl::OkStatus();
 }
 
 }  // namespace
+
+void LimitPartWorkspace(uint64_t max_task_bytes, v1::Plan& plan) {
+  const auto fits = [&](uint32_t chunk_count) {
+    return plan::GetUncutWorkspaceBytes(plan, chunk_count) <= max_task_bytes;
+  };
+  if (fits(1)) {
+    while (!fits(plan.chunks_per_part())) plan.set_chunks_per_part(plan.chunks_per_part() - 1);
+  }
+  plan.set_max_records(std::min<uint64_t>(
+      plan.max_records(), plan::kMaxPartCount * plan.chunks_per_part() * plan.records_per_chunk()));
+}
 
 void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
   DescribeShape(node, input);
@@ -163,8 +170,11 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
     DescribeInputColumns(circuit.nodes[index], input);
     input.set_period(graph.nodes[index].period);
     input.set_has_paired_elements(graph.nodes[index].has_paired_elements);
-    const std::vector<double>& factors = folded.packing_factors[index];
-    input.mutable_packing_factors()->Add(factors.begin(), factors.end());
+    const bool is_folded = graph.nodes[index].is_folded;
+    if (is_folded) input.mutable_compact_format()->set_is_folded(true);
+    for (const double factor : folded.packing_factors[index]) {
+      input.add_packing_factors(is_folded ? factor / 2 : factor);
+    }
   }
   for (size_t index = 0; index < circuit.outputs.size(); ++index) {
     const CircuitNode& node = circuit.nodes[circuit.outputs[index]];

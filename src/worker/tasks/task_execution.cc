@@ -123,7 +123,8 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   for (uint32_t offset = 0; offset < chunks.size(); ++offset) {
     const uint32_t index = chunk_index_ + offset;
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
-    chunks[offset] = {&chunk_values_[index], GetChunkRecordCount(index)};
+    chunks[offset] = {&chunk_values_[index], GetChunkRecordCount(index),
+                      task_.header().record_count()};
   }
   return chunks;
 }

@@ -33,6 +33,7 @@ from keylease.errors import (
 from keylease.estimators import convert_sklearn
 from keylease.functions import exp, log, relu, sigmoid, softmax, sqrt, tanh
 from keylease.inputs import Input
+from keylease.onnx_models import convert_onnx
 from keylease.result import Result
 from keylease.scorer import Scorer
 from keylease.seal import SealSecret
@@ -77,6 +78,7 @@ __all__ = [
     "Value",
     "VerificationFailedError",
     "__version__",
+    "convert_onnx",
     "convert_sklearn",
     "exp",
     "log",

@@ -253,6 +253,8 @@ def _shape_matrix(array: Numbers, layout: ValueLayout, description: str) -> Floa
     length = _count_columns(layout)
     if array.ndim <= 1:
         array = array.reshape(-1, 1) if length == 1 else array.reshape(1, array.size)
+    elif array.ndim > 2 and math.prod(array.shape[1:]) == length:
+        array = array.reshape(-1, length)
     if array.dtype.kind == "c" and not layout.is_complex:
         raise InvalidInputError(f"{description} is real, but got complex numbers")
     if array.ndim == 2 and layout.is_complex and array.shape[1] == length:

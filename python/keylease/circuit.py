@@ -129,21 +129,25 @@ def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, object]:
     names |= {node: node.fields["name"] for node in inputs}
     reserved_names = set(names.values())
     numbers = itertools.count(1)
+    descriptions = []
+    # An expression that is written twice is computed once.
+    names_by_expression: dict[str, object] = {}
     for node in nodes:
-        candidates = (f"{node.operation}_{number}" for number in numbers)
+        if node.operation == "input":
+            continue
+        operand_names = [names[operand] for operand in node.operands]
+        description = {"op": node.operation, "inputs": operand_names, **node.fields}
+        expression = json.dumps(description)
+        if node not in names and expression in names_by_expression:
+            names[node] = names_by_expression[expression]
+            continue
         if node not in names:
+            candidates = (f"{node.operation}_{number}" for number in numbers)
             names[node] = next(name for name in candidates if name not in reserved_names)
+        names_by_expression.setdefault(expression, names[node])
+        descriptions.append({"name": names[node], **description})
     return {
         "inputs": [node.fields for node in inputs],
-        "nodes": [
-            {
-                "name": names[node],
-                "op": node.operation,
-                "inputs": [names[operand] for operand in node.operands],
-                **node.fields,
-            }
-            for node in nodes
-            if node.operation != "input"
-        ],
+        "nodes": descriptions,
         "outputs": list(outputs),
     }

@@ -63,13 +63,17 @@ class Input(Value):
         fields = {"name": name, "length": length, "min": lower.tolist(), "max": upper.tolist()}
         if names is not None:
             fields["columns"] = list(names)
-        if resolution is not None:
-            resolutions = convert_constant(resolution, "resolution", columns=names)
-            fields["resolution"] = resolutions.align(element_names).tolist()
+        steps = convert_constant(
+            0 if resolution is None else resolution, "resolution", columns=names
+        )
+        self.resolution = steps.align(element_names)
+        if self.resolution.any():
+            fields["resolution"] = self.resolution.tolist()
         if is_complex:
             fields["type"] = "complex"
         super().__init__(Node("input", (), length, fields, element_names))
         self.name = name
+        self.columns = names
         self.fields = fields
         self.minimum = lower
         self.maximum = upper

@@ -63,11 +63,10 @@ def test_binary_classifier_gives_the_probability_of_the_second_class():
     assert_converts(model, "probability", model.predict_proba(FEATURES)[:, 1])
 
 
-def test_multiclass_classifier_gives_logits_on_request():
+def test_multiclass_classifier_gives_probabilities_or_logits():
     model = make_pipeline(StandardScaler(), LogisticRegression()).fit(FEATURES, CLASSES)
     assert_converts(model, "logit", model.decision_function(FEATURES), logits=True)
-    with pytest.raises(keylease.InvalidCircuitError, match="3 classes"):
-        keylease.convert_sklearn(model, "model", samples=FEATURES)
+    assert_converts(model, "probability", model.predict_proba(FEATURES))
 
 
 def test_ranges_from_the_caller():

@@ -1,0 +1,1 @@
+"""Conversion of fitted models to circuits."""

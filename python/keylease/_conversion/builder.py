@@ -1,0 +1,204 @@
+"""Builds a circuit from features. Consecutive linear steps fold into one matrix product."""
+
+import functools
+import json
+import operator
+import warnings
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from keylease._conversion.columns import Columns
+from keylease._conversion.features import ColumnFeature, Combination, Feature, Scaling, is_nan
+from keylease._conversion.model_input import Element, ModelInput
+from keylease._numbers import Floats
+from keylease.circuit import Circuit
+from keylease.errors import InvalidCircuitError
+from keylease.functions import sigmoid, softmax
+from keylease.values import Node, Value
+
+Features = Sequence[Feature]
+# Takes all columns of some records. Returns each output, with one row per record.
+Reference = Callable[[list[list[Any]]], Sequence[Any]]
+
+# The least and the greatest fraction of `max_error` that is charged for the conversion.
+_MIN_SOURCE_ERROR_FRACTION = 0.001
+_MAX_SOURCE_ERROR_FRACTION = 0.5
+# Rounding errors partly cancel in the check records, but can add up in others.
+_DEVIATION_FACTOR = 4
+_CHECK_RECORD_COUNT = 128
+
+
+class CircuitBuilder:
+    """Turns features into encrypted values and back. `build` ends its use."""
+
+    def __init__(self, columns: Columns) -> None:
+        self.input = ModelInput(columns)
+        self._input_node = Node("input", (), 0)
+        # The matrix entries whose column is an element's provisional index.
+        self._input_entries: list[list[Any]] = []
+        self._combinations: dict[ColumnFeature, Combination] = {}
+        self._values: dict[tuple[Feature, ...], Value] = {}
+
+    def list_columns(self) -> list[ColumnFeature]:
+        return list(map(ColumnFeature, range(self.input.columns.count)))
+
+    def read_element(self, element: Element) -> Combination:
+        return Combination({(self._input_node, self.input.add_element(element)): 1})
+
+    def combine(
+        self, features: Iterable[Feature], weights: Iterable[float], bias: float = 0
+    ) -> Combination:
+        """Return `bias` plus the weighted sum of `features`."""
+        sums: dict[tuple[Node, int], float] = {}
+        bias = float(bias)
+        for feature, weight in zip(features, map(float, weights), strict=True):
+            combination = self._linearize(feature)
+            bias += weight * combination.bias
+            for term, factor in combination.weights.items() if weight else ():
+                sums[term] = sums.get(term, 0) + weight * factor
+        return Combination(sums, bias)
+
+    def apply_affine(self, features: Features, weights: Any, bias: Any = 0) -> list[Combination]:
+        matrix = np.atleast_2d(weights.toarray() if hasattr(weights, "toarray") else weights)
+        offsets = np.broadcast_to(np.ravel(bias), len(matrix))
+        return [self.combine(features, *row) for row in zip(matrix, offsets, strict=True)]
+
+    def scale(self, feature: Feature, scaling: Scaling) -> Feature:
+        weight, bias = scaling.get_weight_and_bias()
+        if isinstance(feature, ColumnFeature) and weight > 0:
+            return feature.scale(scaling)
+        return self.combine([feature], [weight], bias)
+
+    def apply(self, function: Callable[..., Value], *operands: Features) -> list[Combination]:
+        """Return the elements of `function`'s result, which is computed under encryption."""
+        node = function(*map(self.encrypt, operands)).node
+        return [Combination({(node, index): 1}) for index in range(node.length)]
+
+    def apply_softmax(self, logits: Features) -> list[Combination]:
+        if len(logits) != 2:
+            return self.apply(softmax, logits)
+        return self.add_complement(*self.apply(sigmoid, [self.combine(logits, [-1, 1])]))
+
+    def add_complement(self, probability: Feature) -> list[Combination]:
+        """Return the probabilities of two classes, from that of the second."""
+        return self.apply_affine([probability], [[-1], [1]], [1, 0])
+
+    def normalize(self, weights: Features) -> Features:
+        """Divide positive `weights` by their sum."""
+        total = self.combine(weights, [1] * len(weights))
+        nodes = {node for (node, _), weight in total.weights.items() if weight}
+        is_softmax = [node.operation for node in nodes] == ["softmax"]
+        if (is_softmax and self.encrypt(weights).node in nodes) or (not nodes and total.bias == 1):
+            return weights
+        return self.apply(operator.truediv, weights, [total])
+
+    def encrypt(self, features: Features) -> Value:
+        """Return one encrypted vector of `features`."""
+        key = tuple(features)
+        if key not in self._values:
+            self._values[key] = self._emit_affine_map(list(map(self._linearize, features)))
+        return self._values[key]
+
+    def build(
+        self,
+        name: str,
+        outputs: Mapping[str, Value],
+        reference: Reference,
+        max_error: float,
+        final_outputs: Mapping[str, Value] | None = None,
+    ) -> Circuit:
+        """Return the circuit, whose stated bound includes its deviation from `reference`.
+
+        `final_outputs`, which `outputs` are computed from, replace those after the comparison.
+        """
+        fields, final_indexes = self.input.declare()
+        if not final_indexes:
+            raise InvalidCircuitError("the model is a constant: it reads no column")
+        self._input_node.fields.update(fields)
+        for entry in self._input_entries:
+            entry[1] = final_indexes[entry[1]]
+        circuit = Circuit.from_outputs(name, outputs, max_error=max_error)
+        deviation = self._measure_deviation(circuit, reference)
+        source_error = max(_DEVIATION_FACTOR * deviation, _MIN_SOURCE_ERROR_FRACTION * max_error)
+        if not _DEVIATION_FACTOR * deviation <= _MAX_SOURCE_ERROR_FRACTION * max_error:
+            raise InvalidCircuitError(
+                f"the circuit differs from the model by {deviation:.3g}, which is too much for "
+                f"max_error {max_error}"
+            )
+        if final_outputs is not None:
+            circuit = Circuit.from_outputs(name, final_outputs, max_error=max_error)
+        return Circuit(json.dumps(json.loads(circuit.json_text) | {"source_error": source_error}))
+
+    def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:
+        bias = [combination.bias for combination in combinations]
+        entries: dict[Node, list[list[Any]]] = {}
+        for row, combination in enumerate(combinations):
+            for (node, column), weight in combination.weights.items():
+                if weight:
+                    entries.setdefault(node, []).append([row, column, weight])
+        self._input_entries += entries.get(self._input_node, [])
+        terms: list[Value] = []
+        for node, node_entries in (entries or {self._input_node: []}).items():
+            fields: dict[str, object] = {"row_count": len(bias), "entries": node_entries}
+            if not terms and any(bias):
+                fields["bias"] = bias
+            is_identity = (
+                node.length == len(bias)
+                and "bias" not in fields
+                and node_entries == [[index, index, 1] for index in range(len(bias))]
+            )
+            terms.append(Value(node if is_identity else Node("affine", (node,), len(bias), fields)))
+        return functools.reduce(operator.add, terms)
+
+    def _measure_deviation(self, circuit: Circuit, reference: Reference) -> float:
+        columns = self.input.make_check_records(_CHECK_RECORD_COUNT)
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            expected_outputs = reference(columns)
+        records = np.array([columns[index] for index in self.input.list_record_columns()], object)
+        deviations: list[Floats] = []
+        for actual, output in zip(
+            circuit.evaluate(records.T).values(), expected_outputs, strict=True
+        ):
+            expected = np.asarray(output, np.float64).reshape(len(actual), -1)
+            # Of two classes, the circuit has only the second one's probability.
+            is_binary = (actual.shape[1], expected.shape[1]) == (1, 2)
+            if not is_binary and actual.shape != expected.shape:
+                raise InvalidCircuitError(
+                    f"the model has {expected.shape[1]} outputs, expected {actual.shape[1]}"
+                )
+            deviations.append(actual - (expected[:, 1:] if is_binary else expected))
+        return float(np.abs(np.hstack(deviations)).max())
+
+    def _linearize(self, feature: Feature) -> Combination:
+        if isinstance(feature, Combination):
+            return feature
+        if feature not in self._combinations:
+            weight, bias = feature.get_weight_and_bias()
+            element = self.read_element(_describe_element(feature, weight, bias))
+            self._combinations[feature] = self.combine([element], [weight], bias)
+        return self._combinations[feature]
+
+
+def _describe_element(feature: ColumnFeature, weight: float, bias: float) -> Element:
+    """Return the element e for which the feature is `weight * e + bias`."""
+    if isinstance(feature.missing, str) or isinstance(feature.missing_marker, str):
+        raise InvalidCircuitError(f"column {feature.column_index} has text, but no encoder")
+    missing = None if is_nan(feature.missing) else feature.missing
+    if not feature.codes:
+        missing = None if missing is None else (missing - bias) / weight
+        return Element(feature.column_index, missing, feature.missing_marker)
+    codes = {category: code for category, code in feature.codes.items() if not is_nan(code)}
+    unknown = None if is_nan(feature.unknown) else feature.unknown
+    return Element(
+        feature.column_index, missing, None, tuple(codes), tuple(codes.values()), unknown
+    )
+
+
+def remove_link(probabilities: Value) -> Value:
+    """Return the argument of the sigmoid or softmax that gives `probabilities`."""
+    if probabilities.node.operation not in ("sigmoid", "softmax"):
+        raise InvalidCircuitError("logits=True, but the model ends in no sigmoid or softmax")
+    return Value(probabilities.node.operands[0])

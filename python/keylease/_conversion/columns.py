@@ -1,0 +1,80 @@
+"""The columns that a model reads, and their ranges."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from keylease._constants import convert_constant
+from keylease._numbers import Floats, convert_numbers, is_plain_array
+from keylease._records import Records, check_positional_labels
+from keylease._tables import match_columns, open_matrix, open_table
+from keylease.errors import InvalidCircuitError
+from keylease.values import ConstantLike
+
+_RANGE_REQUEST = "pass either samples, or both minimum and maximum"
+
+
+@dataclass(frozen=True)
+class Columns:
+    """The columns that a model was fitted on, and the caller's description of their values.
+
+    Attributes:
+        names: None if they are matched by position.
+    """
+
+    count: int
+    names: Sequence[str] | None
+    samples: "Records | None"
+    margin: float
+    minimum: "ConstantLike | None"
+    maximum: "ConstantLike | None"
+
+    def __post_init__(self) -> None:
+        has_bounds = [self.minimum is not None, self.maximum is not None]
+        if any(has_bounds) and (self.samples is not None or not all(has_bounds)):
+            raise InvalidCircuitError(_RANGE_REQUEST)
+
+    def read_samples(self, indexes: Sequence[int]) -> Floats:
+        """Return these columns of the samples. The other columns need not be numbers."""
+        table = open_table(self.samples, "samples")
+        if table is None:
+            if not is_plain_array(self.samples) or np.asarray(self.samples).dtype.kind not in "OU":
+                matrix = np.atleast_1d(convert_numbers(self.samples, "samples"))
+                matrix = matrix.reshape(len(matrix), -1) if matrix.ndim > 2 else matrix
+                self._check_count(matrix.shape[-1])
+                return matrix[..., indexes]
+            table = open_matrix(self.samples, self.count, "samples")
+        elif self.names is not None:
+            names = self.get_names(indexes) or ()
+            return table.read_columns(match_columns(names, table.column_labels, "samples"))
+        self._check_count(len(table.column_labels))
+        check_positional_labels({"samples": table.column_labels})
+        return table.read_columns(indexes)
+
+    def read_bounds(self, indexes: Sequence[int]) -> tuple[Floats, Floats]:
+        """Return the caller's minimum and maximum of these columns."""
+        if self.minimum is None or self.maximum is None:
+            raise InvalidCircuitError(_RANGE_REQUEST)
+        return (
+            self._read_bound(self.minimum, "minimum", indexes),
+            self._read_bound(self.maximum, "maximum", indexes),
+        )
+
+    def get_names(self, indexes: Sequence[int]) -> list[str] | None:
+        return None if self.names is None else [self.names[index] for index in indexes]
+
+    def _read_bound(self, source: ConstantLike, description: str, indexes: Sequence[int]) -> Floats:
+        names = self.get_names(indexes)
+        constant = convert_constant(source, description, columns=names)
+        bound = constant.align(names)
+        if constant.get_names(-1) is None and bound.size != 1:
+            self._check_count(bound.size)
+            return bound[indexes]
+        return np.broadcast_to(bound, len(indexes))
+
+    def _check_count(self, column_count: int) -> None:
+        if column_count != self.count:
+            raise InvalidCircuitError(
+                f"the ranges have {column_count} columns, expected {self.count}"
+            )

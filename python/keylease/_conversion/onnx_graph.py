@@ -1,0 +1,219 @@
+"""Evaluates an ONNX graph on features, and on numbers as the reference for its circuit."""
+
+import importlib.util
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import onnx
+from onnx.reference import ReferenceEvaluator
+
+from keylease._conversion.builder import CircuitBuilder, Features
+from keylease._conversion.features import TO_FLOAT32, Combination
+from keylease._conversion.onnx_ml_operators import ML_OPERATORS
+from keylease._conversion.onnx_operators import (
+    OPERATORS,
+    Tensor,
+    has_features,
+    list_features,
+    make_tensor,
+)
+from keylease.errors import InvalidCircuitError
+
+# These only rearrange elements, so ONNX's own implementation can run them on indexes.
+_SELECTIONS = (
+    "ArrayFeatureExtractor",
+    "Concat",
+    "Expand",
+    "Flatten",
+    "Gather",
+    "Identity",
+    "Pad",
+    "Reshape",
+    "Slice",
+    "Split",
+    "Squeeze",
+    "Transpose",
+    "Unsqueeze",
+)
+_LINKS = ("LogSoftmax", "Sigmoid", "Softmax")
+_REAL_TYPES = (onnx.TensorProto.FLOAT, onnx.TensorProto.DOUBLE)
+
+
+class OnnxGraph:
+    """The part of a model that gives its real-valued outputs. Class labels are left out.
+
+    Attributes:
+        input_sizes: By name, the elements in one record of each input.
+        output_names: Of those outputs, or of the tensors that a ZipMap makes them from.
+        is_classifier: Whether the model also has an output of labels.
+    """
+
+    def __init__(self, model: Any, omits_link: bool) -> None:
+        """With `omits_link`, the outputs precede a network's final sigmoid or softmax."""
+        graph = model.graph
+        self._model = model
+        self._constants = {
+            item.name: onnx.numpy_helper.to_array(item) for item in graph.initializer
+        }
+        self._inputs = [item for item in graph.input if item.name not in self._constants]
+        self._shapes = {item.name: _get_record_shape(item) for item in self._inputs}
+        # PyTorch exports the size of its example batch unless it is declared dynamic.
+        self._batch_size = self._inputs[0].type.tensor_type.shape.dim[0].dim_value
+        self.input_sizes = {name: math.prod(shape) for name, shape in self._shapes.items()}
+        maps = {node.output[0]: node.input[0] for node in graph.node if node.op_type == "ZipMap"}
+        self.output_names = [
+            maps.get(item.name, item.name)
+            for item in graph.output
+            if item.name in maps or item.type.tensor_type.elem_type in _REAL_TYPES
+        ]
+        if not self.output_names:
+            raise InvalidCircuitError("the model has no output of real numbers, only labels")
+        self.is_classifier = len(self.output_names) == 1 < len(graph.output)
+        if omits_link and not self.is_classifier:
+            links = {node.output[0]: node.input[0] for node in graph.node if node.op_type in _LINKS}
+            self.output_names = [links.get(name, name) for name in self.output_names]
+        self._nodes: list[Any] = []
+        needed_names = set(self.output_names)
+        for node in reversed(graph.node):
+            if needed_names.intersection(node.output):
+                self._nodes.insert(0, node)
+                needed_names.update(node.input)
+
+    def convert(self, builder: CircuitBuilder) -> list[Features]:
+        """Return the features of each output."""
+        tensors: dict[str, Any] = {"": None, **self._constants}
+        columns = iter(builder.list_columns())
+        for item in self._inputs:
+            features = [next(columns) for _ in range(self.input_sizes[item.name])]
+            if item.type.tensor_type.elem_type == onnx.TensorProto.FLOAT:
+                features = [feature.scale(TO_FLOAT32) for feature in features]
+            elif item.type.tensor_type.elem_type not in (*_REAL_TYPES, onnx.TensorProto.STRING):
+                builder.input.integer_columns.update(feature.column_index for feature in features)
+            tensors[item.name] = make_tensor(features, (1, *self._shapes[item.name]))
+        for node in self._nodes:
+            try:
+                outputs = self._convert_node(
+                    builder, node, [_get_tensor(tensors, name) for name in node.input]
+                )
+            except InvalidCircuitError as error:
+                raise InvalidCircuitError(
+                    f"cannot convert ONNX operator {node.op_type} of node {node.name!r}: {error}"
+                ) from None
+            tensors |= outputs
+        return [list_features(tensors[name]) for name in self.output_names]
+
+    def run(self, columns: list[list[Any]]) -> list[Any]:
+        """Return each output for the records of `columns`, from ONNX Runtime if it is installed."""
+        model = onnx.ModelProto()
+        model.CopyFrom(self._model)
+        del model.graph.node[:], model.graph.output[:]
+        model.graph.node.extend(self._nodes)
+        model.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, self.output_names))
+        session = _open_session(model)
+        record_count = len(columns[0])
+        batch_size = self._batch_size or record_count
+        cells = np.array(columns, object).T
+        batches = []
+        for start in range(0, record_count, batch_size):
+            rows = cells[np.arange(start, start + batch_size) % record_count]
+            parts = np.split(rows, np.cumsum(list(self.input_sizes.values()))[:-1], axis=1)
+            feeds = {
+                item.name: part.astype(
+                    onnx.helper.tensor_dtype_to_np_dtype(item.type.tensor_type.elem_type)
+                ).reshape(batch_size, *self._shapes[item.name])
+                for item, part in zip(self._inputs, parts, strict=True)
+            }
+            batches.append(
+                [np.reshape(output, (batch_size, -1)) for output in session.run(None, feeds)]
+            )
+        return [np.vstack(outputs)[:record_count] for outputs in zip(*batches, strict=True)]
+
+    def _convert_node(
+        self, builder: CircuitBuilder, node: Any, inputs: list[Any]
+    ) -> dict[str, Tensor]:
+        if node.domain not in ("", "ai.onnx", "ai.onnx.ml"):
+            raise InvalidCircuitError(f"its domain {node.domain} is not supported")
+        if node.op_type == "Shape":
+            inputs = [np.zeros(inputs[0].shape)]
+        if not any(map(has_features, inputs)):
+            return self._run_node(node, inputs)
+        if node.op_type in _SELECTIONS:
+            return self._select_features(node, inputs)
+        convert = (ML_OPERATORS if node.domain == "ai.onnx.ml" else OPERATORS).get(node.op_type)
+        if convert is None:
+            raise InvalidCircuitError("it is not among those that docs/models.md lists")
+        attributes = {
+            item.name: _decode(onnx.helper.get_attribute_value(item)) for item in node.attribute
+        }
+        output_index = 1 if node.op_type.endswith("Classifier") else 0
+        return {node.output[output_index]: convert(builder, attributes, *inputs)}
+
+    def _select_features(self, node: Any, inputs: list[Any]) -> dict[str, Tensor]:
+        data_count = len(inputs) if node.op_type == "Concat" else 1
+        data, options = inputs[:data_count], inputs[data_count:]
+        if any(map(has_features, options)):
+            raise InvalidCircuitError("its indexes must be constant")
+        if node.op_type == "Pad" and len(options) > 1 and np.any(options[1]):
+            raise InvalidCircuitError("its constant_value must be zero")
+        if node.op_type == "Reshape" and options[0][0] == self._batch_size:
+            options = [np.array([1, *options[0][1:]])]
+        # Index 0 is what Pad inserts.
+        features = [
+            Combination({}),
+            *(feature for tensor in data for feature in list_features(tensor)),
+        ]
+        starts = np.cumsum([1] + [tensor.size for tensor in data])
+        indexes = [
+            start + np.arange(tensor.size, dtype=np.float64).reshape(tensor.shape)
+            for start, tensor in zip(starts, data, strict=False)
+        ]
+        table = make_tensor(features, [-1])
+        outputs = self._run_node(node, [*indexes, *options])
+        return {name: np.asarray(table[output.astype(int)]) for name, output in outputs.items()}
+
+    def _run_node(self, node: Any, inputs: Sequence[Any]) -> dict[str, Tensor]:
+        opsets = {item.domain: item.version for item in self._model.opset_import}
+        feeds = {name: tensor for name, tensor in zip(node.input, inputs, strict=True) if name}
+        describe = onnx.helper.make_empty_tensor_value_info
+        graph = onnx.helper.make_graph(
+            [node], "node", list(map(describe, feeds)), list(map(describe, node.output))
+        )
+        outputs = ReferenceEvaluator(graph, opsets).run(None, feeds)
+        return dict(zip(node.output, outputs, strict=True))
+
+
+def _get_record_shape(item: Any) -> list[int]:
+    shape = [dimension.dim_value for dimension in item.type.tensor_type.shape.dim]
+    if not shape or not all(shape[1:]):
+        raise InvalidCircuitError(
+            f"input {item.name!r} must have a batch dimension, followed by fixed sizes"
+        )
+    return shape[1:]
+
+
+def _get_tensor(tensors: dict[str, Any], name: str) -> Any:
+    if name not in tensors:
+        raise InvalidCircuitError(f"its input {name!r} holds labels or indexes")
+    return tensors[name]
+
+
+def _decode(value: Any) -> Any:
+    if isinstance(value, list):
+        return list(map(_decode, value))
+    if isinstance(value, onnx.TensorProto):
+        return onnx.numpy_helper.to_array(value)
+    return value.decode() if isinstance(value, bytes) else value
+
+
+def _open_session(model: Any) -> Any:
+    if importlib.util.find_spec("onnxruntime") is None:
+        return ReferenceEvaluator(model)
+    import onnxruntime
+
+    options = onnxruntime.SessionOptions()
+    options.log_severity_level, options.intra_op_num_threads = 3, 1
+    return onnxruntime.InferenceSession(
+        model.SerializeToString(), options, ["CPUExecutionProvider"]
+    )

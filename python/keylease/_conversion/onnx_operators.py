@@ -1,0 +1,318 @@
+"""The ONNX operators of neural networks, on arrays of features with a batch size of 1."""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from keylease._conversion.builder import CircuitBuilder
+from keylease._conversion.features import TO_FLOAT32, ColumnFeature, Combination, Feature, Scaling
+from keylease.errors import InvalidCircuitError
+from keylease.functions import exp, log, relu, sigmoid, sqrt, tanh
+from keylease.values import Value
+
+# Constants, or features if its dtype is object.
+Tensor = NDArray[Any]
+Attributes = dict[str, Any]
+# Takes the builder, the attributes and the inputs. An omitted input is None.
+Operator = Callable[..., Tensor]
+
+
+def has_features(tensor: object) -> bool:
+    return (
+        isinstance(tensor, np.ndarray)
+        and tensor.dtype == object
+        and any(isinstance(item, ColumnFeature | Combination) for item in tensor.flat)
+    )
+
+
+def make_tensor(features: Sequence[Feature], shape: Sequence[int] = (1, -1)) -> Tensor:
+    return np.fromiter(features, object, len(features)).reshape(shape)
+
+
+def list_features(tensor: Tensor) -> list[Feature]:
+    if has_features(tensor):
+        return list(tensor.flat)
+    return [Combination({}, float(number)) for number in tensor.flat]
+
+
+def get_constant(tensor: Tensor, description: str) -> Tensor:
+    if has_features(tensor):
+        raise InvalidCircuitError(f"{description} must be constant")
+    return tensor
+
+
+def apply_scalings(builder: CircuitBuilder, tensor: Tensor, **fields: Any) -> Tensor:
+    """Scale each element by the `Scaling` of its `fields`, which are broadcast."""
+    tensor, *arrays = np.broadcast_arrays(tensor, *fields.values())
+    dtype = np.float32 if arrays[0].dtype == np.float32 else np.float64
+    scaled = [
+        builder.scale(
+            feature, Scaling(**dict(zip(fields, map(float, numbers), strict=True)), dtype=dtype)
+        )
+        for feature, *numbers in zip(tensor.flat, *(array.flat for array in arrays), strict=True)
+    ]
+    return make_tensor(scaled, tensor.shape)
+
+
+def _map_tensors(builder: CircuitBuilder, function: Callable[..., Any], *tensors: Tensor) -> Tensor:
+    """Apply an element-wise `function` under encryption. Constant operands stay constants."""
+    arrays = np.broadcast_arrays(*tensors)
+    is_encrypted = list(map(has_features, arrays))
+
+    def call_function(*values: Value) -> Any:
+        remaining = iter(values)
+        return function(
+            *(
+                next(remaining) if encrypted else array.ravel()
+                for array, encrypted in zip(arrays, is_encrypted, strict=True)
+            )
+        )
+
+    operands = [list_features(array) for array in arrays if has_features(array)]
+    return make_tensor(builder.apply(call_function, *operands), arrays[0].shape)
+
+
+def _make_elementwise(function: Callable[..., Any]) -> Operator:
+    return lambda builder, _attributes, *tensors: _map_tensors(builder, function, *tensors)
+
+
+def _add(builder: CircuitBuilder, _attributes: Attributes, left: Tensor, right: Tensor) -> Tensor:
+    if not has_features(left):
+        left, right = right, left
+    if not has_features(right):
+        return apply_scalings(builder, left, offset=right)
+    left, right = np.broadcast_arrays(left, right)
+    sums = [builder.combine(pair, [1, 1]) for pair in zip(left.flat, right.flat, strict=True)]
+    return make_tensor(sums, left.shape)
+
+
+def _subtract(
+    builder: CircuitBuilder, attributes: Attributes, left: Tensor, right: Tensor
+) -> Tensor:
+    negated = apply_scalings(builder, right, factor=-1) if has_features(right) else -right
+    return _add(builder, attributes, left, negated)
+
+
+def _multiply(
+    builder: CircuitBuilder, _attributes: Attributes, left: Tensor, right: Tensor
+) -> Tensor:
+    if not has_features(left):
+        left, right = right, left
+    if has_features(right):
+        return _map_tensors(builder, operator.mul, left, right)
+    return apply_scalings(builder, left, factor=right)
+
+
+def _divide(
+    builder: CircuitBuilder, _attributes: Attributes, left: Tensor, right: Tensor
+) -> Tensor:
+    if has_features(right):
+        return _map_tensors(builder, np.divide, left, right)
+    if not right.all():
+        raise InvalidCircuitError("the divisor contains zero")
+    return apply_scalings(builder, left, divisor=right)
+
+
+def _raise_to_power(
+    builder: CircuitBuilder, _attributes: Attributes, base: Tensor, exponent: Tensor
+) -> Tensor:
+    if get_constant(exponent, "the exponent").size != 1:
+        raise InvalidCircuitError("the exponent must be one number")
+    return _map_tensors(builder, lambda value: value ** exponent.item(), base)
+
+
+def _clip(
+    builder: CircuitBuilder, attributes: Attributes, tensor: Tensor, *bounds: Tensor | None
+) -> Tensor:
+    lower, upper, *_ = (*bounds, None, None) if bounds else map(attributes.get, ("min", "max"))
+    return _map_tensors(builder, lambda value: np.clip(value, lower, upper), tensor)
+
+
+def _apply_leaky_relu(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    slope = attributes.get("alpha", 0.01)
+    return _map_tensors(builder, lambda value: slope * value + (1 - slope) * relu(value), tensor)
+
+
+def _apply_softmax(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    if tensor.shape[attributes.get("axis", -1)] != tensor.size:
+        raise InvalidCircuitError("it must cover all of a record's elements")
+    return make_tensor(builder.apply_softmax(list_features(tensor)), tensor.shape)
+
+
+def _cast(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    """Any other cast must leave the values unchanged, which the check of the circuit shows."""
+    if attributes["to"] != 1:
+        return tensor
+    return make_tensor(
+        [builder.scale(feature, TO_FLOAT32) for feature in tensor.flat], tensor.shape
+    )
+
+
+def _multiply_matrices(
+    builder: CircuitBuilder, _attributes: Attributes, left: Tensor, right: Tensor
+) -> Tensor:
+    weights = get_constant(right, "the second operand")
+    if weights.ndim > 2:
+        raise InvalidCircuitError("the second operand has more than two dimensions")
+    rows = left.reshape(-1, left.shape[-1])
+    features = [feature for row in rows for feature in builder.apply_affine(list(row), weights.T)]
+    return make_tensor(features, (*left.shape[:-1], *weights.shape[1:]))
+
+
+def _apply_gemm(
+    builder: CircuitBuilder,
+    attributes: Attributes,
+    left: Tensor,
+    right: Tensor,
+    bias: Tensor | None = None,
+) -> Tensor:
+    weights = attributes.get("alpha", 1) * get_constant(right, "the second operand").astype(float)
+    product = _multiply_matrices(
+        builder,
+        attributes,
+        left.T if attributes.get("transA") else left,
+        weights.T if attributes.get("transB") else weights,
+    )
+    if bias is None:
+        return product
+    return _add(builder, attributes, product, attributes.get("beta", 1) * get_constant(bias, "C"))
+
+
+def _normalize_batch(
+    builder: CircuitBuilder, attributes: Attributes, tensor: Tensor, *statistics: Tensor
+) -> Tensor:
+    if attributes.get("training_mode"):
+        raise InvalidCircuitError("the model was exported in training mode; call its eval() first")
+    shape = (-1, *[1] * (tensor.ndim - 2))
+    factor, offset, mean, variance = (array.astype(float).reshape(shape) for array in statistics)
+    deviation = np.sqrt(variance + attributes.get("epsilon", 1e-5))
+    return apply_scalings(
+        builder, tensor, shift=mean, divisor=deviation, factor=factor, offset=offset
+    )
+
+
+def _list_windows(tensor: Tensor, attributes: Attributes, kernel_shape: Sequence[int]) -> Tensor:
+    """Return flat indexes into `tensor`, by channel, output position and kernel element.
+
+    Padding has the index -1.
+    """
+    rank = len(kernel_shape)
+    if attributes.get("ceil_mode"):
+        raise InvalidCircuitError("ceil_mode is not supported")
+    dilations, strides = (attributes.get(name, [1] * rank) for name in ("dilations", "strides"))
+    spans = [(size - 1) * step + 1 for size, step in zip(kernel_shape, dilations, strict=True)]
+    pads = attributes.get("pads", [0] * 2 * rank)
+    if (mode := attributes.get("auto_pad", "")).startswith("SAME"):
+        totals = np.maximum(np.array(spans) - 1 - (np.array(tensor.shape[2:]) - 1) % strides, 0)
+        leading = totals // 2 if mode == "SAME_UPPER" else totals - totals // 2
+        pads = [*leading, *(totals - leading)]
+    indexes = np.pad(
+        np.arange(tensor.size).reshape(tensor.shape[1:]),
+        [(0, 0), *zip(pads[:rank], pads[rank:], strict=True)],
+        constant_values=-1,
+    )
+    windows = sliding_window_view(indexes, spans, tuple(range(1, rank + 1)))
+    steps = [1, *strides, *dilations]
+    windows = windows[tuple(slice(None, None, step) for step in steps)]
+    return windows.reshape(*windows.shape[: rank + 1], -1)
+
+
+def _convolve(
+    builder: CircuitBuilder,
+    attributes: Attributes,
+    tensor: Tensor,
+    kernels: Tensor,
+    bias: Tensor | None = None,
+) -> Tensor:
+    windows = _list_windows(tensor, attributes, get_constant(kernels, "the kernel").shape[2:])
+    padded = np.append(tensor, make_tensor([Combination({})]))
+    groups = np.split(windows, attributes.get("group", 1))
+    outputs = []
+    for channel, kernel in enumerate(kernels):
+        group = np.moveaxis(groups[channel * len(groups) // len(kernels)], 0, -2)
+        offset = 0 if bias is None else get_constant(bias, "the bias")[channel]
+        outputs += [
+            builder.combine(padded[window], kernel.flat, offset)
+            for window in group.reshape(-1, kernel.size)
+        ]
+    return make_tensor(outputs, (1, len(kernels), *windows.shape[1:-1]))
+
+
+def _pool_average(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    windows = _list_windows(tensor, attributes, attributes.get("kernel_shape", tensor.shape[2:]))
+    outputs = []
+    for window in windows.reshape(-1, windows.shape[-1]):
+        features = tensor.ravel()[window[window >= 0]]
+        count = len(window) if attributes.get("count_include_pad") else len(features)
+        outputs.append(builder.combine(features, [1 / count] * len(features)))
+    return make_tensor(outputs, (1, *windows.shape[:-1]))
+
+
+def _pool_maximum(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    windows = _list_windows(tensor, attributes, attributes.get("kernel_shape", tensor.shape[2:]))
+    # Padding repeats an element of its window.
+    candidates = tensor.ravel()[np.where(windows >= 0, windows, windows.max(-1, keepdims=True))]
+    while (count := candidates.shape[-1]) > 1:
+        half = math.ceil(count / 2)
+        candidates = _map_tensors(
+            builder, np.maximum, candidates[..., :half], candidates[..., -half:]
+        )
+    return candidates[np.newaxis, ..., 0]
+
+
+def _make_reduction(is_mean: bool) -> Operator:
+    def reduce_axes(
+        builder: CircuitBuilder, attributes: Attributes, tensor: Tensor, axes: Any = None
+    ) -> Tensor:
+        axes = attributes.get("axes", range(tensor.ndim)) if axes is None else axes.tolist()
+        if any(axis % tensor.ndim == 0 for axis in axes):
+            raise InvalidCircuitError("it combines the records of a batch")
+        shape = (
+            np.zeros(tensor.shape).sum(tuple(axes), keepdims=attributes.get("keepdims", 1)).shape
+        )
+        rows = np.moveaxis(tensor, axes, range(-len(axes), 0)).reshape(math.prod(shape), -1)
+        weights = [1 / rows.shape[1] if is_mean else 1] * rows.shape[1]
+        return make_tensor([builder.combine(row, weights) for row in rows], shape)
+
+    return reduce_axes
+
+
+OPERATORS: dict[str, Operator] = {
+    "Abs": _make_elementwise(abs),
+    "Add": _add,
+    "AveragePool": _pool_average,
+    "BatchNormalization": _normalize_batch,
+    "Cast": _cast,
+    "Clip": _clip,
+    "Conv": _convolve,
+    "Div": _divide,
+    "Dropout": lambda _builder, _attributes, tensor, *_options: tensor,
+    "Exp": _make_elementwise(exp),
+    "Gemm": _apply_gemm,
+    "GlobalAveragePool": _pool_average,
+    "GlobalMaxPool": _pool_maximum,
+    "LeakyRelu": _apply_leaky_relu,
+    "Log": _make_elementwise(log),
+    "MatMul": _multiply_matrices,
+    "Max": _make_elementwise(np.maximum),
+    "MaxPool": _pool_maximum,
+    "Min": _make_elementwise(np.minimum),
+    "Mul": _multiply,
+    "Neg": lambda builder, _attributes, tensor: apply_scalings(builder, tensor, factor=-1),
+    "Pow": _raise_to_power,
+    "Reciprocal": _make_elementwise(np.reciprocal),
+    "ReduceMean": _make_reduction(is_mean=True),
+    "ReduceSum": _make_reduction(is_mean=False),
+    "Relu": _make_elementwise(relu),
+    "Sigmoid": _make_elementwise(sigmoid),
+    "Softmax": _apply_softmax,
+    "Softplus": _make_elementwise(lambda value: log(1 + exp(value))),
+    "Sqrt": _make_elementwise(sqrt),
+    "Sub": _subtract,
+    "Tanh": _make_elementwise(tanh),
+}

@@ -1,0 +1,305 @@
+"""scikit-learn's predictors and composite estimators, and Cox models."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Literal
+
+import numpy as np
+
+from keylease._conversion.builder import CircuitBuilder, Features
+from keylease._conversion.features import ColumnFeature, Feature, Scaling
+from keylease._conversion.sklearn_transformers import TRANSFORMERS, apply_function, select_features
+from keylease._conversion.sklearn_trees import (
+    average_forest,
+    sum_gradient_boosting,
+    sum_histogram_boosting,
+)
+from keylease.errors import InvalidCircuitError
+from keylease.functions import exp, relu, sigmoid, tanh
+
+# The model's method that is converted.
+Method = Literal["transform", "predict", "decision_function", "predict_proba"]
+_Converter = Callable[[CircuitBuilder, Any, Features, Method], Features]
+
+_PACKAGES = ("sklearn", "sksurv", "lifelines")
+# By the class of a wrapper, the attribute with the model that it delegates to.
+_WRAPPERS = {
+    "FixedThresholdClassifier": "estimator_",
+    "FrozenEstimator": "estimator",
+    "GridSearchCV": "best_estimator_",
+    "HalvingGridSearchCV": "best_estimator_",
+    "HalvingRandomSearchCV": "best_estimator_",
+    "RandomizedSearchCV": "best_estimator_",
+    "TunedThresholdClassifierCV": "estimator_",
+}
+_ACTIVATIONS = {"relu": relu, "tanh": tanh, "logistic": sigmoid, "exp": exp}
+
+
+def convert_model(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    """Return the outputs of `model`'s `method`."""
+    if model is None or model == "passthrough":
+        return features
+    if model == "drop":
+        return []
+    name = get_class_name(model)
+    if name in _WRAPPERS:
+        return convert_model(builder, getattr(model, _WRAPPERS[name]), features, method)
+    if method == "transform" and name in TRANSFORMERS:
+        return TRANSFORMERS[name](builder, model, features)
+    if name in _COMPOSITES or (method != "transform" and name in _PREDICTORS):
+        return (_COMPOSITES | _PREDICTORS)[name](builder, model, features, method)
+    raise InvalidCircuitError(
+        f"cannot convert {type(model).__name__} of module {type(model).__module__}; docs/models.md "
+        "lists the supported classes, and no subclass of them is supported"
+    )
+
+
+def get_class_name(model: Any) -> str:
+    """Return "" unless the class is a library's own, because a subclass may override any method."""
+    package, name = type(model).__module__.partition(".")[0], type(model).__name__
+    is_supported = package in _PACKAGES and (package == "sklearn") != name.startswith("Cox")
+    return name if is_supported else ""
+
+
+def _convert_pipeline(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    for _, step in model.steps[:-1]:
+        features = convert_model(builder, step, features, "transform")
+    return convert_model(builder, model.steps[-1][1], features, method)
+
+
+def _join_branches(
+    builder: CircuitBuilder, model: Any, branches: Sequence[tuple[str, Any, Features]]
+) -> Features:
+    outputs: list[Feature] = []
+    for name, member, inputs in branches:
+        features = convert_model(builder, member, inputs, "transform") if inputs else []
+        weight = (model.transformer_weights or {}).get(name, 1)
+        outputs += [builder.scale(feature, Scaling(factor=weight)) for feature in features]
+    return outputs
+
+
+def _convert_column_transformer(
+    builder: CircuitBuilder, model: Any, features: Features, _method: Method
+) -> Features:
+    # It resolves names, masks, slices and callables. No public attribute does.
+    positions = model._transformer_to_input_indices
+    branches = [
+        (name, member, [features[position] for position in positions[name]])
+        for name, member, _ in model.transformers_
+    ]
+    outputs = _join_branches(builder, model, branches)
+    builder.input.dropped_columns |= _list_columns(features) - _list_columns(outputs)
+    return outputs
+
+
+def _list_columns(features: Features) -> set[int]:
+    return {feature.column_index for feature in features if isinstance(feature, ColumnFeature)}
+
+
+def _convert_union(
+    builder: CircuitBuilder, model: Any, features: Features, _method: Method
+) -> Features:
+    return _join_branches(
+        builder, model, [(name, member, features) for name, member in model.transformer_list]
+    )
+
+
+def _convert_elimination(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    return convert_model(
+        builder, model.estimator_, select_features(builder, model, features), method
+    )
+
+
+def _average(builder: CircuitBuilder, members: Sequence[Features], weights: Any = None) -> Features:
+    weights = np.ones(len(members)) if weights is None else np.array(weights, float)
+    if len(members) == 1:
+        return members[0]
+    return [
+        builder.combine(column, weights / weights.sum()) for column in zip(*members, strict=True)
+    ]
+
+
+def _convert_voting(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    if getattr(model, "voting", "soft") != "soft":
+        raise InvalidCircuitError('cannot convert VotingClassifier with voting="hard"')
+    members = [convert_model(builder, member, features, method) for member in model.estimators_]
+    return _average(builder, members, model._weights_not_none)
+
+
+def _convert_calibration(
+    builder: CircuitBuilder, model: Any, features: Features, _method: Method
+) -> Features:
+    if model.method != "sigmoid":
+        raise InvalidCircuitError(
+            f'cannot convert CalibratedClassifierCV with method="{model.method}"; use "sigmoid"'
+        )
+    logits: list[Feature] = []
+    for member in model.calibrated_classifiers_:
+        has_decision = hasattr(member.estimator, "decision_function")
+        method: Method = "decision_function" if has_decision else "predict_proba"
+        scores = convert_model(builder, member.estimator, features, method)
+        for score, calibrator in zip(
+            scores[-len(member.calibrators) :], member.calibrators, strict=True
+        ):
+            logits.append(builder.combine([score], [-calibrator.a_], -calibrator.b_))
+    probabilities = builder.apply(sigmoid, logits)
+    width = len(logits) // len(model.calibrated_classifiers_)
+    members = [probabilities[start : start + width] for start in range(0, len(logits), width)]
+    return _average(builder, [_normalize_one_versus_rest(builder, member) for member in members])
+
+
+def _normalize_one_versus_rest(builder: CircuitBuilder, probabilities: Features) -> Features:
+    if len(probabilities) == 1:
+        return builder.add_complement(probabilities[0])
+    return builder.normalize(probabilities)
+
+
+def _convert_transformed_target(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    if model.transformer is not None:
+        raise InvalidCircuitError("cannot convert TransformedTargetRegressor with a transformer")
+    predictions = convert_model(builder, model.regressor_, features, method)
+    return apply_function(builder, model.inverse_func, predictions)
+
+
+def _apply_link(builder: CircuitBuilder, scores: Features, method: Method) -> Features:
+    """Return `scores`, or for `predict_proba` their logistic or softmax probabilities."""
+    if method != "predict_proba":
+        return scores
+    if len(scores) > 1:
+        return builder.apply_softmax(scores)
+    return builder.add_complement(*builder.apply(sigmoid, scores))
+
+
+def _apply_loss_link(
+    builder: CircuitBuilder, loss: Any, scores: Features, method: Method
+) -> Features:
+    link_name = type(loss.link).__name__
+    if link_name == "LogLink":
+        return builder.apply(exp, scores)
+    if link_name == "HalfLogitLink" and method == "predict_proba":
+        scores = builder.apply_affine(scores, [[2]])
+    return _apply_link(builder, scores, method)
+
+
+def _convert_linear(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    name = type(model).__name__
+    if getattr(model, "kernel", "linear") != "linear":
+        raise InvalidCircuitError(f"cannot convert {name} with kernel={model.kernel!r}")
+    if hasattr(model, "kernel") and hasattr(model, "classes_"):
+        if method == "predict_proba":
+            raise InvalidCircuitError(
+                f"cannot convert the probabilities of {name}; pass logits=True"
+            )
+        if len(model.classes_) > 2 and model.decision_function_shape != "ovo":
+            raise InvalidCircuitError(f"cannot convert the votes of {name}; use LinearSVC")
+    scores = builder.apply_affine(features, model.coef_, model.intercept_)
+    if hasattr(model, "_base_loss"):
+        return _apply_loss_link(builder, model._base_loss, scores, method)
+    if method != "predict_proba":
+        return scores
+    if getattr(model, "loss", "log_loss") != "log_loss":
+        raise InvalidCircuitError(
+            f"cannot convert the probabilities of loss={model.loss!r}; pass logits=True"
+        )
+    multi_class = getattr(model, "multi_class", None)
+    if (
+        name == "SGDClassifier"
+        or multi_class == "ovr"
+        or getattr(model, "solver", "") == "liblinear"
+    ):
+        return _normalize_one_versus_rest(builder, builder.apply(sigmoid, scores))
+    # Fitted with a softmax over two classes, a model's probability is sigmoid(2 * logit).
+    is_doubled = multi_class == "multinomial" and len(scores) == 1
+    return _apply_link(
+        builder, builder.apply_affine(scores, [[2]]) if is_doubled else scores, method
+    )
+
+
+def _convert_perceptron(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    for index, (weights, bias) in enumerate(zip(model.coefs_, model.intercepts_, strict=True)):
+        if index > 0 and model.activation != "identity":
+            features = builder.apply(_ACTIVATIONS[model.activation], features)
+        features = builder.apply_affine(features, weights.T, bias)
+    if method == "decision_function" or model.out_activation_ == "identity":
+        return features
+    if model.out_activation_ == "softmax" or (method == "predict_proba" and len(features) == 1):
+        return _apply_link(builder, features, method)
+    return builder.apply(_ACTIVATIONS[model.out_activation_], features)
+
+
+def _convert_boosting(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    sum_stages = sum_histogram_boosting if hasattr(model, "_predictors") else sum_gradient_boosting
+    return _apply_loss_link(builder, model._loss, sum_stages(builder, model, features), method)
+
+
+def _convert_coxnet(
+    builder: CircuitBuilder, model: Any, features: Features, _method: Method
+) -> Features:
+    return builder.apply_affine(features, model.coef_[:, -1], -model.offset_[-1])
+
+
+def _convert_cox_fitter(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    if model.baseline_estimation_method != "breslow":
+        raise InvalidCircuitError("cannot convert CoxPHFitter with a parametric baseline")
+    if not set(model.params_.index) <= set(model._central_values.columns):
+        raise InvalidCircuitError("cannot convert CoxPHFitter with a formula that derives columns")
+    logarithms = builder.apply_affine(features, model.params_, -model.params_ @ model._norm_mean)
+    return builder.apply(exp, logarithms) if method == "predict" else logarithms
+
+
+_COMPOSITES: dict[str, _Converter] = {
+    "ColumnTransformer": _convert_column_transformer,
+    "FeatureUnion": _convert_union,
+    "Pipeline": _convert_pipeline,
+}
+
+_LINEAR_MODELS = """
+    ARDRegression BayesianRidge ElasticNet ElasticNetCV GammaRegressor HuberRegressor Lars LarsCV
+    Lasso LassoCV LassoLars LassoLarsCV LassoLarsIC LinearDiscriminantAnalysis LinearRegression
+    LinearSVC LinearSVR LogisticRegression LogisticRegressionCV MultiTaskElasticNet MultiTaskLasso
+    NuSVC NuSVR OrthogonalMatchingPursuit Perceptron PoissonRegressor QuantileRegressor Ridge
+    RidgeCV RidgeClassifier RidgeClassifierCV SGDClassifier SGDRegressor SVC SVR TheilSenRegressor
+    TweedieRegressor
+"""
+
+
+def _list_classes(*prefixes: str) -> list[str]:
+    return [prefix + suffix for prefix in prefixes for suffix in ("Classifier", "Regressor")]
+
+
+_PREDICTORS: dict[str, _Converter] = {
+    "CalibratedClassifierCV": _convert_calibration,
+    "CoxPHFitter": _convert_cox_fitter,
+    "CoxPHSurvivalAnalysis": lambda builder, model, features, _: builder.apply_affine(
+        features, model.coef_
+    ),
+    "CoxnetSurvivalAnalysis": _convert_coxnet,
+    "RFE": _convert_elimination,
+    "RFECV": _convert_elimination,
+    "TransformedTargetRegressor": _convert_transformed_target,
+    **dict.fromkeys(_LINEAR_MODELS.split(), _convert_linear),
+    **dict.fromkeys(_list_classes("MLP"), _convert_perceptron),
+    **dict.fromkeys(_list_classes("Voting"), _convert_voting),
+    **dict.fromkeys(_list_classes("GradientBoosting", "HistGradientBoosting"), _convert_boosting),
+    **dict.fromkeys(
+        _list_classes("DecisionTree", "ExtraTree", "ExtraTrees", "RandomForest"),
+        lambda builder, model, features, _: average_forest(builder, model, features),
+    ),
+}

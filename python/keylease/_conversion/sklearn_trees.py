@@ -1,0 +1,116 @@
+"""scikit-learn's trees, forests and boosting."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from keylease._conversion.builder import CircuitBuilder, Features
+from keylease._conversion.features import TO_FLOAT32, ColumnFeature
+from keylease._conversion.sklearn_transformers import encode_categories
+from keylease._conversion.trees import Tree, make_category_split, make_threshold_split, sum_trees
+from keylease._numbers import Floats
+from keylease.errors import InvalidCircuitError
+
+
+def average_forest(builder: CircuitBuilder, model: Any, features: Features) -> Features:
+    """Return the predictions of a tree or forest, or the probabilities of its classes."""
+    members = getattr(model, "estimators_", [model])
+    is_classifier = hasattr(model, "classes_")
+    if is_classifier and model.n_outputs_ > 1:
+        raise InvalidCircuitError(f"cannot convert {type(model).__name__} with several targets")
+
+    def convert_leaf(value: Floats) -> Floats:
+        return (value[0] / value[0].sum() if is_classifier else value[:, 0]) / len(members)
+
+    trees = [_convert_tree(member, convert_leaf) for member in members]
+    return _sum_float32_trees(builder, model, trees, features)
+
+
+def sum_gradient_boosting(builder: CircuitBuilder, model: Any, features: Features) -> Features:
+    """Return the sums before the link function."""
+    if model.init not in (None, "zero"):
+        raise InvalidCircuitError(f"cannot convert {type(model).__name__} with an init estimator")
+    baseline = model._raw_predict_init(np.zeros((1, len(features))))[0]
+    weights = model.learning_rate * np.eye(len(baseline))
+    trees = [
+        _convert_tree(member, weights[output].__mul__)
+        for stage in model.estimators_
+        for output, member in enumerate(stage)
+    ]
+    return _sum_float32_trees(builder, model, [baseline, *trees], features)
+
+
+def sum_histogram_boosting(builder: CircuitBuilder, model: Any, features: Features) -> Features:
+    """Return the sums before the link function."""
+    if getattr(model, "_preprocessor", None) is not None:
+        # The trees read the encoded categorical features first.
+        encoder = model._preprocessor.named_transformers_["encoder"]
+        categorical = [features[index] for index in np.flatnonzero(model.is_categorical_).tolist()]
+        numeric = [features[index] for index in np.flatnonzero(~model.is_categorical_).tolist()]
+        features = [*encode_categories(builder, encoder, categorical), *numeric]
+    baseline = np.ravel(model._baseline_prediction)
+
+    def convert_node(predictor: Any, weights: Floats, index: int) -> Tree:
+        node = predictor.nodes[index]
+        if node["is_leaf"]:
+            return weights * float(node["value"])
+        children = [convert_node(predictor, weights, node[side]) for side in ("left", "right")]
+        feature_index, is_missing_left = int(node["feature_idx"]), bool(node["missing_go_to_left"])
+        if not node["is_categorical"]:
+            return make_threshold_split(
+                feature_index, node["num_threshold"], is_missing_left, *children
+            )
+        words = predictor.raw_left_cat_bitsets[node["bitset_idx"]].astype("<u4")
+        categories = np.flatnonzero(np.unpackbits(words.view(np.uint8), bitorder="little"))
+        return make_category_split(
+            feature_index, categories.astype(float), is_missing_left, *children
+        )
+
+    trees = [
+        convert_node(predictor, weights, 0)
+        for stage in model._predictors
+        for predictor, weights in zip(stage, np.eye(len(baseline)), strict=True)
+    ]
+    return sum_trees(
+        builder, [baseline, *trees], features, accepts_missing=True, model_name=type(model).__name__
+    )
+
+
+def _convert_tree(model: Any, convert_leaf: Callable[[Any], Floats], index: int = 0) -> Tree:
+    tree = model.tree_
+    if tree.children_left[index] < 0:
+        return np.ravel(convert_leaf(tree.value[index]))
+    return make_threshold_split(
+        tree.feature[index],
+        tree.threshold[index],
+        bool(tree.missing_go_to_left[index]),
+        _convert_tree(model, convert_leaf, tree.children_left[index]),
+        _convert_tree(model, convert_leaf, tree.children_right[index]),
+    )
+
+
+def _sum_float32_trees(
+    builder: CircuitBuilder, model: Any, trees: Sequence[Tree], features: Features
+) -> Features:
+    rounded = [builder.scale(feature, TO_FLOAT32) for feature in features]
+    accepts_missing = _accepts_missing(builder, model, features)
+    return sum_trees(
+        builder, trees, rounded, accepts_missing=accepts_missing, model_name=type(model).__name__
+    )
+
+
+def _accepts_missing(builder: CircuitBuilder, model: Any, features: Features) -> bool:
+    """A forest that never saw a missing value would take one too, but only by a guess."""
+    tags = model.__sklearn_tags__() if hasattr(model, "__sklearn_tags__") else None
+    if tags is None or not tags.input_tags.allow_nan:
+        return False
+    columns = builder.input.columns
+    indexes = [
+        feature.column_index
+        for feature in features
+        if isinstance(feature, ColumnFeature) and not feature.codes
+    ]
+    if columns.samples is None or len(indexes) < len(features):
+        return True
+    return bool(np.isnan(columns.read_samples(indexes)).any())

@@ -1,0 +1,247 @@
+"""Converted models against their libraries' predictions on held-out records. No cluster runs."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+from patients import HELD_OUT, NUMERIC_COLUMNS, SEVERITY, TARGETS, TRAINING, remove_values
+from sklearn import ensemble, linear_model, preprocessing, svm, tree
+from sklearn.base import clone
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.compose import TransformedTargetRegressor, make_column_transformer
+from sklearn.decomposition import PCA
+from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
+from sklearn.feature_selection import RFE, SelectFromModel, SelectKBest
+from sklearn.impute import KNNImputer, SimpleImputer
+from sklearn.linear_model import LogisticRegression, Ridge
+from sklearn.model_selection import GridSearchCV
+from sklearn.neural_network import MLPClassifier, MLPRegressor
+from sklearn.pipeline import make_pipeline, make_union
+from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, OrdinalEncoder, StandardScaler
+
+import keylease
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore::sklearn.exceptions.ConvergenceWarning", "ignore:Found unknown categories"
+)
+
+DIRTY_COLUMNS = ["glucose", "creatinine", "ward"]
+DIRTY_TRAINING = remove_values(TRAINING, DIRTY_COLUMNS)
+DIRTY_HELD_OUT = remove_values(HELD_OUT, DIRTY_COLUMNS)
+PREPARATION = make_column_transformer(
+    (make_pipeline(SimpleImputer(add_indicator=True), StandardScaler()), NUMERIC_COLUMNS),
+    (make_pipeline(SimpleImputer(strategy="most_frequent"), OneHotEncoder()), ["ward", "stage"]),
+)
+FOREST_OPTIONS = {"n_estimators": 4, "max_depth": 5}
+CLASSIFIERS = [
+    LogisticRegression(),
+    linear_model.SGDClassifier(loss="log_loss", alpha=0.1),
+    LinearDiscriminantAnalysis(),
+    svm.LinearSVC(),
+    svm.SVC(kernel="linear", decision_function_shape="ovo"),
+    MLPClassifier((6, 4), max_iter=20),
+    MLPClassifier((5,), "tanh", max_iter=20),
+    tree.DecisionTreeClassifier(),
+    ensemble.RandomForestClassifier(**FOREST_OPTIONS),
+    ensemble.ExtraTreesClassifier(**FOREST_OPTIONS),
+    ensemble.GradientBoostingClassifier(n_estimators=4),
+    ensemble.HistGradientBoostingClassifier(max_iter=4),
+    CalibratedClassifierCV(svm.LinearSVC(), cv=2),
+    CalibratedClassifierCV(ensemble.RandomForestClassifier(**FOREST_OPTIONS), cv=2),
+    GridSearchCV(
+        make_pipeline(SelectKBest(k=4), LogisticRegression()), {"selectkbest__k": [3, 5]}, cv=2
+    ),
+    RFE(LogisticRegression(), step=3),
+    ensemble.VotingClassifier(
+        [("a", LogisticRegression()), ("b", tree.DecisionTreeClassifier(max_depth=2))],
+        voting="soft",
+        weights=[2, 1],
+    ),
+]
+REGRESSORS = [
+    linear_model.PoissonRegressor(),
+    linear_model.GammaRegressor(),
+    linear_model.TweedieRegressor(power=0),
+    svm.LinearSVR(),
+    MLPRegressor(hidden_layer_sizes=(5,), activation="logistic", max_iter=20),
+    ensemble.RandomForestRegressor(**FOREST_OPTIONS),
+    ensemble.GradientBoostingRegressor(loss="huber", n_estimators=4),
+    ensemble.HistGradientBoostingRegressor(loss="poisson", max_iter=4),
+    TransformedTargetRegressor(Ridge(), func=np.log, inverse_func=np.exp),
+    make_pipeline(SelectFromModel(Ridge()), preprocessing.PolynomialFeatures(3), Ridge()),
+    make_pipeline(make_union(PCA(2), preprocessing.MinMaxScaler()), Ridge()),
+]
+
+
+def assert_agrees(model, training, held_out, **options):
+    circuit = keylease.convert_sklearn(model, "model", samples=training, **options)
+    ((name, actual),) = circuit.evaluate(held_out).items()
+    method = {"probability": "predict_proba", "logit": "decision_function", "prediction": "predict"}
+    expected = getattr(model, method[name])(held_out).reshape(len(held_out), -1)
+    np.testing.assert_allclose(
+        actual, expected[:, 1:] if expected.shape[1] == 2 else expected, atol=1e-9
+    )
+    return circuit
+
+
+@pytest.mark.parametrize(
+    ("estimator", "class_count"),
+    [(model, count) for model in CLASSIFIERS for count in (2, 3)]
+    + [(model, 0) for model in REGRESSORS],
+    ids=lambda value: str(value).partition("(")[0],
+)
+def test_pipeline_on_raw_records(estimator, class_count):
+    model = clone(make_pipeline(PREPARATION, estimator)).fit(DIRTY_TRAINING, TARGETS[class_count])
+    assert_agrees(model, DIRTY_TRAINING, DIRTY_HELD_OUT)
+
+
+@pytest.mark.parametrize(
+    "encoder",
+    [
+        OneHotEncoder(handle_unknown="ignore", drop="first"),
+        OneHotEncoder(handle_unknown="infrequent_if_exist", max_categories=3),
+        OrdinalEncoder(
+            handle_unknown="use_encoded_value", unknown_value=9, encoded_missing_value=-1
+        ),
+        make_pipeline(
+            OrdinalEncoder(handle_unknown="use_encoded_value", unknown_value=np.nan),
+            SimpleImputer(),
+        ),
+        make_pipeline(
+            SimpleImputer(strategy="most_frequent", add_indicator=True),
+            preprocessing.TargetEncoder(target_type="continuous"),
+        ),
+    ],
+    ids=lambda value: str(value).partition("(")[0],
+)
+@pytest.mark.parametrize("estimator", [Ridge(), tree.DecisionTreeRegressor()], ids=str)
+def test_unknown_and_missing_categories(encoder, estimator):
+    model = make_pipeline(
+        make_column_transformer((encoder, ["ward"]), (encoder, ["stage"])), estimator
+    )
+    held_out = DIRTY_HELD_OUT.replace({"ward": {"day": "new"}, "stage": {35: 99}})
+    assert_agrees(clone(model).fit(DIRTY_TRAINING, SEVERITY), DIRTY_TRAINING, held_out)
+
+
+def test_array_of_objects_is_matched_by_position():
+    preparation = make_column_transformer((SimpleImputer(), [2]), (OneHotEncoder(), [4]))
+    model = make_pipeline(preparation, Ridge()).fit(DIRTY_TRAINING.to_numpy(), SEVERITY)
+    assert_agrees(model, DIRTY_TRAINING.to_numpy(), DIRTY_HELD_OUT.to_numpy())
+
+
+@pytest.mark.parametrize("estimator", [Ridge(), tree.DecisionTreeRegressor()], ids=str)
+def test_number_may_mark_a_missing_value(estimator):
+    training, held_out = (
+        frame[NUMERIC_COLUMNS].fillna(-999) for frame in (DIRTY_TRAINING, DIRTY_HELD_OUT)
+    )
+    model = make_pipeline(SimpleImputer(missing_values=-999, add_indicator=True), estimator)
+    circuit = assert_agrees(model.fit(training, SEVERITY), training, held_out)
+    assert min(json.loads(circuit.json_text)["inputs"][0]["min"]) > -100
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        ensemble.RandomForestRegressor(**FOREST_OPTIONS),
+        ensemble.HistGradientBoostingRegressor(max_iter=9, min_samples_leaf=3),
+    ],
+    ids=lambda model: type(model).__name__,
+)
+def test_trees_route_missing_values_themselves(model):
+    training, held_out = (
+        DIRTY_TRAINING[NUMERIC_COLUMNS],
+        remove_values(HELD_OUT[NUMERIC_COLUMNS], NUMERIC_COLUMNS),
+    )
+    assert_agrees(model.fit(training, SEVERITY), training, held_out)
+
+
+def test_histogram_boosting_splits_sets_of_categories():
+    model = ensemble.HistGradientBoostingClassifier(
+        max_iter=9, categorical_features=["ward", "stage"]
+    )
+    held_out = DIRTY_HELD_OUT.replace({"ward": {"day": "new"}})
+    assert_agrees(model.fit(DIRTY_TRAINING, TARGETS[2]), DIRTY_TRAINING, held_out)
+
+
+@pytest.mark.parametrize(
+    "scaler", ["passthrough", StandardScaler(), preprocessing.MinMaxScaler()], ids=str
+)
+@pytest.mark.parametrize(
+    "estimator",
+    [
+        tree.DecisionTreeRegressor(),
+        ensemble.HistGradientBoostingRegressor(max_iter=9, min_samples_leaf=1),
+    ],
+    ids=lambda model: type(model).__name__,
+)
+def test_values_at_and_beside_thresholds_go_the_model_s_way(scaler, estimator):
+    training = np.arange(1, 60, 2)[:, np.newaxis] / 10
+    model = make_pipeline(scaler, estimator).fit(training, SEVERITY[:30])
+    factors = 1 + np.array([0, 2e-16, -2e-16, 1e-8, -1e-8, 4e-8, -4e-8, 1e-7, -1e-7])
+    assert_agrees(model, None, np.outer(np.arange(61) / 10, factors).reshape(-1, 1))
+
+
+def test_default_range_stays_within_a_function_s_domain():
+    preparation = make_column_transformer(
+        (FunctionTransformer(np.log), ["creatinine"]), (FunctionTransformer(np.sqrt), ["smoker"])
+    )
+    circuit = assert_agrees(
+        make_pipeline(preparation, Ridge()).fit(TRAINING, SEVERITY), TRAINING, HELD_OUT
+    )
+    assert json.loads(circuit.json_text)["inputs"][0]["min"] == [0.125, 0]
+
+
+def test_logits_of_a_network_precede_its_softmax():
+    records = TRAINING[NUMERIC_COLUMNS]
+    model = make_pipeline(StandardScaler(), MLPClassifier((4,), max_iter=5)).fit(
+        records, TARGETS[3]
+    )
+    logits = keylease.convert_sklearn(model, "model", samples=records, logits=True).evaluate(
+        records
+    )["logit"]
+    expected = model.predict_proba(records)
+    np.testing.assert_allclose(
+        logits - logits[:, :1], np.log(expected / expected[:, :1]), atol=1e-9
+    )
+
+
+def test_cox_fitter_gives_the_partial_hazard():
+    lifelines = pytest.importorskip("lifelines")
+    cohort = TRAINING[NUMERIC_COLUMNS].assign(days=1 / TARGETS[0], died=TRAINING["stage"] > 10)
+    model = lifelines.CoxPHFitter().fit(cohort, "days", "died")
+    for logits, method in (
+        (False, model.predict_partial_hazard),
+        (True, model.predict_log_partial_hazard),
+    ):
+        circuit = keylease.convert_sklearn(model, "cox", samples=cohort, logits=logits)
+        np.testing.assert_allclose(
+            *circuit.evaluate(HELD_OUT).values(), pd.DataFrame(method(HELD_OUT))
+        )
+
+
+@pytest.mark.parametrize("class_name", ["CoxPHSurvivalAnalysis", "CoxnetSurvivalAnalysis"])
+def test_survival_pipeline_gives_the_risk_score(class_name):
+    estimator = getattr(pytest.importorskip("sksurv.linear_model"), class_name)()
+    outcomes = np.rec.fromarrays([TRAINING["stage"] > 10, 1 / TARGETS[0]])
+    preparation = make_column_transformer(
+        (SimpleImputer(), NUMERIC_COLUMNS), (OneHotEncoder(drop="first"), ["ward"])
+    )
+    model = make_pipeline(preparation, estimator).fit(DIRTY_TRAINING, outcomes)
+    assert_agrees(model, DIRTY_TRAINING, DIRTY_HELD_OUT)
+
+
+@pytest.mark.parametrize(
+    ("model", "message"),
+    [
+        (make_pipeline(KNNImputer(), Ridge()), "KNNImputer"),
+        (make_pipeline(FunctionTransformer(np.sin), Ridge()), "FunctionTransformer of .*sin"),
+        (make_pipeline(PCA(), tree.DecisionTreeRegressor()), "DecisionTreeRegressor after a step"),
+        (svm.SVC(), "kernel='rbf'"),
+        (CalibratedClassifierCV(method="isotonic", cv=2), "isotonic"),
+    ],
+)
+def test_unsupported_step_is_refused_by_name(model, message):
+    records = TRAINING[NUMERIC_COLUMNS]
+    with pytest.raises(keylease.InvalidCircuitError, match=message):
+        keylease.convert_sklearn(model.fit(records, TARGETS[2]), "model", samples=records)

@@ -33,6 +33,8 @@ deployment::LocalClusterOptions MakeLocalOptions(const v1::Scenario& scenario,
                                         .worker_thread_count = scenario.worker_core_count()};
   if (options.workspace_budget_bytes > 0) {
     local.workspace_budget_bytes = options.workspace_budget_bytes;
+  } else if (scenario.workspace_budget_bytes() > 0) {
+    local.workspace_budget_bytes = scenario.workspace_budget_bytes();
   }
   local.settings.set_allow_insecure_parameters(true);
   if (scenario.shard_count() > 0) local.shard_count = scenario.shard_count();

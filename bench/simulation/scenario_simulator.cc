@@ -170,6 +170,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
                                        .worker_count = point.worker_count,
                                        .thread_count = scenario_.worker_core_count(),
                                        .key_budget_bytes = key_budget_bytes_,
+                                       .workspace_budget_bytes = scenario_.workspace_budget_bytes(),
                                        .costs = point.costs,
                                        .warmup_s = scenario_.warmup_s(),
                                        .late_s = scenario_.p99_limit_s()};

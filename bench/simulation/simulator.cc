@@ -127,7 +127,10 @@ class Simulation {
     hello.set_address(name);
     hello.set_incarnation(workers_.size());
     hello.set_key_budget_bytes(options_.key_budget_bytes);
-    hello.set_workspace_budget_bytes(options_.key_budget_bytes / 3);
+    hello.set_workspace_budget_bytes(
+        options_.workspace_budget_bytes > 0
+            ? options_.workspace_budget_bytes
+            : worker::GetDefaultWorkspaceBytes(options_.key_budget_bytes));
     // Simulated tasks take no workspace.
     hello.set_task_workspace_bytes(UINT64_MAX);
     hello.set_max_task_workspace_bytes(UINT64_MAX);

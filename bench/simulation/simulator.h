@@ -45,6 +45,8 @@ struct SimulationOptions {
   uint32_t worker_count = 1;
   uint32_t thread_count = 1;
   uint64_t key_budget_bytes = 0;
+  // Zero selects the workers' default.
+  uint64_t workspace_budget_bytes = 0;
   CostModel costs;
   // Worker i computes this many times longer than `costs` says, for i modulo the size.
   std::vector<double> worker_slowdowns = {1};

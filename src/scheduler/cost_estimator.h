@@ -54,8 +54,6 @@ class CostEstimator {
                         (transferred_bytes_.GetSum(now) + prior_bytes);
   }
   void RecordTransferredBytes(uint64_t key_bytes) { new_bytes_ += key_bytes; }
-  // The workers with transfers pending, on average over the last seconds.
-  double GetMeanReceiverCount(TimePoint now) const { return transfer_s_.GetRate(now); }
   double GetFetchSeconds(uint64_t key_bytes) const { return key_bytes * fetch_s_per_byte_; }
 
  private:

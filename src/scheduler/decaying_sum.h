@@ -21,9 +21,6 @@ class DecayingSum {
     return sum_ == 0 ? 0 : sum_ * std::exp(-ToSeconds(now - update_time_) / decay_s_);
   }
 
-  // The amount per second that would sustain the current sum.
-  double GetRate(TimePoint now) const { return GetSum(now) / decay_s_; }
-
  private:
   double decay_s_;
   double sum_ = 0;

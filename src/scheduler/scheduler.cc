@@ -180,7 +180,10 @@ class CellScheduler final : public Scheduler {
         runner_.RequeueSuspendedTasks();
       }
       const bool is_tick = now >= tick_time_ + kTickInterval;
-      if (is_tick) RunPeriodicChecks(now);
+      if (is_tick) {
+        RunPeriodicChecks(now);
+        policy_->BeginTick(now);
+      }
       StartNewWork(now);
       DispatchIsolatedTasks(now);
       DispatchTasks(is_tick, now);

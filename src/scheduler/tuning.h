@@ -39,6 +39,8 @@ struct Tuning {
   // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
   // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
+  // A worker loads keys for one miss at a time, and first serves the queues of its resident keys.
+  bool miss_batching = true;
   // A tenant's backlog delays only its own tasks.
   bool fair_queueing = true;
   // A short task overtakes a long one that arrived shortly before it.
@@ -67,6 +69,8 @@ struct Tuning {
   double eviction_horizon_s = 3;
   // A copy is added once waiting has wasted this multiple of its cost in idle core time.
   double replication_threshold = 2;
+  // With miss batching, a miss yields to resident work for this multiple of its transfer time.
+  double miss_delay_factor = 20;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.

@@ -46,6 +46,10 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
 
 }  // namespace
 
+uint64_t GetDefaultWorkspaceBytes(uint64_t key_budget_bytes) {
+  return std::max(key_budget_bytes / 3, kMinDefaultWorkspaceBytes);
+}
+
 absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& config) {
   const v1::NodeDescription& node = config.node();
   if (node.key_budget_bytes() == 0) {
@@ -57,9 +61,8 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.thread_count = node.thread_count() > 0 ? node.thread_count() : GetAllowedCpus().size();
 
   const bool is_default = node.workspace_budget_bytes() == 0;
-  const uint64_t budget = is_default
-                              ? std::max(node.key_budget_bytes() / 3, kMinDefaultWorkspaceBytes)
-                              : node.workspace_budget_bytes();
+  const uint64_t budget = is_default ? GetDefaultWorkspaceBytes(node.key_budget_bytes())
+                                     : node.workspace_budget_bytes();
   options.workspace_budget_bytes = budget;
   options.transfer_bytes = std::min(budget / 16, kMaxTransferBytes);
   options.idle_block_bytes = std::min(budget / 8, kMaxIdleBlockBytes);

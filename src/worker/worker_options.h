@@ -8,6 +8,8 @@
 
 namespace keylease::worker {
 
+uint64_t GetDefaultWorkspaceBytes(uint64_t key_budget_bytes);
+
 struct WorkerOptions {
   // Tuning entries that start with "worker." belong to the worker; an unknown one is an error.
   static absl::StatusOr<WorkerOptions> FromConfig(const v1::NodeConfig& config);

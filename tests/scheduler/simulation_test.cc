@@ -110,6 +110,20 @@ TEST(SimulationTest, CopiesDoNotEvictEachOtherUnderOverload) {
   EXPECT_LT(result.transfer_core_s / result.compute_core_s, 0.4);
 }
 
+TEST(SimulationTest, MissesWaitForTheirTurnWhenTheStoresAreTheLimit) {
+  const auto tenants = MakeTenants(60, {{.key_count = 8, .cost_s = 0.01}});
+  const auto simulate = [&](const SchedulerOptions& scheduler) {
+    SimulationOptions options = MakeOptions(6, 26, scheduler);
+    options.thread_count = 4;
+    options.drain_s = 10;
+    options.costs.store_key_bytes_per_s = 10 * GetWholeKeyBytes(8);
+    return Simulate(tenants, MakeZipfJobs(60, 200, 12), options).value();
+  };
+  // The stores deliver the keys of all tenants in 6 s.
+  EXPECT_LT(GetMaxLatency(simulate({})), 6);
+  EXPECT_GT(GetMaxLatency(simulate(WithTuning("miss_batching", "off"))), 12);
+}
+
 TEST(SimulationTest, SplittingAnOversizedJobKeepsItsKeysResidentAndStreamingDoesNot) {
   const auto tenants = MakeTenants(1, std::vector<TestStage>(12));
   const auto simulate = [&](const std::string& mode) {

@@ -39,6 +39,22 @@ bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
          needed_bytes + working_set.min_budget_bytes <= worker.budgets.key_bytes;
 }
 
+// Whether the task `miss`, whose keys no worker holds, must wait instead of loading them on
+// `worker`. Concurrent transfers only slow each other down, while all of them occupy memory. The
+// miss also yields to the tasks of resident keys that arrived up to `delay` after it, unless they
+// are a tenant's backlog. Meanwhile its queue grows, and one transfer then serves all of it.
+bool DefersMiss(const Worker& worker, const ReadyTask& miss, Duration delay) {
+  return std::ranges::any_of(worker.copies, [&](const auto& entry) {
+    const Copy& copy = entry.second;
+    const WorkingSet& other = *copy.working_set;
+    if (copy.load_count > 0 && other.lease_mode != v1::LEASE_MODE_STREAMED) return true;
+    if (!copy.IsComplete() || other.queue.empty()) return false;
+    const ReadyTask& first = *other.queue.begin();
+    return first.job_start_time < miss.job_start_time + delay &&
+           first.rank <= miss.rank + kMinPreemptedRankGap;
+  });
+}
+
 }  // namespace
 
 Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now) {
@@ -73,13 +89,19 @@ void CopyPlacer::DemoteVictims(const Worker& worker, const WorkingSet& working_s
 // Returns the workers with the least transfer time and delay, cheapest first. Ties are broken from
 // a rotating start, so that a large pool is sampled evenly.
 std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set) {
+  const bool is_miss = tuning_.miss_batching && !working_set.queue.empty() &&
+                       working_set.holders.empty() &&
+                       working_set.lease_mode != v1::LEASE_MODE_STREAMED;
+  const Duration delay =
+      FromSeconds(tuning_.miss_delay_factor * pool_.GetFetchSeconds(working_set.key_bytes));
   const std::vector<Worker*>& workers = pool_.GetWorkers();
   std::vector<std::pair<double, size_t>> costs;
   scan_offset_ += kMaxCandidateCount;
   for (size_t position = 0; position < workers.size(); ++position) {
     const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
     if (!pool_.CanRun(worker, working_set) ||
-        worker.load_count >= kMaxLoadsPerThread * worker.thread_count) {
+        worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
+        (is_miss && DefersMiss(worker, *working_set.queue.begin(), delay))) {
       continue;
     }
     const auto copy = worker.copies.find(working_set.id);

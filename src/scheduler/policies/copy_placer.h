@@ -11,6 +11,10 @@
 
 namespace keylease::scheduler {
 
+// A task is sent past running ones whose rank is greater by this much: those of a tenant with a
+// backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
+inline constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
+
 struct Placement {
   // Null if no worker qualifies.
   Worker* worker = nullptr;

@@ -24,6 +24,9 @@ class Policy {
     return true;
   }
 
+  // Called at every tick, before ChooseWorker sees all queues in the order of their ranks.
+  virtual void BeginTick(TimePoint /*now*/) {}
+
   // Called at every tick while tasks wait, `elapsed_s` after the previous tick.
   virtual void Rebalance(double /*elapsed_s*/, TimePoint /*now*/) {}
 };

@@ -18,16 +18,9 @@ constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
-// Above this fraction of workers receiving keys, the replication threshold rises by this factor
-// times the excess.
-constexpr double kThrashingReceiverFraction = 0.33;
-constexpr double kThrashingThresholdFactor = 60;
 // Waste decays over many transfer times, or it could never pay for a slow transfer.
 constexpr double kMinWasteDecaySeconds = 2;
 constexpr double kWasteDecayTransferCount = 30;
-// A task is sent past running ones whose rank is greater by this much: those of a tenant with a
-// backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
-constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
 
 class SchedulePolicy final : public Policy {
  public:
@@ -38,13 +31,17 @@ class SchedulePolicy final : public Policy {
     Worker* worker = ChooseHolder(working_set);
     if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
-      worker = placer_.ChooseLoader(working_set, now).worker;
-      if (worker != nullptr) placer_.DemoteVictims(*worker, working_set, now);
+      worker = ChooseFirstLoader(working_set, now);
     } else if (worker == nullptr && !tuning_.late_binding) {
       worker = FindLeastLoadedWorker(pool_, working_set.loaders, working_set);
     }
     if (worker != nullptr) RecordDispatch(*working_set.queue.begin());
     return worker;
+  }
+
+  void BeginTick(TimePoint now) override {
+    tick_time_ = now;
+    waiting_miss_rank_ = UINT64_MAX;
   }
 
   bool PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
@@ -65,7 +62,6 @@ class SchedulePolicy final : public Policy {
   void Rebalance(double elapsed_s, TimePoint now) override {
     if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
-    const double threshold = GetReplicationThreshold(now);
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
       const ReadyTask& first = *working_set->queue.begin();
@@ -78,8 +74,7 @@ class SchedulePolicy final : public Policy {
                    std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
       AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
-      for (size_t count = 0;
-           count < kMaxNewCopiesPerTick && TryReplicate(*working_set, threshold, now);) {
+      for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
         ++count;
       }
     }
@@ -96,6 +91,19 @@ class SchedulePolicy final : public Policy {
     uint32_t task_count = 0;
   };
 
+  // Between ticks the scheduler offers only some queues, which must not overtake a waiting miss.
+  Worker* ChooseFirstLoader(const WorkingSet& working_set, TimePoint now) {
+    const uint64_t rank = working_set.queue.begin()->rank;
+    if (now != tick_time_ && rank > waiting_miss_rank_) return nullptr;
+    Worker* const worker = placer_.ChooseLoader(working_set, now).worker;
+    if (worker != nullptr) {
+      placer_.DemoteVictims(*worker, working_set, now);
+    } else {
+      waiting_miss_rank_ = std::min(waiting_miss_rank_, rank);
+    }
+    return worker;
+  }
+
   // The active workers on which all keys of `working_set` fit.
   size_t CountEligibleWorkers(const WorkingSet& working_set) const {
     return std::ranges::count_if(pool_.GetWorkers(), [&](const Worker* worker) {
@@ -104,13 +112,13 @@ class SchedulePolicy final : public Policy {
   }
 
   // Returns the rank that each thread runs, in ascending order, and UINT64_MAX for an idle thread.
-  // Omits the workers that receive keys.
+  // Omits one thread of a worker that receives keys.
   std::vector<uint64_t> ListThreadRanks() const {
     std::vector<uint64_t> ranks;
     for (const Worker* worker : pool_.GetWorkers()) {
-      if (!worker->IsAvailable() || worker->load_count > 0) continue;
+      if (!worker->IsAvailable()) continue;
       auto task = worker->running_tasks.begin();
-      for (uint32_t index = 0; index < worker->thread_count; ++index) {
+      for (uint32_t index = worker->load_count > 0 ? 1 : 0; index < worker->thread_count; ++index) {
         ranks.push_back(task == worker->running_tasks.end() ? UINT64_MAX : (task++)->first.first);
       }
     }
@@ -158,17 +166,9 @@ class SchedulePolicy final : public Policy {
     const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
                                      ? sets[working_set.group_index + 1].get()
                                      : nullptr;
-    // The jobs that wait for a transfer set the tail latency, so a worker that receives keys takes
-    // only the tasks that no other can.
-    const std::vector<Worker*>& holders = GetHolders(working_set);
-    const bool skips_loaders =
-        std::any_of(holders.begin(), holders.end(), [&](const Worker* worker) {
-          return worker->load_count == 0 && pool_.CanRun(*worker, working_set);
-        });
     Placement best;
-    for (Worker* worker : holders) {
-      if (!pool_.CanRun(*worker, working_set) || (skips_loaders && worker->load_count > 0))
-        continue;
+    for (Worker* worker : GetHolders(working_set)) {
+      if (!pool_.CanRun(*worker, working_set)) continue;
       const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
       if (!NeedsWork(*worker, work)) continue;
       double cost_s =
@@ -229,18 +229,9 @@ class SchedulePolicy final : public Policy {
     working_set.waste_time = now;
   }
 
-  // Under overload a copy evicts keys that are needed again, and those transfers lengthen the
-  // queues that ask for copies. So a copy must save more once much of the pool receives keys.
-  double GetReplicationThreshold(TimePoint now) const {
-    const double receiving_fraction =
-        pool_.GetCosts().GetMeanReceiverCount(now) / pool_.GetWorkers().size();
-    return tuning_.replication_threshold *
-           (1 + kThrashingThresholdFactor *
-                    std::max(0.0, receiving_fraction - kThrashingReceiverFraction));
-  }
-
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
-  bool TryReplicate(WorkingSet& working_set, double threshold, TimePoint now) {
+  bool TryReplicate(WorkingSet& working_set, TimePoint now) {
+    const double threshold = tuning_.replication_threshold;
     const double budget_s = working_set.wasted_s / threshold;
     if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
         CountUnservedTasks(working_set) <= 0) {
@@ -272,6 +263,9 @@ class SchedulePolicy final : public Policy {
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;
+  TimePoint tick_time_;
+  // The lowest rank that has found no worker to load its keys since `tick_time_`.
+  uint64_t waiting_miss_rank_ = UINT64_MAX;
   // Moving averages over the dispatched tasks.
   double mean_rank_ = 0;
   double mean_start_s_ = 0;

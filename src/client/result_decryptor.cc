@@ -142,6 +142,18 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultR
   return absl::OkStatus();
 }
 
+void ApplyFinalSoftmax(const v1::Plan& plan, ResultRows& rows) {
+  size_t first_column_index = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    for (size_t row = 0; output.applies_softmax() && row < rows.row_count; ++row) {
+      compiler::ApplySoftmax(
+          std::span(rows.values)
+              .subspan(row * rows.column_count + first_column_index, output.minimum_size()));
+    }
+    first_column_index += output.minimum_size();
+  }
+}
+
 absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::JobHeader& header,
                                             uint32_t part_index, std::string_view payload) {
   if (header.plan_digest() != bound.digest) {
@@ -209,6 +221,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(plan, tasks[index], rows);
   }));
+  ApplyFinalSoftmax(*plan.plan, rows);
   return rows;
 }
 

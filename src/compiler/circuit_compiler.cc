@@ -6,6 +6,8 @@
 #include "ckks/ring/catalog.h"
 #include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/functions/expansion.h"
+#include "compiler/functions/softmax.h"
 #include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
 #include "compiler/passes/lowering.h"
@@ -54,7 +56,7 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
                                  CompileOptions options)
     : choice_(std::move(choice)),
       options_(std::move(options)),
-      circuit_(ExpandVectorOperations(circuit)),
+      circuit_(ExpandVectorOperations(ExpandSoftmax(circuit))),
       prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
   if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
     affine_ = ComposeAffineCircuit(circuit_, prepared_.budget);
@@ -236,16 +238,46 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
   if (!is_split_ && GetMaxLength(circuit_) > slot_count) {
     return fixed ? CompileSegments(*fixed, record_count) : CompileSegmentsForCatalog(record_count);
   }
-  return !fixed                   ? CompileForCatalog(record_count)
-         : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
-                                  : CompileForFixedSet(*fixed, record_count);
+  if (NeedsExpansion(circuit_)) return CompileExpansion(choice, record_count);
+  Attempt plan = !fixed                   ? CompileForCatalog(record_count)
+                 : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
+                                          : CompileForFixedSet(*fixed, record_count);
+  if (plan.ok() || LacksKey(plan) || !HasFunctions(circuit_) || prepared_.budget.IsExhausted()) {
+    return plan;
+  }
+  // The expansion has higher degrees and tighter ranges than the lowering's own approximations.
+  const bool keeps_refusal = depends_on_parameters_;
+  Attempt expanded = CompileExpansion(choice, record_count);
+  return expanded.ok() || LacksKey(expanded) || !keeps_refusal ? expanded : plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileExpansion(const ckks::ParameterChoice& choice,
+                                                           uint64_t record_count) {
+  if (!expansion_) {
+    const absl::StatusOr<Circuit> circuit = ExpandFunctions(circuit_, prepared_.budget);
+    if (!circuit.ok()) {
+      expansion_ = circuit.status();
+    } else {
+      expansion_ = std::make_unique<CircuitCompiler>(*circuit, choice_, options_);
+    }
+  }
+  KL_RETURN_IF_ERROR(expansion_->status());
+  CircuitCompiler& compiler = ***expansion_;
+  compiler.affine_.reset();
+  compiler.is_split_ = is_split_;
+  compiler.options_.available_keys = options_.available_keys;
+  compiler.prepared_.budget.Reset();
+  Attempt plan = compiler.CompileForChoice(choice, record_count);
+  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
+  depends_on_parameters_ |= compiler.depends_on_parameters_;
+  return plan;
 }
 
 std::unique_ptr<CircuitCompiler> CircuitCompiler::MakeRewrite(
     const std::optional<Circuit>& circuit) const {
   if (!circuit) return nullptr;
   CompileOptions options = options_;
-  options.max_work_units /= 4;
+  if (!NeedsExpansion(*circuit)) options.max_work_units /= 4;
   auto compiler = std::make_unique<CircuitCompiler>(*circuit, choice_, options);
   compiler->affine_.reset();
   return compiler;
@@ -256,7 +288,7 @@ std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
   if (!columns_) return std::nullopt;
   columns_->is_split_ = true;
   columns_->prepared_.budget.Reset();
-  Attempt plan = columns_->CompileForCatalog(record_count);
+  Attempt plan = columns_->CompileForChoice(choice_, record_count);
   if (!plan.ok() || plan::GetUncutWorkspaceBytes(*plan, 1) > options_.max_task_bytes) {
     return std::nullopt;
   }
@@ -304,8 +336,10 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   prepared_.budget.Reset();
   const uint64_t batch_class = plan::GetBatchClass(record_count);
   Attempt plan = CompileForChoice(choice_, batch_class);
-  if (!choice_.GetFixed() && batch_class >= kMinColumnRecordCount &&
-      (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan))) {
+  // In columns each element has a function of its own, which may take less depth at any batch size.
+  const bool suits_columns = batch_class >= kMinColumnRecordCount &&
+                             (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan));
+  if (!choice_.GetFixed() && (suits_columns || NeedsExpansion(circuit_))) {
     if (auto columns = CompileColumns(batch_class))
       KeepBetter(*std::move(columns), batch_class, plan);
   }

@@ -34,6 +34,8 @@ class CircuitCompiler {
   Attempt CompileForRing(const ckks::Parameters& ring, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // Compiles the circuit that ExpandFunctions gives.
+  Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
   // The layout of `layouts` that costs least with any keys, with its real inputs folded. No value
   // if it has none to fold.
   std::optional<Layout> FoldBestLayout(const ckks::Parameters& pool,
@@ -57,6 +59,8 @@ class CircuitCompiler {
   PreparedCircuit prepared_;
   // Set if the circuit is affine and the parameters are from the catalog.
   std::optional<AffineCircuit> affine_;
+  // From ExpandFunctions, once it is needed.
+  std::optional<absl::StatusOr<std::unique_ptr<CircuitCompiler>>> expansion_;
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.
   std::unique_ptr<CircuitCompiler> columns_;
   std::map<size_t, std::unique_ptr<CircuitCompiler>> repetitions_;

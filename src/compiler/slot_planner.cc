@@ -190,7 +190,7 @@ class SlotPlanner {
     KL_ASSIGN_OR_RETURN(Verification verification,
                         VerifyProgram(graph, program, parameters_, budget_));
     for (OutputError& output : verification.outputs) {
-      output.error.parts[kSourceModel] = circuit_.source_error;
+      if (output.rounding_gap == 0) output.error.parts[kSourceModel] = circuit_.source_error;
     }
     return Candidate{std::move(schedule), std::move(program), std::move(verification)};
   }

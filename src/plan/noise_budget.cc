@@ -46,7 +46,28 @@ void SetContribution(std::string_view source, double bound, v1::PlanOutput& outp
   contribution.set_bound(bound);
 }
 
+// A result that does not depend on the noise reveals nothing, and so gets no added noise.
+absl::Status DescribeExactOutput(double max_error, v1::PlanOutput& output) {
+  if (!(2 * output.unrounded_error_bound() < output.exact_resolution())) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "output {} has the error bound {}, which is not below half of its resolution {}",
+            QuoteText(output.name()), output.unrounded_error_bound(), output.exact_resolution()));
+  }
+  output.set_added_noise_stddev(0);
+  output.set_rounding_grid(output.exact_resolution());
+  output.set_error_bound(max_error);
+  output.clear_error_contributions();
+  return absl::OkStatus();
+}
+
 absl::Status DeriveOutputNoise(double max_error, v1::PlanOutput& output) {
+  for (v1::PlanOutput& block : *output.mutable_blocks()) {
+    KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, block));
+    block.clear_error_contributions();
+  }
+  if (output.exact_resolution() > 0) return DescribeExactOutput(max_error, output);
   const AddedNoise noise = SelectAddedNoise(max_error, output.unrounded_error_bound());
   if (noise.rounding_grid == 0) {
     return MakeError(
@@ -60,15 +81,12 @@ absl::Status DeriveOutputNoise(double max_error, v1::PlanOutput& output) {
   SetContribution(kRoundingSource, noise.rounding_grid / 2, output);
   SetContribution(kAddedNoiseSource,
                   max_error - output.unrounded_error_bound() - noise.rounding_grid / 2, output);
-  for (v1::PlanOutput& block : *output.mutable_blocks()) {
-    KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, block));
-    block.clear_error_contributions();
-  }
   return absl::OkStatus();
 }
 
 void AddSpending(const v1::Plan& plan, const v1::PlanOutput& output, uint64_t row_count,
                  NoiseSpending& spending) {
+  if (output.exact_resolution() > 0) return;
   const uint64_t output_count = row_count * output.minimum_size();
   spending.output_count += output_count;
   spending.budget_fraction += output_count / std::max(1.0, GetSafeOutputCount(plan, output));
@@ -96,6 +114,7 @@ double ComputeSafeOutputCount(uint32_t ring_degree, double added_noise_stddev,
 }
 
 double GetSafeOutputCount(const v1::Plan& plan, const v1::PlanOutput& output) {
+  if (output.exact_resolution() > 0) return kMaxSafeOutputCount;
   return ComputeSafeOutputCount(plan.parameters().ring_degree(), output.added_noise_stddev(),
                                 output.decryption_noise_stddev());
 }

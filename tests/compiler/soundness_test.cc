@@ -245,6 +245,17 @@ TEST_P(RandomCircuits, StayWithinTheirBoundsAndRequirements) {
   EXPECT_GT(verified_count, kCount / 2);
 }
 
+TEST_P(RandomCircuits, WithFunctionsStayWithinTheirBoundsAndRequirements) {
+  constexpr size_t kCount = 15;
+  size_t verified_count = 0;
+  for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
+    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, {}, true);
+    ASSERT_TRUE(outcome.ok()) << "seed " << seed << ": " << outcome.status();
+    verified_count += outcome->refusal.empty();
+  }
+  EXPECT_GT(verified_count, kCount / 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomCircuits, testing::Range<uint64_t>(0, 6));
 
 }  // namespace

@@ -30,6 +30,18 @@ void RaiseMaximum(double value, double& maximum) {
   maximum = std::isnan(value) ? INFINITY : std::max(maximum, value);
 }
 
+// The circuit without the steps that the client applies to decrypted outputs.
+Circuit RemoveFinalSteps(Circuit circuit, const v1::Plan& plan) {
+  for (int index = 0; index < plan.outputs_size(); ++index) {
+    CircuitNode& node = circuit.nodes[circuit.outputs[index]];
+    const bool applies_softmax = plan.outputs(index).applies_softmax();
+    if (!applies_softmax && node.operation != Operation::kRound) continue;
+    node.operation = Operation::kMultiply;
+    node.constants.assign(node.length, applies_softmax ? 0.5 : 1);
+  }
+  return circuit;
+}
+
 }  // namespace
 
 LocalRunner::LocalRunner(const ckks::Parameters& parameters)
@@ -150,7 +162,10 @@ void LocalRunner::CompareRecord(const v1::PlanOutput& output,
     const std::complex<double> element = elements[output.is_complex() ? column / 2 : column];
     const double value = output.is_complex() && column % 2 == 1 ? element.imag() : element.real();
     const double unrounded_error = std::abs(value - expected[column]);
-    const double error = std::abs(RoundOutput(output, value) - expected[column]);
+    double error = std::abs(RoundOutput(output, value) - expected[column]);
+    if (output.exact_resolution() > 0) {
+      error = RoundOutput(output, value) == RoundOutput(output, expected[column]) ? 0 : INFINITY;
+    }
     const bool is_in_interval =
         expected[column] >= output.minimum(column) && expected[column] <= output.maximum(column);
     if (output.name() == plan_->outputs(0).name())
@@ -214,7 +229,8 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
   options_ = options;
   report_ = {.rms_errors = std::vector<double>(plan::GetRecordCapacity(plan))};
   sample_counts_.assign(plan::GetRecordCapacity(plan), 0);
-  KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
+  KL_ASSIGN_OR_RETURN(const std::vector<Records> expected,
+                      EvaluateCircuit(RemoveFinalSteps(circuit, plan), inputs));
   const size_t total_count = inputs[0].size() / circuit.nodes[0].GetColumnCount();
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, total_count));
   record_count_ = total_count;
@@ -255,7 +271,8 @@ std::vector<Records> DrawInputs(const Circuit& circuit, size_t record_count,
       const size_t element = number % input.GetColumnCount() / (input.is_complex ? 2 : 1);
       double fraction = std::uniform_real_distribution()(random);
       if (style < 5) fraction = style < 2 ? static_cast<double>(style) : std::round(fraction);
-      inputs[index].push_back(std::lerp(input.minimum[element], input.maximum[element], fraction));
+      inputs[index].push_back(input.SnapToResolution(
+          element, std::lerp(input.minimum[element], input.maximum[element], fraction)));
     }
   }
   return inputs;

@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "base/file_io.h"
+#include "compiler/analysis/job_cost.h"
 #include "compiler/slot_planner.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
@@ -162,10 +163,17 @@ void TimeCircuit(const std::string& path, const ckks::ParameterChoice& choice,
                  uint64_t record_count, size_t round_count) {
   const Circuit circuit = ParseCircuit(ReadFile(path, kMaxCircuitBytes).value()).value();
   const std::clock_t start = std::clock();
-  const v1::Plan plan = Compile(circuit, choice, {.record_count = record_count}).value();
-  fmt::print("Compiled to {} bytes in {:.2f} s\n", plan.ByteSizeLong(),
-             static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
-  PrintComparison({{circuit.name, circuit, plan, record_count}}, round_count);
+  const absl::StatusOr<v1::Plan> plan = Compile(circuit, choice, {.record_count = record_count});
+  const double compile_s = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  if (!plan.ok())
+    return fmt::print("Refused in {:.2f} s: {}\n", compile_s, plan.status().ToString());
+  fmt::print(
+      "Compiled to {} bytes in {:.2f} s: ring {}, {} limbs, {} records per chunk, estimated {:.0f} "
+      "core-ms of all servers\n",
+      plan->ByteSizeLong(), compile_s, plan->parameters().ring_degree(),
+      plan->inputs(0).limb_count(), plan->records_per_chunk(),
+      EstimateJobMicroseconds(*plan, record_count) / 1000);
+  if (round_count > 0) PrintComparison({{circuit.name, circuit, *plan, record_count}}, round_count);
 }
 
 void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
@@ -201,11 +209,13 @@ void TimeCompilation(const ckks::Parameters& parameters, size_t round_count) {
 }
 
 bool CheckRandomCircuits(uint64_t first_seed, size_t count,
-                         const std::optional<ckks::ParameterChoice>& fixed_choice) {
+                         const std::optional<ckks::ParameterChoice>& fixed_choice,
+                         bool has_functions) {
   std::map<std::string, size_t> counts;
   double bound_fraction = 0;
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, fixed_choice);
+    const absl::StatusOr<RandomCircuitOutcome> outcome =
+        CheckRandomCircuit(seed, fixed_choice, has_functions);
     ++counts[!outcome.ok() ? "violations" : outcome->refusal.empty() ? "verified" : "refused"];
     if (!outcome.ok() || !outcome->refusal.empty()) {
       fmt::print(stderr, "seed {}: {}\n", seed,
@@ -238,9 +248,11 @@ int RunMeasurement(int argument_count, char** arguments) {
   application.add_option("--file", path, "The circuit to time");
   uint64_t record_count = 0;
   application.add_option("--records", record_count, "Its batch size");
+  bool has_functions = false;
+  application.add_flag("--functions", has_functions, "Draw functions, comparisons and rounding");
   application.add_option("--seed", seed);
   application.add_option("--count", count, "Rounds, or random circuits")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::NonNegativeNumber);
   CLI11_PARSE(application, argument_count, arguments);
   // As in a worker, so that page faults are not timed.
   ckks::SetMaxIdleBytes(size_t{1} << 30);
@@ -251,7 +263,7 @@ int RunMeasurement(int argument_count, char** arguments) {
   if (measurement == "random") {
     std::optional<ckks::ParameterChoice> choice;
     if (*parameters_option) choice = ckks::ParameterChoice::FromName(parameter_name).value();
-    return CheckRandomCircuits(seed, count, choice) ? 0 : 1;
+    return CheckRandomCircuits(seed, count, choice, has_functions) ? 0 : 1;
   }
   const ckks::Parameters parameters = ckks::Parameters::FromName(parameter_name).value();
   if (measurement == "objectives") CompareObjectives(parameters, seed, count);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -11,12 +12,16 @@
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "tests/compiler_support/expansion_check.h"
 #include "tests/compiler_support/local_runner.h"
 
 namespace keylease::compiler::test {
 namespace {
 
 using Json = nlohmann::json;
+
+// Each takes another run of the job.
+constexpr size_t kMaxRemovedSliceCount = 6;
 
 struct Value {
   std::string name;
@@ -41,7 +46,10 @@ class CircuitGenerator {
     if (kind_ == CircuitKind::kDotProducts ||
         (kind_ == CircuitKind::kLongVectors && DrawChance(0.25)))
       ReplaceInputsByDotProducts();
-    for (size_t count = DrawCount(1, 8); count > 0; --count) AddNode(DrawOperand());
+    for (size_t count = DrawCount(1, kind_ == CircuitKind::kFunctions ? 5 : 8); count > 0;
+         --count) {
+      AddNode(DrawOperand());
+    }
     if (!is_affine_ && DrawChance(0.2)) {
       circuit["max_records"] = DrawChance(0.2) ? DrawCount(1, 3) : DrawCount(1, 600);
       const std::array<Value, 2> addends = {DrawOperand(), values_.back()};
@@ -113,11 +121,20 @@ class CircuitGenerator {
           std::minmax({minimum[index] + offset, maximum[index] + offset});
     }
     const bool is_uniform = DrawChance(0.5);
-    return {{"name", value.name},
-            {"length", length},
-            {"type", value.is_complex ? "complex" : "real"},
-            {"min", is_uniform ? Json(minimum[0]) : Json(minimum)},
-            {"max", is_uniform ? Json(maximum[0]) : Json(maximum)}};
+    Json input = {{"name", value.name},
+                  {"length", length},
+                  {"type", value.is_complex ? "complex" : "real"},
+                  {"min", is_uniform ? Json(minimum[0]) : Json(minimum)},
+                  {"max", is_uniform ? Json(maximum[0]) : Json(maximum)}};
+    if (kind_ != CircuitKind::kFunctions || value.is_complex || DrawChance(0.3)) return input;
+    constexpr std::array kResolutions = {1.0, 0.5, 0.3, 0.1, 0.1, 0.01, 1e-4};
+    const double resolution = factor * kResolutions[DrawCount(0, kResolutions.size() - 1)];
+    for (size_t index = 0; index < length; ++index) {
+      minimum[index] = resolution * std::floor(minimum[index] / resolution);
+    }
+    input["min"] = is_uniform ? Json(minimum[0]) : Json(minimum);
+    input["resolution"] = resolution;
+    return input;
   }
 
   Value DrawOperand() {
@@ -130,15 +147,20 @@ class CircuitGenerator {
     values_.push_back(std::move(result));
   }
 
+  // A value of the same length.
+  Value DrawPartner(const Value& value) {
+    std::vector<Value> partners;
+    std::copy_if(values_.begin(), values_.end(), std::back_inserter(partners),
+                 [&](const Value& other) { return other.length == value.length; });
+    return partners[DrawCount(0, partners.size() - 1)];
+  }
+
   void DrawArithmetic(Json& node, Value& value) {
     if (DrawChance(0.35) || (is_affine_ && node["op"] == "multiply")) {
       node["constant"] = DrawConstant(value.length);
       return;
     }
-    std::vector<Value> partners;
-    std::copy_if(values_.begin(), values_.end(), std::back_inserter(partners),
-                 [&](const Value& other) { return other.length == value.length; });
-    const Value& partner = partners[DrawCount(0, partners.size() - 1)];
+    const Value partner = DrawPartner(value);
     node["inputs"].insert(node["inputs"].begin() + DrawCount(0, 1), partner.name);
     value.is_complex |= partner.is_complex;
   }
@@ -216,7 +238,61 @@ class CircuitGenerator {
     }
   }
 
+  // Often equal to a value that an input with a resolution can take.
+  Json DrawThreshold(size_t length) {
+    std::vector<double> thresholds = DrawNumbers(length);
+    if (DrawChance(0.7)) {
+      for (double& threshold : thresholds) threshold = std::round(10 * threshold) / 10;
+    }
+    return DrawChance(0.6) ? Json(thresholds[0]) : Json(thresholds);
+  }
+
+  // Usually moves the value away from zero first, since most ranges include it.
+  Value MakePositive(const Value& value, double minimum) {
+    if (DrawChance(0.1)) return value;
+    const bool is_clipped = DrawChance(0.5);
+    if (!is_clipped) AppendNode({{"op", "multiply"}, {"inputs", {value.name, value.name}}}, value);
+    AppendNode({{"op", is_clipped ? "maximum" : "add"},
+                {"inputs", {is_clipped ? value.name : values_.back().name}},
+                {"constant", minimum}},
+               value);
+    return values_.back();
+  }
+
+  void AddFunction(Value value) {
+    static constexpr std::array kOperations = {
+        "log",     "sqrt",    "inverse", "power",         "abs",       "relu",   "divide",
+        "minimum", "maximum", "greater", "greater_equal", "chebyshev", "softmax"};
+    const size_t index = DrawCount(0, kOperations.size() - 1);
+    const std::string operation = kOperations[index];
+    if (index < 4) value = MakePositive(value, operation == "sqrt" && DrawChance(0.3) ? 0 : 0.4);
+    Json node = {{"op", operation}, {"inputs", {value.name}}};
+    if (operation == "power") {
+      node["exponent"] = DrawChance(0.5) ? DrawCount(0, 8) - 3.0 : 2 * DrawNumber();
+    } else if (operation == "divide") {
+      if (DrawChance(0.3)) {
+        node["constant"] = DrawChance(0.5) ? Json(3) : Json(std::vector(value.length, -0.7));
+      } else {
+        node["inputs"].push_back(MakePositive(DrawPartner(value), 0.5).name);
+      }
+    } else if (operation == "chebyshev") {
+      const double radius = DrawPowerOfTen(0, 2) * 2;
+      node.update(
+          {{"coefficients", DrawNumbers(DrawCount(1, 40))}, {"min", -radius}, {"max", radius}});
+    } else if (index >= 7 && index <= 10) {
+      if (DrawChance(0.7)) {
+        node["constant"] = DrawThreshold(value.length);
+      } else {
+        node["inputs"].push_back(DrawPartner(value).name);
+      }
+    }
+    AppendNode(std::move(node), std::move(value));
+  }
+
   void AddNode(Value value) {
+    if (kind_ == CircuitKind::kFunctions && !value.is_complex && DrawChance(0.5)) {
+      return AddFunction(std::move(value));
+    }
     // The last five are not affine, and the last three are for real values only.
     static constexpr std::array kOperations = {
         "add",        "subtract",  "multiply",    "multiply", "rotate",      "affine",
@@ -241,7 +317,14 @@ class CircuitGenerator {
         AppendNode({{"op", "switch_key"}, {"inputs", {values_[index].name}}, {"target", "archive"}},
                    values_[index]);
       }
-      outputs.push_back(values_[is_switched ? values_.size() - 1 : index].name);
+      const bool is_rounded = !is_switched && kind_ == CircuitKind::kFunctions && DrawChance(0.2);
+      if (is_rounded) {
+        AppendNode({{"op", "round"},
+                    {"inputs", {values_[index].name}},
+                    {"resolution", DrawChance(0.5) ? 1 : 0.07}},
+                   values_[index]);
+      }
+      outputs.push_back(values_[is_switched || is_rounded ? values_.size() - 1 : index].name);
     }
     return outputs;
   }
@@ -310,7 +393,10 @@ absl::Status MakeViolation(std::string_view message) {
 absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& plan,
                                      LocalRunner& runner, std::mt19937_64& random) {
   const std::vector<Records> inputs = DrawInputs(circuit, 1, random);
-  for (const v1::KeySlice& key : plan::GetRequiredKeys(plan)) {
+  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
+  std::ranges::shuffle(keys, random);
+  keys.resize(std::min(keys.size(), kMaxRemovedSliceCount));
+  for (const v1::KeySlice& key : keys) {
     const absl::Status status = runner.Run(circuit, plan, inputs, {.shortened_key = key}).status();
     if (HasErrorCode(status, ErrorCode::kMissingKey)) continue;
     return MakeViolation(fmt::format("without the {}, the job ends with {}",
@@ -382,7 +468,7 @@ absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt1993
     return MakeViolation(fmt::format("safe output count {}", plan::GetSafeOutputCount(plan)));
   }
   outcome.features = ListFeatures(plan);
-  outcome.removed_slice_count = plan::GetRequiredKeys(plan).size();
+  outcome.removed_slice_count = std::min(plan::GetRequiredKeys(plan).size(), kMaxRemovedSliceCount);
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
 }
 
@@ -393,7 +479,7 @@ std::string GenerateRandomCircuit(uint64_t seed, size_t max_length, CircuitKind 
 }
 
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
-    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice) {
+    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice, bool has_functions) {
   std::mt19937_64 random(~seed);
   KL_ASSIGN_OR_RETURN(const ckks::Parameters drawn_parameters, DrawParameters(random));
   const ckks::ParameterChoice choice = fixed_choice.value_or(drawn_parameters);
@@ -404,15 +490,23 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
       (choice.GetFixed() ? *choice.GetFixed() : ckks::GetCatalog().back()).GetSlotCount();
   // A long vector takes seconds in a large ring.
   const bool is_long = slot_count <= 1024 ? seed % 8 == 7 : seed % 64 == 63;
-  const CircuitKind kind = is_long             ? CircuitKind::kLongVectors
+  const CircuitKind kind = has_functions       ? CircuitKind::kFunctions
+                           : is_long           ? CircuitKind::kLongVectors
                            : choice.GetFixed() ? CircuitKind::kAny
                                                : kKinds[seed % 4];
   const bool is_large_batch = !choice.GetFixed() && seed % 4 == 2;
-  const size_t max_length = is_long          ? slot_count * (slot_count <= 1024 ? 5 : 2)
-                            : is_large_batch ? 6
-                                             : std::min<size_t>(256, slot_count);
+  const size_t max_length = is_long ? slot_count * (slot_count <= 1024 ? 5 : 2)
+                            : is_large_batch || (has_functions && seed % 2 == 0)
+                                ? 6
+                                : std::min<size_t>(256, slot_count);
   const std::string json = GenerateRandomCircuit(seed, max_length, kind);
   KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
+  if (has_functions) {
+    const absl::Status status = CheckExpansion(circuit, 32, random).status();
+    if (HasErrorCode(status, ErrorCode::kVerificationFailed)) {
+      return AddContext(status, fmt::format("{:.20000}", json));
+    }
+  }
   CompileOptions options{.objective =
                              random() % 4 == 0 ? Objective::kConventional : Objective::kKeyAware};
   if (random() % 4 == 0) options.variant = static_cast<TransformVariant>(random() % 6);
@@ -441,6 +535,10 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
       return MakeViolation("an unavailable key");
   }
   const absl::Status status = CheckPlan(circuit, *plan, random, outcome);
+  const std::vector<bool> is_used = ListUsedNodes(circuit);
+  for (size_t index = circuit.input_count; index < is_used.size(); ++index) {
+    if (is_used[index]) outcome.features.emplace(GetTraits(circuit.nodes[index].operation).name);
+  }
   if (!status.ok())
     return AddContext(status, fmt::format("{:.20000} at {}", json, choice.GetName()));
   return outcome;

@@ -17,6 +17,8 @@ enum class CircuitKind {
   kAffine,
   // Each input is read by one dot product only.
   kDotProducts,
+  // Also the functions, comparisons and rounding, mostly on inputs with a resolution.
+  kFunctions,
   // Most vectors have at least a third of the maximum length.
   kLongVectors,
 };
@@ -31,7 +33,7 @@ struct RandomCircuitOutcome {
   std::string refusal;
   // Whether it ran with a random keyset instead of the keys that the compiler selected.
   bool has_random_keys = false;
-  // Such as "lanes" or "ring degree 8192".
+  // Such as "lanes", "log" or "ring degree 8192".
   std::set<std::string> features;
   size_t removed_slice_count = 0;
   // As in RunReport.
@@ -40,9 +42,10 @@ struct RandomCircuitOutcome {
 
 // Draws parameters, a circuit, a keyset, inputs and stage cuts from `seed`, and runs them. Returns
 // an error if an output is outside its bound, a key is read outside the requirements, or a job
-// does not fail with MISSING_KEY when any one of its slices is a limb short. `fixed_choice`
-// replaces the drawn parameters.
+// does not fail with MISSING_KEY when one of its slices is a limb short. `fixed_choice`
+// replaces the drawn parameters. With `has_functions`, the kind is kFunctions.
 absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
-    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice = {});
+    uint64_t seed, const std::optional<ckks::ParameterChoice>& fixed_choice = {},
+    bool has_functions = false);
 
 }  // namespace keylease::compiler::test

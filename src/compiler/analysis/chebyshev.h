@@ -1,6 +1,7 @@
 // Polynomials on [-1, 1] in the Chebyshev basis, with certified bounds on their values.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,15 @@ ChebyshevSeries DifferentiateSeries(const ChebyshevSeries& series);
 // The series in u of the polynomial with these monomial coefficients in x = center + radius * u.
 ChebyshevSeries ConvertMonomials(std::span<const double> coefficients, double center,
                                  double radius);
+
+// The values at cos(pi j / m) for j from 0 to m = `cell_count`, a power of two above the degree.
+std::vector<double> EvaluateOnGrid(const ChebyshevSeries& series, size_t cell_count);
+// The inverse: the series of degree m with these values.
+ChebyshevSeries InterpolateGrid(std::span<const double> values);
+// The work units of either.
+uint64_t EstimateGridWork(size_t cell_count);
+// As a function of the angle, the series is within this of the chords between those values.
+double BoundChordError(const ChebyshevSeries& series, size_t cell_count);
 
 // The points cos(pi j / m) for j from 0 to m. The largest value of a polynomial on them bounds it
 // on all of [-1, 1], up to a known factor (Ehlich and Zeller, 1964).
@@ -44,18 +54,17 @@ class ChebyshevGrid {
   std::vector<double> cosines_;
 };
 
-// Bounds the magnitude on [-1, 1], at most 2% too high.
-double BoundSeries(const ChebyshevSeries& series);
-
 // Bounds the values of one series on subintervals of [-1, 1].
 class SeriesRange {
  public:
-  explicit SeriesRange(ChebyshevSeries series);
+  // More cells give tighter bounds.
+  explicit SeriesRange(ChebyshevSeries series, size_t min_cell_count = 2048);
   Interval GetRange(const Interval& argument) const;
+  uint64_t EstimateWork() const { return EstimateGridWork(samples_.size() - 1); }
 
  private:
   ChebyshevSeries series_;
-  // At equidistant points. Between two of them the series leaves the chord by at most `margin_`.
+  // From EvaluateOnGrid. Between two of them the series leaves the chord by at most `margin_`.
   std::vector<double> samples_;
   double margin_;
 };

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <compare>
 
 namespace keylease::compiler {
 
@@ -10,6 +11,12 @@ struct Interval {
   double minimum = 0;
   double maximum = 0;
 
+  static Interval FromPoint(double point) { return {point, point}; }
+
+  bool Contains(double point) const { return minimum <= point && point <= maximum; }
+  bool Contains(const Interval& other) const {
+    return minimum <= other.minimum && other.maximum <= maximum;
+  }
   double GetMagnitude() const { return std::max(-minimum, maximum); }
   double GetCenter() const { return (minimum + maximum) / 2; }
   double GetRadius() const { return (maximum - minimum) / 2; }
@@ -17,10 +24,18 @@ struct Interval {
   Interval Join(const Interval& other) const {
     return {std::min(minimum, other.minimum), std::max(maximum, other.maximum)};
   }
+  // For two intervals that contain the same values, up to rounding.
+  Interval Intersect(const Interval& other) const {
+    const double lower = std::max(minimum, other.minimum);
+    const double upper = std::min(maximum, other.maximum);
+    return {std::min(lower, upper), std::max(lower, upper)};
+  }
   Interval Square() const {
     const double nearest = std::max({minimum, -maximum, 0.0});
     return {nearest * nearest, GetMagnitude() * GetMagnitude()};
   }
+
+  auto operator<=>(const Interval&) const = default;
 };
 
 inline Interval operator+(const Interval& left, const Interval& right) {

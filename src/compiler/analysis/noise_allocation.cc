@@ -8,6 +8,8 @@ namespace {
 
 // Of what the approximations leave. The rest is for the client's added noise.
 constexpr double kBoundShare = 0.4;
+// Of what they leave of a rounded output's gap. The rest is for compacting the result.
+constexpr double kGapShare = 0.7;
 // A noise's share is the bits of modulus that one more bit of precision would cost. Precision that
 // costs none, or only special primes, gets this.
 constexpr double kMinShare = 0.06;
@@ -27,7 +29,7 @@ class GainAnalysis {
   GainAnalysis(const Graph& graph, WorkBudget& budget)
       : graph_(graph), network_(graph.GetMaxPeriod(), budget) {}
 
-  std::vector<SiteGain> ComputeGains() && {
+  std::vector<SiteGain> ComputeGains(const std::vector<GraphOutput>& graph_outputs) && {
     // The users of a region's start read this site, so that its error reaches only the region's
     // end.
     const SiteId exact_site = network_.AddSite({});
@@ -36,8 +38,8 @@ class GainAnalysis {
       used_sites_.push_back(node.starts_region ? exact_site : sites_.back());
     }
     std::vector<SiteRange> outputs;
-    outputs.reserve(graph_.outputs.size());
-    for (const GraphOutput& output : graph_.outputs) {
+    outputs.reserve(graph_outputs.size());
+    for (const GraphOutput& output : graph_outputs) {
       outputs.push_back({sites_[output.node], output.length});
     }
     std::vector<SiteGain> gains = network_.ComputeGains(outputs);
@@ -112,11 +114,18 @@ std::vector<NodeShares> ListShares(const Graph& graph) {
   return shares;
 }
 
-NoiseLimit GetOutputLimit(const Circuit& circuit, const Graph& graph, size_t ring_degree) {
+// The outputs are all rounded, or none is.
+NoiseLimit GetOutputLimit(const Circuit& circuit, const Graph& graph,
+                          const std::vector<GraphOutput>& outputs, size_t ring_degree) {
   double ideal_error = 0;
-  for (const GraphOutput& output : graph.outputs) {
-    ideal_error = std::max(ideal_error, graph.ideal_errors[output.node].GetTotal());
+  double gap_remainder = INFINITY;
+  for (const GraphOutput& output : outputs) {
+    const double error = graph.ideal_errors[output.node].GetTotal();
+    ideal_error = std::max(ideal_error, error);
+    gap_remainder = std::min(gap_remainder,
+                             std::max(output.rounding_gap - error, output.rounding_gap * 0x1p-20));
   }
+  if (gap_remainder > 0) return {.bound = kGapShare * gap_remainder};
   const double remainder =
       std::max(circuit.max_error - circuit.source_error - ideal_error, circuit.max_error * 0x1p-20);
   const double added_stddev = (1 - kBoundShare) * remainder / plan::kMaxAddedNoiseStddevs;
@@ -129,7 +138,6 @@ NoiseLimit GetOutputLimit(const Circuit& circuit, const Graph& graph, size_t rin
 
 std::vector<NodeLimits> AllocateNoise(const Circuit& circuit, const Graph& graph,
                                       size_t ring_degree, WorkBudget& budget) {
-  const std::vector<SiteGain> gains = GainAnalysis(graph, budget).ComputeGains();
   const std::vector<NodeShares> shares = ListShares(graph);
   double variance_share_sum = 0;
   double bound_share_sum = 0;
@@ -137,17 +145,26 @@ std::vector<NodeLimits> AllocateNoise(const Circuit& circuit, const Graph& graph
     variance_share_sum += share.rounding + share.key;
     bound_share_sum += share.rounding + share.key + share.weights;
   }
-  const NoiseLimit total = GetOutputLimit(circuit, graph, ring_degree);
   std::vector<NodeLimits> limits(graph.nodes.size());
-  for (NodeId id = 0; id < limits.size(); ++id) {
-    const auto get_limit = [&](double share) {
-      share = std::max(share, kMinShare);
-      return NoiseLimit{total.bound * share / bound_share_sum / gains[id].of_bound,
-                        total.variance * share / variance_share_sum * graph.GetAddendCount(id) /
-                            gains[id].of_variance};
-    };
-    limits[id] = {get_limit(shares[id].rounding), get_limit(shares[id].key),
-                  get_limit(shares[id].weights).bound};
+  for (const bool is_rounded : {false, true}) {
+    std::vector<GraphOutput> outputs = graph.outputs;
+    std::erase_if(outputs,
+                  [&](const auto& output) { return is_rounded != (output.rounding_gap > 0); });
+    if (outputs.empty()) continue;
+    const std::vector<SiteGain> gains = GainAnalysis(graph, budget).ComputeGains(outputs);
+    const NoiseLimit total = GetOutputLimit(circuit, graph, outputs, ring_degree);
+    for (NodeId id = 0; id < limits.size(); ++id) {
+      const auto tighten = [&](const NoiseLimit& limit, double share) {
+        share = std::max(share, kMinShare);
+        return NoiseLimit{
+            std::min(limit.bound, total.bound * share / bound_share_sum / gains[id].of_bound),
+            std::min(limit.variance, total.variance * share / variance_share_sum *
+                                         graph.GetAddendCount(id) / gains[id].of_variance)};
+      };
+      limits[id] = {tighten(limits[id].rounding, shares[id].rounding),
+                    tighten(limits[id].key, shares[id].key),
+                    tighten({limits[id].weight_error}, shares[id].weights).bound};
+    }
   }
   return limits;
 }

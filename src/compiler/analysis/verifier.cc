@@ -405,6 +405,7 @@ class Verifier {
       output.error.parts[kRescaling] += total;
     }
     output.error.parts[kFloatingPoint] += 2 * decoding_error;
+    output.rounding_gap = graph_.outputs[index].rounding_gap;
     output.magnitude = node.kind == NodeKind::kLaneSum ? lane_magnitudes_.at(node_id_) : magnitude;
   }
 

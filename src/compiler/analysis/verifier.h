@@ -24,6 +24,8 @@ struct OutputError {
   double noise_stddev = 0;
   // Bounds every slot or coefficient of the ciphertext, with its error.
   double magnitude = 0;
+  // Positive for an output that the client rounds: its only limit, which `error` must be below.
+  double rounding_gap = 0;
 };
 
 // Raises each figure of `bound` to that of `other`. The sources are those of the larger error.

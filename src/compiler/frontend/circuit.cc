@@ -43,6 +43,14 @@ absl::Status ParseColumns(FieldReader& fields, CircuitNode& input) {
   return absl::OkStatus();
 }
 
+// A limit that misses a multiple by less than kResolutionTolerance moves to it, unless only the
+// multiple's own rounding separates them.
+void IncludeMultiples(const Interval& multiples, double& minimum, double& maximum) {
+  const double rounding_error = 0x1p-52 * multiples.GetMagnitude();
+  if (minimum > multiples.minimum + rounding_error) minimum = multiples.minimum;
+  if (maximum < multiples.maximum - rounding_error) maximum = multiples.maximum;
+}
+
 absl::Status ParseInputResolution(FieldReader& fields, CircuitNode& input) {
   if (input.is_complex) return MakeCircuitError("a complex input cannot have \"resolution\"");
   KL_ASSIGN_OR_RETURN(input.resolution, fields.GetElementNumbers("resolution", input.length));
@@ -50,6 +58,8 @@ absl::Status ParseInputResolution(FieldReader& fields, CircuitNode& input) {
     if (input.resolution[index] == 0) continue;
     const auto [first, last] = input.GetMultipleRange(index);
     if (input.resolution[index] > 0 && first <= last && std::max(-first, last) <= kMaxMultiple) {
+      IncludeMultiples(Interval{first, last} * input.resolution[index], input.minimum[index],
+                       input.maximum[index]);
       continue;
     }
     return MakeCircuitError(
@@ -434,7 +444,8 @@ std::pair<double, double> CircuitNode::GetMultipleRange(size_t element) const {
 double CircuitNode::SnapToResolution(size_t element, double value) const {
   if (GetResolution(element) == 0) return value;
   const auto [first, last] = GetMultipleRange(element);
-  return std::clamp(std::round(value / resolution[element]), first, last) * resolution[element];
+  const double multiple = std::clamp(std::round(value / resolution[element]), first, last);
+  return std::clamp(multiple * resolution[element], minimum[element], maximum[element]);
 }
 
 absl::StatusOr<Circuit> ParseCircuit(std::string_view json_text) {

@@ -4,12 +4,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "compiler/analysis/interval.h"
 #include "compiler/frontend/operations.h"
 
 namespace keylease::v1 {
@@ -36,6 +38,18 @@ struct MatrixEntry {
   uint32_t row = 0;
   uint32_t column = 0;
   double value = 0;
+};
+
+// What ExpandFunctions has proved of a chebyshev node, in exact arithmetic.
+struct SeriesBounds {
+  // Per element.
+  std::vector<Interval> argument_ranges;
+  std::vector<Interval> result_ranges;
+  // With noise of at most `max_noise` in the series' variable, its derivative is at most `slope`.
+  double max_noise = 0;
+  double slope = 0;
+  // Whether that noise may take the variable out of [-1, 1].
+  bool may_overstep = false;
 };
 
 // An input or an operation. A field that its operation does not use keeps its default.
@@ -72,6 +86,15 @@ struct CircuitNode {
   size_t window = 0;
   size_t dilation = 1;
   std::string target;
+
+  // The compiler's rewrites set these. All but the first are for outputs.
+  std::optional<SeriesBounds> series_bounds;
+  // Bounds the distance from the original circuit's output.
+  double approximation_error = 0;
+  // Of a rounded output: the error below which rounding to `resolution` is exact.
+  double rounding_gap = 0;
+  // Whether the original output is the softmax of twice this node.
+  bool applies_softmax = false;
 
   // The numbers in one record: two per complex element.
   size_t GetColumnCount() const { return is_complex ? 2 * length : length; }

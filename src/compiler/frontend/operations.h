@@ -77,6 +77,12 @@ inline bool IsElementWise(Operation operation) {
   return shape == OperationShape::kUnary || shape == OperationShape::kBinary;
 }
 
+// These have an approximation of their own, from their values in the complex plane.
+inline bool IsAnalytic(Operation operation) {
+  return operation == Operation::kSigmoid || operation == Operation::kTanh ||
+         operation == Operation::kExp;
+}
+
 // A comparison takes operands for equal if they differ by at most this. That makes 3 * 0.1 equal
 // to 0.3, as it is in decimal arithmetic.
 double GetTieTolerance(double first, double second);

@@ -13,6 +13,10 @@ double GetFloodingStddev(const Circuit& circuit, const OutputError& output) {
 
 std::string DescribeShortfall(const Circuit& circuit, const OutputError& output,
                               double flooding_stddev, double added_stddev, size_t ring_degree) {
+  if (output.rounding_gap > 0) {
+    return fmt::format("its error is up to {:.3g}, but exact rounding needs less than {:.3g}",
+                       output.error.GetTotal(), output.rounding_gap);
+  }
   if (added_stddev == 0) {
     const auto& parts = output.error.parts;
     return fmt::format(
@@ -34,6 +38,7 @@ std::string DescribeShortfall(const Circuit& circuit, const OutputError& output,
 }  // namespace
 
 bool IsAcceptable(const Circuit& circuit, const OutputError& output, size_t ring_degree) {
+  if (output.rounding_gap > 0) return output.error.GetTotal() < output.rounding_gap;
   const double added_stddev =
       plan::SelectAddedNoise(circuit.max_error, output.error.GetTotal()).stddev;
   return added_stddev >= GetFloodingStddev(circuit, output) &&

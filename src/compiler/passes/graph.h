@@ -136,6 +136,8 @@ struct GraphNode {
 struct GraphOutput {
   NodeId node = 0;
   size_t length = 0;
+  // As in CircuitNode.
+  double rounding_gap = 0;
 };
 
 // The terms that one hoisted decomposition serves in a sum of rotations. See

@@ -128,7 +128,8 @@ class Lowering {
       if (!status.ok()) return AddContext(status, "node " + QuoteText(node.name));
     }
     for (const size_t output : circuit_.outputs) {
-      graph_.outputs.push_back({GetNode(output), circuit_.nodes[output].length});
+      const CircuitNode& node = circuit_.nodes[output];
+      graph_.outputs.push_back({GetNode(output), node.length, node.rounding_gap});
     }
     return std::move(graph_);
   }
@@ -216,14 +217,6 @@ class Lowering {
   }
 
   absl::StatusOr<Expression> LowerNode(const CircuitNode& node) {
-    using enum Operation;
-    constexpr std::array kLowered = {kInput,      kAdd,         kSubtract,   kMultiply,   kRotate,
-                                     kAffine,     kSum,         kSumRecords, kRollingSum, kConvolve,
-                                     kPolynomial, kMeanRecords, kSigmoid,    kTanh,       kExp,
-                                     kConjugate,  kSwitchKey};
-    if (std::ranges::count(kLowered, node.operation) == 0) {
-      return MakeCircuitError("the compiler cannot lower {}", GetTraits(node.operation).name);
-    }
     switch (node.operation) {
       case Operation::kInput:
         return Expression::FromNode(LowerInput());
@@ -267,10 +260,11 @@ class Lowering {
         return Expression::FromNode(AddNode(
             {.kind = NodeKind::kSwitchKey, .terms = {{1, operand}}, .target = node.target}));
       default:
-        approximation_count_ += node.operation != Operation::kPolynomial;
+        approximation_count_ += IsAnalytic(node.operation);
         KL_RETURN_IF_ERROR(CheckLimits());
-        KL_ASSIGN_OR_RETURN(const NodeId result, LowerFunction(circuit_, MakeCall(node, operand),
-                                                               approximations_, budget_, graph_));
+        KL_ASSIGN_OR_RETURN(const NodeId result,
+                            LowerFunction(circuit_, MakeCall(node, operand), approximations_,
+                                          budget_, bases_, graph_));
         return Expression::FromNode(result);
     }
   }
@@ -480,12 +474,21 @@ class Lowering {
   SumBuilder sums_{graph_, source_, budget_};
   // Per circuit node.
   std::vector<Expression> expressions_;
+  SharedBases bases_;
   // By circuit node, the matrix products that end with a sum over their period.
   std::map<size_t, ArgumentSum> matrix_sums_;
   size_t checked_node_count_ = 0;
   size_t number_count_ = 0;
   size_t approximation_count_ = 0;
 };
+
+// Two outputs may share a node, whose error must then cover both.
+void AddExpansionErrors(const Circuit& circuit, Graph& graph) {
+  for (size_t index = 0; index < graph.outputs.size(); ++index) {
+    graph.ideal_errors[graph.outputs[index].node].parts[kApproximation] +=
+        circuit.nodes[circuit.outputs[index]].approximation_error;
+  }
+}
 
 }  // namespace
 
@@ -520,7 +523,10 @@ absl::StatusOr<Graph> LowerCircuit(const FoldedCircuit& folded, const Layout& la
     for (const GraphOutput& output : graph.outputs) {
       error = std::max(error, graph.ideal_errors[output.node].parts[kApproximation]);
     }
-    if (error <= approximation_budget || adjustment == kMaxToleranceAdjustments) return graph;
+    if (error <= approximation_budget || adjustment == kMaxToleranceAdjustments) {
+      AddExpansionErrors(folded.circuit, graph);
+      return graph;
+    }
     tolerance *= 0.75 * approximation_budget / error;
   }
 }

@@ -110,7 +110,15 @@ double RoundOutput(const v1::PlanOutput& output, double value) {
   const double multiple = std::round(value / grid);
   // Dividing by an exact integer gives the double nearest to the decimal. Adding 0 removes the
   // sign of a negative zero.
-  return (grid < 1 ? multiple / std::round(1 / grid) : multiple * grid) + 0.0;
+  const double divisor = std::round(1 / grid);
+  return (std::abs(divisor * grid - 1) < 0x1p-50 ? multiple / divisor : multiple * grid) + 0.0;
+}
+
+void ApplySoftmax(std::span<double> columns) {
+  const double largest = std::ranges::max(columns);
+  double sum = 0;
+  for (double& column : columns) sum += column = std::exp(2 * (column - largest));
+  for (double& column : columns) column /= sum;
 }
 
 }  // namespace keylease::compiler

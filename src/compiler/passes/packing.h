@@ -38,4 +38,7 @@ void SubtractKnownAnswers(const v1::PlanOutput& output, uint64_t chunk_count,
 // Rounds to the nearest multiple of `output.rounding_grid()`. The result prints in few digits.
 double RoundOutput(const v1::PlanOutput& output, double value);
 
+// Turns one record's columns of an output with `applies_softmax` into its result.
+void ApplySoftmax(std::span<double> columns);
+
 }  // namespace keylease::compiler

@@ -120,6 +120,8 @@ void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
 void DescribeOutputColumns(const CircuitNode& node, v1::PlanOutput& output) {
   DescribeShape(node, output);
   output.set_switch_target(node.target);
+  output.set_applies_softmax(node.applies_softmax);
+  if (node.operation != Operation::kInput) output.set_exact_resolution(node.GetResolution(0));
   for (size_t index = 0; index < node.length; ++index) {
     const std::string name = node.length == 1 ? node.name : fmt::format("{}_{}", node.name, index);
     output.add_columns(node.is_complex ? name + "_real" : name);

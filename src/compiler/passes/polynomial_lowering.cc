@@ -1,7 +1,10 @@
 #include "compiler/passes/polynomial_lowering.h"
 
+#include <algorithm>
 #include <bit>
+#include <functional>
 #include <map>
+#include <numeric>
 
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/linear_map.h"
@@ -29,6 +32,8 @@ struct NormalizedPolynomial {
   bool is_chebyshev = false;
   Interval domain;
   ErrorBound error;
+  // Whether noise may take u out of [-1, 1], by at most kMaxArgumentError / degree^2.
+  bool may_overstep = true;
 };
 
 void TrimZeros(std::vector<double>& coefficients) {
@@ -41,14 +46,14 @@ std::vector<Range> MakeBoundedRanges(double magnitude) { return {{{-magnitude, m
 // node sums all products of one depth before it relinearizes and rescales.
 class PolynomialBuilder {
  public:
-  PolynomialBuilder(const NormalizedPolynomial& polynomial, NodeId variable, size_t source,
+  PolynomialBuilder(const NormalizedPolynomial& polynomial, PolynomialBasis& basis, size_t source,
                     Graph& graph)
       : polynomial_(polynomial),
         degree_(polynomial.coefficients.size() - 1),
         baby_count_(size_t{1} << std::max<size_t>(1, std::bit_width(degree_) / 2)),
         source_(source),
         graph_(graph),
-        basis_({{1, variable}}) {}
+        basis_(basis) {}
 
   // Returns the last node, which is not yet in the graph.
   GraphNode BuildResult(double magnitude) {
@@ -57,7 +62,9 @@ class PolynomialBuilder {
       return {.terms = {{degree_ == 0 ? 0 : coefficients[1], basis_.at(1)}},
               .constants = {coefficients[0]}};
     }
-    const bool is_dominant = std::abs(coefficients.back()) >= kMinDominantShare * magnitude;
+    // A shared basis has its scales already, which a dominant term would pass on to the result.
+    const bool is_dominant = std::abs(coefficients.back()) >= kMinDominantShare * magnitude &&
+                             (polynomial_.may_overstep || std::has_single_bit(degree_));
     if (degree_ == 3 && is_dominant && graph_.has_fitted_scales) return BuildCubic();
     // A dominant leading term is one product of basis polynomials. That saves a rescale, and a limb
     // too if the degree is a power of two.
@@ -77,6 +84,10 @@ class PolynomialBuilder {
   }
 
  private:
+  double BoundBasis(size_t degree) const {
+    return polynomial_.may_overstep ? std::cosh(1.0 * degree / degree_) : 1;
+  }
+
   // A rescale inside a cubic would save no modulus, and add noise and a division.
   GraphNode BuildCubic() const {
     std::vector<double> powers = polynomial_.coefficients;
@@ -95,7 +106,7 @@ class PolynomialBuilder {
     const size_t high = std::bit_floor(degree - 1);
     const size_t low = degree - high;
     GraphNode node{.terms = {{1, GetBasisNode(high), GetBasisNode(low)}},
-                   .ranges = MakeBoundedRanges(std::cosh(1.0 * degree / degree_))};
+                   .ranges = MakeBoundedRanges(BoundBasis(degree))};
     if (polynomial_.is_chebyshev) {
       // T_(a+b) = 2 T_a T_b - T_(a-b).
       node.terms[0].coefficient = 2;
@@ -132,8 +143,8 @@ class PolynomialBuilder {
         node.terms.push_back({quotient[0], giant});
         continue;
       }
-      const double growth = std::cosh(1.0 * (quotient.size() - 1) / degree_);
-      GraphNode factor{.ranges = MakeBoundedRanges(growth * SumMagnitudes(quotient))};
+      GraphNode factor{
+          .ranges = MakeBoundedRanges(BoundBasis(quotient.size() - 1) * SumMagnitudes(quotient))};
       AddTerms(std::move(quotient), depth - 1, factor);
       node.terms.push_back({1, giant, graph_.AddNode(std::move(factor), source_)});
     }
@@ -149,7 +160,7 @@ class PolynomialBuilder {
   const size_t baby_count_;
   const size_t source_;
   Graph& graph_;
-  std::map<size_t, NodeId> basis_;
+  PolynomialBasis& basis_;
 };
 
 // The interval of the first `length` positions, wide enough that each padding position fits after
@@ -263,7 +274,7 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
     return;
   }
   ChebyshevSeries series = GetSeries(polynomial);
-  region.gain = BoundSeries(DifferentiateSeries(series));
+  region.gain = SeriesRange(DifferentiateSeries(series)).GetRange({-1, 1}).GetMagnitude();
   const SeriesRange series_range(std::move(series));
   std::map<std::pair<double, double>, Interval> cache;
   for (const Range& argument : variable.ranges) {
@@ -273,14 +284,117 @@ void AnalyzePolynomial(const NormalizedPolynomial& polynomial, const GraphNode& 
   }
 }
 
+// `result` has the region, the ranges and the added error.
+NodeId AddPolynomial(const NormalizedPolynomial& polynomial, const FunctionCall& call,
+                     const LanePolynomial* lanes, PolynomialBasis& basis, GraphNode result,
+                     Graph& graph) {
+  GraphNode& variable = graph.nodes[basis.at(1)];
+  if (lanes != nullptr) {
+    variable.starts_region = false;
+    return AddLanes(*lanes, basis.at(1), call.argument_sum, std::move(result), graph);
+  }
+  // Within the region, the noisy value of u counts as exact.
+  variable.magnitude =
+      1 + (polynomial.may_overstep ? std::min(result.region->max_error, kMaxArgumentError) : 0);
+  GraphNode sum = PolynomialBuilder(polynomial, basis, call.source, graph)
+                      .BuildResult(SumMagnitudes(polynomial.coefficients));
+  result.terms = std::move(sum.terms);
+  result.constants = std::move(sum.constants);
+  result.forces_rescale = sum.forces_rescale;
+  return graph.AddNode(std::move(result), call.source);
+}
+
+// Narrows the ranges of `argument` to those that the expansion has proved. Returns a node with its
+// elements whose padding is no wider than they are, by a mask if need be.
+NodeId NarrowArgument(const SeriesBounds& bounds, const Interval& hull, const FunctionCall& call,
+                      Graph& graph) {
+  GraphNode& argument = graph.nodes[call.argument];
+  const size_t length = bounds.argument_ranges.size();
+  std::vector<Range> ranges;
+  bool needs_mask = false;
+  for (size_t position = 0; position < argument.period; ++position) {
+    Range& range = ranges.emplace_back(argument.GetRange(position));
+    if (position < length) {
+      range = {range.real.Intersect(
+          bounds.argument_ranges[position].Widen(graph.ideal_errors[call.argument].GetTotal()))};
+    } else {
+      needs_mask |= !range.IsReal() || range.real.GetRadius() > hull.GetRadius();
+    }
+  }
+  argument.magnitude = std::ranges::max(ranges, {}, &Range::GetMagnitude).GetMagnitude();
+  argument.ranges = std::move(ranges);
+  if (!needs_mask) return call.argument;
+  Diagonal mask{.weights = std::vector<double>(length, 1)};
+  mask.weights.resize(argument.period);
+  return graph.AddNode(
+      {.kind = NodeKind::kTransform, .terms = {{1, call.argument}}, .diagonals = {std::move(mask)}},
+      call.source);
+}
+
+// The node u of a series from ExpandFunctions. It centers all padding that is not within `hull`.
+NodeId AddSeriesVariable(const CircuitNode& node, const Interval& domain, const FunctionCall& call,
+                         Graph& graph) {
+  const std::vector<Interval>& ranges = node.series_bounds->argument_ranges;
+  const Interval hull =
+      std::accumulate(ranges.begin(), ranges.end(), ranges[0], std::mem_fn(&Interval::Join));
+  const NodeId argument = NarrowArgument(*node.series_bounds, hull, call, graph);
+  GraphNode variable{.terms = {{1 / domain.GetRadius(), argument}}, .starts_region = true};
+  for (size_t position = 0; position < graph.nodes[argument].period; ++position) {
+    const Interval& range = graph.nodes[argument].GetRange(position).real;
+    const bool is_shifted = position >= node.length && !hull.Contains(range);
+    const double shift = is_shifted ? hull.GetCenter() - range.GetCenter() : 0;
+    variable.constants.push_back((shift - domain.GetCenter()) / domain.GetRadius());
+  }
+  return graph.AddNode(std::move(variable), call.source);
+}
+
+NodeId LowerSeries(const CircuitNode& node, FunctionCall call, ApproximationCache& approximations,
+                   SharedBases& bases, Graph& graph) {
+  const SeriesBounds& bounds = *node.series_bounds;
+  NormalizedPolynomial polynomial{
+      node.coefficients, true, {node.domain_minimum, node.domain_maximum}, {}, bounds.may_overstep};
+  TrimZeros(polynomial.coefficients);
+  call.tolerance -= node.approximation_error;
+  const LanePolynomial* lanes =
+      bounds.may_overstep ? nullptr : SelectLanes(polynomial, call, approximations, graph);
+  PolynomialBasis own_basis;
+  PolynomialBasis& basis =
+      bounds.may_overstep || lanes ? own_basis : bases[{call.argument, polynomial.domain}];
+  if (basis.empty()) basis[1] = AddSeriesVariable(node, polynomial.domain, call, graph);
+  const GraphNode& variable = graph.nodes[basis[1]];
+  if (variable.GetOperand() != call.argument) call.argument_sum.reset();
+  // The rounding of the graph's constants moves u as noise does.
+  const double max_noise = bounds.max_noise - graph.ideal_errors[basis[1]].GetTotal();
+  GraphNode result{.region = Region{basis[1], bounds.slope, 0, max_noise}};
+  const double magnitude = std::cosh(1.0) * SumMagnitudes(polynomial.coefficients);
+  std::map<Interval, Interval> padding_ranges;
+  for (size_t position = 0; position < variable.period; ++position) {
+    if (position < node.length) {
+      const double error = bounds.slope * graph.ideal_errors[basis[1]].GetTotal();
+      result.ranges.push_back({bounds.result_ranges[position].Widen(error)});
+      continue;
+    }
+    const Interval& range = variable.GetRange(position).real;
+    const auto [entry, is_new] = padding_ranges.try_emplace(range, Interval().Widen(magnitude));
+    if (is_new && range.GetRadius() == 0) {
+      entry->second = Interval::FromPoint(EvaluateSeries(polynomial.coefficients, range.minimum));
+    }
+    result.ranges.push_back({entry->second});
+  }
+  // Covers that evaluation, and the division of the series by the basis polynomials.
+  result.added_error.parts[kFloatingPoint] = 0x1p-50 * (bounds.slope + 16 * magnitude);
+  return AddPolynomial(polynomial, call, lanes, basis, std::move(result), graph);
+}
+
 }  // namespace
 
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall& call,
                                      ApproximationCache& approximations, WorkBudget& budget,
-                                     Graph& graph) {
+                                     SharedBases& bases, Graph& graph) {
   const size_t source = call.source;
   const NodeId argument = call.argument;
   const CircuitNode& node = circuit.nodes[source];
+  if (node.series_bounds) return LowerSeries(node, call, approximations, bases, graph);
   const std::vector<Range>& argument_ranges = graph.nodes[argument].ranges;
   const bool is_real = std::all_of(argument_ranges.begin(), argument_ranges.end(),
                                    [](const Range& range) { return range.IsReal(); });
@@ -310,21 +424,11 @@ absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall&
                 (kFixedSampleCount + graph.nodes[argument].period));
   std::vector<Range> ranges;
   AnalyzePolynomial(polynomial, graph.nodes[region.start], is_real, ranges, region);
-  if (const LanePolynomial* lanes =
-          is_real ? SelectLanes(polynomial, call, approximations, graph) : nullptr) {
-    graph.nodes[region.start].starts_region = false;
-    return AddLanes(
-        *lanes, region.start, call.argument_sum,
-        {.region = region, .added_error = polynomial.error, .ranges = std::move(ranges)}, graph);
-  }
-  // Within the region, the noisy value of u counts as exact.
-  graph.nodes[region.start].magnitude = 1 + std::min(region.max_error, kMaxArgumentError);
-  GraphNode result = PolynomialBuilder(polynomial, region.start, source, graph)
-                         .BuildResult(SumMagnitudes(polynomial.coefficients));
-  result.ranges = std::move(ranges);
-  result.region = region;
-  result.added_error = polynomial.error;
-  return graph.AddNode(std::move(result), source);
+  PolynomialBasis basis = {{1, region.start}};
+  return AddPolynomial(
+      polynomial, call, is_real ? SelectLanes(polynomial, call, approximations, graph) : nullptr,
+      basis, {.region = region, .added_error = polynomial.error, .ranges = std::move(ranges)},
+      graph);
 }
 
 }  // namespace keylease::compiler

@@ -1,5 +1,9 @@
-// Part of the lowering: expands polynomial, sigmoid, tanh and exp into products of the least depth.
+// Part of the lowering: expands polynomials, sigmoid, tanh and exp into products of the least
+// depth.
 #pragma once
+
+#include <map>
+#include <utility>
 
 #include "absl/status/statusor.h"
 #include "compiler/analysis/approximation.h"
@@ -18,10 +22,15 @@ struct FunctionCall {
   std::optional<ArgumentSum> argument_sum;
 };
 
+// By degree, the nodes of the basis polynomials so far. That of degree 1 is the variable.
+using PolynomialBasis = std::map<size_t, NodeId>;
+// By argument and domain, so that all series of one argument share their basis.
+using SharedBases = std::map<std::pair<NodeId, Interval>, PolynomialBasis>;
+
 // Adds the nodes that apply the function, and returns the last. The domain covers every position of
 // the argument, padding too.
 absl::StatusOr<NodeId> LowerFunction(const Circuit& circuit, const FunctionCall& call,
                                      ApproximationCache& approximations, WorkBudget& budget,
-                                     Graph& graph);
+                                     SharedBases& bases, Graph& graph);
 
 }  // namespace keylease::compiler

@@ -15,8 +15,9 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
                                                     const ResultShape& shape,
                                                     size_t c0_coefficient_count,
                                                     v1::CompactFormat format) {
+  const double max_error = std::max(circuit.max_error, output.rounding_gap);
   const double multiplier =
-      std::floor(shape.prime / (2 * shape.scale * (output.magnitude + circuit.max_error)));
+      std::floor(shape.prime / (2 * shape.scale * (output.magnitude + max_error)));
   if (multiplier > 1 && multiplier < shape.prime) format.set_multiplier(multiplier);
   const auto is_sufficient = [&](uint32_t c0_bit_count, uint32_t c1_bit_count) {
     format.set_c0_bit_count(c0_bit_count);

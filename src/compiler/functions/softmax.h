@@ -1,0 +1,14 @@
+// Rewrites softmax into element-wise functions.
+#pragma once
+
+#include "compiler/frontend/circuit.h"
+
+namespace keylease::compiler {
+
+// A softmax of more than three classes that is only an output is left to the client, and its node
+// gets `applies_softmax`. Any other becomes p_i = sigmoid(-log(the sum over j != i of
+// exp(z_j - z_i))), where softplus forms the logarithm pair by pair. No slope there exceeds 1 and
+// nothing is inverted, so three classes take 10 levels, against 16 for exponentials and an inverse.
+Circuit ExpandSoftmax(Circuit circuit);
+
+}  // namespace keylease::compiler

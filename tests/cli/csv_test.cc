@@ -212,6 +212,14 @@ TEST(TableReaderTest, OptionsResolveAmbiguousFiles) {
               ElementsAre(1.2, 2));
 }
 
+TEST(TableReaderTest, RowLimitGrowsWithTheColumnCount) {
+  constexpr size_t kColumnCount = kMaxRowBytes / 16;
+  std::string row = "0.30000000000000004";
+  for (size_t column = 1; column < kColumnCount; ++column) row += ",0.30000000000000004";
+  EXPECT_EQ(ReadTable(row + "\n" + row, {kColumnCount}).value().values.size(), 2 * kColumnCount);
+  ExpectErrors(TableSchema{2}, {{("1,2\n" + row).c_str(), "longer than the limit"}});
+}
+
 TEST(TableReaderTest, ReadsRowsAcrossBlocks) {
   constexpr size_t kRowCount = 600000;
   std::string content;

@@ -61,9 +61,10 @@ size_t CsvRow::GetWidth() const {
   return width;
 }
 
-absl::StatusOr<CsvFile> CsvFile::Open(const std::filesystem::path& path) {
+absl::StatusOr<CsvFile> CsvFile::Open(const std::filesystem::path& path, size_t column_count) {
   CsvFile file;
   file.path_ = path;
+  file.max_row_bytes_ = std::max(kMaxRowBytes, column_count * kMaxBytesPerColumn);
   KL_ASSIGN_OR_RETURN(file.file_, OpenInputFile(path));
   if (fstat(file.file_.Get(), &file.initial_status_) != 0)
     return MakeFileError("read", path, errno);
@@ -78,7 +79,7 @@ absl::Status CsvFile::FillBlock() {
     block_.clear();
     return absl::OkStatus();
   }
-  block_.resize(kMaxRowBytes);
+  block_.resize(max_row_bytes_);
   size_t size = 0;
   while (!is_fully_read_ && size < block_.size()) {
     const ssize_t byte_count =
@@ -105,10 +106,12 @@ absl::StatusOr<std::string_view> CsvFile::ReadBlock() {
   return std::string_view(block_);
 }
 
-CsvRowReader::CsvRowReader(CsvFile& file, char delimiter) : CsvRowReader(&file, {}, delimiter) {}
+CsvRowReader::CsvRowReader(CsvFile& file, char delimiter)
+    : CsvRowReader(&file, {}, delimiter, file.GetMaxRowBytes()) {}
 
-CsvRowReader::CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter)
-    : file_(file), unparsed_(unparsed) {
+CsvRowReader::CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter,
+                           size_t max_row_bytes)
+    : file_(file), unparsed_(unparsed), max_row_bytes_(max_row_bytes) {
   // Without CSV_STRICT, a stray quote would silently join several rows into one cell.
   csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser_, delimiter);
@@ -118,7 +121,7 @@ CsvRowReader::CsvRowReader(CsvFile* file, std::string_view unparsed, char delimi
 CsvRowReader::~CsvRowReader() { csv_free(&parser_); }
 
 CsvPreview CsvRowReader::PreviewRows(const CsvFile& file, char delimiter, size_t max_row_count) {
-  CsvRowReader reader(nullptr, file.GetHead(), delimiter);
+  CsvRowReader reader(nullptr, file.GetHead(), delimiter, file.GetMaxRowBytes());
   CsvPreview preview;
   while (preview.rows.size() < max_row_count) {
     std::string_view text = reader.unparsed_;
@@ -160,8 +163,8 @@ absl::Status CsvRowReader::ParseLine() {
   const std::string_view line = unparsed_.substr(0, terminator - unparsed_.begin() + 1);
   unparsed_.remove_prefix(line.size());
   row_bytes_ += line.size();
-  if (row_bytes_ > kMaxRowBytes) {
-    return MakeRowError(fmt::format("is longer than the limit of {} bytes", kMaxRowBytes));
+  if (row_bytes_ > max_row_bytes_) {
+    return MakeRowError(fmt::format("is longer than the limit of {} bytes", max_row_bytes_));
   }
   if (csv_parse(&parser_, line.data(), line.size(), HandleCell, HandleRowEnd, this) !=
       line.size()) {

@@ -15,7 +15,9 @@
 
 namespace keylease::cli {
 
+// The limit on a row is the greater of these: in all, and for each column that is read.
 inline constexpr size_t kMaxRowBytes = 4 << 20;
+inline constexpr size_t kMaxBytesPerColumn = 64;
 
 struct CsvRow {
   // Counts from 1 as a spreadsheet does, blank rows included.
@@ -45,9 +47,11 @@ struct CsvPreview {
 class CsvFile {
  public:
   // `path` may be "-" for standard input. Refuses other file formats by name.
-  static absl::StatusOr<CsvFile> Open(const std::filesystem::path& path);
+  static absl::StatusOr<CsvFile> Open(const std::filesystem::path& path, size_t column_count);
 
-  // The first block, of up to kMaxRowBytes. Valid until the second call of ReadBlock.
+  size_t GetMaxRowBytes() const { return max_row_bytes_; }
+
+  // The first block, of up to GetMaxRowBytes(). Valid until the second call of ReadBlock.
   std::string_view GetHead() const { return block_; }
   bool IsFullyRead() const { return is_fully_read_; }
 
@@ -61,6 +65,7 @@ class CsvFile {
   std::filesystem::path path_;
   FileDescriptor file_;
   struct stat initial_status_{};
+  size_t max_row_bytes_ = 0;
   std::string block_;
   bool has_returned_head_ = false;
   bool is_fully_read_ = false;
@@ -82,7 +87,7 @@ class CsvRowReader {
   absl::StatusOr<const CsvRow*> ReadRow();
 
  private:
-  CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter);
+  CsvRowReader(CsvFile* file, std::string_view unparsed, char delimiter, size_t max_row_bytes);
 
   static void HandleCell(void* text, size_t size, void* reader);
   static void HandleRowEnd(int terminator, void* reader);
@@ -92,6 +97,7 @@ class CsvRowReader {
   // Null for a preview.
   CsvFile* file_;
   std::string_view unparsed_;
+  const size_t max_row_bytes_;
   csv_parser parser_{};
   CsvRow row_;
   size_t cell_count_ = 0;

@@ -67,7 +67,7 @@ void SkippedRows::Add(Row row) {
 absl::StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::filesystem::path& path,
                                                                const TableSchema& schema,
                                                                const CsvDialect& dialect) {
-  KL_ASSIGN_OR_RETURN(CsvFile file, CsvFile::Open(path));
+  KL_ASSIGN_OR_RETURN(CsvFile file, CsvFile::Open(path, schema.column_count));
   std::string name = path == "-" ? "standard input" : path.string();
   absl::StatusOr<TableLayout> layout = FindTableLayout(file, schema, dialect);
   if (!layout.ok()) return AddContext(layout.status(), name);

@@ -34,6 +34,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [csv-input](csv-input.md): reading CSV files without guessing
 - [record-identity](record-identity.md): keeping each score with its patient
 - [python-interface](python-interface.md): what is in Python and what in C++
+- [model-conversion](model-conversion.md): preprocessing, exact trees, and the cost of clinical models
 - [scorer](scorer.md): shared jobs for single records
 - [gateway-failover](gateway-failover.md): detecting a paused gateway
 - [slow-links](slow-links.md): telling a slow link from a failure

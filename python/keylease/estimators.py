@@ -50,9 +50,8 @@ def convert_sklearn(
     builder = CircuitBuilder(Columns(column_count, names, samples, margin, minimum, maximum))
     method, attribute, output_name = _select_method(model, logits)
     features = convert_model(builder, model, builder.list_columns(), method)
-    output = builder.encrypt(
-        features[1:] if method == "predict_proba" and len(features) == 2 else features
-    )
+    is_binary = method == "predict_proba" and len(features) == 2
+    output = builder.encrypt(features[1:] if is_binary else features)
 
     def call_model(columns: list[list[Any]]) -> list[Any]:
         records: Any

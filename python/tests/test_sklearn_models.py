@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pandas as pd
 import pytest
+from lightgbm import LGBMClassifier, LGBMRegressor
 from patients import HELD_OUT, NUMERIC_COLUMNS, SEVERITY, TARGETS, TRAINING, remove_values
 from sklearn import ensemble, linear_model, preprocessing, svm, tree
 from sklearn.base import clone
@@ -16,14 +17,18 @@ from sklearn.feature_selection import RFE, SelectFromModel, SelectKBest
 from sklearn.impute import KNNImputer, SimpleImputer
 from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.model_selection import GridSearchCV
+from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier, MLPRegressor
 from sklearn.pipeline import make_pipeline, make_union
 from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, OrdinalEncoder, StandardScaler
+from xgboost import XGBClassifier, XGBModel, XGBRegressor
 
 import keylease
 
 pytestmark = pytest.mark.filterwarnings(
-    "ignore::sklearn.exceptions.ConvergenceWarning", "ignore:Found unknown categories"
+    "ignore::sklearn.exceptions.ConvergenceWarning",
+    "ignore:Found unknown categories",
+    "ignore:X does not have valid feature names",
 )
 
 DIRTY_COLUMNS = ["glucose", "creatinine", "ward"]
@@ -34,6 +39,7 @@ PREPARATION = make_column_transformer(
     (make_pipeline(SimpleImputer(strategy="most_frequent"), OneHotEncoder()), ["ward", "stage"]),
 )
 FOREST_OPTIONS = {"n_estimators": 4, "max_depth": 5}
+LIBRARY_OPTIONS = FOREST_OPTIONS | {"n_jobs": 1, "verbosity": 0}
 CLASSIFIERS = [
     LogisticRegression(),
     linear_model.SGDClassifier(loss="log_loss", alpha=0.1),
@@ -47,6 +53,10 @@ CLASSIFIERS = [
     ensemble.ExtraTreesClassifier(**FOREST_OPTIONS),
     ensemble.GradientBoostingClassifier(n_estimators=4),
     ensemble.HistGradientBoostingClassifier(max_iter=4),
+    ensemble.AdaBoostClassifier(n_estimators=5),
+    LGBMClassifier(**LIBRARY_OPTIONS),
+    XGBClassifier(**LIBRARY_OPTIONS),
+    OneVsRestClassifier(LogisticRegression()),
     CalibratedClassifierCV(svm.LinearSVC(), cv=2),
     CalibratedClassifierCV(ensemble.RandomForestClassifier(**FOREST_OPTIONS), cv=2),
     GridSearchCV(
@@ -68,6 +78,8 @@ REGRESSORS = [
     ensemble.RandomForestRegressor(**FOREST_OPTIONS),
     ensemble.GradientBoostingRegressor(loss="huber", n_estimators=4),
     ensemble.HistGradientBoostingRegressor(loss="poisson", max_iter=4),
+    LGBMRegressor(objective="poisson", **LIBRARY_OPTIONS),
+    XGBRegressor(objective="survival:cox", **LIBRARY_OPTIONS),
     TransformedTargetRegressor(Ridge(), func=np.log, inverse_func=np.exp),
     make_pipeline(SelectFromModel(Ridge()), preprocessing.PolynomialFeatures(3), Ridge()),
     make_pipeline(make_union(PCA(2), preprocessing.MinMaxScaler()), Ridge()),
@@ -78,9 +90,12 @@ def assert_agrees(model, training, held_out, **options):
     circuit = keylease.convert_sklearn(model, "model", samples=training, **options)
     ((name, actual),) = circuit.evaluate(held_out).items()
     method = {"probability": "predict_proba", "logit": "decision_function", "prediction": "predict"}
+    is_float32 = isinstance(model[-1] if hasattr(model, "steps") else model, XGBModel)
     expected = getattr(model, method[name])(held_out).reshape(len(held_out), -1)
     np.testing.assert_allclose(
-        actual, expected[:, 1:] if expected.shape[1] == 2 else expected, atol=1e-9
+        actual,
+        expected[:, 1:] if expected.shape[1] == 2 else expected,
+        atol=1e-5 if is_float32 else 1e-9,
     )
     return circuit
 
@@ -145,6 +160,8 @@ def test_number_may_mark_a_missing_value(estimator):
     [
         ensemble.RandomForestRegressor(**FOREST_OPTIONS),
         ensemble.HistGradientBoostingRegressor(max_iter=9, min_samples_leaf=3),
+        LGBMRegressor(**LIBRARY_OPTIONS),
+        XGBRegressor(**LIBRARY_OPTIONS),
     ],
     ids=lambda model: type(model).__name__,
 )
@@ -172,6 +189,8 @@ def test_histogram_boosting_splits_sets_of_categories():
     [
         tree.DecisionTreeRegressor(),
         ensemble.HistGradientBoostingRegressor(max_iter=9, min_samples_leaf=1),
+        LGBMRegressor(min_child_samples=1, min_data_in_bin=1, **LIBRARY_OPTIONS),
+        XGBRegressor(**LIBRARY_OPTIONS),
     ],
     ids=lambda model: type(model).__name__,
 )

@@ -5,11 +5,13 @@ from typing import Any, Literal
 
 import numpy as np
 
+from keylease._conversion.boosting_libraries import sum_lightgbm, sum_xgboost
 from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.features import ColumnFeature, Feature, Scaling
 from keylease._conversion.sklearn_transformers import TRANSFORMERS, apply_function, select_features
 from keylease._conversion.sklearn_trees import (
     average_forest,
+    sum_adaptive_boosting,
     sum_gradient_boosting,
     sum_histogram_boosting,
 )
@@ -20,7 +22,16 @@ from keylease.functions import exp, relu, sigmoid, tanh
 Method = Literal["transform", "predict", "decision_function", "predict_proba"]
 _Converter = Callable[[CircuitBuilder, Any, Features, Method], Features]
 
-_PACKAGES = ("sklearn", "sksurv", "lifelines")
+# By package, how the names of its supported classes start.
+_CLASS_PREFIXES = {
+    "sklearn": "",
+    "sksurv": "Cox",
+    "lifelines": "Cox",
+    "xgboost": "XGB",
+    "lightgbm": "LGBM",
+}
+# The objectives of XGBoost and LightGBM that predict the exponential of their scores.
+_LOG_OBJECTIVES = ("poisson", "gamma", "tweedie", "cox")
 # By the class of a wrapper, the attribute with the model that it delegates to.
 _WRAPPERS = {
     "FixedThresholdClassifier": "estimator_",
@@ -31,7 +42,7 @@ _WRAPPERS = {
     "RandomizedSearchCV": "best_estimator_",
     "TunedThresholdClassifierCV": "estimator_",
 }
-_ACTIVATIONS = {"relu": relu, "tanh": tanh, "logistic": sigmoid, "exp": exp}
+_ACTIVATIONS = {"relu": relu, "tanh": tanh, "logistic": sigmoid}
 
 
 def convert_model(
@@ -47,6 +58,8 @@ def convert_model(
         return convert_model(builder, getattr(model, _WRAPPERS[name]), features, method)
     if method == "transform" and name in TRANSFORMERS:
         return TRANSFORMERS[name](builder, model, features)
+    if method == "predict_proba" and _is_multilabel(model):
+        raise InvalidCircuitError(f"cannot convert {name} with several labels per record")
     if name in _COMPOSITES or (method != "transform" and name in _PREDICTORS):
         return (_COMPOSITES | _PREDICTORS)[name](builder, model, features, method)
     raise InvalidCircuitError(
@@ -58,8 +71,17 @@ def convert_model(
 def get_class_name(model: Any) -> str:
     """Return "" unless the class is a library's own, because a subclass may override any method."""
     package, name = type(model).__module__.partition(".")[0], type(model).__name__
-    is_supported = package in _PACKAGES and (package == "sklearn") != name.startswith("Cox")
+    is_supported = package in _CLASS_PREFIXES and name.startswith(_CLASS_PREFIXES[package])
     return name if is_supported else ""
+
+
+def _is_multilabel(model: Any) -> bool:
+    is_network = hasattr(model, "out_activation_")
+    has_several_outputs = getattr(model, "n_outputs_", 1) > 1
+    return bool(
+        getattr(model, "multilabel_", False)
+        or (has_several_outputs and not (is_network and model.out_activation_ == "softmax"))
+    )
 
 
 def _convert_pipeline(
@@ -233,11 +255,9 @@ def _convert_perceptron(
         if index > 0 and model.activation != "identity":
             features = builder.apply(_ACTIVATIONS[model.activation], features)
         features = builder.apply_affine(features, weights.T, bias)
-    if method == "decision_function" or model.out_activation_ == "identity":
-        return features
-    if model.out_activation_ == "softmax" or (method == "predict_proba" and len(features) == 1):
-        return _apply_link(builder, features, method)
-    return builder.apply(_ACTIVATIONS[model.out_activation_], features)
+    if model.out_activation_ == "exp":
+        return builder.apply(exp, features)
+    return _apply_link(builder, features, method)
 
 
 def _convert_boosting(
@@ -245,6 +265,32 @@ def _convert_boosting(
 ) -> Features:
     sum_stages = sum_histogram_boosting if hasattr(model, "_predictors") else sum_gradient_boosting
     return _apply_loss_link(builder, model._loss, sum_stages(builder, model, features), method)
+
+
+def _convert_boosting_library(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    sum_stages = sum_xgboost if hasattr(model, "get_booster") else sum_lightgbm
+    scores, objective = sum_stages(builder, model, features)
+    if objective.endswith(_LOG_OBJECTIVES):
+        return builder.apply(exp, scores)
+    return _apply_link(builder, scores, method)
+
+
+def _convert_adaptive_boosting(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    scores = sum_adaptive_boosting(builder, model, features)
+    if method == "predict_proba" and len(scores) > 1:
+        scores = builder.apply_affine(scores, np.eye(len(scores)) / (len(scores) - 1))
+    return _apply_link(builder, scores, method)
+
+
+def _convert_one_versus_rest(
+    builder: CircuitBuilder, model: Any, features: Features, method: Method
+) -> Features:
+    scores = [convert_model(builder, member, features, method)[-1] for member in model.estimators_]
+    return _normalize_one_versus_rest(builder, scores) if method == "predict_proba" else scores
 
 
 def _convert_coxnet(
@@ -285,16 +331,19 @@ def _list_classes(*prefixes: str) -> list[str]:
 
 
 _PREDICTORS: dict[str, _Converter] = {
+    "AdaBoostClassifier": _convert_adaptive_boosting,
     "CalibratedClassifierCV": _convert_calibration,
     "CoxPHFitter": _convert_cox_fitter,
     "CoxPHSurvivalAnalysis": lambda builder, model, features, _: builder.apply_affine(
         features, model.coef_
     ),
     "CoxnetSurvivalAnalysis": _convert_coxnet,
+    "OneVsRestClassifier": _convert_one_versus_rest,
     "RFE": _convert_elimination,
     "RFECV": _convert_elimination,
     "TransformedTargetRegressor": _convert_transformed_target,
     **dict.fromkeys(_LINEAR_MODELS.split(), _convert_linear),
+    **dict.fromkeys(_list_classes("LGBM", "XGB"), _convert_boosting_library),
     **dict.fromkeys(_list_classes("MLP"), _convert_perceptron),
     **dict.fromkeys(_list_classes("Voting"), _convert_voting),
     **dict.fromkeys(_list_classes("GradientBoosting", "HistGradientBoosting"), _convert_boosting),

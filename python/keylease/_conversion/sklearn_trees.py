@@ -17,8 +17,6 @@ def average_forest(builder: CircuitBuilder, model: Any, features: Features) -> F
     """Return the predictions of a tree or forest, or the probabilities of its classes."""
     members = getattr(model, "estimators_", [model])
     is_classifier = hasattr(model, "classes_")
-    if is_classifier and model.n_outputs_ > 1:
-        raise InvalidCircuitError(f"cannot convert {type(model).__name__} with several targets")
 
     def convert_leaf(value: Floats) -> Floats:
         return (value[0] / value[0].sum() if is_classifier else value[:, 0]) / len(members)
@@ -39,6 +37,23 @@ def sum_gradient_boosting(builder: CircuitBuilder, model: Any, features: Feature
         for output, member in enumerate(stage)
     ]
     return _sum_float32_trees(builder, model, [baseline, *trees], features)
+
+
+def sum_adaptive_boosting(builder: CircuitBuilder, model: Any, features: Features) -> Features:
+    """Return the `decision_function` of an AdaBoostClassifier: the weighted votes of its trees."""
+    if not hasattr(model.estimators_[0], "tree_") or getattr(model, "algorithm", "") == "SAMME.R":
+        raise InvalidCircuitError("cannot convert AdaBoostClassifier unless it is SAMME on trees")
+    class_count = model.n_classes_
+    votes = np.where(np.eye(class_count), 1, -1 / (class_count - 1))
+    if class_count == 2:
+        votes = np.diff(votes)
+
+    def convert_member(member: Any, weight: float) -> Tree:
+        return _convert_tree(member, lambda value: weight * votes[np.argmax(value)])
+
+    weights = model.estimator_weights_ / model.estimator_weights_.sum()
+    trees = list(map(convert_member, model.estimators_, weights))
+    return _sum_float32_trees(builder, model, trees, features)
 
 
 def sum_histogram_boosting(builder: CircuitBuilder, model: Any, features: Features) -> Features:

@@ -217,7 +217,7 @@ TEST(TableReaderTest, RowLimitGrowsWithTheColumnCount) {
   std::string row = "0.30000000000000004";
   for (size_t column = 1; column < kColumnCount; ++column) row += ",0.30000000000000004";
   EXPECT_EQ(ReadTable(row + "\n" + row, {kColumnCount}).value().values.size(), 2 * kColumnCount);
-  ExpectErrors(TableSchema{2}, {{("1,2\n" + row).c_str(), "longer than the limit"}});
+  ExpectErrors(TableSchema{2}, {{("5,7\n" + row).c_str(), "longer than the limit"}});
 }
 
 TEST(TableReaderTest, ReadsRowsAcrossBlocks) {

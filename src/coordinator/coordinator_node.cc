@@ -1,15 +1,18 @@
 #include "coordinator/coordinator_node.h"
 
-#include <fmt/format.h>
+#include <algorithm>
 
+#include "base/machine.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_client.h"
+#include "net/node.h"
 #include "net/node_host.h"
-#include "runtime/blocking.h"
 #include "store/client/quorum_store.h"
 
 namespace keylease::coordinator {
 namespace {
+
+constexpr size_t kMaxIoThreadCount = 3;
 
 Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig config,
                                                              Runtime& runtime) {
@@ -24,7 +27,12 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig conf
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Node>> StartCoordinator(const v1::NodeConfig& config) {
-  return HostNode(config, {}, std::bind_front(CreateNode, config));
+  NodeHostOptions options;
+  // In a cluster that needs shards, the workers' sockets would take much of the scheduler's loop.
+  if (config.node().cell() == kMainShard && ListShardNames(config).size() > 1) {
+    options.runtime.io_thread_count = std::min(GetAllowedCpus().size() / 2, kMaxIoThreadCount);
+  }
+  return HostNode(config, options, std::bind_front(CreateNode, config));
 }
 
 }  // namespace keylease::coordinator

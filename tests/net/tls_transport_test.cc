@@ -56,16 +56,18 @@ class EchoNode final : public HostedNode, public v1::Operator::CallbackService {
   Server server_;
 };
 
-class TlsTransportTest : public testing::Test {
+// The parameter is the server's `io_thread_count`.
+class TlsTransportTest : public testing::TestWithParam<size_t> {
  protected:
   TlsTransportTest() {
     config_.mutable_node()->set_name("store-0");
     config_.mutable_node()->set_address(server_.address);
     *config_.mutable_tls() = authority_.IssueFiles(Role::kStore, "store-0");
-    node_ = HostNode(config_, {}, [this](Runtime& runtime) {
-              server_runtime_ = &runtime;
-              return EchoNode::Create(config_.node(), runtime);
-            }).value();
+    node_ =
+        HostNode(config_, {.runtime = {.io_thread_count = GetParam()}}, [this](Runtime& runtime) {
+          server_runtime_ = &runtime;
+          return EchoNode::Create(config_.node(), runtime);
+        }).value();
   }
 
   static Task<absl::Status> EchoOnNewChannel(Runtime& runtime, Endpoint server, size_t size) {
@@ -106,11 +108,11 @@ size_t CountThreads() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
 }
 
-TEST_F(TlsTransportTest, MatchesConcurrentResponsesOfEverySize) {
+TEST_P(TlsTransportTest, MatchesConcurrentResponsesOfEverySize) {
   EXPECT_EQ(RunOnLoop(*runtime_, EchoEverySizeOnNewChannel(*runtime_, server_)), absl::OkStatus());
 }
 
-TEST_F(TlsTransportTest, RefusesAnotherNodeRoleOrAuthority) {
+TEST_P(TlsTransportTest, RefusesAnotherNodeRoleOrAuthority) {
   EXPECT_THAT(CallServer({server_.address, Role::kStore, "store-1"}).ToString(),
               HasSubstr("expected store store-1"));
   EXPECT_THAT(CallServer({server_.address, Role::kWorker, ""}).ToString(),
@@ -122,12 +124,12 @@ TEST_F(TlsTransportTest, RefusesAnotherNodeRoleOrAuthority) {
       HasSubstr("certificate verify failed"));
 }
 
-TEST_F(TlsTransportTest, ReportsARefusedConnection) {
+TEST_P(TlsTransportTest, ReportsARefusedConnection) {
   const std::string address = test::PickLoopbackAddress();
   EXPECT_THAT(CallServer({address, Role::kStore, "store-0"}).ToString(), HasSubstr(address));
 }
 
-TEST_F(TlsTransportTest, ThreadCountDoesNotDependOnConnections) {
+TEST_P(TlsTransportTest, ThreadCountDoesNotDependOnConnections) {
   ASSERT_EQ(CallServer(server_), absl::OkStatus());
   const size_t thread_count = CountThreads();
   std::list<Channel> channels;
@@ -140,7 +142,7 @@ TEST_F(TlsTransportTest, ThreadCountDoesNotDependOnConnections) {
   CallOnLoop(*runtime_, [&] { channels.clear(); });
 }
 
-TEST_F(TlsTransportTest, GrpcHandlerAwaitsAPoolAndIsCancelledWithItsCall) {
+TEST_P(TlsTransportTest, GrpcHandlerAwaitsAPoolAndIsCancelledWithItsCall) {
   EXPECT_EQ(CallGrpc("name", seconds(60)).value().name(), "name");
   EXPECT_TRUE(HasErrorCode(CallGrpc("", std::chrono::milliseconds(50)).status(),
                            ErrorCode::kDeadlineExceeded));
@@ -152,7 +154,7 @@ TEST_F(TlsTransportTest, GrpcHandlerAwaitsAPoolAndIsCancelledWithItsCall) {
   node_ = nullptr;
 }
 
-TEST_F(TlsTransportTest, AcceptsAgainAfterTheDescriptorLimitWasReached) {
+TEST_P(TlsTransportTest, AcceptsAgainAfterTheDescriptorLimitWasReached) {
   auto& failure_count =
       GetCounter("accept_failures_total", "Failed attempts to accept a connection");
   const double initial_count = failure_count.Value();
@@ -170,7 +172,7 @@ TEST_F(TlsTransportTest, AcceptsAgainAfterTheDescriptorLimitWasReached) {
   EXPECT_TRUE(CallGrpc("name", seconds(60)).ok());
 }
 
-TEST_F(TlsTransportTest, ReportsABlockedLoop) {
+TEST_P(TlsTransportTest, ReportsABlockedLoop) {
   std::latch is_checked(1);
   server_runtime_->Post([&] { is_checked.wait(); });
   v1::NodeStatus status;
@@ -183,6 +185,8 @@ TEST_F(TlsTransportTest, ReportsABlockedLoop) {
 }
 
 // The receiver cannot tell when keys change, so this looks at the ciphertext's size.
+INSTANTIATE_TEST_SUITE_P(IoThreads, TlsTransportTest, testing::Values(0, 2));
+
 TEST(TlsSessionTest, UpdatesItsKeyAndStaysReadable) {
   const test::TestAuthority authority;
   const auto credentials = TlsCredentials::Load(authority.IssueFiles(Role::kStore, "node")).value();

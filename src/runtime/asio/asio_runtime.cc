@@ -11,10 +11,13 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <list>
 
 #include "base/identifiers.h"
+#include "runtime/asio/offloaded_stream.h"
 #include "runtime/asio/socket.h"
 #include "runtime/asio/thread_pool.h"
+#include "runtime/blocking.h"
 #include "runtime/combinators.h"
 
 namespace keylease {
@@ -56,7 +59,7 @@ class SocketWatcher {
   Descriptor descriptor_;
 };
 
-class TlsStream final : public Stream {
+class TlsStream final : public PartiallyReadableStream {
  public:
   TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side)
       : reactor_(reactor),
@@ -85,6 +88,14 @@ class TlsStream final : public Stream {
       if (size == 0) KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(destination.size()));
     }
     co_return absl::OkStatus();
+  }
+
+  Task<absl::StatusOr<size_t>> ReadSome(std::span<char> destination) override {
+    while (true) {
+      KL_CO_ASSIGN_OR_RETURN(const size_t size, session_->Decrypt(destination));
+      if (size > 0) co_return size;
+      KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(0));
+    }
   }
 
   Task<absl::Status> Write(std::span<const std::string_view> pieces) override {
@@ -158,8 +169,12 @@ class TlsStream final : public Stream {
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(Reactor& reactor, FileDescriptor socket)
-      : reactor_(reactor), socket_(std::move(socket)), watcher_(reactor, socket_.Get()) {}
+  using StreamFactory = std::function<std::unique_ptr<Stream>(FileDescriptor socket)>;
+
+  TlsListener(Reactor& reactor, FileDescriptor socket, StreamFactory create_stream)
+      : create_stream_(std::move(create_stream)),
+        socket_(std::move(socket)),
+        watcher_(reactor, socket_.Get()) {}
 
   Task<absl::StatusOr<std::unique_ptr<Stream>>> Accept() override {
     while (true) {
@@ -167,30 +182,31 @@ class TlsListener final : public Listener {
       FileDescriptor socket(accept4(socket_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.IsOpen()) {
         ConfigureConnection(socket.Get());
-        co_return std::make_unique<TlsStream>(reactor_, std::move(socket),
-                                              TlsSession::Side::kServer);
+        co_return create_stream_(std::move(socket));
       }
       if (errno != EAGAIN) co_return MakeSocketError("accept a connection", errno);
     }
   }
 
  private:
-  Reactor& reactor_;
+  const StreamFactory create_stream_;
   const FileDescriptor socket_;
   SocketWatcher watcher_;
 };
 
 class ThreadedRuntime final : public AsioRuntime {
  public:
-  explicit ThreadedRuntime(RuntimeOptions options)
+  explicit ThreadedRuntime(RuntimeOptions options, const char* thread_name = "loop")
       : reactor_{*this, std::move(options.credentials)},
         pools_{{{"compute", options.compute_thread_count},
                 {"hashing", options.hashing_thread_count},
                 {"disk", options.disk_thread_count}}},
-        loop_thread_([this] {
-          pthread_setname_np(pthread_self(), "loop");
+        loop_thread_([this, thread_name] {
+          pthread_setname_np(pthread_self(), thread_name);
           reactor_.context.run();
-        }) {}
+        }) {
+    while (io_loops_.size() < options.io_thread_count) AddIoLoop();
+  }
 
   // The loop ends once it has destroyed the results of the pools' work.
   ~ThreadedRuntime() override {
@@ -198,6 +214,11 @@ class ThreadedRuntime final : public AsioRuntime {
     resolver_pool_.Stop();
     Post([this] { reactor_.context.stop(); });
     loop_thread_.join();
+    // An offloaded stream posts its destruction from a callback, which must precede the stop.
+    for (IoLoop& loop : io_loops_) {
+      CallOnLoop(*loop.runtime, [] {});
+      loop.runtime = nullptr;
+    }
   }
 
   void SetOtherProtocolHandler(SocketHandler handler) override {
@@ -224,7 +245,8 @@ class ThreadedRuntime final : public AsioRuntime {
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address) override {
     KL_ASSIGN_OR_RETURN(FileDescriptor socket, ListenOnAddress(address));
-    return std::make_unique<TlsListener>(reactor_, std::move(socket));
+    return std::make_unique<TlsListener>(reactor_, std::move(socket),
+                                         std::bind_front(&ThreadedRuntime::AdoptSocket, this));
   }
   Task<absl::StatusOr<std::unique_ptr<Stream>>> Connect(std::string address) override {
     KL_CO_ASSIGN_OR_RETURN(FileDescriptor socket, co_await ResolveAndConnect(std::move(address)));
@@ -232,6 +254,36 @@ class ThreadedRuntime final : public AsioRuntime {
   }
 
  private:
+  struct IoLoop {
+    IoLoop(Executor& owner, RuntimeOptions options)
+        : runtime(std::make_unique<ThreadedRuntime>(std::move(options), "io")),
+          loops(owner, *runtime) {}
+
+    std::unique_ptr<ThreadedRuntime> runtime;
+    LoopPair loops;
+  };
+
+  void AddIoLoop() {
+    IoLoop& loop =
+        io_loops_.emplace_back(*this, RuntimeOptions{.credentials = reactor_.credentials});
+    loop.runtime->reactor_.handle_other_protocol = [this](FileDescriptor socket) {
+      Post([this, socket = std::move(socket)]() mutable {
+        if (reactor_.handle_other_protocol) reactor_.handle_other_protocol(std::move(socket));
+      });
+    };
+  }
+
+  std::unique_ptr<Stream> AdoptSocket(FileDescriptor socket) {
+    static constexpr TlsSession::Side kSide = TlsSession::Side::kServer;
+    if (io_loops_.empty()) return std::make_unique<TlsStream>(reactor_, std::move(socket), kSide);
+    IoLoop& loop = io_loops_.front();
+    io_loops_.splice(io_loops_.end(), io_loops_, io_loops_.begin());
+    return CreateOffloadedStream(
+        loop.loops, [reactor = &loop.runtime->reactor_, socket = std::move(socket)]() mutable {
+          return std::make_unique<TlsStream>(*reactor, std::move(socket), kSide);
+        });
+  }
+
   // Resolving a host name blocks. It has its own pool, which a frozen disk cannot occupy.
   Task<absl::StatusOr<FileDescriptor>> ResolveAndConnect(std::string address) {
     if (HasNumericHost(address)) co_return StartConnecting(address);
@@ -251,6 +303,7 @@ class ThreadedRuntime final : public AsioRuntime {
   const asio::steady_timer initial_timer_{reactor_.context};
   std::array<BoundedThreadPool, kPoolCount> pools_;
   BoundedThreadPool resolver_pool_{"resolver", kResolverThreadCount};
+  std::list<IoLoop> io_loops_;
   std::jthread loop_thread_;
 };
 

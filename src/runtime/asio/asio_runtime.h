@@ -17,6 +17,9 @@ struct RuntimeOptions {
   size_t compute_thread_count = 1;
   size_t hashing_thread_count = 2;
   size_t disk_thread_count = 4;
+  // Loops that do the TLS and system calls of accepted connections. They pay only if the node's own
+  // loop is the bottleneck, since each message then wakes two threads.
+  size_t io_thread_count = 0;
 };
 
 // The loop runs from creation to destruction. Destroy the runtime on another thread, after

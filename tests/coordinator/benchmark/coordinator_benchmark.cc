@@ -23,6 +23,8 @@ namespace {
 constexpr size_t kTenantCount = 16;
 constexpr size_t kGatewayCount = 2;
 constexpr std::chrono::seconds kWarmup{6};
+// Long enough to spread the tasks over hundreds of workers, so that few share a message.
+constexpr std::chrono::microseconds kTaskDuration{10'000};
 // It needs no key, so the workers need not report any.
 constexpr char kCircuit[] = R"({
   "name": "double", "max_error": 0.001,
@@ -49,7 +51,8 @@ v1::ObjectReference MakeReference(std::string name) {
 class Worker {
  public:
   Worker(Runtime& runtime, const v1::NodeConfig& config)
-      : link_(runtime, GetCoordinatorEndpoints(config, kMainShard),
+      : runtime_(runtime),
+        link_(runtime, GetCoordinatorEndpoints(config, kMainShard),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this), [] {}}) {}
 
  private:
@@ -59,19 +62,25 @@ class Worker {
     hello.set_workspace_budget_bytes(1 << 30);
     hello.set_max_task_workspace_bytes(1 << 30);
     hello.set_task_workspace_bytes(1 << 30);
-    hello.set_thread_count(16);
+    hello.set_thread_count(1);
   }
 
   void HandleMessage(const v1::CoordinatorToWorker& message) {
-    for (const v1::Task& task : message.command().tasks()) {
-      v1::TaskResult& result = *link_.GetOutbox()->mutable_report()->add_results();
-      result.set_task_id(task.task_id());
-      result.mutable_trace()->set_compute_us(100);
-      *result.mutable_result() = MakeReference(task.result_name());
-    }
+    for (const v1::Task& task : message.command().tasks()) tasks_.Spawn(RunTask(task));
   }
 
+  Task<void> RunTask(v1::Task task) {
+    co_await runtime_.Sleep(kTaskDuration);
+    if (!link_.IsAttached()) co_return;
+    v1::TaskResult& result = *link_.GetOutbox()->mutable_report()->add_results();
+    result.set_task_id(task.task_id());
+    result.mutable_trace()->set_compute_us(kTaskDuration.count());
+    *result.mutable_result() = MakeReference(task.result_name());
+  }
+
+  Runtime& runtime_;
   net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
+  TaskGroup tasks_;
 };
 
 class Gateway {
@@ -194,6 +203,6 @@ int main(int argument_count, char** arguments) {
   const auto get_argument = [&](int index, size_t default_value) {
     return index < argument_count ? std::stoul(arguments[index]) : default_value;
   };
-  keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 50),
+  keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 1000),
                                std::chrono::seconds(get_argument(4, 10)));
 }

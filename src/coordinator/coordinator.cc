@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <list>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "coordinator/operator_service.h"
@@ -21,11 +23,6 @@ constexpr Duration kAttachPeriod = milliseconds(2500);
 constexpr Duration kReachabilityInterval = milliseconds(200);
 // A standby has then tried every etcd member twice.
 constexpr int kMaxFailedPollCount = 6;
-
-Task<absl::Status> WaitForEnd(metadata::CellSession& session) {
-  co_await IgnoreResult(session.WaitUntilEnded());
-  co_return absl::OkStatus();
-}
 
 }  // namespace
 
@@ -103,16 +100,39 @@ Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Mes
   absl::StatusOr<v1::ShardResponse> result;
   if (peer.role != Role::kCoordinator) {
     result = MakeError(ErrorCode::kPermissionDenied, "only a coordinator may call a shard");
-  } else if (is_leader && request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    result = co_await RunInTerm(term_->HandleShardRequest(std::move(request)));
-  } else {
+  } else if (!is_leader || !request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     result = MakeError(ErrorCode::kUnavailable, "the coordinator has not handled the request");
+  } else if (request.has_announce_epoch()) {
+    if (request.announce_epoch() > session_->GetEpoch()) replaced_.NotifyAll();
+    result.emplace();
+  } else {
+    result = co_await RunInTerm(term_->HandleShardRequest(std::move(request)));
   }
   const v1::Error error = ToErrorProto(result.status());
   v1::ShardResponse response = std::move(result).value_or(v1::ShardResponse());
   *response.mutable_error() = error;
   response.set_is_leader(is_leader);
   co_return net::Message{.payload = Buffer(response.SerializeAsString())};
+}
+
+// A leader that is cut off from etcd would keep its gateways and workers until its commit timed
+// out.
+Task<void> Coordinator::AnnounceEpoch() {
+  v1::ShardRequest request;
+  request.set_announce_epoch(session_->GetEpoch());
+  std::list<net::Channel> channels;
+  std::vector<Task<absl::StatusOr<net::Message>>> calls;
+  for (const Endpoint& endpoint : GetCoordinatorEndpoints(config_, config_.node().cell())) {
+    if (endpoint.node_name == config_.node().name()) continue;
+    calls.push_back(channels.emplace_back(runtime_, endpoint)
+                        .Call({.payload = Buffer(request.SerializeAsString())}));
+  }
+  co_await WhenAll(runtime_, std::move(calls));
+}
+
+Task<absl::Status> Coordinator::WaitUntilReplaced() {
+  co_await WhenAny(runtime_, IgnoreResult(session_->WaitUntilEnded()), replaced_.Wait());
+  co_return absl::OkStatus();
 }
 
 Task<void> Coordinator::RunElections() {
@@ -126,8 +146,9 @@ Task<void> Coordinator::RunElections() {
     absl::Status failure = session.status();
     if (session.ok()) {
       session_ = *std::move(session);
-      failure = co_await WhenAny(runtime_, RunTerm(), WaitForEnd(*session_));
-      if (!failure.ok()) session_->Close(failure);
+      failure = co_await WhenAny(runtime_, RunTerm(), WaitUntilReplaced());
+      session_->Close(failure.ok() ? MakeError(ErrorCode::kUnavailable, "another coordinator leads")
+                                   : failure);
       const absl::Status reason = co_await session_->WaitUntilEnded();
       session_ = nullptr;
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
@@ -152,7 +173,8 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
     term_failure_ = absl::OkStatus();
   }
   return handover_policy_.ShouldRequestHandover(
-      *leader, {store_probe_, remote_scheduler_ && remote_scheduler_->IsResponsive()},
+      *leader,
+      {store_probe_, remote_scheduler_ ? remote_scheduler_->GetAttachmentAge() : std::nullopt},
       runtime_.GetTime());
 }
 
@@ -172,6 +194,7 @@ Task<absl::Status> Coordinator::RunTerm() {
     leader_gauge.Set(0);
   };
   LogEvent(LogLevel::kInfo, "term_started", {{"epoch", session_->GetEpoch()}});
+  term.Spawn(AnnounceEpoch());
   co_return co_await PublishReachability();
 }
 

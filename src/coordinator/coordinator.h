@@ -68,6 +68,9 @@ class Coordinator final : public HostedNode {
   // Finishes only if the term cannot start.
   Task<absl::Status> RunTerm();
   Task<absl::Status> PublishReachability();
+  Task<void> AnnounceEpoch();
+  // Returns OK once the session has ended, or another coordinator has announced a later epoch.
+  Task<absl::Status> WaitUntilReplaced();
   Task<void> AcceptLink(net::Connection connection);
   Task<net::Message> ServeShardRequest(const Identity& peer, net::Message message);
 
@@ -86,6 +89,7 @@ class Coordinator final : public HostedNode {
   bool is_stopping_ = false;
 
   std::unique_ptr<metadata::CellSession> session_;
+  Condition replaced_{runtime_};
   // RunTerm owns the term.
   Term* term_ = nullptr;
   std::optional<v1::Reachability> reachability_;

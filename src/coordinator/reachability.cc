@@ -19,6 +19,8 @@ constexpr Duration kConnectionLifetime = milliseconds(2500);
 // Exceeds the time in which a peer that has just started finds the leader, and in which the leader
 // notices that a store group has recovered.
 constexpr Duration kMinAdvantageDuration = milliseconds(1200);
+// A peer that finds the leader connects to a standby only once. One that does not keeps connecting.
+constexpr Duration kMinSeriesDuration = milliseconds(300);
 constexpr Duration kInitialHoldDown = seconds(4);
 constexpr Duration kMaxHoldDown = seconds(60);
 
@@ -54,7 +56,10 @@ Task<void> StoreProbe::ProbeGroup(uint32_t index) {
 }
 
 void HandoverPolicy::RecordConnection(const Identity& peer, TimePoint now) {
-  connection_times_[{peer.role, peer.name}] = now;
+  ConnectionSeries& series =
+      connections_.try_emplace({peer.role, peer.name}, now, now).first->second;
+  if (now - series.last_time > kConnectionLifetime) series.first_time = now;
+  series.last_time = now;
 }
 
 void HandoverPolicy::RecordGivingWay(TimePoint now) {
@@ -64,22 +69,27 @@ void HandoverPolicy::RecordGivingWay(TimePoint now) {
   last_giving_way_time_ = now;
 }
 
+bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
+                                  Duration min_series_duration) const {
+  std::map<Role, size_t> peer_counts;
+  for (const auto& [peer, series] : connections_) {
+    const auto& [role, name] = peer;
+    if (series.last_time < start_time || series.last_time - series.first_time < min_series_duration)
+      continue;
+    if (role != Role::kCoordinator ||
+        std::ranges::count(leader.detached_coordinators(), name) > 0) {
+      ++peer_counts[role];
+    }
+  }
+  // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
+  return (leader.gateway_count() == 0 && peer_counts[Role::kGateway] > 0) ||
+         peer_counts[Role::kWorker] > leader.worker_count() || peer_counts[Role::kCoordinator] > 0;
+}
+
 bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                                   TimePoint start_time) const {
-  const auto count_peers = [&](Role role) -> size_t {
-    return std::ranges::count_if(connection_times_, [&](const auto& entry) {
-      return entry.first.first == role && entry.second >= start_time;
-    });
-  };
-  const auto has_connected = [&](const std::string& coordinator) {
-    const auto entry = connection_times_.find({Role::kCoordinator, coordinator});
-    return entry != connection_times_.end() && entry->second >= start_time;
-  };
-  // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
-  return (leader.gateway_count() == 0 && count_peers(Role::kGateway) > 0) ||
-         count_peers(Role::kWorker) > leader.worker_count() ||
-         (leader.lacks_scheduler() && links.has_scheduler) ||
-         std::ranges::any_of(leader.detached_coordinators(), has_connected) ||
+  return HasMorePeers(leader, start_time, {}) ||
+         (leader.lacks_scheduler() && links.scheduler_link_age) ||
          std::ranges::any_of(leader.unreachable_store_groups(),
                              [&](uint32_t group) { return links.stores.IsReachable(group); });
 }
@@ -93,10 +103,15 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
     return false;
   }
   if (!advantage_start_time_) advantage_start_time_ = now;
+  if (last_giving_way_time_ && now - *last_giving_way_time_ < hold_down_) return false;
   // The peers that connected earlier may have stopped, which would also explain the leader's count.
-  return now - *advantage_start_time_ >= kMinAdvantageDuration &&
-         HasAdvantage(leader.reachability(), links, *advantage_start_time_) &&
-         (!last_giving_way_time_ || now - *last_giving_way_time_ >= hold_down_);
+  if (now - *advantage_start_time_ >= kMinAdvantageDuration) {
+    return HasAdvantage(leader.reachability(), links, *advantage_start_time_);
+  }
+  // Neither of these can be explained by a node that has just started, or by a new scheduler.
+  return HasMorePeers(leader.reachability(), *advantage_start_time_, kMinSeriesDuration) ||
+         (leader.reachability().lacks_scheduler() &&
+          links.scheduler_link_age > kConnectionLifetime);
 }
 
 }  // namespace keylease::coordinator

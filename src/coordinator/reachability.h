@@ -47,7 +47,8 @@ class HandoverPolicy {
   // What the standby reaches through connections of its own.
   struct OwnLinks {
     const StoreProbe& stores;
-    bool has_scheduler = false;
+    // For how long the present link to the scheduler has existed. Empty without a responsive one.
+    std::optional<Duration> scheduler_link_age;
   };
 
   void RecordConnection(const Identity& peer, TimePoint now);
@@ -58,12 +59,19 @@ class HandoverPolicy {
   bool ShouldRequestHandover(const v1::LeaderRecord& leader, const OwnLinks& links, TimePoint now);
 
  private:
-  // Counts only the connections since `start_time`.
+  struct ConnectionSeries {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  // Counts only the peers that have connected since `start_time`, in a series that has lasted for
+  // `min_series_duration`.
+  bool HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
+                    Duration min_series_duration) const;
   bool HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                     TimePoint start_time) const;
 
-  // The time of each peer's last connection.
-  std::map<std::pair<Role, std::string>, TimePoint> connection_times_;
+  std::map<std::pair<Role, std::string>, ConnectionSeries> connections_;
   // Since when this node has reached more than the leader of `observed_epoch_`.
   std::optional<TimePoint> advantage_start_time_;
   uint64_t observed_epoch_ = 0;

@@ -45,6 +45,7 @@ void RemoteSchedulerLink::WatchStoreGroups(StoreGroupHandler handler) {
 }
 
 void RemoteSchedulerLink::HandleAttach() {
+  attachment_time_ = runtime_.GetTime();
   for (const auto& [tenant, weight] : weights_) SendWeight(tenant, weight);
   for (const auto& [tenant, generation] : minimum_generations_)
     SendMinimumGeneration(tenant, generation);

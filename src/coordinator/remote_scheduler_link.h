@@ -27,6 +27,10 @@ class RemoteSchedulerLink final : public SchedulerLink {
   RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators);
 
   bool IsResponsive() const { return link_.IsAttached() && !link_.IsSuspected(); }
+  // Empty unless the link is responsive.
+  std::optional<Duration> GetAttachmentAge() const {
+    return IsResponsive() ? std::optional(runtime_.GetTime() - attachment_time_) : std::nullopt;
+  }
   // Calls `handler`, which may be null, with the main shard's durable store groups: now, and before
   // any completion that names a new one.
   void WatchStoreGroups(StoreGroupHandler handler);
@@ -89,7 +93,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
   // These two are by tenant.
   std::map<std::string, double> weights_;
   std::map<std::string, uint64_t> minimum_generations_;
-  // These two belong to the current attachment.
+  // These three belong to the current attachment.
+  TimePoint attachment_time_;
   std::map<DefinitionKey, Definition> definitions_;
   std::map<uint64_t, Promise<Response>> pending_calls_;
   // For calls and definitions.

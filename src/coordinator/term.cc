@@ -276,6 +276,7 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
           co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
       co_return response;
     }
+    case v1::ShardRequest::kAnnounceEpoch:
     case v1::ShardRequest::OPERATION_NOT_SET:
       break;
   }

@@ -1,0 +1,96 @@
+// For how long the loss or a partial cut of a leader delays a job, in simulated time.
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "net/node.h"
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using simulation::Simulator;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kMaxDelay = seconds(3);
+constexpr uint64_t kSeedCount = 8;
+
+using Fault = std::function<void(SimulatedCell&, const std::string& leader)>;
+
+Task<void> TimeJob(SimulatedCell& cell, Duration& max_latency) {
+  const Duration start_time = cell.simulator.GetElapsedTime();
+  const v1::JobHeader header = cell.MakeHeader();
+  EXPECT_EQ((co_await cell.SubmitJob(header)).status(), absl::OkStatus());
+  EXPECT_EQ((co_await cell.WaitForOutcome(header)).value_or(v1::JobRecord()).state(),
+            v1::JOB_STATE_SUCCEEDED);
+  max_latency = std::max(max_latency, cell.simulator.GetElapsedTime() - start_time);
+}
+
+// With two shards, the tenant is in shard 1. The fault acts on the leader of `shard_index`.
+void ExpectShortDelay(uint32_t shard_count, uint32_t shard_index, const Fault& inject_fault) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SimulatedCell cell(seed, shard_count);
+    cell.simulator.RunFor(seconds(5) + milliseconds(cell.simulator.DrawInteger(400)));
+    Duration max_latency{};
+    TaskGroup jobs;
+    for (int index = 0; index < 60; ++index) {
+      jobs.Spawn(TimeJob(cell, max_latency));
+      if (index == 5) inject_fault(cell, cell.WaitForLeader(shard_index));
+      cell.simulator.RunFor(milliseconds(100));
+    }
+    ASSERT_TRUE(cell.simulator.RunUntil([&] { return jobs.GetTaskCount() == 0; }));
+    EXPECT_LE(ToSeconds(max_latency), ToSeconds(kMaxDelay))
+        << "shard " << shard_index << " of " << shard_count << ", seed " << seed;
+  }
+}
+
+void ExpectShortDelayForEveryLeader(const Fault& inject_fault) {
+  ExpectShortDelay(1, 0, inject_fault);
+  ExpectShortDelay(2, 0, inject_fault);
+  ExpectShortDelay(2, 1, inject_fault);
+}
+
+TEST(FailoverTimeTest, ALeaderLosesPower) {
+  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
+    cell.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+  });
+}
+
+TEST(FailoverTimeTest, TheLeadersOfTwoShardsLosePower) {
+  ExpectShortDelay(2, 1, [](SimulatedCell& cell, const std::string& leader) {
+    cell.simulator.CrashNode(cell.WaitForLeader(0), Simulator::Crash::kPowerLoss);
+    cell.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+  });
+}
+
+TEST(FailoverTimeTest, ALeaderIsCutFromEtcd) {
+  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
+    cell.etcd.SetReachable(leader, false);
+  });
+}
+
+TEST(FailoverTimeTest, ALeaderIsCutFromTheGateways) {
+  ExpectShortDelayForEveryLeader(
+      [](SimulatedCell& cell, const std::string& leader) { cell.CutLink(leader, kGateway); });
+}
+
+TEST(FailoverTimeTest, ALeaderIsCutFromTheWorkers) {
+  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
+    for (const std::string& worker : kWorkers) cell.CutLink(leader, worker);
+  });
+}
+
+TEST(FailoverTimeTest, ALeaderIsCutFromTheOtherShard) {
+  for (const uint32_t shard_index : {0, 1}) {
+    ExpectShortDelay(2, shard_index, [&](SimulatedCell& cell, const std::string& leader) {
+      for (const Endpoint& other :
+           GetCoordinatorEndpoints(cell.config, GetShardName(1 - shard_index))) {
+        cell.CutLink(leader, other.node_name);
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

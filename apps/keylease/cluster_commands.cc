@@ -29,6 +29,7 @@ struct UpOptions {
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
   bool has_spare_stores = false;
+  bool has_spare_metadata = false;
   bool allow_insecure_parameters = false;
   std::string policy;
   std::string log_level;
@@ -75,6 +76,7 @@ CommandResult RunUp(const UpOptions& options) {
       .store_group_count = GetIfNonzero(options.store_group_count),
       .shard_count = GetIfNonzero(options.shard_count),
       .has_spare_stores = options.has_spare_stores,
+      .has_spare_metadata = options.has_spare_metadata,
       .key_budget_bytes = GetIfNonzero(options.key_budget_bytes),
       .workspace_budget_bytes = GetIfNonzero(options.workspace_budget_bytes),
       .worker_thread_count = GetIfNonzero(options.worker_thread_count)};
@@ -217,6 +219,8 @@ void RegisterUpCommand(CommandRegistry& registry) {
       ->check(count_range);
   app.add_flag("--spare-stores", options.has_spare_stores,
                "Give each store group a spare, which replaces a lost store");
+  app.add_flag("--spare-metadata", options.has_spare_metadata,
+               "Add a spare, which replaces a lost metadata node");
   app.add_option("--policy", options.policy, "Placement policy (default schedule)");
   app.add_option("--log-level", options.log_level, "Log level (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

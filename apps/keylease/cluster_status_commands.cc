@@ -46,10 +46,9 @@ Json DescribeNodeAsJson(const deployment::ClusterDirectory& directory, const Nod
                {"metrics_address", node.metrics_address()}};
   const Role role = *ParseRole(node.role());
   if (role == Role::kCoordinator || role == Role::kMetadata) json["leader"] = status.leader();
-  if (role == Role::kStore) {
-    json["store_group"] = node.store_group();
-    json["spare"] = status.is_spare();
-  }
+  if (role == Role::kCoordinator) json["shard"] = node.cell();
+  if (role == Role::kStore) json["store_group"] = node.store_group();
+  if (role == Role::kStore || role == Role::kMetadata) json["spare"] = status.is_spare();
   if (role == Role::kWorker) {
     json["resident_key_bytes"] = status.resident_key_bytes();
     json["peak_key_bytes"] = status.peak_key_bytes();
@@ -65,6 +64,7 @@ std::string SummarizeNode(const NodeReport& report) {
   if (report.state != NodeState::kServing || !status.detail().empty()) return status.detail();
   const Role role = *ParseRole(report.description.role());
   if (role == Role::kCoordinator) return status.leader() ? "leader" : "standby";
+  if (role == Role::kMetadata && status.is_spare()) return "spare";
   if (role == Role::kMetadata) return status.leader() ? "leader" : "follower";
   if (role == Role::kStore) {
     return fmt::format("group {}{}", report.description.store_group(),

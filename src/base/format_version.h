@@ -31,6 +31,7 @@ inline constexpr uint32_t kTenantRecordVersion = 2;
 inline constexpr uint32_t kCellRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;
+inline constexpr uint32_t kRosterVersion = 1;
 // In the stores too.
 inline constexpr uint32_t kAuditBlockVersion = 1;
 

@@ -42,7 +42,7 @@ Term::MainParts::MainParts(Term& term)
       shard_links(term.runtime_, dispatcher, term.durable_cell_),
       spares(term.runtime_,
              {.stores = GetPeers(term.config_, Role::kStore),
-              .timeout = store::GetSpareTimeout(term.config_.settings()),
+              .timeout = GetSpareTimeout(term.config_.settings()),
               .term = term.cell_.GetEpoch(),
               .get_groups = std::bind_front(&Term::GetStoreGroups, &term),
               .commit_group = std::bind_front(&Term::CommitStoreMembership, &term)}) {

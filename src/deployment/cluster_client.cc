@@ -133,12 +133,14 @@ absl::Status ClusterClient::WaitUntilServing(const std::vector<v1::NodeDescripti
 
 absl::Status ClusterClient::CreateMetadataCluster(std::chrono::seconds timeout) const {
   const std::vector<v1::NodeDescription> members = directory_.GetNodes(Role::kMetadata);
+  const v1::NodeDescription& first =
+      *std::ranges::find(members, false, &v1::NodeDescription::is_spare);
   const absl::Status status = RetryUntilTimeout(timeout, [&] {
-    return CallUnary(*v1::Supervisor::NewStub(GetChannel(members.front())),
+    return CallUnary(*v1::Supervisor::NewStub(GetChannel(first)),
                      &v1::Supervisor::Stub::PermitBootstrap, {}, kStatusTimeout)
         .status();
   });
-  KL_RETURN_IF_ERROR(AddContext(status, "cannot reach " + members.front().name()));
+  KL_RETURN_IF_ERROR(AddContext(status, "cannot reach " + first.name()));
   KL_RETURN_IF_ERROR(WaitUntilServing(members, timeout));
   return directory_.MarkInitialized();
 }
@@ -256,7 +258,8 @@ absl::StatusOr<std::string> ClusterClient::ForceMetadataRecovery() const {
   for (const v1::NodeDescription& node : directory_.GetNodes(Role::kMetadata)) {
     auto state = CallUnary(*v1::Supervisor::NewStub(GetChannel(node)),
                            &v1::Supervisor::Stub::GetMemberState, request, kLogReadTimeout);
-    if (state.ok() && absl::c_linear_search(state->log().voter_ids(), state->log().member_id())) {
+    if (state.ok() && absl::c_linear_search(state->members().names(), node.name()) &&
+        absl::c_linear_search(state->log().voter_ids(), state->log().member_id())) {
       voters.push_back(*std::move(state));
     }
   }

@@ -113,7 +113,8 @@ absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topol
               nodes.end());
   for (uint32_t group = 0; adds_spares && group < group_count; ++group) {
     const auto is_spare = [&](const auto& node) {
-      return node.spare() && node.store_group() == group;
+      return node.role() == GetRoleName(Role::kStore) && node.spare() &&
+             node.store_group() == group;
     };
     if (absl::c_any_of(nodes, is_spare)) continue;
     v1::TopologyNode& node = *nodes.Add();
@@ -124,6 +125,17 @@ absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topol
     KL_RETURN_IF_ERROR(ports.AssignAddress(Role::kStore, node));
   }
   return absl::OkStatus();
+}
+
+absl::Status AddSpareMetadata(PortAllocator& ports, v1::Topology& topology) {
+  constexpr char kName[] = "spare-metadata-0";
+  if (std::ranges::count(topology.nodes(), kName, &v1::TopologyNode::name) > 0)
+    return absl::OkStatus();
+  v1::TopologyNode& node = *topology.add_nodes();
+  node.set_name(kName);
+  node.set_role(std::string(GetRoleName(Role::kMetadata)));
+  node.set_spare(true);
+  return ports.AssignAddress(Role::kMetadata, node);
 }
 
 absl::Status AddShards(uint32_t shard_count, PortAllocator& ports, v1::Topology& topology) {
@@ -191,6 +203,7 @@ absl::StatusOr<v1::Topology> ApplyLocalOptions(v1::Topology topology,
   std::optional<uint64_t> store_count;
   if (options.store_group_count) store_count = uint64_t{kReplicaCount} * *options.store_group_count;
   KL_RETURN_IF_ERROR(ResizeRole(Role::kMetadata, {}, kReplicaCount, ports, topology));
+  if (options.has_spare_metadata) KL_RETURN_IF_ERROR(AddSpareMetadata(ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kStore, store_count, kReplicaCount, ports, topology));
   KL_RETURN_IF_ERROR(UpdateSpareStores(options.has_spare_stores, ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kCoordinator, options.coordinator_count,

@@ -21,6 +21,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> shard_count;
   // Adds spare-store-g to each group g that has no spare.
   bool has_spare_stores = false;
+  // Adds spare-metadata-0, unless it exists.
+  bool has_spare_metadata = false;
   // By default the workers share 40% of the memory, with at most 12 GB each.
   std::optional<uint64_t> key_budget_bytes;
   // The default is a third of the key budget.

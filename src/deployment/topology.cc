@@ -71,9 +71,11 @@ absl::Status CheckPlacement(const v1::TopologyNode& node, Role role) {
     }
   }
   if ((role != Role::kWorker && node.has_resources()) ||
-      (role != Role::kStore && (node.store_group() != 0 || node.spare()))) {
+      (role != Role::kStore &&
+       (node.store_group() != 0 || (node.spare() && role != Role::kMetadata)))) {
     return MakeTopologyError(
-        "resources is only for workers, and store_group and spare only for stores");
+        "resources is only for workers, store_group only for stores, and spare only for stores and "
+        "metadata nodes");
   }
   if (role != Role::kCoordinator && node.shard() != 0) {
     return MakeTopologyError("shard is only for coordinators");
@@ -157,7 +159,7 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
   std::set<uint32_t> shards;
   for (const v1::TopologyNode& node : topology.nodes()) {
     const Role role = *ParseRole(node.role());
-    ++counts[role];
+    if (!node.spare()) ++counts[role];
     if (role == Role::kCoordinator) shards.insert(node.shard());
     if (role == Role::kStore) group_sizes[node.store_group()] += node.spare() ? 0 : 1;
   }

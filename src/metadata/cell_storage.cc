@@ -27,12 +27,6 @@ std::string GetFirstValue(const etcd::RangeResponse& response) {
   return response.kvs().empty() ? std::string() : response.kvs(0).value();
 }
 
-void AddPut(std::string key, std::string value, etcd::TxnRequest& request) {
-  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
-  put.set_key(std::move(key));
-  put.set_value(std::move(value));
-}
-
 }  // namespace
 
 CellStorage::CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name)
@@ -103,15 +97,7 @@ Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnR
 
 Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected, std::string next,
                                                            WriteSet writes, Duration timeout) {
-  etcd::TxnRequest request;
-  etcd::Compare& guard = *request.add_compare();
-  guard.set_key(leader_key_);
-  if (expected.empty()) {
-    guard.set_version(0);
-  } else {
-    guard.set_target(etcd::Compare::VALUE);
-    guard.set_value(std::move(expected));
-  }
+  etcd::TxnRequest request = MakeGuardedTransaction(leader_key_, std::move(expected));
   request.add_failure()->mutable_request_range()->set_key(leader_key_);
   // With these two operations, every transaction exceeds the limit of a sole voter.
   request.add_success()->mutable_request_range()->set_key(handover_key_);
@@ -153,6 +139,7 @@ Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord 
   std::set<uint64_t> expected_checksums;
   if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());
   absl::Status status;
+  int damaged_count = 0;
   for (size_t count = 0; count < members_.size(); ++count) {
     absl::StatusOr<StoredCell> cell =
         co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
@@ -166,8 +153,10 @@ Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord 
     }
     if (expected_checksums.contains(cell->content_checksum)) co_return cell;
     if (!leader.has_content_checksum()) expected_checksums.insert(cell->content_checksum);
+    ++damaged_count;
   }
-  KL_CO_RETURN_IF_ERROR(status);
+  // A spare runs no etcd, so its error says nothing.
+  if (damaged_count < kMemberCount) KL_CO_RETURN_IF_ERROR(status);
   co_return MakeError(ErrorCode::kDataLoss,
                       fmt::format("the records of cell {} are damaged on every metadata node; "
                                   "restore a metadata directory",

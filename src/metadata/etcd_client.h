@@ -26,7 +26,7 @@ Task<absl::StatusOr<Response>> CallMethod(net::UnaryCaller& caller,
 }
 
 // Each method makes one attempt. Not thread-safe.
-class EtcdClient final : public EtcdMember {
+class EtcdClient final : public EtcdAdministrator {
  public:
   using KeyValueCalls = etcd::KV::StubInterface::async_interface;
   using ClusterCalls = etcd::Cluster::StubInterface::async_interface;
@@ -57,15 +57,14 @@ class EtcdClient final : public EtcdMember {
 
   // The member's own view, which may be out of date.
   Task<absl::StatusOr<etcd::StatusResponse>> GetStatus() { return Call(&MaintenanceCalls::Status); }
-  Task<absl::StatusOr<etcd::MemberListResponse>> ListMembers() {
+  Task<absl::StatusOr<etcd::MemberListResponse>> ListMembers() override {
     return Call(&ClusterCalls::MemberList);
   }
   // Healthy members return equal hashes, unless one has compacted more revisions.
   Task<absl::StatusOr<uint32_t>> ComputeHash(int64_t revision);
 
-  // Fails if another member has `peer_url`, or if there is a learner already.
-  Task<absl::StatusOr<etcd::MemberAddResponse>> AddLearner(std::string peer_url);
-  Task<absl::Status> RemoveMember(uint64_t member_id);
+  Task<absl::StatusOr<etcd::MemberAddResponse>> AddLearner(std::string peer_url) override;
+  Task<absl::Status> RemoveMember(uint64_t member_id) override;
   // Only the leader accepts these two.
   Task<absl::Status> PromoteLearner(uint64_t member_id);
   Task<absl::Status> TransferLeadership(uint64_t member_id);

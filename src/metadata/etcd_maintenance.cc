@@ -89,9 +89,7 @@ Task<absl::Status> RestrictAccess(EtcdClient& member) {
 
 Task<absl::Status> ReplaceRecoveryMarker(Runtime& runtime, EtcdClient& member) {
   etcd::TxnRequest request;
-  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
-  put.set_key(kRecoveryMarkerKey);
-  put.set_value(runtime.GenerateRandomBytes(kRecoveryMarkerBytes));
+  AddPut(kRecoveryMarkerKey, runtime.GenerateRandomBytes(kRecoveryMarkerBytes), request);
   co_return (co_await member.Call(&EtcdClient::KeyValueCalls::Txn, request)).status();
 }
 

@@ -7,6 +7,25 @@ constexpr std::chrono::seconds kPageTimeout{4};
 
 }  // namespace
 
+etcd::TxnRequest MakeGuardedTransaction(std::string key, std::string expected) {
+  etcd::TxnRequest request;
+  etcd::Compare& guard = *request.add_compare();
+  guard.set_key(std::move(key));
+  if (expected.empty()) {
+    guard.set_version(0);
+  } else {
+    guard.set_target(etcd::Compare::VALUE);
+    guard.set_value(std::move(expected));
+  }
+  return request;
+}
+
+void AddPut(std::string key, std::string value, etcd::TxnRequest& request) {
+  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
+  put.set_key(std::move(key));
+  put.set_value(std::move(value));
+}
+
 Task<absl::StatusOr<std::string>> EtcdMember::ReadValue(std::string key, Duration timeout) {
   etcd::RangeRequest request;
   request.set_key(std::move(key));

@@ -10,6 +10,9 @@
 
 namespace keylease::metadata {
 
+// The number of nodes that run etcd. Spares are further nodes.
+inline constexpr int kMemberCount = 3;
+
 // Each method makes one attempt. After an error or a cancellation, a transaction may still be
 // applied at any later time.
 class EtcdMember {
@@ -26,6 +29,22 @@ class EtcdMember {
   Task<absl::StatusOr<std::string>> ReadValue(std::string key, Duration timeout);
   Task<absl::StatusOr<StoredCell>> ReadCell(std::string cell_name);
 };
+
+// Adds the calls that change the cluster's membership.
+class EtcdAdministrator : public EtcdMember {
+ public:
+  // The member's own view, which may be out of date.
+  virtual Task<absl::StatusOr<etcd::MemberListResponse>> ListMembers() = 0;
+  // Fails if another member has `peer_url`, or if there is a learner already.
+  virtual Task<absl::StatusOr<etcd::MemberAddResponse>> AddLearner(std::string peer_url) = 0;
+  // Returns NOT_FOUND if it is no member.
+  virtual Task<absl::Status> RemoveMember(uint64_t member_id) = 0;
+};
+
+// Returns a transaction that succeeds if `key` has the value `expected`, or is absent and
+// `expected` is empty.
+etcd::TxnRequest MakeGuardedTransaction(std::string key, std::string expected);
+void AddPut(std::string key, std::string value, etcd::TxnRequest& request);
 
 using EtcdMembers = std::vector<std::shared_ptr<EtcdMember>>;
 

@@ -18,6 +18,7 @@
 #include "base/program.h"
 #include "base/status.h"
 #include "metadata/mutation.h"
+#include "metadata/roster.h"
 #include "net/identity.h"
 #include "net/node.h"
 
@@ -149,10 +150,6 @@ std::string_view GetStartModeName(EtcdStartMode mode) {
 
 std::filesystem::path GetEtcdDirectory(const v1::NodeConfig& config) {
   return std::filesystem::path(config.data_directory()) / "etcd";
-}
-
-std::string GetPeerUrl(const v1::NodeDescription& member) {
-  return "https://" + member.etcd_peer_address();
 }
 
 absl::StatusOr<std::filesystem::path> EtcdProcess::FindProgram() {

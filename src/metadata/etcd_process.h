@@ -30,7 +30,6 @@ absl::Status CheckEtcdVersion(std::string_view version_output);
 
 std::string_view GetStartModeName(EtcdStartMode mode);
 std::filesystem::path GetEtcdDirectory(const v1::NodeConfig& config);
-std::string GetPeerUrl(const v1::NodeDescription& member);
 
 // The kernel kills the child when the thread that started it ends, so that killing the supervisor
 // leaves no etcd behind. Not thread-safe.

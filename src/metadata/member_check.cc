@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "metadata/roster.h"
 #include "net/node.h"
 
 namespace keylease::metadata {
@@ -60,6 +61,9 @@ Task<absl::Status> MemberCheck::CheckDatabase() {
   for (const std::string& cell_name : cell_names_) {
     KL_CO_RETURN_IF_ERROR(co_await CheckCell(cell_name, peers));
   }
+  KL_CO_ASSIGN_OR_RETURN(const std::string roster,
+                         co_await member_.ReadValue(kRosterKey, kPeerTimeout));
+  if (!roster.empty()) KL_CO_RETURN_IF_ERROR(ParseRoster(roster).status());
   minority_count_ = co_await IsHashInMinority(peers) ? minority_count_ + 1 : 0;
   if (minority_count_ < kMaxMinorityCount) co_return absl::OkStatus();
   co_return MakeError(ErrorCode::kDataLoss, "its hash differs from that of the other two members");

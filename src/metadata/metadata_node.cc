@@ -10,8 +10,6 @@
 namespace keylease::metadata {
 namespace {
 
-constexpr size_t kMemberCount = 3;
-
 class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackService {
  public:
   using Context = grpc::CallbackServerContext;
@@ -80,10 +78,13 @@ absl::StatusOr<std::unique_ptr<Node>> StartMetadata(const v1::NodeConfig& config
   const auto own_count = absl::c_count_if(members, [&](const v1::NodeDescription& member) {
     return member.name() == config.node().name();
   });
-  if (members.size() != kMemberCount || own_count != 1) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("peers has {} metadata nodes, but must have {}, including {}",
-                                 members.size(), kMemberCount, config.node().name()));
+  const auto member_count = std::ranges::count(members, false, &v1::NodeDescription::is_spare);
+  if (member_count != kMemberCount || own_count != 1) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "peers has {} metadata nodes besides spares, but must have {}, and must include {}",
+            member_count, kMemberCount, config.node().name()));
   }
   KL_ASSIGN_OR_RETURN(const std::filesystem::path etcd_program, EtcdProcess::FindProgram());
   return HostNode(config, {}, std::bind_front(CreateNode, config, etcd_program));

@@ -59,6 +59,16 @@ absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& 
                                  "recover-metadata`",
                                  voters.size(), voter_count));
   }
+  // A write before the eviction may be on the evicted member's disk and on one that is now old.
+  const v1::LogSummary& best = voters.front().log();
+  if (newest.is_evicted() && std::pair(best.last_term(), best.last_index()) <
+                                 std::pair(newest.last_term(), newest.last_index())) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("only {}, which a spare was replacing, has the most recent log, so "
+                    "confirmed writes may be missing: run `keylease cluster recover-metadata`",
+                    ranked.front().name()));
+  }
   // The election uses the committed membership, and later commits use the last one.
   const std::vector<v1::MemberState> electors = SelectMembers(voters, newest.committed_voter_ids());
   if (electors.size() >= 2 && electors[0].name() == voters[0].name()) {

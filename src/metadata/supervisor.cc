@@ -11,6 +11,7 @@
 #include "base/metrics.h"
 #include "metadata/etcd_maintenance.h"
 #include "metadata/restart_plan.h"
+#include "metadata/roster.h"
 #include "metadata/write_ahead_log.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -30,6 +31,12 @@ constexpr int kMaxStallDoublings = 5;
 // A log on which etcd exits this many times in a row counts as a damaged disk.
 constexpr int kMaxCrashCount = 3;
 constexpr size_t kStopTokenBytes = 16;
+constexpr std::chrono::seconds kNameStorageTimeout{5};
+// Exceeds the number of replacements that a forced recovery can have lost.
+constexpr uint64_t kRecoveryEpochIncrement = 1000;
+// The leader hands over if its disk is slower than this, and many times slower than a peer's.
+constexpr milliseconds kMaxLeaderDiskLatency{150};
+constexpr int kSlowDiskFactor = 8;
 
 absl::Status MakeWaitingStatus(std::string_view reason) {
   return MakeError(ErrorCode::kUnavailable, reason);
@@ -66,11 +73,27 @@ Supervisor::Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext
     : runtime_(runtime),
       config_(std::move(config)),
       etcd_program_(std::move(etcd_program)),
-      members_(GetPeers(config_, Role::kMetadata)),
+      nodes_(GetPeers(config_, Role::kMetadata)),
       local_etcd_(runtime, tls, config_.node()),
       peers_(runtime, tls, config_) {
   state_.set_name(config_.node().name());
+  for (const v1::NodeDescription& node : nodes_) state_.add_configured_names(node.name());
   task_.Spawn(Run());
+  task_.Spawn(MonitorPeers());
+}
+
+v1::MemberState Supervisor::GetState() const {
+  v1::MemberState state = state_;
+  *state.mutable_members() = peers_.GetNames();
+  state.set_disk_latency_us(disk_probe_.GetLatency() / std::chrono::microseconds(1));
+  return state;
+}
+
+std::vector<v1::NodeDescription> Supervisor::ListSlotHolders() const {
+  std::vector<v1::NodeDescription> holders = nodes_;
+  std::erase_if(holders,
+                [&](const auto& node) { return !FindSlot(peers_.GetNames(), node.name()); });
+  return holders;
 }
 
 Task<void> Supervisor::Stop() {
@@ -84,7 +107,7 @@ Task<absl::StatusOr<v1::LogSummary>> Supervisor::ReadLog() {
 }
 
 Task<v1::MemberState> Supervisor::ReadStateWithLog() {
-  v1::MemberState state = state_;
+  v1::MemberState state = GetState();
   if (state.stop_token().empty() && !is_disk_damaged_) {
     absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
     if (log.ok()) *state.mutable_log() = *std::move(log);
@@ -96,6 +119,7 @@ void Supervisor::FillStatus(v1::NodeStatus& status) const {
   if (!status_.ok()) ReportProblem(status, std::string(status_.message()));
   if (run_) status.set_cpu_seconds(status.cpu_seconds() + run_->process->GetCpuSeconds());
   status.set_leader(state_.has_quorum() && state_.is_leader());
+  status.set_is_spare(peers_.IsSpare());
 }
 
 Task<absl::Status> Supervisor::PermitBootstrap() {
@@ -118,7 +142,7 @@ Task<absl::Status> Supervisor::RequestForcedRecovery() {
                         "the metadata cluster has a quorum and needs no recovery");
   }
   KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
-  if (!absl::c_linear_search(log.voter_ids(), log.member_id())) {
+  if (peers_.IsSpare() || !absl::c_linear_search(log.voter_ids(), log.member_id())) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         fmt::format("the log of {} is not that of a voter", config_.node().name()));
   }
@@ -131,11 +155,12 @@ Task<void> Supervisor::Run() {
     absl::Status status;
     if (std::exchange(is_recovery_forced_, false)) {
       co_await StopEtcd("an operator forced a recovery");
-      status = co_await StartEtcd(EtcdStartMode::kSoleVoter, members_);
+      status = co_await StartEtcd(EtcdStartMode::kSoleVoter, ListSlotHolders());
+      if (run_) run_->is_forced = true;
     } else {
       status = run_ ? co_await SuperviseRunningMember() : co_await SuperviseStoppedMember();
     }
-    if (status.ok() && !state_.has_quorum()) status = MakeWaitingStatus("etcd is starting");
+    if (status.ok() && run_ && !state_.has_quorum()) status = MakeWaitingStatus("etcd is starting");
     if (status != status_) {
       LogEvent(LogLevel::kInfo, status.ok() ? "member_serving" : "member_recovering",
                {{"detail", status}});
@@ -145,16 +170,58 @@ Task<void> Supervisor::Run() {
   }
 }
 
+// Runs beside Run, which a slow disk or an unresponsive peer may hold up for seconds.
+Task<void> Supervisor::MonitorPeers() {
+  while (true) {
+    co_await runtime_.Sleep(kServingPollInterval);
+    co_await MaybeTransferLeadership();
+    if (nodes_.size() == kMemberCount) continue;
+    co_await peers_.FetchStates();
+    const auto names = peers_.ListUnresponsiveNames(GetSpareTimeout(config_.settings()));
+    state_.mutable_unresponsive_names()->Assign(names.begin(), names.end());
+  }
+}
+
+Task<void> Supervisor::MaybeTransferLeadership() {
+  if (!run_ || !state_.is_leader() || disk_probe_.GetLatency() < kMaxLeaderDiskLatency) co_return;
+  for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
+    if (!peer.has_quorum() || peer.integrity() != v1::MemberState::INTACT ||
+        std::chrono::microseconds(peer.disk_latency_us()) * kSlowDiskFactor >
+            disk_probe_.GetLatency()) {
+      continue;
+    }
+    const absl::Status status = co_await local_etcd_.TransferLeadership(peer.member_id());
+    co_return LogEvent(LogLevel::kWarning, "slow_leader_replaced",
+                       {{"peer", peer.name()}, {"error", status}});
+  }
+}
+
+Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
+  WithdrawLog();
+  if (absl::c_none_of(peer_states, HasQuorum))
+    co_return MakeWaitingStatus("the members have no quorum");
+  // A survivor that does not know this node could not restart with it.
+  const auto is_ready = [&](const v1::MemberState& peer) {
+    return peer.has_quorum() && peer.unresponsive_names_size() == 1 &&
+           absl::c_linear_search(peer.configured_names(), state_.name());
+  };
+  if (peer_states.size() != kMemberCount - 1 || !absl::c_all_of(peer_states, is_ready) ||
+      peer_states[0].unresponsive_names(0) != peer_states[1].unresponsive_names(0)) {
+    co_return absl::OkStatus();
+  }
+  const std::string& lost_name = peer_states[0].unresponsive_names(0);
+  co_return AddContext(co_await Rejoin(peer_states, lost_name),
+                       "cannot replace " + lost_name + " yet");
+}
+
 Task<absl::Status> Supervisor::SuperviseStoppedMember() {
-  const MemberStates peer_states = co_await peers_.FetchStates();
+  const MemberStates peer_states = co_await peers_.FetchStatesAndNames();
+  if (peers_.IsSpare()) co_return co_await SuperviseSpare(peer_states);
   for (const v1::MemberState& peer_state : peer_states) {
     if (IsPlanFor(peer_state.plan(), state_)) co_return co_await FollowPlan(peer_state.plan());
   }
   if (absl::c_any_of(peer_states, HasQuorum)) {
-    const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
-    if (leaders.empty())
-      co_return MakeWaitingStatus("waiting for a leader with an intact database");
-    co_return AddContext(co_await Rejoin(*leaders.front()), "cannot rejoin yet");
+    co_return AddContext(co_await Rejoin(peer_states, state_.name()), "cannot rejoin yet");
   }
   if (state_.stop_token().empty()) co_await PublishLog();
   co_return co_await MaybeRestartCluster(peer_states);
@@ -167,7 +234,8 @@ Task<absl::Status> Supervisor::MaybeRestartCluster(const MemberStates& peer_stat
         "is old; if one is lost for good, run `keylease cluster recover-metadata`");
   }
   const std::vector<std::string> tokens = GetStopTokens(peer_states);
-  if (tokens.size() < peers_.GetCount() || tokens != GetStopTokens(co_await peers_.FetchStates())) {
+  if (tokens.size() < peers_.GetCount() ||
+      tokens != GetStopTokens(co_await peers_.FetchStatesAndNames())) {
     co_return MakeWaitingStatus("waiting for the other metadata nodes to reach a quorum or stop");
   }
   MemberStates states = peer_states;
@@ -185,33 +253,67 @@ Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
   EtcdStartMode mode = EtcdStartMode::kResume;
   if (plan.mode() == v1::RestartPlan::BOOTSTRAP) mode = EtcdStartMode::kBootstrap;
   if (plan.mode() == v1::RestartPlan::SOLE_VOTER) mode = EtcdStartMode::kSoleVoter;
-  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(mode, members_));
+  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(mode, ListSlotHolders()));
   *state_.mutable_plan() = plan;
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Supervisor::Rejoin(EtcdClient& leader) {
+Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::string replaced_name) {
+  const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
+  if (leaders.empty()) co_return MakeWaitingStatus("waiting for a leader with an intact database");
+  EtcdClient& leader = *leaders.front();
   WithdrawLog();
-  const std::string peer_url = GetPeerUrl(config_.node());
-  KL_CO_ASSIGN_OR_RETURN(const etcd::MemberListResponse list, co_await leader.ListMembers());
-  for (const etcd::Member& member : list.members()) {
-    if (absl::c_linear_search(member.peer_urls(), peer_url)) {
-      KL_CO_RETURN_IF_ERROR(co_await leader.RemoveMember(member.id()));
-    }
+  KL_CO_ASSIGN_OR_RETURN(
+      const RosterEditor::Admission admission,
+      co_await RosterEditor(leader, nodes_).TakeSlot(config_.node(), replaced_name));
+  KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(admission.roster.members()));
+  if (admission.roster.is_renamed()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await WithTimeout(runtime_, kNameStorageTimeout, WaitUntilNamesAreStored()));
   }
-  // The list may have been out of date, but a committed addition proves that the old member is
-  // gone. etcd allows one learner, so two nodes never erase their directories at once.
-  KL_CO_ASSIGN_OR_RETURN(const etcd::MemberAddResponse added, co_await leader.AddLearner(peer_url));
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse peer_status, co_await leader.GetStatus());
-  std::vector<v1::NodeDescription> members = members_;
-  std::erase_if(members, [&](const v1::NodeDescription& description) {
-    return absl::c_none_of(added.members(), [&](const etcd::Member& member) {
-      return absl::c_linear_search(member.peer_urls(), GetPeerUrl(description));
-    });
-  });
-  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(EtcdStartMode::kJoin, members));
-  run_->learner_id = added.member().id();
+  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(EtcdStartMode::kJoin, admission.members));
+  run_->learner_id = admission.learner_id;
   run_->catch_up_index = peer_status.commit_index();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Supervisor::WaitUntilNamesAreStored() {
+  const auto has_names = [this](const v1::MemberState& peer) {
+    return peer.members().epoch() >= peers_.GetNames().epoch();
+  };
+  while (absl::c_count_if(co_await peers_.FetchStates(), has_names) < kMemberCount - 1) {
+    co_await runtime_.Sleep(kRecoveringPollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Supervisor::ResetRoster(std::string stored_roster) {
+  absl::StatusOr<v1::Roster> roster = ParseRoster(stored_roster);
+  if (run_->is_forced) {
+    // The roster may be old, and the third node may never store any names.
+    *roster.emplace().mutable_members() = peers_.GetNames();
+    roster->set_revision(runtime_.GenerateRandom() / 2);
+    roster->mutable_members()->set_epoch(peers_.GetNames().epoch() + kRecoveryEpochIncrement);
+  } else if (!roster.ok() || !roster->has_vacancy()) {
+    co_return absl::OkStatus();
+  }
+  roster->clear_vacancy();
+  co_return (co_await RosterEditor(local_etcd_, nodes_).ReplaceRoster(stored_roster, *roster))
+      .status();
+}
+
+Task<absl::Status> Supervisor::FollowRoster(std::string stored_roster) {
+  RosterEditor editor(local_etcd_, nodes_);
+  if (stored_roster.empty()) {
+    v1::Roster roster;
+    *roster.mutable_members() = peers_.GetNames();
+    co_return (co_await editor.ReplaceRoster("", std::move(roster))).status();
+  }
+  KL_CO_ASSIGN_OR_RETURN(const v1::Roster roster, ParseRoster(stored_roster));
+  KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(roster.members()));
+  // Another supervisor may be faster, and the next round repeats it.
+  co_await IgnoreResult(editor.AdvanceVacancy(roster));
   co_return absl::OkStatus();
 }
 
@@ -225,15 +327,16 @@ Task<absl::Status> Supervisor::SuperviseRunningMember() {
     co_return MakeWaitingStatus("etcd has exited; its error is in the node's log");
   }
   // A learner refuses this read.
-  const absl::Status probe = (co_await local_etcd_.ReadRevision(kRequestTimeout)).status();
-  if (probe.ok()) co_return co_await HandleQuorum();
+  const absl::StatusOr<std::string> roster =
+      co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout);
+  if (roster.ok()) co_return co_await HandleQuorum(*roster);
   // That is the error of every read while a CORRUPT alarm is active.
-  if (HasErrorCode(probe, ErrorCode::kDataLoss))
+  if (HasErrorCode(roster.status(), ErrorCode::kDataLoss))
     KL_CO_RETURN_IF_ERROR(co_await ClearAlarms(local_etcd_));
   co_return co_await HandleMissingQuorum();
 }
 
-Task<absl::Status> Supervisor::HandleQuorum() {
+Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   static prometheus::Gauge& size_gauge =
       GetGauge("metadata_database_bytes", "Size of this member's etcd database file.");
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse status, co_await local_etcd_.GetStatus());
@@ -249,8 +352,12 @@ Task<absl::Status> Supervisor::HandleQuorum() {
       }
     }
     // No other member joins, and so no coordinator writes, until `has_quorum` is published.
-    if (!run_->had_quorum)
+    if (!run_->had_quorum) {
       KL_CO_RETURN_IF_ERROR(co_await ReplaceRecoveryMarker(runtime_, local_etcd_));
+      KL_CO_RETURN_IF_ERROR(co_await ResetRoster(stored_roster));
+      KL_CO_ASSIGN_OR_RETURN(stored_roster,
+                             co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout));
+    }
   }
   run_->had_quorum = true;
   run_->stall_start_time = runtime_.GetTime();
@@ -264,6 +371,7 @@ Task<absl::Status> Supervisor::HandleQuorum() {
   KL_CO_RETURN_IF_ERROR(run_->check.GetStatus());
   stall_count_ = crash_count_ = 0;
   is_disk_damaged_ = false;
+  KL_CO_RETURN_IF_ERROR(co_await FollowRoster(std::move(stored_roster)));
   if (!run_->is_access_restricted && state_.is_leader()) {
     KL_CO_RETURN_IF_ERROR(
         AddContext(co_await RestrictAccess(local_etcd_), "cannot enable access control"));
@@ -274,7 +382,7 @@ Task<absl::Status> Supervisor::HandleQuorum() {
   if (voter_count > 1) {
     // The disk has been in use without interruption, so it cannot have been rolled back.
     co_await StopEtcd("a second voter has joined");
-    co_return co_await StartEtcd(EtcdStartMode::kResume, members_);
+    co_return co_await StartEtcd(EtcdStartMode::kResume, ListSlotHolders());
   }
   co_return absl::OkStatus();
 }
@@ -305,10 +413,12 @@ Task<absl::Status> Supervisor::HandleDamage() {
 
 Task<absl::Status> Supervisor::HandleMissingQuorum() {
   state_.set_has_quorum(false);
-  const MemberStates peer_states = co_await peers_.FetchStates();
+  const MemberStates peer_states = co_await peers_.FetchStatesAndNames();
   const bool has_peer_quorum = absl::c_any_of(peer_states, HasQuorum);
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
-  if (peer_states.size() < peers_.GetCount() && !has_peer_quorum) {
+  if (peers_.IsSpare()) {
+    co_await StopEtcd("a spare has taken its slot");
+  } else if (peer_states.size() < peers_.GetCount() && !has_peer_quorum) {
     run_->stall_start_time = runtime_.GetTime();
   } else if (!has_peer_quorum && IsQuorumImpossible(peer_states)) {
     co_await StopEtcd("the running members cannot form a quorum");
@@ -372,6 +482,7 @@ Task<void> Supervisor::StopEtcd(std::string_view reason) {
   state_.set_running(false);
   state_.clear_plan();
   state_.clear_integrity();
+  state_.clear_is_leader();
 }
 
 Task<void> Supervisor::PublishLog() {

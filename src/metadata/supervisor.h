@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/disk_probe.h"
 #include "metadata/etcd_process.h"
 #include "metadata/member_check.h"
 #include "metadata/supervisor_peers.h"
@@ -15,8 +16,9 @@ namespace keylease::metadata {
 // Any disk may have been rolled back while its etcd was stopped, and stock etcd would vote with it.
 // So a stopped member starts again only in one of two ways:
 //
-//  - Rejoin. If the others have a quorum, it removes itself, is added as a new learner, erases its
-//    directory, catches up and is promoted.
+//  - Rejoin. If the others have a quorum, it takes its slot again as a new learner (roster.h),
+//  erases
+//    its directory, catches up and is promoted.
 //  - Restart. If all three are stopped, their logs are compared (restart_plan.h). The members of
 //    the plan start, and the others rejoin.
 //
@@ -29,17 +31,21 @@ namespace keylease::metadata {
 // and so waits until the leader is intact. A damaged member hands over the leadership, and rejoins
 // once the other two have a quorum without it.
 //
+// A spare rejoins in the slot of a node that neither other member has reached for a while, and that
+// node is a spare when it returns. "All three" are those of the latest names that a node has
+// stored.
+//
 // Not thread-safe.
 class Supervisor {
  public:
-  // `config` must name three metadata nodes, this one included. The destructor kills etcd.
+  // `config` must name three metadata nodes besides the spares. The destructor kills etcd.
   Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext& tls,
              std::filesystem::path etcd_program);
 
   // Ends the supervision, and stops etcd in an orderly way.
   Task<void> Stop();
 
-  const v1::MemberState& GetState() const { return state_; }
+  v1::MemberState GetState() const;
   // Also has the log while etcd runs.
   Task<v1::MemberState> ReadStateWithLog();
   void FillStatus(v1::NodeStatus& status) const;
@@ -56,6 +62,8 @@ class Supervisor {
     MemberCheck check;
     bool is_access_restricted = false;
     bool had_quorum = false;
+    // An operator has started this sole voter.
+    bool is_forced = false;
     // For kJoin: the member to promote once it has applied `catch_up_index`.
     uint64_t learner_id = 0;
     uint64_t catch_up_index = 0;
@@ -68,13 +76,22 @@ class Supervisor {
   Task<absl::Status> SuperviseStoppedMember();
   Task<absl::Status> SuperviseRunningMember();
   Task<absl::Status> HandleMissingQuorum();
-  Task<absl::Status> HandleQuorum();
+  Task<absl::Status> SuperviseSpare(const MemberStates& peer_states);
+  // `stored_roster` has just been read from this member.
+  Task<absl::Status> HandleQuorum(std::string stored_roster);
   Task<absl::Status> HandleDamage();
 
   // Confirms `has_quorum` with a read, because it stays set for up to 2 s after a quorum is lost.
   Task<bool> ProbeQuorum();
   bool IsQuorumImpossible(const MemberStates& peer_states) const;
-  Task<absl::Status> Rejoin(EtcdClient& leader);
+  Task<absl::Status> Rejoin(const MemberStates& peer_states, std::string replaced_name);
+  Task<absl::Status> WaitUntilNamesAreStored();
+  // Ends the vacancy of the old cluster, whose members a sole voter has removed.
+  Task<absl::Status> ResetRoster(std::string stored_roster);
+  Task<absl::Status> FollowRoster(std::string stored_roster);
+  Task<void> MonitorPeers();
+  Task<void> MaybeTransferLeadership();
+  std::vector<v1::NodeDescription> ListSlotHolders() const;
   Task<absl::Status> MaybePromote(EtcdClient& leader);
   Task<absl::Status> MaybeRestartCluster(const MemberStates& peer_states);
   Task<absl::Status> FollowPlan(const v1::RestartPlan& plan);
@@ -88,9 +105,11 @@ class Supervisor {
   Runtime& runtime_;
   const v1::NodeConfig config_;
   const std::filesystem::path etcd_program_;
-  const std::vector<v1::NodeDescription> members_;
+  // The spares too.
+  const std::vector<v1::NodeDescription> nodes_;
   EtcdClient local_etcd_;
   SupervisorPeers peers_;
+  DiskProbe disk_probe_{runtime_, config_.data_directory()};
 
   v1::MemberState state_;
   absl::Status status_ = absl::UnavailableError("starting");

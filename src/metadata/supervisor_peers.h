@@ -1,8 +1,10 @@
-// The other two metadata nodes, as one supervisor sees them.
+// The other metadata nodes as one supervisor sees them, and which of them hold a slot.
 #pragma once
 
+#include <filesystem>
 #include <list>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "keylease/v1/metadata.grpc.pb.h"
@@ -18,11 +20,23 @@ bool IsIntactLeader(const v1::MemberState& member);
 // Not thread-safe.
 class SupervisorPeers {
  public:
+  // Reads the stored names. Without an intact file, they are those of the topology.
   SupervisorPeers(Runtime& runtime, const TlsContext& tls, const v1::NodeConfig& config);
 
-  size_t GetCount() const { return peers_.size(); }
-  // Returns the states of the peers that respond, in the order of the configuration.
-  Task<MemberStates> FetchStates();
+  // The last names that this node has stored.
+  const v1::MemberNames& GetNames() const { return names_; }
+  bool IsSpare() const;
+  // Synchronizes `names`, which must have been committed, to a file outside etcd's directory.
+  Task<absl::Status> StoreNames(v1::MemberNames names);
+
+  // The number of other nodes that hold a slot.
+  size_t GetCount() const;
+  // Returns the states of those of them that respond, in the order of the configuration.
+  Task<MemberStates> FetchStates() { return FetchStates(/*holds_slot=*/true); }
+  // The same, after storing the latest names that any node knows.
+  Task<MemberStates> FetchStatesAndNames();
+  // The holders of a slot that have not responded to FetchStates for `timeout`.
+  std::vector<std::string> ListUnresponsiveNames(Duration timeout) const;
   // Returns the etcd members of the peers whose state satisfies `predicate`.
   std::vector<EtcdClient*> SelectMembers(const MemberStates& states,
                                          bool (*predicate)(const v1::MemberState&));
@@ -34,9 +48,16 @@ class SupervisorPeers {
     std::string name;
     std::unique_ptr<v1::Supervisor::Stub> supervisor;
     EtcdClient etcd;
+    TimePoint response_time;
   };
 
+  Task<MemberStates> FetchStates(bool holds_slot);
+  Task<absl::StatusOr<v1::MemberState>> FetchState(Peer& peer);
+
   Runtime& runtime_;
+  const std::string own_name_;
+  const std::filesystem::path names_path_;
+  v1::MemberNames names_;
   std::list<Peer> peers_;
   net::UnaryCaller caller_;
 };

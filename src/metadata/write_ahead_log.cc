@@ -211,6 +211,13 @@ absl::StatusOr<v1::LogSummary> ReadLogSummary(const std::filesystem::path& direc
   for (const uint64_t id : ApplyMembershipChanges(log, log.hard_state.commit_index(), base_ids)) {
     summary.add_committed_voter_ids(id);
   }
+  for (const auto& [index, change] : log.membership_changes) {
+    if (change.type() == etcdwal::MembershipChange::REMOVE && change.member_id() == log.member_id) {
+      summary.set_is_evicted(
+          ApplyMembershipChanges(log, index - 1, base_ids).contains(log.member_id));
+      break;
+    }
+  }
   return summary;
 }
 

@@ -1,6 +1,7 @@
 // What every server role has in common.
 #pragma once
 
+#include <chrono>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,6 +37,9 @@ std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
 std::string GetShardName(uint32_t index);
 // The shards that have a coordinator among the peers.
 std::set<std::string> ListShardNames(const v1::NodeConfig& config);
+inline std::chrono::seconds GetSpareTimeout(const v1::ClusterSettings& settings) {
+  return std::chrono::seconds(settings.spare_timeout_s() == 0 ? 60 : settings.spare_timeout_s());
+}
 // In order of index.
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config);
 

@@ -37,6 +37,9 @@ class BlockingSession {
 
 class MetadataFixture : public testing::Test {
  protected:
+  explicit MetadataFixture(deployment::LocalClusterOptions options = {})
+      : cluster_(std::move(options), test::StartedRoles::kMetadataOnly) {}
+
   v1::TlsFiles IssueFiles(Role role) const;
   // The client lives as long as the fixture.
   EtcdClient& ConnectToMember(const std::string& name, Role role = Role::kCoordinator) const;
@@ -71,7 +74,7 @@ class MetadataFixture : public testing::Test {
 
   const std::unique_ptr<AsioRuntime> runtime_ = AsioRuntime::Create({});
   mutable std::list<EtcdClient> clients_;
-  const test::TestCluster cluster_{{}, test::StartedRoles::kMetadataOnly};
+  const test::TestCluster cluster_;
   const std::vector<std::string> members_ = {"metadata-0", "metadata-1", "metadata-2"};
 };
 

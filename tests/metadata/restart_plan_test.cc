@@ -89,5 +89,13 @@ TEST(RestartPlanTest, BootstrapsOnlyWithPermissionAndWithoutAnyLog) {
   EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), MakeMember("c", {3, 2, 9})}), "refused");
 }
 
+TEST(RestartPlanTest, RefusesIfOnlyAnEvictedVoterHasTheMostRecentLog) {
+  v1::MemberState evicted = MakeMember("c", {3, 2, 20, {1, 2}});
+  evicted.mutable_log()->set_is_evicted(true);
+  const v1::MemberState behind = MakeMember("a", {1, 2, 18});
+  EXPECT_EQ(DescribePlan({behind, MakeMember("b", {2, 2, 10}), evicted}), "refused");
+  EXPECT_EQ(DescribePlan({behind, MakeMember("b", {2, 2, 20, {1, 2}}), evicted}), "RESUME a b");
+}
+
 }  // namespace
 }  // namespace keylease::metadata

@@ -10,10 +10,6 @@
 
 namespace keylease::store {
 
-inline Duration GetSpareTimeout(const v1::ClusterSettings& settings) {
-  return std::chrono::seconds(settings.spare_timeout_s() == 0 ? 60 : settings.spare_timeout_s());
-}
-
 // It polls the stores of a group with the committed membership, which they adopt, and commits:
 // 1. a candidate for a slot that both other holders have been unable to reach for the timeout;
 // 2. the candidate as holder, once it has copied from both of them; or no candidate, if the holder

@@ -1,3 +1,4 @@
-add_test(NAME models.SpareStoreKeepsAcknowledgedObjects
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run.sh quick)
-set_tests_properties(models.SpareStoreKeepsAcknowledgedObjects PROPERTIES TIMEOUT 900)
+foreach(model spare_member spare_store tenant_move)
+  add_test(NAME models.${model} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run.sh quick ${model})
+  set_tests_properties(models.${model} PROPERTIES TIMEOUT 900)
+endforeach()

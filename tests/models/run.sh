@@ -1,49 +1,81 @@
 #!/usr/bin/env bash
-# Checks spare_store.pml exhaustively with Spin. Usage: run.sh quick|mistakes|full [PROCESS_COUNT]
-# `quick` takes about 2 minutes and 2 GB, `mistakes` up to that for each planted mistake, and `full`
-# much longer. A check fails if its result differs from the expected one or is incomplete.
+# Checks the models of this directory exhaustively with Spin.
+# Usage: run.sh quick|mistakes|full [MODEL [PROCESS_COUNT]]
+# `quick` has small bounds, `mistakes` expects each planted mistake to be refuted, and `full` takes
+# minutes and up to 14 GB for each check. A check fails if its result differs from the expected one
+# or is incomplete.
 set -u
-model_path=$(dirname "$(realpath "$0")")/spare_store.pml
-export model_path
+model_directory=$(dirname "$(realpath "$0")")
+export model_directory
 
-# Arguments: the expected result (holds or violated), then NAME=VALUE definitions.
+# Arguments: the model, the expected result (holds or violated), then NAME=VALUE definitions.
 run_check() {
-  local expected=$1 result=incomplete build_directory
-  shift
+  local model=$1 expected=$2 result=incomplete build_directory
+  shift 2
   build_directory=$(mktemp -d)
   cd "$build_directory" || return
-  spin "${@/#/-D}" -a "$model_path" &&
-    cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=14000 -o pan pan.c && ./pan -E -m2000000 -w25 >output.txt
+  spin "${@/#/-D}" -a "$model_directory/$model.pml" &&
+    cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=14000 -o pan pan.c && ./pan -E -m5000000 -w24 >output.txt
   if grep -q 'assertion violated.*at depth' output.txt &&
     ! grep -q 'invalid array index' output.txt; then
     result=violated
   elif grep -q 'errors: 0' output.txt && ! grep -qE 'not completed|too small' output.txt; then
     result=holds
   fi
-  echo "$*: $result, expected $expected; $(awk '/states, stored/ {print $1}' output.txt) states"
+  echo "$model $*: $result, expected $expected;" \
+    "$(awk '/states, stored/ {print $1}' output.txt) states, $SECONDS s"
   rm -rf "$build_directory"
   [[ $result == "$expected" ]]
 }
 export -f run_check
 
-list_quick_checks() { echo holds MAX_EPOCH=2 MAX_RESTARTS=0; }
+list_quick_checks() {
+  echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=1
+  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 FAULTY_NODES=1
+  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 FAULTY_NODES=8
+  echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=1 REPLACED_NODES=4
+}
 
+# A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
 list_mistakes_checks() {
+  local move="tenant_move violated" store="spare_store violated" pair mistake
+  echo "$move" MAX_MOVES=1 MAX_TAKEOVERS=1 MISTAKE=NO_FENCE PROPERTY=ONE_OUTCOME
+  for pair in DIRECTORY_ONLY:{ONE_OUTCOME,NO_JOB_LOST,P2,P4} \
+    {NO_STUB,EXPORT_BEFORE_COMMIT,KEEP_ADMISSIONS,DROP_ARCHIVED_BOUND}:ONE_OUTCOME \
+    {UNNUMBERED_ACKNOWLEDGMENT,TENANT_RECORD_FIRST,INPUT_RANGE_PER_SHARD}:NO_JOB_LOST \
+    {NO_MOVE_PREFIX,DROP_WATERMARK}:NO_JOB_LOST ARCHIVE_BEFORE_COMMIT:P2 \
+    {DROP_RETIRING,NO_GENERATION_RECHECK}:P4 NO_STUB:ONE_OWNER \
+    0:{NO_STALE_TASK,NO_SUCCESS_AFTER_MOVES}; do
+    echo "$move" LEADER_COUNT=2 MAX_TAKEOVERS=1 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
   for mistake in NO_EPOCH_COMPARISON EPOCH_ON_WRITES_ONLY COPY_BEFORE_FENCE COPY_FROM_ONE_SURVIVOR \
     COPY_FROM_RECOVERING_PEER SWITCH_WITHOUT_CANDIDATE CANDIDATE_ERASES_AT_START \
     MEMBERSHIP_NOT_STORED; do
-    echo violated MAX_EPOCH=2 MAX_RESTARTS=0 MISTAKE=$mistake
+    echo "$store" MAX_EPOCH=2 MAX_RESTARTS=0 MISTAKE=$mistake
   done
   for mistake in NO_INCARNATION_COMPARISON {COPY,CATCH_UP}_BEFORE_BOTH_HAVE_ADOPTED; do
-    echo violated MAX_EPOCH=2 MAX_RESTARTS=1 MISTAKE="$mistake"
+    echo "$store" MAX_EPOCH=2 MAX_RESTARTS=1 MISTAKE="$mistake"
   done
-  echo violated MAX_EPOCH=4 MAX_RESTARTS=0 MISTAKE=REPORT_OF_EARLIER_EPOCH
-  echo violated MAX_EPOCH=2 MAX_RESTARTS=0 PROPERTY=NO_READ_FROM_SPARE
+  echo "$store" MAX_EPOCH=4 MAX_RESTARTS=0 MISTAKE=REPORT_OF_EARLIER_EPOCH
+  echo "$store" MAX_EPOCH=2 MAX_RESTARTS=0 PROPERTY=NO_READ_FROM_SPARE
+  for pair in {NO_SLOT_LOCK,NO_VOTER_CHECK,NO_SECOND_WRITE}:TWO_COPIES NO_SLOT_LOCK:THREE_VOTERS \
+    {RENAME_AT_CLAIM,NAMES_ON_ONE_DISK,SERVING_WITHOUT_NAMES}:NO_WRITE_LOST \
+    {RESTART_IGNORES_EVICTED_LOG,RESTART_WITH_ANY_THREE}:NO_WRITE_LOST 0:NO_RESTART_WITH_SPARE; do
+    echo spare_member violated MAX_RENAMES=1 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
 }
 
 list_full_checks() {
-  echo holds MAX_EPOCH=2 MAX_RESTARTS=1
-  echo holds MAX_EPOCH=3 MAX_RESTARTS=0
+  echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=2
+  echo tenant_move holds MAX_TAKEOVERS=1
+  echo tenant_move holds LEADER_COUNT=2 JOB_COUNT=2 MAX_MOVES=1 MAX_TAKEOVERS=1
+  echo tenant_move holds LEADER_COUNT=2 MAX_MOVES=3 MAX_TAKEOVERS=1
+  echo tenant_move holds LEADER_COUNT=2 JOB_COUNT=2 MAX_TAKEOVERS=0
+  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=1
+  echo spare_store holds MAX_EPOCH=3 MAX_RESTARTS=0
+  echo spare_member holds MAX_RENAMES=1
+  echo spare_member holds MAX_RENAMES=2
 }
 
-"list_${1:-quick}_checks" | xargs -P "${2:-1}" -L 1 bash -c 'run_check "$@"' run_check
+"list_${1:-quick}_checks" | grep "^${2:-}" |
+  xargs -P "${3:-1}" -L 1 bash -c 'run_check "$@"' run_check

@@ -1,6 +1,8 @@
 // `keylease run|encrypt|submit`.
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "apps/common/interruption.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/tenant/job_report.h"
@@ -8,6 +10,7 @@
 #include "base/identifiers.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
+#include "client/submission.h"
 
 namespace keylease::cli {
 namespace {
@@ -16,6 +19,7 @@ struct EncryptOptions : SessionOptions {
   std::string circuit;
   InputOptions inputs;
   std::string output;
+  std::optional<std::string> idempotency_key;
   uint32_t job_timeout_s = 0;
   bool check = false;
 };
@@ -35,14 +39,10 @@ absl::StatusOr<client::BoundPlan> FindPlan(client::Client& client, const std::st
   return client.GetPlan(client::CircuitVersion{parsed.name, parsed.digest, json});
 }
 
-// A batch whose records are all validated, and whose labels are bound to it.
-struct PreparedBatch {
+// Records that are all validated, and the way to their job.
+struct PreparedJob {
   InputRecords inputs;
-  std::unique_ptr<client::Batch> batch;
-  // A per-batch result has no rows to label, but states how many records were skipped.
-  bool needs_saved_labels = false;
-
-  const std::string& GetJobId() const { return batch->GetHeader().job_id(); }
+  client::JobRequest request;
 
   void AddReport(CommandOutput& output) const {
     output.json.update(inputs.report.json);
@@ -50,52 +50,41 @@ struct PreparedBatch {
   }
 };
 
-absl::StatusOr<PreparedBatch> PrepareBatch(const Session& session, const EncryptOptions& options) {
+absl::StatusOr<PreparedJob> PrepareJob(const Session& session, const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(const client::BoundPlan bound, FindPlan(*session.client, options.circuit));
   KL_RETURN_IF_ERROR(CheckIdColumnName(*bound.plan, options.inputs.id_column));
-  PreparedBatch prepared;
-  KL_ASSIGN_OR_RETURN(prepared.inputs, ReadInputFiles(*bound.plan, options.inputs, options.output));
-  KL_ASSIGN_OR_RETURN(prepared.batch,
-                      session.client->Encrypt(
-                          bound, prepared.inputs.sources,
-                          {.job_timeout_s = options.job_timeout_s, .progress = session.progress}));
-  if (const client::SharedLabels& labels = prepared.inputs.labels) {
-    KL_RETURN_IF_ERROR(session.client->GetLabelService().BindLabels(*prepared.batch, labels));
-    prepared.needs_saved_labels = !bound.plan->is_per_batch() || !labels->skipped_rows.empty();
-  }
-  return prepared;
+  KL_ASSIGN_OR_RETURN(const InputRecords inputs,
+                      ReadInputFiles(*bound.plan, options.inputs, options.output));
+  const client::SharedLabels& labels = inputs.labels;
+  return PreparedJob{
+      inputs,
+      {.plan = bound,
+       .sources = inputs.sources,
+       .labels = labels,
+       // A per-batch result has no rows to label, but states how many records were skipped.
+       .saves_labels = labels && (!bound.plan->is_per_batch() || !labels->skipped_rows.empty()),
+       .idempotency_key = options.idempotency_key,
+       .job_timeout_s = options.job_timeout_s}};
 }
 
 CommandResult RunCircuit(const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(auto file, OpenCommandOutput(options.output, kPrivateFileMode));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const PreparedBatch prepared, PrepareBatch(session, options));
-  client::LabelService& label_service = session.client->GetLabelService();
-  if (prepared.needs_saved_labels) {
-    // Only a later `job result` reads them, so a read-only home directory does not stop the job.
-    const absl::Status status = label_service.SaveLabels(*prepared.batch);
-    if (!HasErrorCode(status, ErrorCode::kIoError)) KL_RETURN_IF_ERROR(status);
-  }
-  // Encryption reports the progress of the upload, with which it overlaps.
-  const auto report_wait = [&](const client::Progress& progress) {
-    return progress.phase == client::Phase::kUploading ? CheckInterruption()
-                                                       : session.progress(progress);
-  };
-  const absl::StatusOr<client::JobResult> result =
-      session.client->GetJobService().SubmitAndWait(*prepared.batch, {.progress = report_wait});
+  KL_ASSIGN_OR_RETURN(const PreparedJob prepared, PrepareJob(session, options));
+  client::Submission submission(*session.client, prepared.request);
+  const absl::StatusOr<client::JobResult> result = submission.SubmitAndWait({session.progress});
   if (!result.ok()) {
     const absl::Status& error = result.status();
-    label_service.ReleaseLabels(prepared.GetJobId(), error);
     const bool may_be_running = IsRetryable(error) || !CheckInterruption().ok() ||
                                 HasErrorCode(error, ErrorCode::kPermissionDenied);
-    if (!may_be_running) return error;
+    if (!may_be_running || submission.GetJobId().empty()) return error;
     return MakeError(GetErrorCode(error),
                      fmt::format("{}. If the job was accepted, `keylease job result {}` gets it",
-                                 std::string(error.message()), prepared.GetJobId()));
+                                 std::string(error.message()), submission.GetJobId()));
   }
   CommandResult output = WriteResultFile(session, *result, prepared.inputs.labels, std::move(file),
                                          options.check ? &prepared.inputs : nullptr);
-  if (!output.ok()) return AddContext(output.status(), "job " + prepared.GetJobId());
+  if (!output.ok()) return AddContext(output.status(), "job " + submission.GetJobId());
   prepared.AddReport(*output);
   return output;
 }
@@ -103,13 +92,13 @@ CommandResult RunCircuit(const EncryptOptions& options) {
 CommandResult RunEncrypt(const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto file, OpenCommandOutput(options.output, kSharedFileMode));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const PreparedBatch prepared, PrepareBatch(session, options));
-  KL_RETURN_IF_ERROR(client::AppendBatch(*prepared.batch, *file));
-  if (prepared.needs_saved_labels) {
-    KL_RETURN_IF_ERROR(session.client->GetLabelService().SaveLabels(*prepared.batch));
-  }
+  KL_ASSIGN_OR_RETURN(const PreparedJob prepared, PrepareJob(session, options));
+  client::Submission submission(*session.client, prepared.request);
+  KL_ASSIGN_OR_RETURN(const auto batch, submission.Encrypt({session.progress}));
+  KL_RETURN_IF_ERROR(client::AppendBatch(*batch, *file));
+  KL_RETURN_IF_ERROR(session.client->GetLabelService().SaveLabels(*batch));
   KL_RETURN_IF_ERROR(file->Commit());
-  const v1::JobHeader& header = prepared.batch->GetHeader();
+  const v1::JobHeader& header = batch->GetHeader();
   CommandOutput output{.json = {{"job_id", header.job_id()},
                                 {"generation", header.identity().generation()},
                                 {"record_count", header.record_count()}},
@@ -150,6 +139,10 @@ void AddEncryptOptions(CLI::App& app, EncryptOptions& options, const std::string
                  "The file to write, or - for standard output; nothing is written on failure")
       ->type_name(output_name)
       ->required();
+  app.add_option_function<std::string>(
+         "--idempotency-key", [&options](const std::string& key) { options.idempotency_key = key; },
+         "The same key and records give the same job, so a repeated command resumes")
+      ->type_name("TEXT");
   app.add_option("--job-timeout", options.job_timeout_s,
                  "The job fails if it has no result this long after its acceptance")
       ->type_name("SECONDS");

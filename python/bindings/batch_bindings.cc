@@ -70,6 +70,14 @@ nb::dict GetSkipReasons(const RowLabels& labels) {
   return reasons;
 }
 
+void CreateRowLabels(RowLabels* self, std::vector<LabelColumn> columns,
+                     const std::map<uint64_t, std::string>& skip_reasons) {
+  new (self) RowLabels{std::move(columns)};
+  for (const auto& [row_index, reason] : skip_reasons) {
+    self->skipped_rows.push_back({row_index, reason});
+  }
+}
+
 void BindLabels(nb::module_& module) {
   nb::class_<LabelColumn>(module, "LabelColumn")
       .def_static("from_texts", MakeTextColumn)
@@ -78,6 +86,7 @@ void BindLabels(nb::module_& module) {
       .def_prop_ro("type", &LabelColumn::GetType)
       .def("get_texts", GetTexts);
   nb::class_<RowLabels>(module, "RowLabels")
+      .def("__init__", CreateRowLabels)
       .def_ro("columns", &RowLabels::columns)
       .def_prop_ro("skip_reasons", GetSkipReasons);
   module.def("match_columns", [](const Texts& names, const Texts& labels, const Texts& others) {
@@ -99,14 +108,7 @@ void BindBatches(nb::module_& module) {
       .def_prop_ro("record_count",
                    [](const Batch& self) { return self.GetHeader().record_count(); })
       .def_prop_ro("generation",
-                   [](const Batch& self) { return self.GetHeader().identity().generation(); })
-      .def("drop_labels", [](Batch& self) { self.SetLabels(self.GetLabelBinding(), nullptr); })
-      .def(
-          "load_parts",
-          [](const Batch& self, Callbacks& callbacks) {
-            return callbacks.Unwrap(MemoryBatch::Load(self));
-          },
-          ReleaseGil());
+                   [](const Batch& self) { return self.GetHeader().identity().generation(); });
   nb::class_<MemoryBatch, Batch>(module, "MemoryBatch")
       .def_static(
           "load",

@@ -81,5 +81,7 @@ void BindCircuits(nb::module_& module);
 void BindClient(nb::module_& module);
 void BindCluster(nb::module_& module);
 void BindScorer(nb::module_& module);
+void BindSignals(nb::module_& module);
+void BindSubmission(nb::module_& module);
 
 }  // namespace keylease::python

@@ -62,6 +62,15 @@ client::SealCallbacks Callbacks::MakeSealCallbacks() {
   return {encrypt, decrypt};
 }
 
+client::StepOptions Callbacks::MakeStepOptions(const client::Client& client) {
+  client::StepOptions options{.progress = MakeProgressCallback()};
+  if (seal_secret_.is_none()) return options;
+  options.open_cipher = [this, &client](const client::BoundPlan& plan) {
+    return client::OpenSealCipher(client, plan.context, plan.identity, MakeSealCallbacks());
+  };
+  return options;
+}
+
 std::shared_ptr<const client::SlotCipher> Callbacks::OpenCipher(const client::Client& client,
                                                                 const client::BoundPlan& plan) {
   if (seal_secret_.is_none()) return nullptr;

@@ -3,8 +3,8 @@
 
 #include <exception>
 
-#include "client/client.h"
 #include "client/seal/seal_cipher.h"
+#include "client/submission.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {
@@ -21,6 +21,7 @@ class Callbacks {
   // What these return refers to this object.
   client::ProgressCallback MakeProgressCallback();
   client::SealCallbacks MakeSealCallbacks();
+  client::StepOptions MakeStepOptions(const client::Client& client);
   // Null without a SEAL secret.
   std::shared_ptr<const client::SlotCipher> OpenCipher(const client::Client& client,
                                                        const client::BoundPlan& plan);

@@ -1,6 +1,4 @@
 // The service client, with its jobs and keys.
-#include <future>
-
 #include "base/digest.h"
 #include "client/seal/seal_generation.h"
 #include "python/bindings/callbacks.h"
@@ -13,23 +11,7 @@ using client::BoundPlan;
 using client::Client;
 using client::JobResult;
 using client::KeyReport;
-using client::MemoryBatch;
 using std::chrono::milliseconds;
-
-// How often a wait checks for signals such as Ctrl-C.
-constexpr milliseconds kSignalCheckInterval{100};
-
-struct PendingJob {
-  std::future<absl::StatusOr<JobResult>> outcome;
-};
-
-// A context manager, which must be left on the thread that entered it.
-struct DeadlineScope {
-  explicit DeadlineScope(std::chrono::duration<double> duration) : timeout(duration) {}
-
-  std::chrono::duration<double> timeout;
-  std::optional<client::ScopedDeadline> scope;
-};
 
 std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds unavailable_timeout,
@@ -82,61 +64,14 @@ KeyReport ImportSealKeys(Client& client, const ckks::Parameters& parameters,
       client, parameters, views, callbacks.MakeSealCallbacks(), {extend, std::move(options)}));
 }
 
-// The batch refers to `matrices` and `callbacks`.
-std::unique_ptr<Batch> Encrypt(Client& client, const BoundPlan& plan,
-                               const std::map<std::string, InputMatrix>& matrices,
-                               Callbacks& callbacks, bool allow_missing_inputs) {
-  client::InputSources sources;
-  for (const auto& [name, matrix] : matrices) {
-    std::vector<std::string> columns;
-    for (const v1::PlanInput& input : plan.plan->inputs()) {
-      if (input.name() == name) columns.assign(input.columns().begin(), input.columns().end());
-    }
-    sources[name] =
-        client::MakeMatrixSource({matrix.data(), matrix.size()}, matrix.shape(1), columns);
-  }
-  return callbacks.Unwrap(client.Encrypt(
-      plan, sources,
-      {.allow_missing_inputs = allow_missing_inputs, .progress = callbacks.MakeProgressCallback()},
-      callbacks.OpenCipher(client, plan)));
-}
-
-// `is_repeatable` says that the caller keeps the batch, and so needs its labels after a refusal.
-v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks, bool is_repeatable) {
-  absl::StatusOr<v1::JobRecord> job =
-      client.GetJobService().Submit(batch, callbacks.MakeProgressCallback());
-  if (!job.ok() && !is_repeatable && batch.GetLabels()) {
-    client.GetLabelService().ReleaseLabels(batch.GetHeader().job_id(), job.status());
-  }
-  return callbacks.Unwrap(std::move(job));
-}
-
-JobResult SubmitAndWait(Client& client, const Batch& batch, Callbacks& callbacks) {
-  return callbacks.Unwrap(
-      client.GetJobService().SubmitAndWait(batch, {.progress = callbacks.MakeProgressCallback()}));
+v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {
+  return callbacks.Unwrap(client.GetJobService().Submit(batch, callbacks.MakeProgressCallback()));
 }
 
 JobResult Wait(Client& client, const std::string& job_id, std::optional<milliseconds> timeout,
                Callbacks& callbacks) {
   return callbacks.Unwrap(
       client.GetJobService().Wait(job_id, {timeout, callbacks.MakeProgressCallback()}));
-}
-
-PendingJob StartJob(Client& client, const MemoryBatch& batch) {
-  auto promise = std::make_shared<std::promise<absl::StatusOr<JobResult>>>();
-  PendingJob job{promise->get_future()};
-  client.GetJobService().SubmitAndWaitAsync(batch, [promise](absl::StatusOr<JobResult> result) {
-    promise->set_value(std::move(result));
-  });
-  return job;
-}
-
-JobResult TakeResult(PendingJob& job, Callbacks& callbacks) {
-  while (job.outcome.wait_for(kSignalCheckInterval) != std::future_status::ready) {
-    callbacks.Unwrap(callbacks.MakeProgressCallback()({client::Phase::kWaiting}));
-    Unwrap(client::CheckDeadline());
-  }
-  return Unwrap(job.outcome.get());
 }
 
 // Returns the plan and the result's rows, one after another.
@@ -153,24 +88,6 @@ nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks)
   return nb::make_tuple(plan, MoveToArray(std::move(rows.values)));
 }
 
-// By row index.
-using SkipReasons = std::map<uint64_t, std::string>;
-
-client::RowLabels MakeRowLabels(std::vector<client::LabelColumn> columns,
-                                const SkipReasons& skip_reasons) {
-  client::RowLabels labels{std::move(columns)};
-  for (const auto& [row_index, reason] : skip_reasons) {
-    labels.skipped_rows.push_back({row_index, reason});
-  }
-  return labels;
-}
-
-void BindRowLabels(Client& client, Batch& batch, std::vector<client::LabelColumn> columns,
-                   const SkipReasons& skip_reasons) {
-  Unwrap(client.GetLabelService().BindLabels(
-      batch, std::make_shared<client::RowLabels>(MakeRowLabels(std::move(columns), skip_reasons))));
-}
-
 // In a read-only home directory the labels stay in the caller's objects only, and a later process
 // is refused a labelled result.
 void SaveLabels(Client& client, const Batch& batch) {
@@ -182,10 +99,8 @@ client::SharedLabels FindLabels(Client& client, const JobResult& result) {
   return Unwrap(client.GetLabelService().FindLabels(result.job.header()));
 }
 
-void CheckLabels(Client& client, const JobResult& result, std::vector<client::LabelColumn> columns,
-                 const SkipReasons& skip_reasons) {
-  Unwrap(client.GetLabelService().CheckLabels(result.job.header(),
-                                              MakeRowLabels(std::move(columns), skip_reasons)));
+void CheckLabels(Client& client, const JobResult& result, const client::RowLabels& labels) {
+  Unwrap(client.GetLabelService().CheckLabels(result.job.header(), labels));
 }
 
 void BindRecords(nb::module_& module) {
@@ -204,7 +119,6 @@ void BindRecords(nb::module_& module) {
       .def_prop_ro("error_code", [](const JobRecord& self) { return self.error().code(); })
       .def_prop_ro("error_message", [](const JobRecord& self) { return self.error().message(); });
   nb::class_<JobResult>(module, "EncryptedResult").def_ro("status", &JobResult::job);
-  nb::class_<PendingJob>(module, "PendingJob").def("take_result", TakeResult, ReleaseGil());
   nb::class_<client::KeyOptions>(module, "KeyOptions")
       .def(
           "__init__",
@@ -231,15 +145,6 @@ void BindClient(nb::module_& module) {
   nb::class_<Callbacks>(module, "Callbacks")
       .def(nb::init<nb::object, nb::object>(), nb::arg().none(), nb::arg().none());
   BindRecords(module);
-  nb::class_<DeadlineScope>(module, "DeadlineScope")
-      .def(nb::init<std::chrono::duration<double>>())
-      .def("__enter__",
-           [](DeadlineScope& self) {
-             using Clock = client::Deadline::clock;
-             self.scope.emplace(Clock::now() + std::chrono::ceil<Clock::duration>(self.timeout));
-           })
-      .def("__exit__",
-           [](DeadlineScope& self, const nb::args& /*exception*/) { self.scope.reset(); });
   using Text = const std::string&;
   nb::class_<Client>(module, "Client")
       .def_static("open", OpenClient, ReleaseGil())
@@ -268,15 +173,10 @@ void BindClient(nb::module_& module) {
           ReleaseGil())
       .def("list_seal_steps", ListSealSteps, ReleaseGil())
       .def("import_seal_keys", ImportSealKeys)
-      .def("encrypt", Encrypt, nb::arg(), nb::arg().noconvert(), nb::arg(), nb::arg(),
-           nb::keep_alive<0, 3>(), nb::keep_alive<0, 4>(), ReleaseGil())
-      .def("bind_labels", BindRowLabels, ReleaseGil())
       .def("save_labels", SaveLabels, ReleaseGil())
       .def("find_labels", FindLabels, ReleaseGil())
       .def("check_labels", CheckLabels, ReleaseGil())
       .def("submit", Submit, ReleaseGil())
-      .def("submit_and_wait", SubmitAndWait, ReleaseGil())
-      .def("start_job", StartJob, ReleaseGil())
       .def("wait", Wait, ReleaseGil())
       .def("decrypt", Decrypt)
       .def(

@@ -36,4 +36,6 @@ NB_MODULE(_core, module) {
   keylease::python::BindClient(module);
   keylease::python::BindCluster(module);
   keylease::python::BindScorer(module);
+  keylease::python::BindSignals(module);
+  keylease::python::BindSubmission(module);
 }

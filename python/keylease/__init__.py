@@ -1,9 +1,10 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
 from keylease._core import JobStatus, KeyReport, Parameters, Plan, __version__
+from keylease.async_client import AsyncClient, AsyncJob, AsyncScorer
 from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit
-from keylease.client import Client, Job
+from keylease.client import Client
 from keylease.cluster import LocalCluster
 from keylease.errors import (
     AlreadyExistsError,
@@ -33,6 +34,7 @@ from keylease.errors import (
 from keylease.estimators import convert_sklearn
 from keylease.functions import exp, log, relu, sigmoid, softmax, sqrt, tanh
 from keylease.inputs import Input
+from keylease.job import Job
 from keylease.onnx_models import convert_onnx
 from keylease.result import Result
 from keylease.scorer import Scorer
@@ -41,6 +43,9 @@ from keylease.values import Value
 
 __all__ = [
     "AlreadyExistsError",
+    "AsyncClient",
+    "AsyncJob",
+    "AsyncScorer",
     "CancelledError",
     "Circuit",
     "Client",

@@ -1,4 +1,4 @@
-"""The `timeout` argument of a call."""
+"""The `timeout` argument of a call, and its cancellation."""
 
 import time
 from contextlib import AbstractContextManager, nullcontext
@@ -11,20 +11,24 @@ _MAX_TIMEOUT = 1e9
 
 
 class Deadline:
-    """The time `timeout` seconds from now, or no limit for None."""
+    """The time `timeout` seconds from now, or no limit for None. `stop_source` ends it early."""
 
-    def __init__(self, timeout: float | None) -> None:
+    def __init__(self, timeout: float | None, stop_source: _core.StopSource | None = None) -> None:
         if timeout is not None and not timeout >= 0:
             raise InvalidArgumentError(f"timeout is {timeout}, expected at least 0 seconds")
         self._time = (
             None if timeout is None or timeout > _MAX_TIMEOUT else time.monotonic() + timeout
         )
+        self._stop_source = stop_source
+
+    def get_remaining_seconds(self) -> float | None:
+        return None if self._time is None else max(0.0, self._time - time.monotonic())
 
     def enforce(self) -> AbstractContextManager[None]:
         """Return a context in which this thread's calls fail once the deadline has passed."""
-        if self._time is None:
+        if self._time is None and self._stop_source is None:
             return nullcontext()
-        return _core.DeadlineScope(max(0.0, self._time - time.monotonic()))
+        return _core.CallScope(self.get_remaining_seconds(), self._stop_source)
 
 
 def limit_time(timeout: float | None) -> AbstractContextManager[None]:

@@ -1,9 +1,7 @@
 """A tenant's connection to a cluster."""
 
-import copy
 import os
 import threading
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
@@ -13,12 +11,14 @@ from typing import Self, TypeAlias
 from keylease import _core
 from keylease._core import JobStatus, KeyReport, Parameters, Plan
 from keylease._deadline import Deadline, limit_time
+from keylease._pipeline import BatchKeys, Pipeline
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
-from keylease._row_labels import LabelTexts, convert_index, encode_index, is_row_numbering
+from keylease._row_labels import LabelTexts, encode_index, is_row_numbering
 from keylease._tables import RowIndex
 from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit, resolve_parameters
 from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError
+from keylease.job import Job
 from keylease.result import Result
 from keylease.scorer import Scorer
 from keylease.seal import LockedSealSecret, SealSecret
@@ -34,7 +34,8 @@ class Client:
     version and is registered only if its name is free. `inputs` is an array or table with one row
     per record, or a mapping of input names to those. `timeout` limits the whole of a call, retries
     included, in seconds. With `on_invalid="skip"`, an invalid record gets a row of NaN and an entry
-    in `Result.skipped`, instead of raising an error.
+    in `Result.skipped`, instead of raising an error. The same `idempotency_key` and records give
+    the same job.
     """
 
     def __init__(
@@ -186,6 +187,7 @@ class Client:
         inputs: Inputs,
         *,
         on_invalid: OnInvalid = "refuse",
+        idempotency_key: str | None = None,
         timeout: float | None = None,
     ) -> Result:
         """Encrypt, submit, wait, and return the decrypted and verified result."""
@@ -193,8 +195,8 @@ class Client:
             callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
             records = convert_inputs(inputs, plan.inputs, on_invalid)
-            batch = self._prepare_batch(plan, records, callbacks)
-            encrypted_result = self._connection.submit_and_wait(batch, callbacks)
+            submission = self._create_submission(plan, records, idempotency_key)
+            encrypted_result = submission.submit_and_wait(callbacks)
             return self._decrypt(encrypted_result, records.row_index, records.skipped, callbacks)
 
     def run_many(
@@ -204,52 +206,52 @@ class Client:
         *,
         max_in_flight: int = 64,
         on_invalid: OnInvalid = "refuse",
+        idempotency_key: BatchKeys = None,
         timeout: float | None = None,
     ) -> Iterator[Result]:
         """Run one job per element of `batches`, several at a time, and yield results in order.
 
         The first failed job raises its error. Later jobs that were submitted keep running.
+        `idempotency_key` is a function of the batch, or a text to which "/INDEX" is appended.
         """
-        if max_in_flight < 1:
-            raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
         deadline = Deadline(timeout)
         plan = self.get_plan(circuit, timeout=timeout)
+        pipeline = Pipeline[Future[Result]](plan, max_in_flight, on_invalid, idempotency_key)
         is_stopped = threading.Event()
 
         def check_stopped(*_progress: object) -> None:
             if is_stopped.is_set():
                 raise CancelledError("the iteration has ended")
 
-        def start_job(records: ConvertedInputs) -> _core.PendingJob:
-            callbacks = self._make_callbacks(check_stopped)
+        def start_job(submission: _core.Submission) -> _core.PendingJob:
             with deadline.enforce():
-                batch = self._prepare_batch(plan, records, callbacks)
-                return self._connection.start_job(batch.load_parts(callbacks))
+                return submission.start(self._make_callbacks(check_stopped), None)
 
         def finish_job(
-            job: Future[_core.PendingJob], row_index: "RowIndex | None", skipped: dict[int, str]
+            submission: _core.Submission,
+            started: Future[_core.PendingJob],
+            records: ConvertedInputs,
         ) -> Result:
             callbacks = self._make_callbacks(check_stopped)
+            job = started.result()
+            while (encrypted := submission.finish_attempt(job, callbacks)) is None:
+                job = start_job(submission)
             with deadline.enforce():
-                return self._decrypt(
-                    job.result().take_result(callbacks), row_index, skipped, callbacks
-                )
+                return self._decrypt(encrypted, records.row_index, records.skipped, callbacks)
 
         # Separate pools, so that threads that wait for results never delay encryption.
-        starters, finishers = (ThreadPoolExecutor(self._thread_count or None) for _ in range(2))
-        results: deque[Future[Result]] = deque()
+        thread_count = self._thread_count or len(os.sched_getaffinity(0))
+        starters, finishers = (ThreadPoolExecutor(thread_count) for _ in range(2))
         try:
             for inputs in batches:
-                # Copied, because `batches` may reuse its arrays.
-                records = copy.deepcopy(convert_inputs(inputs, plan.inputs, on_invalid))
-                job = starters.submit(start_job, records)
-                results.append(
-                    finishers.submit(finish_job, job, records.row_index, records.skipped)
-                )
-                if len(results) == max_in_flight:
-                    yield results.popleft().result()
-            while results:
-                yield results.popleft().result()
+                records, key = pipeline.prepare_batch(inputs)
+                submission = self._create_submission(plan, records, key)
+                started = starters.submit(start_job, submission)
+                pipeline.append(finishers.submit(finish_job, submission, started, records), records)
+                while pipeline.has_due_result():
+                    yield pipeline.pop_oldest().result()
+            while pipeline:
+                yield pipeline.pop_oldest().result()
         finally:
             is_stopped.set()
             starters.shutdown(cancel_futures=True)
@@ -271,21 +273,16 @@ class Client:
         inputs: Inputs,
         *,
         on_invalid: OnInvalid = "refuse",
+        idempotency_key: str | None = None,
         timeout: float | None = None,
-    ) -> "Job":
+    ) -> Job:
         """Encrypt and submit, and return once the job is accepted."""
         with limit_time(timeout):
-            callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
             records = convert_inputs(inputs, plan.inputs, on_invalid)
-            batch = self._prepare_batch(plan, records, callbacks)
-            self._connection.save_labels(batch)
-            return Job(
-                self,
-                self._connection.submit(batch, callbacks, False).job_id,
-                records.row_index,
-                records.skipped,
-            )
+            submission = self._create_submission(plan, records, idempotency_key, saves_labels=True)
+            status = submission.submit(self._make_callbacks())
+            return Job(self, status.job_id, records.row_index, records.skipped)
 
     def encrypt(
         self,
@@ -293,26 +290,27 @@ class Client:
         inputs: Inputs,
         *,
         on_invalid: OnInvalid = "refuse",
+        idempotency_key: str | None = None,
         timeout: float | None = None,
     ) -> EncryptedBatch:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
         with limit_time(timeout):
-            callbacks = self._make_callbacks()
             plan = self.get_plan(circuit)
             records = convert_inputs(inputs, plan.inputs, on_invalid)
-            batch = self._prepare_batch(plan, records, callbacks, allow_missing_inputs=True)
-            loaded_batch = batch.load_parts(callbacks)
-            self._connection.save_labels(loaded_batch)
-            return EncryptedBatch(loaded_batch, records.row_index, records.skipped)
+            batch = self._create_submission(
+                plan, records, idempotency_key, saves_labels=True, allow_missing_inputs=True
+            ).encrypt(self._make_callbacks())
+            self._connection.save_labels(batch)
+            return EncryptedBatch(batch, records.row_index, records.skipped)
 
-    def submit_batch(self, batch: EncryptedBatch, *, timeout: float | None = None) -> "Job":
+    def submit_batch(self, batch: EncryptedBatch, *, timeout: float | None = None) -> Job:
         """Submit `batch`. Submitting it again returns the same job."""
         with limit_time(timeout):
             self._connection.save_labels(batch._batch)
-            status = self._connection.submit(batch._batch, self._make_callbacks(), True)
+            status = self._connection.submit(batch._batch, self._make_callbacks())
             return Job(self, status.job_id, batch._row_index, batch._skipped)
 
-    def get_job(self, job_id: str) -> "Job":
+    def get_job(self, job_id: str) -> Job:
         """Return a handle for a job that any process of this tenant submitted."""
         return Job(self, job_id)
 
@@ -341,24 +339,35 @@ class Client:
             None if secret is None else LockedSealSecret(secret, self._seal_lock),
         )
 
-    def _prepare_batch(
+    def _create_submission(
         self,
         plan: Plan,
         records: ConvertedInputs,
-        callbacks: _core.Callbacks,
+        idempotency_key: str | None,
         *,
+        saves_labels: bool = False,
         allow_missing_inputs: bool = False,
-    ) -> _core.Batch:
-        batch = self._connection.encrypt(plan, records.matrices, callbacks, allow_missing_inputs)
-        if records.skipped:
-            columns = [] if records.row_index is None else encode_index(records.row_index)
-            self._connection.bind_labels(batch, columns, _redact_reasons(records.skipped))
-        elif records.row_index is not None:
-            self._connection.bind_labels(batch, encode_index(records.row_index), {})
-            # A merge compares these labels too, but no result needs them saved.
-            if plan.is_per_batch or is_row_numbering(records.row_index):
-                batch.drop_labels()
-        return batch
+    ) -> _core.Submission:
+        if not isinstance(idempotency_key, str | None):
+            raise InvalidArgumentError(f"idempotency_key is {idempotency_key!r}, expected a str")
+        index, labels = records.row_index, None
+        if index is not None or records.skipped:
+            columns = [] if index is None else encode_index(index)
+            labels = _core.RowLabels(columns, _redact_reasons(records.skipped))
+        # A merge compares any labels, but a result needs only these saved.
+        saves_labels = saves_labels and (
+            bool(records.skipped)
+            or not (index is None or plan.is_per_batch or is_row_numbering(index))
+        )
+        return _core.Submission(
+            self._connection,
+            plan,
+            records.matrices,
+            labels,
+            saves_labels,
+            idempotency_key,
+            allow_missing_inputs,
+        )
 
     def _decrypt(
         self,
@@ -382,72 +391,6 @@ class Client:
             LabelTexts(column.name, column.type, column.get_texts()) for column in saved.columns
         ]
         return Result(status, plan, values, columns or None, saved.skip_reasons)
-
-
-class Job:
-    """An accepted job. It continues if this object or its process ends."""
-
-    def __init__(
-        self,
-        client: Client,
-        job_id: str,
-        row_index: "RowIndex | None" = None,
-        skipped: dict[int, str] | None = None,
-    ) -> None:
-        self._client = client
-        self._skipped = skipped or {}
-        self._row_index = row_index
-        self.job_id = job_id
-
-    def get_result(
-        self, timeout: float | None = None, *, index: Iterable[object] | None = None
-    ) -> Result:
-        """Wait for up to `timeout` seconds, and return the decrypted and verified result.
-
-        `index` supplies the row labels where the home directory lacks them. It is refused unless
-        it equals the index of the encrypted records.
-        """
-        callbacks = self._client._make_callbacks()
-        # A timeout of zero asks for a finished result, whose download then has no limit.
-        with limit_time(timeout or None):
-            encrypted_result = self._client._connection.wait(
-                self.job_id,
-                None if timeout is None else timedelta(seconds=timeout),
-                callbacks,
-            )
-            row_index, skipped = self._row_index, self._skipped
-            if index is not None:
-                row_index = convert_index(index)
-                skipped = skipped or self._find_saved_skip_reasons(encrypted_result)
-                self._client._connection.check_labels(
-                    encrypted_result, encode_index(row_index), skipped
-                )
-            return self._client._decrypt(encrypted_result, row_index, skipped, callbacks)
-
-    def get_status(self, *, timeout: float | None = None) -> JobStatus:
-        """Return the job's current state."""
-        with limit_time(timeout):
-            return self._client._connection.get_job_status(self.job_id)
-
-    def cancel(self, *, timeout: float | None = None) -> JobStatus:
-        """Cancel the job, and return its outcome: the earlier one if it had finished."""
-        with limit_time(timeout):
-            return self._client._connection.cancel_job(self.job_id)
-
-    def delete(self, *, timeout: float | None = None) -> None:
-        """Delete the job and its result."""
-        with limit_time(timeout):
-            self._client.delete_jobs([self.job_id])
-
-    def __repr__(self) -> str:
-        return f"<keylease.Job {self.job_id}>"
-
-    def _find_saved_skip_reasons(self, encrypted_result: _core.EncryptedResult) -> dict[int, str]:
-        try:
-            saved = self._client._connection.find_labels(encrypted_result)
-        except KeyleaseError:
-            return {}
-        return {} if saved is None else saved.skip_reasons
 
 
 def _redact_reasons(skipped: dict[int, str]) -> dict[int, str]:

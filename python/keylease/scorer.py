@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from keylease import _core
 from keylease._deadline import limit_time
-from keylease._records import Inputs, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, convert_inputs
 from keylease.errors import InvalidInputError
 from keylease.result import Result
 
@@ -24,14 +24,18 @@ class Scorer:
     def score(self, record: Inputs, *, timeout: float | None = None) -> Result:
         """Return a result with one row: the outputs of `record`. Its job is deleted."""
         with limit_time(timeout):
-            records = convert_inputs(record, self._input_layouts)
-            for name, matrix in records.matrices.items():
-                if len(matrix) != 1:
-                    raise InvalidInputError(
-                        f"input {name!r} has {len(matrix)} records, expected 1; "
-                        "pass several records to Client.run"
-                    )
+            records = self._convert_record(record)
             status, plan, values = self._scorer.score(
                 self._client._connection, records.matrices, self._client._make_callbacks()
             )
             return Result(status, plan, values, records.row_index, {})
+
+    def _convert_record(self, record: Inputs) -> ConvertedInputs:
+        records = convert_inputs(record, self._input_layouts)
+        for name, matrix in records.matrices.items():
+            if len(matrix) != 1:
+                raise InvalidInputError(
+                    f"input {name!r} has {len(matrix)} records, expected 1; "
+                    "pass several records to Client.run"
+                )
+        return records

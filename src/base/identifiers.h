@@ -24,6 +24,12 @@ std::string FormatJobIdPrefix(uint64_t creation_unix_ms);
 // Returns 32 hexadecimal digits: 48 bits of Unix milliseconds, then 80 random bits.
 std::string GenerateJobId();
 absl::Status ValidateJobId(std::string_view job_id);
+
+// An identifier that is derived from an idempotency key starts with this instead of a time, so it
+// is never behind a watermark.
+inline constexpr std::string_view kKeyedJobIdPrefix = "ffffffff";
+inline bool IsKeyedJobId(std::string_view job_id) { return job_id.starts_with(kKeyedJobIdPrefix); }
+
 // In Unix milliseconds. Requires a valid identifier.
 uint64_t GetJobCreationTime(const std::string& job_id);
 

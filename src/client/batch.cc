@@ -100,8 +100,9 @@ void Batch::SetLabels(v1::LabelBinding binding, SharedLabels labels) {
   header_.set_label_commitment(ComputeLabelCommitment(header_.job_id(), label_binding_.hmac()));
 }
 
-void Batch::SetJobId(std::string job_id) {
+void Batch::SetJobId(std::string job_id, std::string request_hmac) {
   header_.set_job_id(std::move(job_id));
+  header_.set_request_hmac(std::move(request_hmac));
   header_.set_label_commitment(ComputeLabelCommitment(header_.job_id(), label_binding_.hmac()));
 }
 

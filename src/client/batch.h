@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,13 +30,20 @@ class Batch {
   // `labels` are null, or those that `binding` identifies. Call it before the batch is shared.
   void SetLabels(v1::LabelBinding binding, SharedLabels labels);
 
+  // `request_hmac` is as in JobHeader. Call it before the batch is shared.
+  void SetJobId(std::string job_id, std::string request_hmac = {});
+
   virtual uint32_t GetPartCount() const = 0;
   // Visits the parts in order, and stops at the first error. May be called again.
   virtual absl::Status VisitParts(const PartVisitor& visitor) const = 0;
+  // The same, but may pass an empty payload for a part in `stored_indexes` instead of computing it.
+  virtual absl::Status VisitMissingParts(const std::set<uint32_t>& /*stored_indexes*/,
+                                         const PartVisitor& visitor) const {
+    return VisitParts(visitor);
+  }
 
  protected:
   explicit Batch(v1::JobHeader header) : header_(std::move(header)) {}
-  void SetJobId(std::string job_id);
 
  private:
   v1::JobHeader header_;

@@ -109,6 +109,11 @@ class StreamingBatch final : public Batch {
   }
 
   absl::Status VisitParts(const PartVisitor& visitor) const override {
+    return VisitMissingParts({}, visitor);
+  }
+
+  absl::Status VisitMissingParts(const std::set<uint32_t>& stored_indexes,
+                                 const PartVisitor& visitor) const override {
     for (const Input& input : inputs_) {
       KL_RETURN_IF_ERROR(input.source->Rewind(input.GetColumnCount()));
     }
@@ -116,7 +121,8 @@ class StreamingBatch final : public Batch {
         uint64_t{bound_.plan->chunks_per_part()} * bound_.plan->records_per_chunk();
     for (uint32_t begin = 0; begin < GetPartCount(); begin += kMaxConcurrentParts) {
       const uint32_t end = std::min(GetPartCount(), begin + kMaxConcurrentParts);
-      KL_ASSIGN_OR_RETURN(const std::vector<v1::JobPart> parts, EncryptParts(begin, end));
+      KL_ASSIGN_OR_RETURN(const std::vector<v1::JobPart> parts,
+                          EncryptParts(begin, end, stored_indexes));
       for (const v1::JobPart& part : parts) KL_RETURN_IF_ERROR(visitor(part.SerializeAsString()));
       KL_RETURN_IF_ERROR(ReportProgress(
           options_.progress,
@@ -127,14 +133,21 @@ class StreamingBatch final : public Batch {
   }
 
  private:
-  absl::StatusOr<std::vector<v1::JobPart>> EncryptParts(uint32_t begin, uint32_t end) const {
+  // A stored part is left empty.
+  absl::StatusOr<std::vector<v1::JobPart>> EncryptParts(
+      uint32_t begin, uint32_t end, const std::set<uint32_t>& stored_indexes) const {
     std::vector<v1::JobPart> parts(end - begin);
     std::vector<ChunkTask> tasks;
     for (uint32_t part_index = begin; part_index < end; ++part_index) {
       v1::JobPart& part = parts[part_index - begin];
       part.set_format_version(kJobPartVersion);
       part.set_part_index(part_index);
+      const size_t task_count = tasks.size();
       for (const Input& input : inputs_) KL_RETURN_IF_ERROR(AddValue(input, part, tasks));
+      if (stored_indexes.contains(part_index)) {
+        tasks.resize(task_count);
+        part.Clear();
+      }
     }
     if (end == GetPartCount()) {
       for (const Input& input : inputs_) {

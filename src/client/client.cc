@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "client/fork_guard.h"
 #include "client/proxy.h"
+#include "client/submission.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 
@@ -59,6 +60,14 @@ absl::Status CheckCircuitDigest(const Request& request, const std::string& actua
                    fmt::format("the service returned another version of circuit {} than the "
                                "requested one; upgrade the cluster, or register this version",
                                QuoteText(request.circuit_name())));
+}
+
+v1::GetPlanRequest MakeVersionRequest(const BoundPlan& plan) {
+  v1::GetPlanRequest request;
+  request.set_circuit_name(plan.plan->circuit_name());
+  request.set_circuit_digest(plan.plan->circuit_digest());
+  request.set_conventional(plan.is_conventional);
+  return request;
 }
 
 // A stored plan that does not state `max_error` takes it from its circuit, if the service still has
@@ -179,6 +188,21 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
   return plan;
 }
 
+absl::StatusOr<BoundPlan> Client::GetCurrentPlan(const BoundPlan& plan,
+                                                 std::chrono::steady_clock::time_point min_time) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = current_plans_.find({plan.plan->circuit_digest(), plan.is_conventional});
+    if (entry != current_plans_.end() && entry->second.second >= min_time) {
+      return entry->second.first;
+    }
+  }
+  const v1::GetPlanRequest request = MakeVersionRequest(plan);
+  KL_ASSIGN_OR_RETURN(BoundPlan current_plan, FetchCircuitPlan(request));
+  KL_RETURN_IF_ERROR(CheckCircuitDigest(request, current_plan.plan->circuit_digest()));
+  return current_plan;
+}
+
 absl::StatusOr<BoundPlan> Client::GetBatchPlan(const BoundPlan& plan, uint64_t record_count) {
   if (!plan.plan->depends_on_batch_class()) return plan;
   const uint64_t batch_class = plan::GetBatchClass(record_count);
@@ -191,10 +215,7 @@ absl::StatusOr<BoundPlan> Client::GetBatchPlan(const BoundPlan& plan, uint64_t r
     cached_plan->identity = plan.identity;
     return *std::move(cached_plan);
   }
-  v1::GetPlanRequest request;
-  request.set_circuit_name(plan.plan->circuit_name());
-  request.set_circuit_digest(plan.plan->circuit_digest());
-  request.set_conventional(plan.is_conventional);
+  v1::GetPlanRequest request = MakeVersionRequest(plan);
   request.set_record_count(batch_class);
   absl::StatusOr<BoundPlan> batch_plan = FetchPlan(request, std::nullopt);
   // The generation has changed since `plan` was fetched, which the submission will report.
@@ -259,21 +280,16 @@ absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
 }
 
 absl::StatusOr<v1::JobRecord> Client::Run(const BoundPlan& plan, const InputSources& sources,
-                                          const ResultSink& sink, const EncryptOptions& options) {
-  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Batch> batch, Encrypt(plan, sources, options));
-  WaitOptions wait_options;
-  if (options.progress) {
-    // Encryption already reports the progress of the upload, with which it overlaps.
-    wait_options.progress = [&options](const Progress& progress) {
-      return progress.phase == Phase::kUploading ? absl::OkStatus() : options.progress(progress);
-    };
-  }
-  KL_ASSIGN_OR_RETURN(const JobResult result, jobs_.SubmitAndWait(*batch, wait_options));
-  KL_RETURN_IF_ERROR(Decrypt(result, sink, options.progress));
+                                          const ResultSink& sink,
+                                          const ProgressCallback& progress) {
+  KL_ASSIGN_OR_RETURN(const JobResult result,
+                      Submission(*this, {plan, sources}).SubmitAndWait({progress}));
+  KL_RETURN_IF_ERROR(Decrypt(result, sink, progress));
   return result.job;
 }
 
 absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
+  const auto start_time = std::chrono::steady_clock::now();
   const std::string cache_key = request.SerializeAsString();
   std::unique_lock lock(mutex_);
   const auto entry = plan_digests_by_request_.find(cache_key);
@@ -288,6 +304,8 @@ absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
   plan.is_conventional = request.conventional();
   lock.lock();
   InsertBounded(plan_digests_by_request_, cache_key, plan.digest, kMaxCachedPlanCount);
+  InsertBounded(current_plans_, {plan.plan->circuit_digest(), plan.is_conventional},
+                {plan, start_time}, kMaxCachedPlanCount);
   return plan;
 }
 

@@ -10,6 +10,7 @@
 //       MakeCollectingSink(rows)).status());
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -71,6 +72,10 @@ class Client {
   // The same for exactly this version, which is stored if it is new. Registers a free name, but
   // never changes what a registered name means.
   absl::StatusOr<BoundPlan> GetPlan(const CircuitVersion& circuit);
+  // The plan of the same circuit version under the generation that was current at `min_time` or
+  // later. Makes no call if the service has been asked since then.
+  absl::StatusOr<BoundPlan> GetCurrentPlan(const BoundPlan& plan,
+                                           std::chrono::steady_clock::time_point min_time);
   // The plan of the same circuit version and generation for a batch of `record_count` records.
   // Makes no call if that plan was used recently.
   absl::StatusOr<BoundPlan> GetBatchPlan(const BoundPlan& plan, uint64_t record_count);
@@ -90,9 +95,9 @@ class Client {
                        const ProgressCallback& progress = {},
                        std::shared_ptr<const SlotCipher> cipher = {});
 
-  // Encrypts, submits, waits and decrypts, in bounded memory. Returns the succeeded job.
+  // Submission::SubmitAndWait and Decrypt, in bounded memory. Returns the succeeded job.
   absl::StatusOr<v1::JobRecord> Run(const BoundPlan& plan, const InputSources& sources,
-                                    const ResultSink& sink, const EncryptOptions& options = {});
+                                    const ResultSink& sink, const ProgressCallback& progress = {});
 
  private:
   Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
@@ -122,6 +127,10 @@ class Client {
   std::map<std::string, BoundPlan> plans_by_digest_;
   // By serialized v1::GetPlanRequest.
   std::map<std::string, std::string> plan_digests_by_request_;
+  // By circuit digest and `is_conventional`, with the start time of the call that returned each.
+  std::map<std::pair<std::string, bool>,
+           std::pair<BoundPlan, std::chrono::steady_clock::time_point>>
+      current_plans_;
   // By plan digest, generation and batch class.
   std::map<std::tuple<std::string, uint64_t, uint64_t>, std::string> batch_plan_digests_;
   // By serialized identity and ring digest.

@@ -8,24 +8,25 @@
 namespace keylease::client {
 namespace {
 
-thread_local Deadline thread_deadline = kNoDeadline;
+thread_local CallContext thread_context;
 
 }  // namespace
 
-ScopedDeadline::ScopedDeadline(Deadline deadline) : enclosing_deadline_(thread_deadline) {
-  thread_deadline = std::min(deadline, enclosing_deadline_);
-}
-
-ScopedDeadline::ScopedDeadline()
-    : enclosing_deadline_(std::exchange(thread_deadline, kNoDeadline)) {}
-
-ScopedDeadline::~ScopedDeadline() { thread_deadline = enclosing_deadline_; }
-
-Deadline GetDeadline() { return thread_deadline; }
-
-absl::Status CheckDeadline(Deadline deadline) {
+absl::Status CallContext::Check() const {
+  if (stop_token.stop_requested())
+    return MakeError(ErrorCode::kCancelled, "the call was cancelled");
   if (deadline == kNoDeadline || Deadline::clock::now() < deadline) return absl::OkStatus();
   return MakeError(ErrorCode::kDeadlineExceeded, "the call's timeout has expired");
 }
+
+const CallContext& GetCallContext() { return thread_context; }
+
+ScopedCallContext::ScopedCallContext(CallContext context)
+    : enclosing_context_(std::exchange(thread_context, std::move(context))) {}
+
+ScopedCallContext::~ScopedCallContext() { thread_context = std::move(enclosing_context_); }
+
+ScopedDeadline::ScopedDeadline(Deadline deadline)
+    : ScopedCallContext({std::min(deadline, thread_context.deadline), thread_context.stop_token}) {}
 
 }  // namespace keylease::client

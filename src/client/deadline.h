@@ -1,7 +1,8 @@
-// One deadline for all the work that a thread starts.
+// One deadline and one cancellation for all the work that a thread starts.
 #pragma once
 
 #include <chrono>
+#include <stop_token>
 
 #include "absl/status/status.h"
 
@@ -10,27 +11,35 @@ namespace keylease::client {
 using Deadline = std::chrono::steady_clock::time_point;
 inline constexpr Deadline kNoDeadline = Deadline::max();
 
-// While it exists, this thread's calls to the service, with their retries, and its parallel loops
-// fail with DEADLINE_EXCEEDED from `deadline` on. An enclosing deadline that is earlier stays.
-class ScopedDeadline {
- public:
-  explicit ScopedDeadline(Deadline deadline);
-  // Lifts the enclosing deadline, for work that cleans up after its expiry.
-  static ScopedDeadline Suspend() { return {}; }
-  ScopedDeadline(const ScopedDeadline&) = delete;
-  ScopedDeadline& operator=(const ScopedDeadline&) = delete;
-  ~ScopedDeadline();
+// Ends calls to the service, their retries, and parallel loops.
+struct CallContext {
+  // Fails with CANCELLED after a stop request, and with DEADLINE_EXCEEDED from `deadline` on.
+  absl::Status Check() const;
 
- private:
-  ScopedDeadline();
-
-  const Deadline enclosing_deadline_;
+  Deadline deadline = kNoDeadline;
+  std::stop_token stop_token;
 };
 
-// The deadline of this thread.
-Deadline GetDeadline();
+// The context of this thread.
+const CallContext& GetCallContext();
 
-// Fails with DEADLINE_EXCEEDED if `deadline` has passed.
-absl::Status CheckDeadline(Deadline deadline = GetDeadline());
+// Replaces the context of this thread while it exists. An empty context suits work that cleans up
+// after a timeout or a cancellation.
+class ScopedCallContext {
+ public:
+  explicit ScopedCallContext(CallContext context);
+  ScopedCallContext(const ScopedCallContext&) = delete;
+  ScopedCallContext& operator=(const ScopedCallContext&) = delete;
+  ~ScopedCallContext();
+
+ private:
+  CallContext enclosing_context_;
+};
+
+// Sets the deadline of this thread while it exists, unless the present one is earlier.
+class ScopedDeadline : private ScopedCallContext {
+ public:
+  explicit ScopedDeadline(Deadline deadline);
+};
 
 }  // namespace keylease::client

@@ -16,6 +16,10 @@ using Duration = GatewayConnections::Clock::duration;
 // the previous ones each have this many more bytes outstanding.
 constexpr size_t kBytesPerConnection = 2 << 20;
 constexpr size_t kConnectionsPerGateway = 4;
+// What an outstanding call adds to the load of its gateway, besides its request.
+constexpr size_t kLoadBytesPerCall = 64 << 10;
+// A stream takes new calls for this long, so that its connection can end once it is idle or old.
+constexpr Duration kStreamUseTime = 20s;
 
 constexpr Duration kCheckInterval = 100ms;
 // A connection is pinged after this time without progress, and suspected after as much again.
@@ -70,11 +74,12 @@ void GatewayConnections::OpenConnections() {
   }
 }
 
-absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(size_t request_bytes) {
-  auto context = std::make_shared<grpc::ClientContext>();
+absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(size_t request_bytes,
+                                                                             bool is_streamed) {
+  auto context = is_streamed ? nullptr : std::make_shared<grpc::ClientContext>();
   const absl::MutexLock lock(&mutex_);
   if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
-  const size_t gateway_index = ChooseGateway();
+  const size_t gateway_index = preferred_index_ = ChooseGateway();
   Gateway& gateway = gateways_[gateway_index];
   const std::shared_ptr<Connection>& connection = *std::ranges::min_element(
       gateway.connections, {},
@@ -92,8 +97,29 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
   connection->request_bytes += request_bytes;
   ++attempt_count_;
   ScheduleCheck();
+  const std::shared_ptr<JobStream> stream = is_streamed ? GetStream(*connection) : nullptr;
+  if (stream) context = {stream, &stream->GetContext()};
   const auto registration = connection->contexts.insert(connection->contexts.end(), context);
-  return Attempt{connection->stub, context, gateway_index, request_bytes, connection, registration};
+  return Attempt{connection->stub, stream,     context,     gateway_index,
+                 request_bytes,    connection, registration};
+}
+
+std::shared_ptr<JobStream> GatewayConnections::GetStream(Connection& connection) {
+  const Clock::time_point now = Clock::now();
+  if (connection.stream && connection.stream->AcceptsCalls() &&
+      now - connection.stream_start_time < kStreamUseTime) {
+    return connection.stream;
+  }
+  connection.stream = std::make_shared<JobStream>(connection.stub);
+  connection.stream_start_time = now;
+  SetTimeout(connection.stream->GetContext(), kAttemptTimeout);
+  // The deleter runs when the timer expires, or when the loop is destroyed before that.
+  const std::shared_ptr<void> closer(
+      nullptr, [weak_stream = std::weak_ptr(connection.stream)](void* /*unused*/) {
+        if (const auto stream = weak_stream.lock()) stream->Close();
+      });
+  check_loop_.PostAfter(2 * kStreamUseTime, [closer] {});
+  return connection.stream;
 }
 
 void GatewayConnections::RecordProgress(const Attempt& attempt) {
@@ -152,10 +178,12 @@ size_t GatewayConnections::ChooseGateway() const {
   for (size_t offset = 0; offset < gateways_.size(); ++offset) {
     const size_t index = (preferred_index_ + offset) % gateways_.size();
     const Gateway& gateway = gateways_[index];
-    size_t request_bytes = 0;
-    for (const auto& connection : gateway.connections) request_bytes += connection->request_bytes;
+    size_t load_bytes = 0;
+    for (const auto& connection : gateway.connections) {
+      load_bytes += connection->request_bytes + connection->contexts.size() * kLoadBytesPerCall;
+    }
     const std::tuple rank = {gateway.failure_time.has_value(), gateway.is_suspected,
-                             request_bytes / kBytesPerConnection};
+                             load_bytes / kBytesPerConnection};
     if (rank < best_rank) std::tie(best_index, best_rank) = std::pair(index, rank);
   }
   return best_index;

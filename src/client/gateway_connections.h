@@ -13,6 +13,7 @@
 #include "absl/synchronization/mutex.h"
 #include "base/event_loop.h"
 #include "client/gateway_probe.h"
+#include "client/job_stream.h"
 #include "net/grpc/rpc.h"
 
 namespace keylease::client {
@@ -23,8 +24,9 @@ struct GatewayRoute {
   std::string proxy;
 };
 
-// A call takes the responsive gateway with the fewest outstanding bytes, so a light client stays on
-// one connection and a busy one spreads over all gateways.
+// A call takes the responsive gateway with the fewest outstanding bytes and calls. So a light
+// client stays on one connection, a busy one spreads over all gateways, and a slow gateway gets few
+// calls.
 //
 // No fixed timeout can tell a slow link from a failure, so failures are judged by comparison. A
 // connection with calls and no response is pinged. If that ping is late too, its gateway and
@@ -48,6 +50,8 @@ class GatewayConnections {
   // One call in progress. Pass it to EndAttempt.
   struct Attempt {
     GatewayStub stub;
+    // Set for a streamed call, whose `context` is that of the stream.
+    std::shared_ptr<JobStream> stream;
     std::shared_ptr<grpc::ClientContext> context;
     size_t gateway_index;
     size_t request_bytes;
@@ -65,8 +69,11 @@ class GatewayConnections {
   // Opens one connection to each gateway that responds within a second.
   void OpenConnections();
 
+  // Ends a call that its handler has lost. Pings detect an unresponsive gateway.
+  static constexpr std::chrono::minutes kAttemptTimeout{10};
+
   // Fails with CANCELLED after Shutdown.
-  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes);
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed = false);
   // The transport has taken another message of a streamed request.
   void RecordProgress(const Attempt& attempt);
   // `has_failed` makes later calls avoid the gateway until it responds to a probe. Returns whether
@@ -84,6 +91,8 @@ class GatewayConnections {
 
   struct Connection {
     GatewayStub stub;
+    std::shared_ptr<JobStream> stream;
+    Clock::time_point stream_start_time;
     // Of the attempts in progress.
     Contexts contexts;
     size_t request_bytes = 0;
@@ -107,6 +116,8 @@ class GatewayConnections {
 
   enum class Health { kResponsive, kSuspected, kStalledConnection, kFailedGateway };
 
+  std::shared_ptr<JobStream> GetStream(Connection& connection)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   size_t ChooseGateway() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ScheduleCheck() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CheckGateways();

@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Probes detect an unresponsive gateway. This timeout only ends a call that its handler lost.
-constexpr auto kAttemptTimeout = 10min;
+// A streamed call returns sooner than this, so a later deadline needs no timer.
+constexpr auto kMaxStreamedCallTime = 1min;
 // What socket buffers and a proxy hold of a streamed request.
 constexpr size_t kBufferedStreamBytes = 8 << 20;
 // Each stall doubles the timeout of the next attempt.
@@ -42,6 +42,12 @@ void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
 std::chrono::milliseconds GetRemainingTime(Deadline deadline) {
   if (deadline == kNoDeadline) return std::chrono::milliseconds::max();
   return std::chrono::ceil<std::chrono::milliseconds>(deadline - Deadline::clock::now()) + 1ms;
+}
+
+std::function<void()> MakeCanceller(const std::shared_ptr<grpc::ClientContext>& context) {
+  return [weak_context = std::weak_ptr(context)] {
+    if (const auto locked = weak_context.lock()) locked->TryCancel();
+  };
 }
 
 std::string ReadDigest(const std::string& path) {
@@ -90,11 +96,14 @@ void GatewayPool::Shutdown() {
 absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
   KL_RETURN_IF_ERROR(ClaimNetwork());
   for (RetryState retry;;) {
-    KL_ASSIGN_OR_RETURN(Attempt attempt, BeginAttempt(kBufferedStreamBytes, retry));
-    if (retry.deadline != kNoDeadline)
-      SetTimeout(*attempt.context, GetRemainingTime(retry.deadline));
-    const grpc::Status status =
-        call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); });
+    KL_ASSIGN_OR_RETURN(Attempt attempt,
+                        BeginAttempt(kBufferedStreamBytes, /*is_streamed=*/false, retry));
+    if (retry.context.deadline != kNoDeadline) {
+      SetTimeout(*attempt.context, GetRemainingTime(retry.context.deadline));
+    }
+    const std::stop_callback on_stop(retry.context.stop_token, MakeCanceller(attempt.context));
+    const absl::Status status = FromGrpcStatus(
+        call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); }));
     const RetryDecision decision = EndAttempt(std::move(attempt), status, retry);
     if (!decision.retry_delay) return decision.status;
     std::unique_lock lock(mutex_);
@@ -108,10 +117,11 @@ uint64_t GatewayPool::GetOverloadedCount() const {
 }
 
 absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes,
+                                                               bool is_streamed,
                                                                RetryState& retry) {
-  KL_RETURN_IF_ERROR(CheckDeadline(retry.deadline));
+  KL_RETURN_IF_ERROR(retry.context.Check());
   retry.renewal_count = renewal_count_;
-  return connections_.BeginAttempt(request_bytes);
+  return connections_.BeginAttempt(request_bytes, is_streamed);
 }
 
 bool GatewayPool::ReloadCertificate(const RetryState& retry) {
@@ -137,26 +147,57 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
 
 void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
                               bool requests_admission) {
-  absl::StatusOr<Attempt> attempt =
-      BeginAttempt(requests_admission ? 0 : request->request_bytes, request->retry);
+  struct RunningAttempt {
+    Attempt attempt;
+    std::optional<std::stop_callback<std::function<void()>>> on_stop;
+  };
+  const absl::StatusOr<Attempt> attempt =
+      BeginAttempt(requests_admission ? 0 : request->request_bytes,
+                   request->is_streamed && !requests_admission, request->retry);
   if (!attempt.ok()) return FinishRequest(*request, attempt.status());
-  Stub& stub = *attempt->stub;
-  grpc::ClientContext& context = *attempt->context;
-  SetTimeout(context, std::min<std::chrono::milliseconds>(
-                          kAttemptTimeout, GetRemainingTime(request->retry.deadline)));
-  auto finish_attempt =
-      [this, request, requests_admission,
-       running = std::make_shared<Attempt>(*std::move(attempt))](const grpc::Status& status) {
-        if (request->job_header != nullptr) backoff_.RecordAnswer(FromGrpcStatus(status));
-        const RetryDecision decision = EndAttempt(std::move(*running), status, request->retry);
-        if (!requests_admission || !status.ok()) return ApplyRetryDecision(request, decision);
-        request->is_admitted = true;
-        ScheduleAttempt(request, {});
-      };
+  const auto running = std::make_shared<RunningAttempt>();
+  running->attempt = *attempt;
+  auto on_finished = [this, request, requests_admission, running](const absl::Status& status) {
+    if (request->job_header != nullptr) backoff_.RecordAnswer(status);
+    const RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
+    if (!requests_admission || !status.ok()) return ApplyRetryDecision(request, decision);
+    request->is_admitted = true;
+    ScheduleAttempt(request, {});
+  };
+  const std::stop_token stop_token = request->retry.context.stop_token;
+  running->on_stop.emplace(
+      stop_token, attempt->stream
+                      ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
+                      : SendUnary(*request, *attempt, requests_admission, std::move(on_finished)));
+}
+
+std::function<void()> GatewayPool::SendUnary(const AsyncRequest& request, const Attempt& attempt,
+                                             bool requests_admission,
+                                             JobStream::Callback on_finished) {
+  SetTimeout(*attempt.context,
+             std::min<std::chrono::milliseconds>(GatewayConnections::kAttemptTimeout,
+                                                 GetRemainingTime(request.retry.context.deadline)));
+  AttemptCallback done = [on_finished = std::move(on_finished)](const grpc::Status& status) {
+    on_finished(FromGrpcStatus(status));
+  };
   if (requests_admission) {
-    return SendAdmissionRequest(stub, context, *request->job_header, std::move(finish_attempt));
+    SendAdmissionRequest(*attempt.stub, *attempt.context, *request.job_header, std::move(done));
+  } else {
+    request.start_attempt(*attempt.stub, *attempt.context, std::move(done));
   }
-  request->start_attempt(stub, context, std::move(finish_attempt));
+  return MakeCanceller(attempt.context);
+}
+
+std::function<void()> GatewayPool::SendStreamed(const AsyncRequest& request, JobStream& stream,
+                                                JobStream::Callback on_finished) {
+  const Deadline deadline = request.retry.context.deadline;
+  const uint64_t call_id =
+      stream.StartCall(*request.request_message, *request.response_message, std::move(on_finished));
+  std::function<void()> abandon = [weak_stream = stream.weak_from_this(), call_id] {
+    if (const auto locked = weak_stream.lock()) locked->AbandonCall(call_id);
+  };
+  if (deadline < Clock::now() + kMaxStreamedCallTime) attempt_loop_.PostAt(deadline, abandon);
+  return abandon;
 }
 
 void GatewayPool::ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
@@ -189,12 +230,10 @@ void GatewayPool::FinishRequest(const AsyncRequest& request, const absl::Status&
   if (--open_request_count_ == 0) changed_.notify_all();
 }
 
-GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, const grpc::Status& grpc_status,
+GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status status,
                                                    RetryState& retry) {
-  absl::Status status = FromGrpcStatus(grpc_status);
   const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
-  const absl::Status expiry =
-      IsRetryable(status) ? CheckDeadline(retry.deadline) : absl::OkStatus();
+  const absl::Status expiry = IsRetryable(status) ? retry.context.Check() : absl::OkStatus();
   const bool has_failed = IsRetryable(status) && !is_overloaded;
   if (has_failed) {
     status = AddContext(status, connections_.DescribeGateway(attempt.gateway_index));
@@ -231,8 +270,8 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   const auto hint = GetRetryAfter(status);
   // The random extra keeps refused clients from returning together.
   const auto delay = (hint > 0ms ? hint : backoff) * (1 + DrawFraction() / 2);
-  return {status,
-          std::min(std::chrono::duration_cast<Clock::duration>(delay), retry.deadline - now)};
+  return {status, std::min(std::chrono::duration_cast<Clock::duration>(delay),
+                           retry.context.deadline - now)};
 }
 
 }  // namespace keylease::client

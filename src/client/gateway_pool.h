@@ -32,8 +32,8 @@ struct RetryOptions {
   std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
 };
 
-// GatewayConnections chooses the gateway of each attempt. A request ends at the deadline of the
-// thread that made it.
+// GatewayConnections chooses the gateway of each attempt. A request ends with the CallContext of
+// the thread that made it.
 //
 // SubmitJob normally sends its payload with the header, and backs off after a refusal as
 // SubmissionBackoff says. Thread-safe.
@@ -62,15 +62,18 @@ class GatewayPool {
   void Shutdown();
 
   // Repeats a unary call until it has a final answer. `callback` must not block. The pool's thread
-  // serializes and encrypts the request, so that one caller can feed many pools.
+  // serializes and encrypts the request, so that one caller can feed many pools. Small requests
+  // about jobs share a JobStream.
   template <typename Request, typename Response>
   void CallAsync(Method<Request, Response> method, Request request,
                  std::type_identity_t<Callback<Response>> callback) {
     if (absl::Status status = ClaimNetwork(); !status.ok()) return callback(status);
-    ScheduleAttempt(OpenRequest(method, std::move(request), std::move(callback)), {});
+    const auto opened = OpenRequest(method, std::move(request), std::move(callback));
+    opened->is_streamed = JobStream::CanCarry(*opened->request_message, opened->request_bytes);
+    ScheduleAttempt(opened, {});
   }
 
-  // As CallAsync, but the caller's thread sends the first attempt.
+  // As CallAsync, but the caller's thread sends the first attempt, as a unary call.
   template <typename Request, typename Response>
   std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method,
                                                   Request request) {
@@ -108,7 +111,7 @@ class GatewayPool {
   using Attempt = GatewayConnections::Attempt;
 
   struct RetryState {
-    Deadline deadline = GetDeadline();
+    CallContext context = GetCallContext();
     // The value of `renewal_count_` when the last attempt began.
     uint64_t renewal_count = 0;
     int failure_count = 0;
@@ -127,8 +130,11 @@ class GatewayPool {
     AttemptStarter start_attempt;
     std::function<void(const absl::Status&)> finish;
     size_t request_bytes;
-    // Set if the request has a job's payload. `start_attempt` owns it.
+    // `start_attempt` owns these three. The header is set if the request has a job's payload.
+    const google::protobuf::Message* request_message;
+    google::protobuf::Message* response_message;
     const v1::JobHeader* job_header;
+    bool is_streamed = false;
     // Stays set: under a low call rate quota, asking again would use every permitted call.
     bool is_admitted = false;
     RetryState retry;
@@ -153,22 +159,28 @@ class GatewayPool {
         [messages, callback = std::move(callback)](const absl::Status& status) {
           status.ok() ? callback(std::move(messages->second)) : callback(status);
         },
-        messages->first.ByteSizeLong(), FindPayloadHeader(messages->first)});
+        messages->first.ByteSizeLong(), &messages->first, &messages->second,
+        FindPayloadHeader(messages->first)});
   }
 
   GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
               std::vector<GatewayRoute> routes, RetryOptions retry_options);
 
-  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, RetryState& retry);
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed, RetryState& retry);
   // Returns whether the certificate is now another than that of the last attempt of `retry`.
   bool ReloadCertificate(const RetryState& retry);
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool requests_admission);
+  // These two return a function that ends the attempt early.
+  static std::function<void()> SendUnary(const AsyncRequest& request, const Attempt& attempt,
+                                         bool requests_admission, JobStream::Callback on_finished);
+  std::function<void()> SendStreamed(const AsyncRequest& request, JobStream& stream,
+                                     JobStream::Callback on_finished);
   void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
                           const RetryDecision& decision);
   void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
-  RetryDecision EndAttempt(Attempt attempt, const grpc::Status& grpc_status, RetryState& retry);
+  RetryDecision EndAttempt(Attempt attempt, absl::Status status, RetryState& retry);
   RetryDecision DecideRetry(const absl::Status& status, RetryState& retry) const;
 
   const v1::TlsFiles tls_files_;

@@ -8,6 +8,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/ascii.h"
+#include "base/digest.h"
 #include "base/identifiers.h"
 
 namespace keylease::client {
@@ -20,6 +21,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxConcurrentTransfers = 4;
 constexpr size_t kMaxJobsPerDeletion = 1000;
 constexpr int kMaxUploadCount = 5;
+constexpr std::string_view kLastUnkeyedJobId = "fffffffeffffffffffffffffffffffff";
 constexpr std::chrono::milliseconds kPollInterval = 10s;
 // Lets a progress callback redraw and interrupt.
 constexpr std::chrono::milliseconds kInteractivePollInterval = 250ms;
@@ -55,6 +57,26 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
   request.set_job_id(job.header().job_id());
   request.set_part_index(part_index);
   return request;
+}
+
+absl::Status AddOnlyPart(const Batch& batch, v1::SubmitJobRequest& request) {
+  *request.mutable_header() = batch.GetHeader();
+  return batch.VisitParts([&request](std::string payload) {
+    request.set_payload(std::move(payload));
+    return absl::OkStatus();
+  });
+}
+
+// A keyed identifier holds no time.
+uint64_t GetListingTime(const v1::JobRecord& job) {
+  const std::string& job_id = job.header().job_id();
+  return IsKeyedJobId(job_id) ? job.accepted_unix_ms() : GetJobCreationTime(job_id);
+}
+
+bool MatchesFilter(const v1::JobRecord& job, const JobFilter& filter) {
+  return GetListingTime(job) >= filter.since_unix_ms &&
+         (filter.circuit_name.empty() || job.circuit_name() == filter.circuit_name) &&
+         (filter.state_name.empty() || GetJobStateName(job.state()) == filter.state_name);
 }
 
 // The job may be running although its call got no response, so the caller needs its identifier.
@@ -100,10 +122,8 @@ absl::StatusOr<JobResult> JobService::Wait(const std::string& job_id,
 }
 
 absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
-                                                    const WaitOptions& options) const {
-  const absl::Cleanup cancel_at_deadline = [&] {
-    if (!CheckDeadline().ok()) CancelAsync(batch.GetHeader().job_id());
-  };
+                                                    const WaitOptions& options) {
+  const absl::Cleanup cancel = [&] { MaybeCancel(batch.GetHeader().job_id(), GetCallContext()); };
   // The timeout starts at acceptance, which a waiting submission would not reveal.
   const auto wait = options.timeout ? 0ms : GetPollInterval(options);
   KL_ASSIGN_OR_RETURN(
@@ -112,24 +132,44 @@ absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
   return PollUntilFinished(std::move(response), options);
 }
 
-void JobService::SubmitAndWaitAsync(const MemoryBatch& batch, JobCallback on_finished) {
-  auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
-  auto continue_job = [this, on_finished = std::move(on_finished)](
-                          absl::StatusOr<v1::JobResponse> response) mutable {
-    ContinueAsync(std::move(response), std::move(on_finished));
-  };
-  if (batch.GetPartCount() == 1) {
-    *request.mutable_header() = batch.GetHeader();
-    request.set_payload(batch.GetParts().front());
-    return gateways_.CallAsync(&Calls::SubmitJob, std::move(request), std::move(continue_job));
+void JobService::StartJob(const Batch& batch, const ProgressCallback& progress,
+                          JobCallback on_finished) {
+  const auto poll =
+      PollAsync([this, job_id = batch.GetHeader().job_id(), context = GetCallContext(),
+                 on_finished = std::move(on_finished)](absl::StatusOr<JobResult> result) {
+        if (!result.ok()) MaybeCancel(job_id, context);
+        on_finished(std::move(result));
+      });
+  if (batch.GetPartCount() > 1) {
+    return poll(SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(0ms), progress));
   }
+  auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
+  if (absl::Status status = AddOnlyPart(batch, request); !status.ok()) return poll(status);
+  gateways_.CallAsync(&Calls::SubmitJob, std::move(request), poll);
+}
+
+void JobService::WaitAsync(const std::string& job_id, JobCallback on_finished) const {
+  if (absl::Status status = ValidateJobId(job_id); !status.ok()) return on_finished(status);
+  gateways_.CallAsync(&Calls::GetJob, MakePollRequest(job_id, kPollInterval),
+                      PollAsync(std::move(on_finished)));
+}
+
+void JobService::SubmitAndWaitAsync(const MemoryBatch& batch, JobCallback on_finished) {
+  JobCallback fetch_parts =
+      [this, on_finished = std::move(on_finished)](absl::StatusOr<JobResult> result) mutable {
+        if (!result.ok()) return on_finished(result.status());
+        FetchRemainingPartsAsync(*std::move(result), std::move(on_finished));
+      };
+  if (batch.GetPartCount() == 1) return StartJob(batch, {}, std::move(fetch_parts));
   const std::lock_guard lock(mutex_);
   uploads_.remove_if([](const std::future<void>& upload) {
     return upload.wait_for(0s) == std::future_status::ready;
   });
-  uploads_.push_back(std::async(std::launch::async, [this, batch, continue_job]() mutable {
-    continue_job(SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(0ms), {}));
-  }));
+  uploads_.push_back(
+      std::async(std::launch::async, [this, batch, fetch_parts, context = GetCallContext()] {
+        const ScopedCallContext scope(context);
+        StartJob(batch, {}, fetch_parts);
+      }));
 }
 
 absl::Status JobService::VisitResultParts(const JobResult& result,
@@ -168,11 +208,25 @@ absl::StatusOr<v1::JobRecord> JobService::Cancel(const std::string& job_id) cons
   return response.job();
 }
 
-void JobService::CancelAsync(const std::string& job_id) const {
+template <typename Request, typename Response>
+void JobService::CallInBackground(GatewayPool::Method<Request, Response> method, Request request) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++background_call_count_;
+  }
+  const ScopedCallContext no_context({});
+  gateways_.CallAsync(method, std::move(request), [this](const auto& /*response*/) {
+    const std::lock_guard lock(mutex_);
+    --background_call_count_;
+    background_call_finished_.notify_all();
+  });
+}
+
+void JobService::MaybeCancel(const std::string& job_id, const CallContext& context) {
+  if (context.Check().ok() || IsKeyedJobId(job_id)) return;
   v1::CancelJobRequest request;
   request.set_job_id(job_id);
-  const ScopedDeadline no_deadline = ScopedDeadline::Suspend();
-  gateways_.CallAsync(&Calls::CancelJob, std::move(request), [](const auto& /*response*/) {});
+  CallInBackground(&Calls::CancelJob, std::move(request));
 }
 
 absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
@@ -195,25 +249,17 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
 void JobService::DeleteAsync(const std::string& job_id) {
   v1::DeleteJobsRequest request;
   request.add_job_ids(job_id);
-  {
-    const std::lock_guard lock(mutex_);
-    ++deletion_count_;
-  }
-  const ScopedDeadline no_deadline = ScopedDeadline::Suspend();
-  gateways_.CallAsync(&Calls::DeleteJobs, std::move(request), [this](const auto& /*response*/) {
-    const std::lock_guard lock(mutex_);
-    --deletion_count_;
-    deletion_finished_.notify_all();
-  });
+  CallInBackground(&Calls::DeleteJobs, std::move(request));
 }
 
 void JobService::WaitForDeletions(std::chrono::milliseconds timeout) {
   std::unique_lock lock(mutex_);
-  deletion_finished_.wait_for(lock, timeout, [this] { return deletion_count_ == 0; });
+  background_call_finished_.wait_for(lock, timeout, [this] { return background_call_count_ == 0; });
 }
 
 absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& filter) const {
   std::vector<v1::JobRecord> jobs;
+  const size_t max_count = filter.max_count == 0 ? SIZE_MAX : filter.max_count;
   v1::ListJobsRequest request;
   if (filter.since_unix_ms > 0) {
     std::string& previous_id = *request.mutable_start_after_job_id();
@@ -223,13 +269,18 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& fil
   do {
     KL_ASSIGN_OR_RETURN(const v1::ListJobsResponse page, gateways_.Call(&Calls::ListJobs, request));
     for (const v1::JobRecord& job : page.jobs()) {
-      if (!filter.circuit_name.empty() && job.circuit_name() != filter.circuit_name) continue;
-      if (!filter.state_name.empty() && GetJobStateName(job.state()) != filter.state_name) continue;
-      jobs.push_back(job);
-      if (jobs.size() == filter.max_count) return jobs;
+      KL_RETURN_IF_ERROR(ValidateJobId(job.header().job_id()));
+      if (MatchesFilter(job, filter)) jobs.push_back(job);
     }
-    request.set_start_after_job_id(page.next_start_after_job_id());
+    std::string last_id = page.next_start_after_job_id();
+    // Of the remaining jobs, only the keyed ones can be older. They come last.
+    if (!last_id.empty() && jobs.size() >= max_count) {
+      last_id = std::max(last_id, std::string(kLastUnkeyedJobId));
+    }
+    request.set_start_after_job_id(last_id);
   } while (!request.start_after_job_id().empty());
+  std::ranges::stable_sort(jobs, {}, GetListingTime);
+  jobs.resize(std::min(jobs.size(), max_count));
   if (labels_ != nullptr && filter == JobFilter()) {
     std::set<std::string> unlisted_ids = labels_->ListJobIds();
     for (const v1::JobRecord& job : jobs) unlisted_ids.erase(job.header().job_id());
@@ -268,15 +319,12 @@ absl::StatusOr<v1::JobResponse> JobService::FetchJob(v1::GetJobRequest request) 
 absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
                                                       v1::SubmitJobRequest request,
                                                       const ProgressCallback& progress) const {
-  *request.mutable_header() = batch.GetHeader();
   if (batch.GetPartCount() == 1) {
-    KL_RETURN_IF_ERROR(batch.VisitParts([&request](std::string payload) {
-      request.set_payload(std::move(payload));
-      return absl::OkStatus();
-    }));
+    KL_RETURN_IF_ERROR(AddOnlyPart(batch, request));
     return NameJobInError(batch.GetHeader().job_id(),
                           gateways_.Call(&Calls::SubmitJob, std::move(request)));
   }
+  *request.mutable_header() = batch.GetHeader();
   for (int upload_count = 1;; ++upload_count) {
     KL_ASSIGN_OR_RETURN(const std::optional<v1::JobRecord> existing_job,
                         UploadParts(batch, request, progress));
@@ -296,28 +344,41 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
 // Sets the upload tokens of `request`, or returns the job if the service already has it.
 absl::StatusOr<std::optional<v1::JobRecord>> JobService::UploadParts(
     const Batch& batch, v1::SubmitJobRequest& request, const ProgressCallback& progress) const {
-  v1::UploadJobPartRequest admission_request;
-  *admission_request.mutable_header() = batch.GetHeader();
+  v1::UploadJobPartRequest part_request;
+  *part_request.mutable_header() = batch.GetHeader();
+  v1::UploadJobPartRequest admission_request = part_request;
+  admission_request.set_list_stored_parts(true);
   KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse admission,
                       gateways_.Call(&Calls::UploadJobPart, admission_request));
   if (admission.has_job()) return admission.job();
+  std::set<uint32_t> stored_indexes;
+  for (const auto& [index, token] : admission.stored_parts()) stored_indexes.insert(index);
 
   request.clear_upload_tokens();
   std::optional<v1::JobRecord> existing_job;
-  std::deque<std::future<absl::StatusOr<v1::UploadJobPartResponse>>> uploads;
+  // With the index of each part.
+  std::deque<std::pair<int, std::future<absl::StatusOr<v1::UploadJobPartResponse>>>> uploads;
   const auto finish_oldest_upload = [&]() -> absl::Status {
-    KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response, uploads.front().get());
+    const int part_index = uploads.front().first;
+    KL_ASSIGN_OR_RETURN(const v1::UploadJobPartResponse response, uploads.front().second.get());
     uploads.pop_front();
     if (response.has_job()) existing_job = response.job();
-    *request.add_upload_tokens() = response.upload_token();
-    return ReportProgress(progress,
-                          {Phase::kUploading, static_cast<uint64_t>(request.upload_tokens_size()),
-                           batch.GetPartCount()});
+    *request.mutable_upload_tokens(part_index) = response.upload_token();
+    return ReportProgress(
+        progress, {Phase::kUploading, static_cast<uint64_t>(part_index + 1), batch.GetPartCount()});
   };
-  KL_RETURN_IF_ERROR(batch.VisitParts([&](std::string payload) {
-    v1::UploadJobPartRequest part_request = admission_request;
-    part_request.set_payload(std::move(payload));
-    uploads.push_back(gateways_.StartCall(&Calls::UploadJobPart, std::move(part_request)));
+  KL_RETURN_IF_ERROR(batch.VisitMissingParts(stored_indexes, [&](std::string payload) {
+    const int part_index = request.upload_tokens_size();
+    v1::ObjectReference& token = *request.add_upload_tokens();
+    if (const auto stored = admission.stored_parts().find(part_index);
+        stored != admission.stored_parts().end() &&
+        (payload.empty() || ComputeDigest(payload) == stored->second.digest())) {
+      token = stored->second;
+      return absl::OkStatus();
+    }
+    v1::UploadJobPartRequest upload = part_request;
+    upload.set_payload(std::move(payload));
+    uploads.emplace_back(part_index, gateways_.StartCall(&Calls::UploadJobPart, std::move(upload)));
     return uploads.size() < kMaxConcurrentTransfers ? absl::OkStatus() : finish_oldest_upload();
   }));
   while (!uploads.empty()) KL_RETURN_IF_ERROR(finish_oldest_upload());
@@ -348,19 +409,14 @@ absl::StatusOr<JobResult> JobService::PollUntilFinished(v1::JobResponse response
   return ExtractResult(std::move(response));
 }
 
-void JobService::ContinueAsync(absl::StatusOr<v1::JobResponse> response,
-                               JobCallback on_finished) const {
-  if (!response.ok()) return on_finished(response.status());
-  if (!IsFinished(response->job())) {
-    return gateways_.CallAsync(
-        &Calls::GetJob, MakePollRequest(response->job().header().job_id(), kPollInterval),
-        [this, on_finished = std::move(on_finished)](absl::StatusOr<v1::JobResponse> next) mutable {
-          ContinueAsync(std::move(next), std::move(on_finished));
-        });
-  }
-  absl::StatusOr<JobResult> result = ExtractResult(*std::move(response));
-  if (!result.ok()) return on_finished(result.status());
-  FetchRemainingPartsAsync(*std::move(result), std::move(on_finished));
+GatewayPool::Callback<v1::JobResponse> JobService::PollAsync(JobCallback on_finished) const {
+  return [this, context = GetCallContext(),
+          on_finished = std::move(on_finished)](absl::StatusOr<v1::JobResponse> response) {
+    const ScopedCallContext scope(context);
+    if (!response.ok()) return on_finished(response.status());
+    if (IsFinished(response->job())) return on_finished(ExtractResult(*std::move(response)));
+    WaitAsync(response->job().header().job_id(), on_finished);
+  };
 }
 
 void JobService::FetchRemainingPartsAsync(JobResult result, JobCallback on_finished) const {

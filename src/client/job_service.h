@@ -44,7 +44,8 @@ struct JobFilter {
   bool operator==(const JobFilter&) const = default;
 };
 
-// Runs once, with all result parts, or with the reason for the refusal or failure.
+// Runs once, with the result or with the reason for the refusal or failure. It may run on the
+// client's threads, and must neither block nor destroy the client.
 using JobCallback = std::function<void(absl::StatusOr<JobResult>)>;
 
 // "queued", "running", "succeeded", "failed" or "cancelled".
@@ -58,19 +59,20 @@ class JobService {
       : gateways_(gateways), labels_(labels) {}
 
   // Returns once the job is accepted, or the existing job if its identifier is known. Holds a few
-  // parts in memory at a time.
+  // parts in memory at a time, and skips those that an interrupted upload has stored.
   absl::StatusOr<v1::JobRecord> Submit(const Batch& batch,
                                        const ProgressCallback& progress = {}) const;
   // Returns the job once it has succeeded, with its first result part. Returns the job's error if
   // it failed or was cancelled.
   absl::StatusOr<JobResult> Wait(const std::string& job_id, const WaitOptions& options = {}) const;
-  // Submit and Wait, in one round trip for a short job of one part. At the deadline of the
-  // calling thread, the job is cancelled in the background.
-  absl::StatusOr<JobResult> SubmitAndWait(const Batch& batch,
-                                          const WaitOptions& options = {}) const;
+  // Submit and Wait, in one round trip for a short job of one part. It ends with MaybeCancel.
+  absl::StatusOr<JobResult> SubmitAndWait(const Batch& batch, const WaitOptions& options = {});
 
-  // Returns at once. A job of one part occupies no thread while it is in flight. `on_finished` runs
-  // on the client's threads, and must neither block nor destroy the client.
+  // As SubmitAndWait, but returns once it has visited the parts. The job then occupies no thread.
+  void StartJob(const Batch& batch, const ProgressCallback& progress, JobCallback on_finished);
+  // As Wait, but returns at once.
+  void WaitAsync(const std::string& job_id, JobCallback on_finished) const;
+  // As StartJob, but returns at once, and fetches all result parts.
   void SubmitAndWaitAsync(const MemoryBatch& batch, JobCallback on_finished);
 
   // Visits the result parts in order, fetching the next ones meanwhile.
@@ -79,12 +81,15 @@ class JobService {
   absl::StatusOr<v1::JobRecord> GetStatus(const std::string& job_id) const;
   // Returns the job with its outcome, which is the earlier one if it had finished.
   absl::StatusOr<v1::JobRecord> Cancel(const std::string& job_id) const;
+  // Cancels the job in the background if `context` has ended. A job with an idempotency key
+  // continues, because other calls may wait for it, and a repeated one will.
+  void MaybeCancel(const std::string& job_id, const CallContext& context);
   // Deletes any number of jobs, their results and their saved labels, cancelling unfinished ones.
   // An unknown identifier gives NOT_FOUND, after the other jobs are deleted.
   absl::Status Delete(const std::vector<std::string>& job_ids) const;
   // Deletes a job that has no saved labels in the background, without a deadline. Ignores errors.
   void DeleteAsync(const std::string& job_id);
-  // Returns once no DeleteAsync is in progress, or after `timeout`.
+  // Returns once no deletion or cancellation is in progress in the background, or after `timeout`.
   void WaitForDeletions(std::chrono::milliseconds timeout);
   // In order of creation, without traces.
   absl::StatusOr<std::vector<v1::JobRecord>> List(const JobFilter& filter = {}) const;
@@ -94,7 +99,8 @@ class JobService {
   absl::Status RemoveExpiredLabels(const std::vector<std::string>& job_ids) const;
 
  private:
-  void CancelAsync(const std::string& job_id) const;
+  template <typename Request, typename Response>
+  void CallInBackground(GatewayPool::Method<Request, Response> method, Request request);
   absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;
@@ -103,15 +109,16 @@ class JobService {
                                                            const ProgressCallback& progress) const;
   absl::StatusOr<JobResult> PollUntilFinished(v1::JobResponse response,
                                               const WaitOptions& options) const;
-  void ContinueAsync(absl::StatusOr<v1::JobResponse> response, JobCallback on_finished) const;
+  // Returns a callback that polls under the present CallContext until the job has an outcome.
+  GatewayPool::Callback<v1::JobResponse> PollAsync(JobCallback on_finished) const;
   void FetchRemainingPartsAsync(JobResult result, JobCallback on_finished) const;
 
   GatewayPool& gateways_;
   const LabelStore* const labels_;
   std::mutex mutex_;
-  // The calls of DeleteAsync in progress. Guarded by mutex_.
-  size_t deletion_count_ = 0;
-  std::condition_variable deletion_finished_;
+  // The calls of CallInBackground in progress. Guarded by mutex_.
+  size_t background_call_count_ = 0;
+  std::condition_variable background_call_finished_;
   // Uploads of asynchronous jobs with several parts. Guarded by mutex_.
   std::list<std::future<void>> uploads_;
 };

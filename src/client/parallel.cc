@@ -30,18 +30,18 @@ size_t GetAvailableCpuCount() {
 
 absl::Status RunInParallel(size_t index_count, size_t thread_count,
                            const std::function<absl::Status(size_t index)>& body) {
-  KL_RETURN_IF_ERROR(CheckDeadline());
+  KL_RETURN_IF_ERROR(GetCallContext().Check());
   if (index_count == 1) return body(0);
   std::mutex mutex;
   size_t next_index = 0;
   absl::Status first_error;
-  const auto run_bodies = [&, deadline = GetDeadline()] {
-    const ScopedDeadline scope(deadline);
+  const auto run_bodies = [&, context = GetCallContext()] {
+    const ScopedCallContext scope(context);
     std::unique_lock lock(mutex);
     while (first_error.ok() && next_index < index_count) {
       const size_t index = next_index++;
       lock.unlock();
-      absl::Status status = CheckDeadline();
+      absl::Status status = context.Check();
       if (status.ok()) status = body(index);
       lock.lock();
       first_error.Update(status);

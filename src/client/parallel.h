@@ -18,7 +18,7 @@ size_t GetAvailableCpuCount();
 
 // Calls `body` for each index below `index_count` on up to `thread_count` threads, the caller's
 // included. Zero threads means GetAvailableCpuCount(). Starts no call after the first error or the
-// caller's deadline, and returns that error.
+// end of the caller's CallContext, and returns that error.
 absl::Status RunInParallel(size_t index_count, size_t thread_count,
                            const std::function<absl::Status(size_t index)>& body);
 

@@ -56,6 +56,15 @@ std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, s
   return std::make_shared<MatrixSource>(values, column_count, std::move(column_names));
 }
 
+std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::string& name,
+                                              std::span<const double> values, size_t column_count) {
+  std::vector<std::string> columns;
+  for (const v1::PlanInput& input : plan.inputs()) {
+    if (input.name() == name) columns.assign(input.columns().begin(), input.columns().end());
+  }
+  return MakeMatrixSource(values, column_count, std::move(columns));
+}
+
 ResultSink MakeCollectingSink(ResultRows& rows) {
   return [&rows](const ResultRows& next_rows) {
     rows.row_count += next_rows.row_count;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {
 
@@ -35,6 +36,10 @@ using InputSources = std::map<std::string, std::shared_ptr<RecordSource>>;
 // per column, appear in error messages.
 std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count,
                                                std::vector<std::string> column_names = {});
+
+// The same, with the column names of the plan's input `name`.
+std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::string& name,
+                                              std::span<const double> values, size_t column_count);
 
 // Consecutive rows of a result. Each row has the plan's outputs side by side, and a complex
 // element takes two columns.

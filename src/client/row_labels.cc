@@ -1,10 +1,8 @@
 #include "client/row_labels.h"
 
 #include <fmt/format.h>
-#include <openssl/hmac.h>
 
 #include <algorithm>
-#include <stdexcept>
 
 #include "base/digest.h"
 #include "base/status.h"
@@ -102,15 +100,9 @@ RowLabels MakeRowNumbers(uint64_t row_count) {
 }
 
 v1::LabelBinding ComputeLabelBinding(const SecretSeed& key, const RowLabels& labels) {
-  const std::string message = std::string(kHmacContext) + ComputeLabelDigest(labels);
   v1::LabelBinding binding;
   binding.set_key_id(key.secret_key_id);
-  binding.mutable_hmac()->resize(kDigestSize);
-  if (HMAC(EVP_sha256(), key.bytes.data(), key.bytes.size(),
-           reinterpret_cast<const uint8_t*>(message.data()), message.size(),
-           reinterpret_cast<uint8_t*>(binding.mutable_hmac()->data()), nullptr) == nullptr) {
-    throw std::runtime_error("OpenSSL cannot compute an HMAC");
-  }
+  binding.set_hmac(key.ComputeHmac(std::string(kHmacContext) + ComputeLabelDigest(labels)));
   return binding;
 }
 

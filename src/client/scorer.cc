@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <chrono>
 #include <condition_variable>
+#include <optional>
+#include <stop_token>
 #include <utility>
 
-#include "absl/cleanup/cleanup.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/deadline.h"
@@ -18,8 +19,8 @@ namespace keylease::client {
 namespace {
 
 constexpr std::chrono::milliseconds kProgressInterval{100};
-// Each change of generation can cost a job one submission.
-constexpr int kMaxSubmissionCount = 5;
+// With many calls, more jobs than this cost more CPU time than they save in waiting.
+constexpr size_t kBusyActiveJobCount = 2;
 
 enum class JobState {
   // Accepts further calls.
@@ -36,19 +37,9 @@ enum class JobState {
 InputSources MakeSources(const v1::Plan& plan, const Record& matrices, size_t record_count) {
   InputSources sources;
   for (const auto& [name, values] : matrices) {
-    std::vector<std::string> columns;
-    for (const v1::PlanInput& input : plan.inputs()) {
-      if (input.name() == name) columns.assign(input.columns().begin(), input.columns().end());
-    }
-    sources[name] = MakeMatrixSource(values, values.size() / record_count, std::move(columns));
+    sources[name] = MakeInputSource(plan, name, values, values.size() / record_count);
   }
   return sources;
-}
-
-absl::StatusOr<std::shared_ptr<const SlotCipher>> OpenCipher(const ScoreOptions& options,
-                                                             const BoundPlan& plan) {
-  if (!options.open_cipher) return nullptr;
-  return options.open_cipher(plan);
 }
 
 // Whether a step failed because of the caller that ran it, so that another caller should repeat it.
@@ -59,31 +50,33 @@ bool IsCallerError(const absl::Status& status) {
 
 }  // namespace
 
-struct Scorer::Call {
-  const Record& record;
-  const Deadline deadline;
-  // In the job's latest submission.
-  size_t row_index = 0;
-};
-
+// In the states kEncrypting and kDecrypting, one thread uses the members from `matrices` on without
+// the lock.
 struct Scorer::SharedJob {
+  bool HasDueStep() const {
+    return state == JobState::kReadyToSubmit || state == JobState::kReadyToDecrypt;
+  }
   void SetState(JobState next_state) {
     state = next_state;
-    state_changed.notify_all();
+    if (HasDueStep() && !calls.empty()) calls.front()->notify_();
   }
 
   JobState state = JobState::kQueued;
-  std::condition_variable state_changed;
-  // Those that have not returned. None is added after kQueued.
+  // Those that have not left. None is added after kQueued.
   std::vector<Call*> calls;
-  int submission_count = 0;
+  // Stopped when the last call leaves.
+  std::stop_source stop_source;
+  // Set in kCompleted.
+  absl::Status status;
+
+  Record matrices;
+  std::optional<Submission> submission;
   // Of the latest submission.
   v1::JobHeader header;
-  // Set from kReadyToDecrypt on.
   JobResult encrypted_result;
-  // Set in kCompleted: an error, or one element of `rows` per record.
-  absl::Status status;
-  std::vector<ScoredRecord> rows;
+  std::shared_ptr<const v1::JobRecord> record;
+  BoundPlan plan;
+  ResultRows rows;
 };
 
 absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client,
@@ -97,26 +90,48 @@ absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client,
                                  "combine the records of different calls; run it as its own job",
                                  QuoteText(circuit.name)));
   }
-  return std::shared_ptr<Scorer>(new Scorer(client, circuit_json, std::move(plan)));
+  return std::shared_ptr<Scorer>(new Scorer(client, std::move(plan)));
 }
 
-Scorer::Scorer(Client& client, std::string_view circuit_json, BoundPlan initial_plan)
-    : client_(client), circuit_json_(circuit_json), initial_plan_(std::move(initial_plan)) {}
+absl::StatusOr<ScoredRecord> Scorer::Score(Record record, const StepOptions& options) {
+  std::mutex mutex;
+  std::condition_variable notified;
+  bool is_notified = false;
+  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Call> call, StartCall(std::move(record), [&] {
+                        const std::lock_guard lock(mutex);
+                        is_notified = true;
+                        notified.notify_one();
+                      }));
+  const CallContext context = GetCallContext();
+  while (!call->IsCompleted()) {
+    KL_RETURN_IF_ERROR(context.Check());
+    KL_RETURN_IF_ERROR(call->RunStep(options));
+    std::unique_lock lock(mutex);
+    const bool has_changed = notified.wait_until(
+        lock, std::min(Deadline::clock::now() + kProgressInterval, context.deadline),
+        [&] { return std::exchange(is_notified, false); });
+    lock.unlock();
+    if (!has_changed) KL_RETURN_IF_ERROR(ReportProgress(options.progress, {Phase::kWaiting}));
+  }
+  return call->GetResult();
+}
 
-absl::StatusOr<ScoredRecord> Scorer::Score(const Record& record, const ScoreOptions& options) {
+absl::StatusOr<std::unique_ptr<Scorer::Call>> Scorer::StartCall(Record record,
+                                                                std::function<void()> notify) {
   // A forked child may have inherited `mutex_` locked.
   KL_RETURN_IF_ERROR(ClaimNetwork());
   const v1::Plan& plan = *initial_plan_.plan;
   KL_RETURN_IF_ERROR(ValidateRecords(plan, MakeSources(plan, record, 1)).status());
-  Call call{record, GetDeadline()};
-  Lock lock(mutex_);
-  const JobPointer job = AddCall(call);
-  const absl::Cleanup remove_call = [&] {
-    if (!lock.owns_lock()) lock.lock();
-    RemoveCall(job, call);
-  };
-  KL_RETURN_IF_ERROR(WaitForCompletion(job, options, lock));
-  return std::move(job->rows[call.row_index]);
+  std::unique_ptr<Call> call(new Call(shared_from_this(), std::move(record), std::move(notify)));
+  const std::lock_guard lock(mutex_);
+  if (queued_jobs_.empty() || queued_jobs_.back()->calls.size() >= plan.max_records()) {
+    queued_jobs_.push_back(std::make_shared<SharedJob>());
+  }
+  call->job_ = queued_jobs_.back();
+  call->job_->calls.push_back(call.get());
+  ++call_count_;
+  ActivateQueuedJobs();
+  return call;
 }
 
 size_t Scorer::GetCallCount() const {
@@ -124,96 +139,99 @@ size_t Scorer::GetCallCount() const {
   return call_count_;
 }
 
-Scorer::JobPointer Scorer::AddCall(Call& call) {
-  if (queued_jobs_.empty() ||
-      queued_jobs_.back()->calls.size() >= initial_plan_.plan->max_records()) {
-    queued_jobs_.push_back(std::make_shared<SharedJob>());
-  }
-  JobPointer job = queued_jobs_.back();
-  job->calls.push_back(&call);
-  ++call_count_;
-  ActivateQueuedJobs();
-  return job;
+bool Scorer::Call::IsCompleted() const {
+  const std::lock_guard lock(scorer_->mutex_);
+  return job_->state == JobState::kCompleted;
 }
 
-void Scorer::RemoveCall(const JobPointer& job, Call& call) {
-  std::erase(job->calls, &call);
-  --call_count_;
-  if (!job->calls.empty() || job->state == JobState::kCompleted) return;
-  if (job->state == JobState::kQueued) {
-    std::erase(queued_jobs_, job);
-  } else {
-    CompleteJob(*job, MakeError(ErrorCode::kCancelled, "the job has no callers"));
+absl::Status Scorer::Call::RunStep(const StepOptions& options) {
+  Lock lock(scorer_->mutex_);
+  if (!job_->HasDueStep()) return absl::OkStatus();
+  const JobState state = job_->state;
+  absl::Status status = state == JobState::kReadyToSubmit
+                            ? scorer_->SubmitJob(job_, options, lock)
+                            : scorer_->DecryptJob(*job_, options, lock);
+  if (status.ok() || job_->state == JobState::kCompleted) return absl::OkStatus();
+  if (IsCallerError(status)) {
+    job_->SetState(state);
+    return status;
   }
+  scorer_->CompleteJob(*job_, std::move(status));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ScoredRecord> Scorer::Call::GetResult() const {
+  KL_RETURN_IF_ERROR(job_->status);
+  const double* row = job_->rows.values.data() + row_index_ * job_->rows.column_count;
+  return ScoredRecord{{row, row + job_->rows.column_count}, job_->record, job_->plan};
+}
+
+void Scorer::Call::Leave() {
+  Lock lock(scorer_->mutex_);
+  if (std::erase(job_->calls, this) == 0) return;
+  --scorer_->call_count_;
+  if (job_->state == JobState::kCompleted) return;
+  // This call may have been the one that was notified of a step.
+  if (!job_->calls.empty()) return job_->SetState(job_->state);
+  if (job_->state == JobState::kQueued) {
+    std::erase(scorer_->queued_jobs_, job_);
+    return;
+  }
+  scorer_->CompleteJob(*job_, MakeError(ErrorCode::kCancelled, "the job has no callers"));
+  // HandleOutcome may run on this thread.
+  lock.unlock();
+  job_->stop_source.request_stop();
 }
 
 void Scorer::ActivateQueuedJobs() {
-  while (active_job_count_ < kMaxActiveJobCount && !queued_jobs_.empty()) {
+  const size_t max_count =
+      call_count_ <= kMaxActiveJobCount ? kMaxActiveJobCount : kBusyActiveJobCount;
+  while (active_job_count_ < max_count && !queued_jobs_.empty()) {
     queued_jobs_.front()->SetState(JobState::kReadyToSubmit);
     queued_jobs_.pop_front();
     ++active_job_count_;
   }
 }
 
-// The deletion also cancels an unfinished job.
 void Scorer::CompleteJob(SharedJob& job, absl::Status status) {
-  if (job.submission_count > 0) client_.GetJobService().DeleteAsync(job.header.job_id());
+  if (job.state == JobState::kCompleted) return;
   job.status = std::move(status);
-  job.SetState(JobState::kCompleted);
+  job.state = JobState::kCompleted;
+  for (const Call* call : job.calls) call->notify_();
   --active_job_count_;
   ActivateQueuedJobs();
 }
 
-absl::Status Scorer::WaitForCompletion(const JobPointer& job, const ScoreOptions& options,
-                                       Lock& lock) {
-  Deadline next_report_time = Deadline::clock::now() + kProgressInterval;
-  while (job->state != JobState::kCompleted) {
-    KL_RETURN_IF_ERROR(CheckDeadline());
-    if (const JobState state = job->state;
-        state == JobState::kReadyToSubmit || state == JobState::kReadyToDecrypt) {
-      absl::Status status = state == JobState::kReadyToSubmit ? SubmitJob(job, options, lock)
-                                                              : DecryptJob(*job, options, lock);
-      if (IsCallerError(status)) {
-        job->SetState(state);
-        return status;
-      }
-      if (!status.ok()) CompleteJob(*job, std::move(status));
-    } else if (Deadline::clock::now() < next_report_time) {
-      job->state_changed.wait_until(lock, std::min(next_report_time, GetDeadline()));
-    } else {
-      lock.unlock();
-      KL_RETURN_IF_ERROR(ReportProgress(options.progress, {Phase::kWaiting}));
-      next_report_time = Deadline::clock::now() + kProgressInterval;
-      lock.lock();
-    }
-  }
-  return job->status;
-}
-
-absl::Status Scorer::SubmitJob(const JobPointer& job, const ScoreOptions& options, Lock& lock) {
-  job->state = JobState::kEncrypting;
-  Record matrices;
+void Scorer::CollectRecords(SharedJob& job) {
   size_t record_count = 0;
-  Deadline latest_deadline = Deadline::min();
-  for (Call* call : job->calls) {
-    call->row_index = record_count++;
-    latest_deadline = std::max(latest_deadline, call->deadline);
-    for (const auto& [name, values] : call->record) {
-      std::vector<double>& matrix = matrices[name];
+  for (Call* call : job.calls) {
+    call->row_index_ = record_count++;
+    for (const auto& [name, values] : call->record_) {
+      std::vector<double>& matrix = job.matrices[name];
       matrix.insert(matrix.end(), values.begin(), values.end());
     }
   }
+  job.submission.emplace(
+      client_, JobRequest{.plan = initial_plan_,
+                          .sources = MakeSources(*initial_plan_.plan, job.matrices, record_count)});
+}
+
+absl::Status Scorer::SubmitJob(const JobPointer& job, const StepOptions& options, Lock& lock) {
+  job->state = JobState::kEncrypting;
+  if (!job->submission) CollectRecords(*job);
   lock.unlock();
-  const absl::StatusOr<MemoryBatch> batch = EncryptRecords(matrices, record_count, options);
+  const auto batch = [&]() -> absl::StatusOr<MemoryBatch> {
+    KL_ASSIGN_OR_RETURN(const std::unique_ptr<Batch> streaming_batch,
+                        job->submission->Encrypt({.open_cipher = options.open_cipher}));
+    return MemoryBatch::Load(*streaming_batch);
+  }();
   lock.lock();
-  KL_RETURN_IF_ERROR(batch.status());
+  if (!batch.ok() || job->state == JobState::kCompleted) return batch.status();
   job->header = batch->GetHeader();
-  ++job->submission_count;
   job->state = JobState::kSubmitted;
   // The callback may run on this thread.
   lock.unlock();
-  const ScopedDeadline no_deadline = ScopedDeadline::Suspend();
-  const ScopedDeadline job_deadline(latest_deadline);
+  const ScopedCallContext job_context({.stop_token = job->stop_source.get_token()});
   client_.GetJobService().SubmitAndWaitAsync(
       *batch, [self = shared_from_this(), job](absl::StatusOr<JobResult> outcome) {
         self->HandleOutcome(*job, std::move(outcome));
@@ -224,22 +242,27 @@ absl::Status Scorer::SubmitJob(const JobPointer& job, const ScoreOptions& option
 
 void Scorer::HandleOutcome(SharedJob& job, absl::StatusOr<JobResult> outcome) {
   const std::lock_guard lock(mutex_);
-  if (job.state == JobState::kCompleted) {
-    // The last caller's deletion may have reached the service before the submission.
-    client_.GetJobService().DeleteAsync(job.header.job_id());
-  } else if (outcome.ok()) {
-    job.encrypted_result = *std::move(outcome);
-    job.SetState(JobState::kReadyToDecrypt);
-  } else if (HasErrorCode(outcome.status(), ErrorCode::kStaleGeneration) &&
-             job.submission_count < kMaxSubmissionCount) {
-    client_.GetJobService().DeleteAsync(job.header.job_id());
-    job.SetState(JobState::kReadyToSubmit);
-  } else {
-    CompleteJob(job, outcome.status());
+  const bool has_callers = job.state != JobState::kCompleted;
+  if (has_callers && job.submission->PrepareRetry(outcome.status())) {
+    return job.SetState(JobState::kReadyToSubmit);
   }
+  // The outcome holds the whole result. The deletion also cancels an unfinished job.
+  client_.GetJobService().DeleteAsync(job.header.job_id());
+  if (!has_callers || !outcome.ok()) return CompleteJob(job, outcome.status());
+  job.encrypted_result = *std::move(outcome);
+  job.SetState(JobState::kReadyToDecrypt);
 }
 
-absl::Status Scorer::DecryptJob(SharedJob& job, const ScoreOptions& options, Lock& lock) {
+absl::Status Scorer::DecryptJob(SharedJob& job, const StepOptions& options, Lock& lock) {
+  job.state = JobState::kDecrypting;
+  lock.unlock();
+  const absl::Status status = DecryptRows(job, options);
+  lock.lock();
+  if (status.ok()) CompleteJob(job, status);
+  return status;
+}
+
+absl::Status Scorer::DecryptRows(SharedJob& job, const StepOptions& options) const {
   const v1::JobHeader& header = job.encrypted_result.job.header();
   // The row indexes are valid only for the submitted header.
   if (header.job_id() != job.header.job_id() ||
@@ -250,42 +273,11 @@ absl::Status Scorer::DecryptJob(SharedJob& job, const ScoreOptions& options, Loc
                                  "plan than its submission",
                                  job.header.job_id()));
   }
-  // No other thread accesses `encrypted_result` in this state.
-  job.state = JobState::kDecrypting;
-  lock.unlock();
-  absl::StatusOr<std::vector<ScoredRecord>> rows = DecryptRecords(job.encrypted_result, options);
-  lock.lock();
-  KL_ASSIGN_OR_RETURN(job.rows, std::move(rows));
-  CompleteJob(job, absl::OkStatus());
-  return absl::OkStatus();
-}
-
-absl::StatusOr<MemoryBatch> Scorer::EncryptRecords(const Record& matrices, size_t record_count,
-                                                   const ScoreOptions& options) const {
-  const CircuitVersion version{initial_plan_.plan->circuit_name(),
-                               initial_plan_.plan->circuit_digest(), circuit_json_};
-  KL_ASSIGN_OR_RETURN(const BoundPlan plan, client_.GetPlan(version));
-  KL_ASSIGN_OR_RETURN(auto cipher, OpenCipher(options, plan));
-  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Batch> batch,
-                      client_.Encrypt(plan, MakeSources(*plan.plan, matrices, record_count), {},
-                                      std::move(cipher)));
-  return MemoryBatch::Load(*batch);
-}
-
-absl::StatusOr<std::vector<ScoredRecord>> Scorer::DecryptRecords(
-    const JobResult& result, const ScoreOptions& options) const {
-  KL_ASSIGN_OR_RETURN(const BoundPlan plan, client_.GetJobPlan(result.job.header()));
-  KL_ASSIGN_OR_RETURN(auto cipher, OpenCipher(options, plan));
-  ResultRows rows;
-  KL_RETURN_IF_ERROR(client_.Decrypt(result, MakeCollectingSink(rows), {}, std::move(cipher)));
-  const auto job = std::make_shared<const v1::JobRecord>(result.job);
-  std::vector<ScoredRecord> records;
-  records.reserve(rows.row_count);
-  for (size_t row_index = 0; row_index < rows.row_count; ++row_index) {
-    const double* row = rows.values.data() + row_index * rows.column_count;
-    records.push_back({{row, row + rows.column_count}, job, plan});
-  }
-  return records;
+  KL_ASSIGN_OR_RETURN(job.plan, client_.GetJobPlan(header));
+  KL_ASSIGN_OR_RETURN(auto cipher, options.OpenCipher(job.plan));
+  job.rows = {};
+  job.record = std::make_shared<const v1::JobRecord>(job.encrypted_result.job);
+  return client_.Decrypt(job.encrypted_result, MakeCollectingSink(job.rows), {}, std::move(cipher));
 }
 
 }  // namespace keylease::client

@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "client/client.h"
+#include "client/submission.h"
 
 namespace keylease::client {
 
@@ -26,22 +26,41 @@ struct ScoredRecord {
   BoundPlan plan;
 };
 
-// Both callbacks run on the calling thread, and may be empty.
-struct ScoreOptions {
-  // Called periodically with Phase::kWaiting. An error ends only this call.
-  ProgressCallback progress;
-  // Returns the `cipher` argument of Client::Encrypt and Client::Decrypt.
-  std::function<absl::StatusOr<std::shared_ptr<const SlotCipher>>(const BoundPlan&)> open_cipher;
-};
-
-// A call starts a job at once if fewer than kMaxActiveJobCount are active. Otherwise it shares the
-// next job with the other calls that arrive meanwhile.
+// While there are at most kMaxActiveJobCount calls, each has its own job at once. Beyond that,
+// fewer jobs are active, and the calls that arrive meanwhile share the next one.
 //
-// A scorer has no threads. Any caller of a job encrypts or decrypts for all of them, and another
+// A scorer has no threads. One caller of a job encrypts or decrypts for all of them, and another
 // repeats that step if this caller times out or is interrupted. Thread-safe.
 class Scorer : public std::enable_shared_from_this<Scorer> {
+  struct SharedJob;
+
  public:
-  static constexpr size_t kMaxActiveJobCount = 2;
+  static constexpr size_t kMaxActiveJobCount = 4;
+
+  // One record's call, for a caller that does not wait on a thread. Thread-safe.
+  class Call {
+   public:
+    ~Call() { Leave(); }
+
+    bool IsCompleted() const;
+    // Encrypts or decrypts for the call's job, if that is due. An error ends only this call.
+    absl::Status RunStep(const StepOptions& options);
+    // Requires IsCompleted().
+    absl::StatusOr<ScoredRecord> GetResult() const;
+    // Ends the call. A job is cancelled with its last call.
+    void Leave();
+
+   private:
+    friend class Scorer;
+    Call(std::shared_ptr<Scorer> scorer, Record record, std::function<void()> notify)
+        : scorer_(std::move(scorer)), record_(std::move(record)), notify_(std::move(notify)) {}
+
+    const std::shared_ptr<Scorer> scorer_;
+    const Record record_;
+    const std::function<void()> notify_;
+    std::shared_ptr<SharedJob> job_;
+    size_t row_index_ = 0;
+  };
 
   // The scorer always runs this version of the circuit, with the keys that are current. Fails with
   // INVALID_ARGUMENT if the outputs are per batch. `client` must outlive all calls.
@@ -51,38 +70,36 @@ class Scorer : public std::enable_shared_from_this<Scorer> {
   // The plan at creation. Later plans have the same input and output columns.
   const BoundPlan& GetInitialPlan() const { return initial_plan_; }
 
-  // Returns the outputs of `record`, within the calling thread's ScopedDeadline.
-  absl::StatusOr<ScoredRecord> Score(const Record& record, const ScoreOptions& options = {});
+  // Returns the outputs of `record`, within the calling thread's CallContext. Reports
+  // Phase::kWaiting periodically.
+  absl::StatusOr<ScoredRecord> Score(Record record, const StepOptions& options = {});
+
+  // Does not block. `notify` runs on any thread, under the scorer's lock, when the call is
+  // completed or must call RunStep.
+  absl::StatusOr<std::unique_ptr<Call>> StartCall(Record record, std::function<void()> notify);
 
   // The calls in progress that have a valid record.
   size_t GetCallCount() const;
 
  private:
-  struct Call;
-  struct SharedJob;
   using JobPointer = std::shared_ptr<SharedJob>;
   using Lock = std::unique_lock<std::mutex>;
 
-  Scorer(Client& client, std::string_view circuit_json, BoundPlan initial_plan);
+  Scorer(Client& client, BoundPlan initial_plan)
+      : client_(client), initial_plan_(std::move(initial_plan)) {}
 
   // These require `mutex_`. Those with a `lock` release it while they block.
-  JobPointer AddCall(Call& call);
-  void RemoveCall(const JobPointer& job, Call& call);
   void ActivateQueuedJobs();
   void CompleteJob(SharedJob& job, absl::Status status);
-  absl::Status WaitForCompletion(const JobPointer& job, const ScoreOptions& options, Lock& lock);
-  absl::Status SubmitJob(const JobPointer& job, const ScoreOptions& options, Lock& lock);
-  absl::Status DecryptJob(SharedJob& job, const ScoreOptions& options, Lock& lock);
+  void CollectRecords(SharedJob& job);
+  absl::Status SubmitJob(const JobPointer& job, const StepOptions& options, Lock& lock);
+  absl::Status DecryptJob(SharedJob& job, const StepOptions& options, Lock& lock);
 
   // These are called without `mutex_`.
-  absl::StatusOr<MemoryBatch> EncryptRecords(const Record& matrices, size_t record_count,
-                                             const ScoreOptions& options) const;
-  absl::StatusOr<std::vector<ScoredRecord>> DecryptRecords(const JobResult& result,
-                                                           const ScoreOptions& options) const;
+  absl::Status DecryptRows(SharedJob& job, const StepOptions& options) const;
   void HandleOutcome(SharedJob& job, absl::StatusOr<JobResult> outcome);
 
   Client& client_;
-  const std::string circuit_json_;
   const BoundPlan initial_plan_;
 
   // Guards the members below, and every Call and SharedJob.

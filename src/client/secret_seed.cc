@@ -1,9 +1,11 @@
 #include "client/secret_seed.h"
 
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <stdexcept>
 
+#include "base/digest.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 
@@ -16,6 +18,16 @@ SecretSeed SecretSeed::Generate() {
     throw std::runtime_error("OpenSSL cannot generate random bytes");
   }
   return seed;
+}
+
+std::string SecretSeed::ComputeHmac(std::string_view message) const {
+  std::string hmac(kDigestSize, '\0');
+  if (HMAC(EVP_sha256(), bytes.data(), bytes.size(),
+           reinterpret_cast<const uint8_t*>(message.data()), message.size(),
+           reinterpret_cast<uint8_t*>(hmac.data()), nullptr) == nullptr) {
+    throw std::runtime_error("OpenSSL cannot compute an HMAC");
+  }
+  return hmac;
 }
 
 }  // namespace keylease::client

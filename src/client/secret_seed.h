@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace keylease::client {
 
@@ -13,6 +14,9 @@ namespace keylease::client {
 struct SecretSeed {
   static SecretSeed Generate();
   ~SecretSeed() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
+
+  // Returns the HMAC-SHA-256 of `message`, which must start with a text that is unique to its use.
+  std::string ComputeHmac(std::string_view message) const;
 
   // Public, and independent of `bytes`.
   std::string secret_key_id;

@@ -14,14 +14,23 @@ MethodAccess GetMethodAccess(std::string_view method_name) {
   constexpr MethodAccess kEveryone{.allows_submit = true, .allows_operator = true};
   constexpr MethodAccess kOperator{.allows_admin = false, .allows_operator = true};
   static const std::map<std::string_view, MethodAccess> kAccessByMethod = {
-      {"Ping", kEveryone},          {"GetTenant", kTenant},
-      {"GetCircuit", kTenant},      {"GetPlan", kTenant},
-      {"GetPublicKey", kTenant},    {"UploadJobPart", kTenant},
-      {"SubmitJob", kTenant},       {"GetJob", kTenant},
-      {"GetResultPart", kTenant},   {"CancelJob", kTenant},
-      {"DeleteJobs", kTenant},      {"ListJobs", kTenant},
-      {"ListCatalog", kEveryone},   {"PublishModel", kOperator},
-      {"WithdrawModel", kOperator}, {"ListAuditEvents", {.allows_operator = true}},
+      {"Ping", kEveryone},
+      {"GetTenant", kTenant},
+      {"GetCircuit", kTenant},
+      {"GetPlan", kTenant},
+      {"GetPublicKey", kTenant},
+      {"UploadJobPart", kTenant},
+      {"SubmitJob", kTenant},
+      {"GetJob", kTenant},
+      {"GetResultPart", kTenant},
+      {"CancelJob", kTenant},
+      {"DeleteJobs", kTenant},
+      {"ListJobs", kTenant},
+      {"StreamJobs", kTenant},
+      {"ListCatalog", kEveryone},
+      {"PublishModel", kOperator},
+      {"WithdrawModel", kOperator},
+      {"ListAuditEvents", {.allows_operator = true}},
   };
   const auto entry = kAccessByMethod.find(method_name);
   return entry == kAccessByMethod.end() ? MethodAccess() : entry->second;

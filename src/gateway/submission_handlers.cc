@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/digest.h"
 #include "base/identifiers.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
 // A tenant's new inputs are refused while one has been waiting for longer.
 constexpr std::chrono::milliseconds kMaxInputDelay{2000};
+constexpr uint64_t kPartListingBytes = 2 << 20;
+constexpr std::chrono::seconds kPartListingTimeout{2};
 
 // The coordinator's decision about a job.
 struct Admission {
@@ -67,10 +70,12 @@ absl::Status ValidateHeader(const Call& call, const v1::JobHeader& header) {
                      fmt::format("plan_digest has {} bytes instead of {}",
                                  header.plan_digest().size(), kDigestSize));
   }
-  if (header.label_commitment().size() > kDigestSize) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("label_commitment has {} bytes instead of {}",
-                                 header.label_commitment().size(), kDigestSize));
+  if (header.label_commitment().size() > kDigestSize ||
+      header.request_hmac().size() > kDigestSize) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("label_commitment has {} bytes and request_hmac {}, but each may have {}",
+                    header.label_commitment().size(), header.request_hmac().size(), kDigestSize));
   }
   if (header.timeout_s() > kMaxTimeoutSeconds) {
     return MakeError(ErrorCode::kLimitExceeded,
@@ -179,6 +184,44 @@ absl::Status ValidateUploadTokens(const Admission& admission, const v1::SubmitJo
   return absl::OkStatus();
 }
 
+// Adds a token for each part under the admission that two replicas hold. A gateway has validated
+// every such object for this job's header.
+Task<absl::Status> ListStoredParts(Call& call, const Admission& admission, uint32_t group,
+                                   v1::UploadJobPartResponse& response) {
+  store::ObjectStore& stores = call.backend.GetStores();
+  for (store::ListRequest page{.prefix = admission.input_prefix};;) {
+    KL_CO_ASSIGN_OR_RETURN(const std::vector<store::Object> objects,
+                           co_await stores.List(group, page));
+    for (const store::Object& object : objects) {
+      const std::string_view suffix =
+          std::string_view(object.reference.name()).substr(page.prefix.size());
+      uint32_t part_index = 0;
+      std::from_chars(suffix.begin(), suffix.end(), part_index);
+      if (response.stored_parts().contains(part_index)) continue;
+      KL_CO_ASSIGN_OR_RETURN(v1::ObjectReference part,
+                             co_await stores.Stat(group, object.reference.name()));
+      (*response.mutable_stored_parts())[part_index] = SignUploadToken(
+          call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name), std::move(part));
+    }
+    if (objects.size() < page.limit) co_return absl::OkStatus();
+    page.start_after = objects.back().reference.name();
+  }
+}
+
+// The client uploads again whatever a failed or slow group leaves out.
+Task<absl::Status> AddStoredParts(Call& call, const Admission& admission,
+                                  v1::UploadJobPartResponse& response) {
+  KL_CO_RETURN_IF_ERROR(call.ChargeBytes(kPartListingBytes));
+  Runtime& runtime = call.backend.GetRuntime();
+  std::vector<Task<absl::Status>> listings;
+  for (const uint32_t group : call.backend.GetStores().GetGroupIndexes()) {
+    listings.push_back(WithTimeout(runtime, kPartListingTimeout,
+                                   ListStoredParts(call, admission, group, response)));
+  }
+  co_await WhenAll(runtime, std::move(listings));
+  co_return absl::OkStatus();
+}
+
 template <typename Request>
 Buffer TakePayload(Request& request) {
   return Buffer(std::move(*request.mutable_payload()));
@@ -210,6 +253,8 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
         co_await StorePart(call, std::move(admission), request.header(), TakePayload(request)));
     *response.mutable_upload_token() = SignUploadToken(
         call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name), std::move(input));
+  } else if (request.list_stored_parts()) {
+    KL_CO_RETURN_IF_ERROR(co_await AddStoredParts(call, admission, response));
   }
   co_return response;
 }

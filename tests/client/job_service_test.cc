@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
+#include <stop_token>
 
 #include "tests/client/test_support.h"
 #include "tests/support/await.h"
@@ -107,6 +109,26 @@ class ScriptedGateway final : public v1::Gateway::Service {
     }
     for (int index = 0; index < 3; ++index) job.add_results();
     response->set_result("0");
+    return grpc::Status::OK;
+  }
+
+  // Serves one call at a time.
+  grpc::Status StreamJobs(
+      grpc::ServerContext* context,
+      grpc::ServerReaderWriter<v1::StreamJobsResponse, v1::StreamJobsRequest>* stream) override {
+    for (v1::StreamJobsRequest message; stream->Read(&message);) {
+      for (const v1::StreamedRequest& request : message.requests()) {
+        if (!request.has_submit_job() && !request.has_get_job()) continue;
+        v1::StreamJobsResponse reply;
+        v1::StreamedResponse& response = *reply.add_responses();
+        response.set_call_id(request.call_id());
+        *response.mutable_error() = ToErrorProto(FromGrpcStatus(
+            request.has_submit_job()
+                ? SubmitJob(context, &request.submit_job(), response.mutable_submit_job())
+                : GetJob(context, &request.get_job(), response.mutable_get_job())));
+        stream->Write(reply);
+      }
+    }
     return grpc::Status::OK;
   }
 
@@ -240,6 +262,34 @@ TEST_F(JobServiceTest, ADeadlineEndsACallAndItsRetries) {
   }
 }
 
+TEST_F(JobServiceTest, ADeadlineEndsAStreamedCall) {
+  backend_.pause_on_submission = true;
+  JobService& jobs = Connect({first_.GetAddress()}, {.unavailable_timeout = 1h});
+  const ScopedDeadline deadline(Deadline::clock::now() + 200ms);
+  EXPECT_THAT(RunAsync(jobs, batch_), FailsWith(ErrorCode::kDeadlineExceeded, "timeout"));
+}
+
+TEST_F(JobServiceTest, AStopRequestEndsUnaryAndStreamedCalls) {
+  backend_.pause_on_submission = true;
+  JobService& jobs = Connect({first_.GetAddress()}, {.unavailable_timeout = 1h});
+  const std::stop_source stop_source;
+  const auto start_call = [&](auto call) {
+    return std::async(std::launch::async, [&stop_source, call] {
+      const ScopedCallContext context({.stop_token = stop_source.get_token()});
+      return call().status();
+    });
+  };
+  auto unary = start_call([&] { return jobs.Submit(batch_); });
+  auto streamed = start_call([&] { return RunAsync(jobs, batch_); });
+  {
+    std::unique_lock lock(backend_.mutex);
+    backend_.submitted.wait(lock, [this] { return backend_.submitted_job_ids.size() >= 2; });
+  }
+  stop_source.request_stop();
+  EXPECT_THAT(unary.get(), FailsWith(ErrorCode::kCancelled, "the call was cancelled"));
+  EXPECT_THAT(streamed.get(), FailsWith(ErrorCode::kCancelled, "the call was cancelled"));
+}
+
 TEST_F(JobServiceTest, ReplacesAConnectionThatAFirewallHasDropped) {
   test::TcpRelay firewall(first_.GetAddress());
   JobService& jobs = Connect({firewall.GetAddress()}, {.unavailable_timeout = 1ms});
@@ -247,6 +297,31 @@ TEST_F(JobServiceTest, ReplacesAConnectionThatAFirewallHasDropped) {
   firewall.DropConnections();
   EXPECT_THAT(jobs.Submit(batch_), IsOk());
   EXPECT_THAT(backend_.submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+TEST_F(JobServiceTest, ReplacesAStreamThatAFirewallHasDropped) {
+  test::TcpRelay firewall(first_.GetAddress());
+  JobService& jobs = Connect({firewall.GetAddress()}, {.unavailable_timeout = 1ms});
+  ASSERT_THAT(RunAsync(jobs, batch_), IsOk());
+  firewall.DropConnections();
+  EXPECT_THAT(RunAsync(jobs, batch_), IsOk());
+}
+
+TEST_F(JobServiceTest, GivesFewCallsToASlowGateway) {
+  GatewayConnections connections(authority_.IssueContext(Role::kTenant, "tenant"),
+                                 {{first_.GetAddress()}, {second_.GetAddress()}});
+  // The calls of gateway 0 never finish.
+  std::vector<GatewayConnections::Attempt> slow_attempts;
+  for (int index = 0; index < 1000; ++index) {
+    const auto attempt = connections.BeginAttempt(100, /*is_streamed=*/true).value();
+    if (attempt.gateway_index == 0) {
+      slow_attempts.push_back(attempt);
+    } else {
+      connections.EndAttempt(attempt, false);
+    }
+  }
+  EXPECT_LE(slow_attempts.size(), 32);
+  for (const auto& attempt : slow_attempts) connections.EndAttempt(attempt, false);
 }
 
 TEST_F(JobServiceTest, SendsAPayloadOnceOverASlowLink) {

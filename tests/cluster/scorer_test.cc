@@ -17,8 +17,8 @@ namespace keylease::test {
 namespace {
 
 using client::ScoredRecord;
-using client::ScoreOptions;
 using client::Scorer;
+using client::StepOptions;
 using PendingScore = std::future<absl::StatusOr<ScoredRecord>>;
 using CipherResult = absl::StatusOr<std::shared_ptr<const client::SlotCipher>>;
 
@@ -53,7 +53,7 @@ void ExpectOutputs(const absl::StatusOr<ScoredRecord>& scored, int index) {
 class ScorerTest : public testing::Test {
  protected:
   // Returns once the call has joined a job.
-  PendingScore StartCall(int index, const ScoreOptions& options = {}) {
+  PendingScore StartCall(int index, const StepOptions& options = {}) {
     const size_t call_count = scorer_->GetCallCount();
     PendingScore call = std::async(
         std::launch::async, [=, this] { return scorer_->Score(MakeRecord(index), options); });
@@ -82,7 +82,7 @@ class ScorerTest : public testing::Test {
   }
 
   // The call is interrupted once `is_interrupted` is true.
-  static ScoreOptions MakeInterruptible(const std::atomic<bool>& is_interrupted) {
+  static StepOptions MakeInterruptible(const std::atomic<bool>& is_interrupted) {
     return {.progress = [&is_interrupted](const client::Progress& /*progress*/) {
       return is_interrupted ? MakeError(ErrorCode::kCancelled, "interrupted") : absl::OkStatus();
     }};
@@ -189,7 +189,7 @@ TEST_F(ScorerTest, AnotherCallerRepeatsAnInterruptedEncryptionOrDecryption) {
   FillActiveJobs();
   // The steps are: encryption fails, encryption, decryption fails, decryption.
   std::atomic<int> step_count = 0;
-  const ScoreOptions options{.open_cipher = [&](const client::BoundPlan& /*plan*/) -> CipherResult {
+  const StepOptions options{.open_cipher = [&](const client::BoundPlan& /*plan*/) -> CipherResult {
     if (step_count++ % 2 == 0) return MakeError(ErrorCode::kCancelled, "interrupted");
     return nullptr;
   }};

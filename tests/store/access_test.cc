@@ -25,7 +25,7 @@ std::string ListAllowedOperations(Role role, const std::string& prefix) {
 TEST(AccessPolicyTest, AllowsEachRoleOnlyWhatItsJobNeeds) {
   // The prefix, and the operations of gateways, workers and coordinators.
   const std::vector<std::array<std::string, 4>> cases = {
-      {GetInputPrefix("tenant", "1", "job"), "w", "r", "ld"},
+      {GetInputPrefix("tenant", "1", "job"), "wl", "r", "ld"},
       {GetResultPrefix("tenant", "job"), "rl", "w", "ld"},
       {GetKeyName("results", "secret", ""), "wl", "r", "ld"},
       {GetManifestName("tenant", "secret", ""), "wrl", "rl", "rld"},

@@ -45,13 +45,22 @@ absl::Status CheckCircuitExists(const v1::TenantRecord& tenant, const std::strin
                    fmt::format("circuit {} of tenant {} has been deleted", name, tenant.name()));
 }
 
+bool IsSameEncryption(const v1::JobHeader& known, const v1::JobHeader& submitted) {
+  return IsSameGeneration(known.identity(), submitted.identity()) &&
+         known.plan_digest() == submitted.plan_digest() &&
+         known.record_count() == submitted.record_count() &&
+         known.label_commitment() == submitted.label_commitment();
+}
+
+// A request with an idempotency key stays the same when it is encrypted under other keys.
 absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {
-  if (IsSameGeneration(known.identity(), submitted.identity()) &&
-      known.plan_digest() == submitted.plan_digest() &&
-      known.record_count() == submitted.record_count() &&
-      known.label_commitment() == submitted.label_commitment()) {
-    return absl::OkStatus();
+  if (known.request_hmac() != submitted.request_hmac()) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     fmt::format("the idempotency key of job {} belongs to other records, other "
+                                 "row labels or another circuit version; use a new key",
+                                 submitted.job_id()));
   }
+  if (!known.request_hmac().empty() || IsSameEncryption(known, submitted)) return absl::OkStatus();
   return MakeError(
       ErrorCode::kAlreadyExists,
       fmt::format("job identifier {} belongs to a batch with another generation, plan, "
@@ -206,6 +215,12 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
   const v1::JobHeader& header = request.admit_job();
   KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
   KL_RETURN_IF_ERROR(CheckSameJob(admission.job->header(), header));
+  if (!IsSameEncryption(admission.job->header(), header)) {
+    EndAdmission(tenant.name(), entry);
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("job {} was encrypted again, so its earlier admission has ended",
+                                 header.job_id()));
+  }
   KL_RETURN_IF_ERROR(CheckJobSize(tenant, header, request.payload_bytes()));
   // A client that starts again will upload every part once more.
   const uint64_t old_charge = std::max(admission.reserved_bytes, admission.uploaded_bytes);

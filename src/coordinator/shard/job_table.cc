@@ -87,8 +87,9 @@ absl::Status JobTable::CheckRecentJobLimit(const std::string& tenant) {
 }
 
 bool JobTable::MayBeArchived(const Tenant& tenant, const std::string& job_id) const {
-  return job_id <= tenant.greatest_archived_id || (tenant.watermark.least_future_id() <= job_id &&
-                                                   job_id <= tenant.watermark.greatest_future_id());
+  return IsKeyedJobId(job_id) || job_id <= tenant.greatest_archived_id ||
+         (tenant.watermark.least_future_id() <= job_id &&
+          job_id <= tenant.watermark.greatest_future_id());
 }
 
 Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,

@@ -1,9 +1,6 @@
 #include "gateway/grpc/gateway_service.h"
 
-#include <fmt/format.h>
-#include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/impl/codegen/server_callback_handlers.h>
-#include <grpcpp/support/proto_buffer_reader.h>
 
 #include <list>
 
@@ -11,7 +8,9 @@
 #include "gateway/access.h"
 #include "gateway/audit_handlers.h"
 #include "gateway/circuit_handlers.h"
+#include "gateway/grpc/job_stream.h"
 #include "gateway/grpc/raw_call.h"
+#include "gateway/grpc/request_parser.h"
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
@@ -22,15 +21,12 @@ namespace keylease::gateway {
 namespace {
 
 using Message = google::protobuf::Message;
-using Codec = grpc::SerializationTraits<Message>;
 using SerializedResponse = absl::StatusOr<grpc::ByteBuffer>;
 
 // Charged besides the request, which also bounds the number of open calls. A call about circuits or
 // keys may hold a tenant's record, its manifest and the listing of its keys.
 constexpr uint64_t kDefinitionCallBytes = 8 << 20;
 constexpr uint64_t kJobCallBytes = 32 << 10;
-// The request with the most fields has 2,048 upload tokens of 6 fields each.
-constexpr int64_t kMaxRequestFieldCount = 16'384;
 // As long as one attempt of the client library.
 constexpr std::chrono::seconds kDefaultTransferTimeout{600};
 
@@ -41,15 +37,6 @@ void CountCall(const absl::Status& status) {
   GetCounter("gateway_errors_total", "Failed tenant calls",
              {{"code", std::string(GetErrorCodeName(GetErrorCode(status)))}})
       .Increment();
-}
-
-// Returns an upper bound of the memory that `buffer` takes once it is parsed.
-absl::StatusOr<uint64_t> GetParsedSize(const google::protobuf::Descriptor& type,
-                                       grpc::ByteBuffer& buffer) {
-  grpc::ProtoBufferReader reader(&buffer);
-  google::protobuf::io::CodedInputStream input(&reader);
-  KL_ASSIGN_OR_RETURN(const int64_t field_count, CountFields(type, input, kMaxRequestFieldCount));
-  return buffer.Length() + field_count * kParsedFieldBytes;
 }
 
 // `charged_bytes` is the charge for the largest request of the call so far.
@@ -65,9 +52,7 @@ Task<absl::StatusOr<std::optional<Request>>> ReadRequest(RawCall& raw_call, Call
   }
   const auto parse = [buffer,
                       charges = call.GetCharges()]() -> absl::StatusOr<std::optional<Request>> {
-    if (Request request; Codec::Deserialize(buffer.get(), &request).ok()) return request;
-    return MakeError(ErrorCode::kInvalidArgument,
-                     fmt::format("the {} is malformed", Request::descriptor()->name()));
+    return ParseRequest<Request>(*buffer);
   };
   co_return co_await ProcessBytes(call.backend.GetRuntime(), byte_count, parse);
 }
@@ -115,6 +100,7 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod("CancelJob", CancelJob, kJobCallBytes);
     AddTenantMethod("DeleteJobs", DeleteJobs, kJobCallBytes);
     AddTenantMethod("ListJobs", ListJobs, kJobCallBytes);
+    AddRawMethod("StreamJobs", std::bind_front(ServeJobStream, std::cref(streamed_methods_)));
   }
 
  private:
@@ -132,13 +118,34 @@ class GatewayService final : public grpc::Service {
     co_return SerializeResponse(v1::PingResponse(), {});
   }
 
+  static absl::Status AdmitCall(Call& call, uint64_t call_bytes, HeaderCheck check) {
+    KL_RETURN_IF_ERROR(call.backend.GetLimits().AdmitCall(call.caller));
+    KL_RETURN_IF_ERROR(call.ChargeBytes(call_bytes));
+    return check == nullptr ? absl::OkStatus() : check(call);
+  }
+
+  template <typename Request, typename Response>
+  static Task<SerializedResponse> RunStreamedHandler(Handler<Request, Response> handle,
+                                                     MethodAccess access, uint64_t call_bytes,
+                                                     HeaderCheck check, Call& call,
+                                                     Message& request) {
+    absl::StatusOr<Response> response;
+    absl::Status status = CheckAccess(access, call.caller).status();
+    if (status.ok()) status = AdmitCall(call, call_bytes + request.SpaceUsedLong(), check);
+    if (status.ok()) {
+      response = co_await handle(call, std::move(static_cast<Request&>(request)));
+      status = response.status();
+    }
+    CountCall(status);
+    KL_CO_RETURN_IF_ERROR(status);
+    co_return SerializeResponse(*response, call.attachment);
+  }
+
   template <typename Request, typename Response, typename... Reader>
   static Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
                                              uint64_t call_bytes, HeaderCheck check,
                                              RawCall& raw_call, Call& call) {
-    KL_CO_RETURN_IF_ERROR(call.backend.GetLimits().AdmitCall(call.caller));
-    KL_CO_RETURN_IF_ERROR(call.ChargeBytes(call_bytes));
-    if (check != nullptr) KL_CO_RETURN_IF_ERROR(check(call));
+    KL_CO_RETURN_IF_ERROR(AdmitCall(call, call_bytes, check));
     uint64_t request_bytes = 0;
     const auto read_request = [&] { return ReadRequest<Request>(raw_call, call, request_bytes); };
     KL_CO_ASSIGN_OR_RETURN(std::optional<Request> request, co_await read_request());
@@ -155,6 +162,10 @@ class GatewayService final : public grpc::Service {
                        uint64_t call_bytes, HeaderCheck check = nullptr) {
     AddRawMethod(
         name, std::bind_front(RunHandler<Request, Response, Reader...>, handle, call_bytes, check));
+    if constexpr (sizeof...(Reader) == 0) {
+      streamed_methods_[Request::descriptor()] = std::bind_front(
+          RunStreamedHandler<Request, Response>, handle, GetMethodAccess(name), call_bytes, check);
+    }
   }
 
   static Task<SerializedResponse> FailOnCancellation(RawCall& raw_call) {
@@ -203,6 +214,8 @@ class GatewayService final : public grpc::Service {
   const Duration transfer_timeout_;
   // By path. gRPC keeps pointers to these.
   std::list<std::pair<std::string, Method>> methods_;
+  // StreamedRequest names those that a client can use.
+  StreamedMethods streamed_methods_;
   TaskGroup calls_;
 };
 

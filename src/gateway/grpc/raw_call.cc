@@ -6,6 +6,13 @@
 #include "runtime/sent_bytes.h"
 
 namespace keylease::gateway {
+namespace {
+
+absl::Status MakeCancellationError() {
+  return MakeError(ErrorCode::kCancelled, "the client cancelled the call");
+}
+
+}  // namespace
 
 std::shared_ptr<RawCall> RawCall::Create(Runtime& runtime, grpc::CallbackServerContext& context,
                                          Duration transfer_timeout) {
@@ -32,9 +39,33 @@ Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> RawCall::ReadMessage() {
   co_return message;
 }
 
+Task<absl::Status> RawCall::WriteMessage(grpc::ByteBuffer message) {
+  Future<absl::StatusOr<bool>> written(runtime_);
+  write_finished_ = written.GetPromise();
+  response_.Swap(&message);
+  GetSentBytesCounter().Increment(static_cast<double>(response_.Length()));
+  co_await ProcessBytes(runtime_, response_.Length(), [self = shared_from_this()] {
+    const absl::MutexLock lock(&self->write_mutex_);
+    if (!self->is_finished_) self->StartWrite(&self->response_);
+  });
+  KL_CO_ASSIGN_OR_RETURN(const bool is_written, co_await WaitForClient(std::move(written)));
+  response_.Clear();
+  co_return is_written ? absl::OkStatus() : MakeCancellationError();
+}
+
+void RawCall::OnWriteDone(bool ok) {
+  if (const auto promise = std::exchange(write_finished_, std::nullopt)) promise->SetValue(ok);
+}
+
+absl::Status RawCall::CheckCertificate() {
+  const absl::MutexLock lock(&mutex_);
+  if (context_ == nullptr) return MakeCancellationError();
+  return Authorize(*context_, {Role::kTenant}).status();
+}
+
 Task<absl::Status> RawCall::WaitForCancellation() {
   co_await AwaitFuture(std::move(cancelled_));
-  co_return MakeError(ErrorCode::kCancelled, "the client cancelled the call");
+  co_return MakeCancellationError();
 }
 
 Task<void> RawCall::Respond(absl::StatusOr<grpc::ByteBuffer> response) {
@@ -46,6 +77,8 @@ Task<void> RawCall::Respond(absl::StatusOr<grpc::ByteBuffer> response) {
       self->StartWriteAndFinish(&self->response_, {}, grpc::Status::OK);
     });
   } else {
+    const absl::MutexLock lock(&write_mutex_);
+    is_finished_ = true;
     Finish(ToGrpcStatus(response.status()));
   }
   co_await IgnoreResult(WaitForClient(std::move(released_)));

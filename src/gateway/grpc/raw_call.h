@@ -27,6 +27,11 @@ class RawCall final : public RawReactor, public std::enable_shared_from_this<Raw
 
   // Returns null at the end of the request stream. After a cancellation, only Respond may follow.
   Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> ReadMessage();
+  // Sends a message ahead of the response, one at a time. After a cancellation or an error, only
+  // Respond with an error may follow.
+  Task<absl::Status> WriteMessage(grpc::ByteBuffer message);
+  // Fails with PERMISSION_DENIED if the caller's certificate has expired during the call.
+  absl::Status CheckCertificate() ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns CANCELLED once the client has cancelled the call or disconnected.
   Task<absl::Status> WaitForCancellation();
   // Ends the call, and finishes once gRPC has released the response. Must be awaited exactly once.
@@ -37,6 +42,7 @@ class RawCall final : public RawReactor, public std::enable_shared_from_this<Raw
   Task<absl::StatusOr<bool>> WaitForClient(Future<absl::StatusOr<bool>> transfer)
       ABSL_LOCKS_EXCLUDED(mutex_);
   void OnReadDone(bool ok) override { std::exchange(read_finished_, std::nullopt)->SetValue(ok); }
+  void OnWriteDone(bool ok) override;
   void OnCancel() override { cancelled_promise_.SetValue(); }
   void OnDone() override ABSL_LOCKS_EXCLUDED(mutex_);
 
@@ -46,10 +52,15 @@ class RawCall final : public RawReactor, public std::enable_shared_from_this<Raw
   grpc::ByteBuffer request_;
   grpc::ByteBuffer response_;
   std::optional<Promise<absl::StatusOr<bool>>> read_finished_;
+  std::optional<Promise<absl::StatusOr<bool>>> write_finished_;
   Future<> cancelled_;
   const Promise<> cancelled_promise_ = cancelled_.GetPromise();
   Future<absl::StatusOr<bool>> released_;
   const Promise<absl::StatusOr<bool>> released_promise_ = released_.GetPromise();
+
+  // Keeps a write on another thread from starting during or after the end of the call.
+  absl::Mutex write_mutex_;
+  bool is_finished_ ABSL_GUARDED_BY(write_mutex_) = false;
 
   absl::Mutex mutex_;
   // Null once the call was cancelled here or released by gRPC.

@@ -37,7 +37,7 @@ Permissions GetPermissions(Role role) {
   switch (role) {
     case Role::kGateway:
       return {.readable = kDefinitions | MakeKindSet(kResult),
-              .listable = kDefinitions | MakeKindSet(kResult, kKey),
+              .listable = kDefinitions | MakeKindSet(kInput, kResult, kKey),
               .writable = kDefinitions | MakeKindSet(kInput, kKey)};
     case Role::kWorker:
       return {.readable = MakeKindSet(kInput, kKey, kPlan, kManifest),

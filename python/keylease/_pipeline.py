@@ -1,0 +1,67 @@
+"""What the two forms of `run_many` share: copies of the batches, their keys and their window."""
+
+import asyncio
+import copy
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, Generic, TypeAlias, TypeVar
+
+from keylease._core import Plan
+from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
+from keylease.errors import InvalidArgumentError
+
+# A text, to which each batch appends "/" and its index, or a function of the batch.
+BatchKeys: TypeAlias = str | Callable[[Any], str] | None
+
+# Records are kept until their result is read, because a new generation needs them again.
+_MAX_WINDOW_BYTES = 128 << 20
+_MIN_WINDOW_SIZE = 2
+
+_Pending = TypeVar("_Pending", bound=Future[Any] | asyncio.Task[Any])
+
+
+class Pipeline(Generic[_Pending]):
+    """The batches in flight, oldest first, each represented by a pending result."""
+
+    def __init__(
+        self, plan: Plan, max_in_flight: int, on_invalid: OnInvalid, keys: BatchKeys
+    ) -> None:
+        if max_in_flight < 1:
+            raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
+        self._layouts = plan.inputs
+        self._max_in_flight = max_in_flight
+        self._on_invalid = on_invalid
+        self._keys = keys
+        self._batch_count = 0
+        self._window: deque[tuple[_Pending, int]] = deque()
+        self._byte_count = 0
+
+    def __len__(self) -> int:
+        return len(self._window)
+
+    def prepare_batch(self, inputs: Inputs) -> tuple[ConvertedInputs, str | None]:
+        """Return a copy of the batch, whose arrays may be reused, and its idempotency key."""
+        records = copy.deepcopy(convert_inputs(inputs, self._layouts, self._on_invalid))
+        if callable(self._keys):
+            return records, self._keys(inputs)
+        return records, None if self._keys is None else f"{self._keys}/{self._batch_count}"
+
+    def append(self, pending: _Pending, records: ConvertedInputs) -> None:
+        byte_count = sum(matrix.nbytes for matrix in records.matrices.values())
+        self._window.append((pending, byte_count))
+        self._byte_count += byte_count
+        self._batch_count += 1
+
+    def has_due_result(self) -> bool:
+        """Return whether the oldest result is ready, or must be awaited before the next batch."""
+        return (
+            len(self) >= self._max_in_flight
+            or (len(self) >= _MIN_WINDOW_SIZE and self._byte_count >= _MAX_WINDOW_BYTES)
+            or (len(self) > 0 and self._window[0][0].done())
+        )
+
+    def pop_oldest(self) -> _Pending:
+        pending, byte_count = self._window.popleft()
+        self._byte_count -= byte_count
+        return pending

@@ -1,0 +1,89 @@
+"""A handle for an accepted job."""
+
+from collections.abc import Iterable
+from datetime import timedelta
+from typing import TYPE_CHECKING
+
+from keylease import _core
+from keylease._core import JobStatus
+from keylease._deadline import limit_time
+from keylease._row_labels import convert_index, encode_index
+from keylease._tables import RowIndex
+from keylease.errors import KeyleaseError
+from keylease.result import Result
+
+if TYPE_CHECKING:
+    from keylease.client import Client
+
+
+class Job:
+    """An accepted job. It continues if this object or its process ends."""
+
+    def __init__(
+        self,
+        client: "Client",
+        job_id: str,
+        row_index: "RowIndex | None" = None,
+        skipped: dict[int, str] | None = None,
+    ) -> None:
+        self._client = client
+        self._skipped = skipped or {}
+        self._row_index = row_index
+        self.job_id = job_id
+
+    def get_result(
+        self, timeout: float | None = None, *, index: Iterable[object] | None = None
+    ) -> Result:
+        """Wait for up to `timeout` seconds, and return the decrypted and verified result.
+
+        `index` supplies the row labels where the home directory lacks them. It is refused unless
+        it equals the index of the encrypted records.
+        """
+        callbacks = self._client._make_callbacks()
+        # A timeout of zero asks for a finished result, whose download then has no limit.
+        with limit_time(timeout or None):
+            encrypted_result = self._client._connection.wait(
+                self.job_id,
+                None if timeout is None else timedelta(seconds=timeout),
+                callbacks,
+            )
+            return self._decrypt(encrypted_result, index, callbacks)
+
+    def get_status(self, *, timeout: float | None = None) -> JobStatus:
+        """Return the job's current state."""
+        with limit_time(timeout):
+            return self._client._connection.get_job_status(self.job_id)
+
+    def cancel(self, *, timeout: float | None = None) -> JobStatus:
+        """Cancel the job, and return its outcome: the earlier one if it had finished."""
+        with limit_time(timeout):
+            return self._client._connection.cancel_job(self.job_id)
+
+    def delete(self, *, timeout: float | None = None) -> None:
+        """Delete the job and its result."""
+        with limit_time(timeout):
+            self._client.delete_jobs([self.job_id])
+
+    def __repr__(self) -> str:
+        return f"<keylease.Job {self.job_id}>"
+
+    def _decrypt(
+        self,
+        encrypted_result: _core.EncryptedResult,
+        index: Iterable[object] | None,
+        callbacks: _core.Callbacks,
+    ) -> Result:
+        row_index, skipped = self._row_index, self._skipped
+        if index is not None:
+            row_index = convert_index(index)
+            skipped = skipped or self._find_saved_skip_reasons(encrypted_result)
+            labels = _core.RowLabels(encode_index(row_index), skipped)
+            self._client._connection.check_labels(encrypted_result, labels)
+        return self._client._decrypt(encrypted_result, row_index, skipped, callbacks)
+
+    def _find_saved_skip_reasons(self, encrypted_result: _core.EncryptedResult) -> dict[int, str]:
+        try:
+            saved = self._client._connection.find_labels(encrypted_result)
+        except KeyleaseError:
+            return {}
+        return {} if saved is None else saved.skip_reasons

@@ -1,0 +1,98 @@
+#include "client/idempotency.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "base/digest.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "client/home_seed.h"
+#include "client/little_endian.h"
+#include "client/preprocessing.h"
+
+namespace keylease::client {
+namespace {
+
+// These separate the uses of the home's seed.
+constexpr std::string_view kJobIdContext = "keylease idempotent job 1";
+constexpr std::string_view kRequestContext = "keylease idempotent request 1";
+constexpr uint32_t kMaxAttemptCount = 1000;
+
+absl::StatusOr<std::string> HashRecords(RecordSource& source, size_t column_count) {
+  KL_RETURN_IF_ERROR(source.Rewind(column_count));
+  Hasher hasher;
+  std::vector<double> values(column_count);
+  while (true) {
+    KL_ASSIGN_OR_RETURN(const bool has_record, source.ReadRecord(values));
+    if (!has_record) return hasher.Finish();
+    hasher.Update({reinterpret_cast<const char*>(values.data()), column_count * sizeof(double)});
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<IdempotentRequest> IdempotentRequest::Create(
+    const std::filesystem::path& home_directory, std::string_view key, const v1::Plan& plan,
+    const InputSources& sources, const RowLabels* labels) {
+  if (key.empty() || key.size() > kMaxIdempotencyKeyBytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("the idempotency key has {} bytes, expected 1 to {}", key.size(),
+                                 kMaxIdempotencyKeyBytes));
+  }
+  const absl::StatusOr<SecretSeed> seed = LoadHomeSeed(home_directory);
+  KL_RETURN_IF_ERROR(AddContext(seed.status(), "an idempotency key needs home.seed"));
+  Hasher hasher;
+  hasher.Update(plan.circuit_digest());
+  for (const v1::PlanInput& input : plan.inputs()) {
+    KL_ASSIGN_OR_RETURN(const std::string digest,
+                        HashRecords(*sources.at(input.name()), GetRecordColumnCount(input)));
+    hasher.Update(digest);
+  }
+  if (labels != nullptr) hasher.Update(ComputeLabelBinding(*seed, *labels).hmac());
+  return IdempotentRequest(key, *seed, hasher.Finish());
+}
+
+// The HMAC covers the key too, so two requests with equal records cannot be linked.
+IdempotentRequest::IdempotentRequest(std::string_view key, const SecretSeed& seed,
+                                     std::string_view request_digest)
+    : key_(key),
+      seed_(seed),
+      hmac_(seed.ComputeHmac(std::string(kRequestContext).append(request_digest).append(key))) {}
+
+std::string IdempotentRequest::DeriveJobId(uint32_t attempt_index) const {
+  std::string message(kJobIdContext);
+  AppendField(message, attempt_index);
+  message += key_;
+  return (std::string(kKeyedJobIdPrefix) + EncodeHex(seed_.ComputeHmac(message)))
+      .substr(0, kJobIdSize);
+}
+
+absl::StatusOr<IdempotentRequest::Job> IdempotentRequest::FindJob(const JobService& jobs) const {
+  const std::string description = "idempotency key " + QuoteText(key_);
+  for (uint32_t attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    const std::string job_id = DeriveJobId(attempt_index);
+    absl::StatusOr<v1::JobRecord> job = jobs.GetStatus(job_id);
+    if (HasErrorCode(job.status(), ErrorCode::kNotFound)) return Job{job_id};
+    if (HasErrorCode(job.status(), ErrorCode::kDeleted)) {
+      return MakeError(ErrorCode::kDeleted,
+                       fmt::format("job {} of {} was deleted; use a new key to run it again",
+                                   job_id, description));
+    }
+    KL_RETURN_IF_ERROR(job.status());
+    if (job->header().request_hmac() != hmac_) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       fmt::format("{} belongs to job {}, which has other records, other row "
+                                   "labels or another circuit version; use a new key",
+                                   description, job_id));
+    }
+    if (job->state() != v1::JOB_STATE_FAILED && job->state() != v1::JOB_STATE_CANCELLED) {
+      return Job{job_id, *std::move(job)};
+    }
+  }
+  return MakeError(ErrorCode::kAttemptsExhausted,
+                   fmt::format("{} jobs of {} have failed or were cancelled; use a new key",
+                               kMaxAttemptCount, description));
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,55 @@
+// Idempotency keys, which match a job to the request that it serves.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/job_service.h"
+#include "client/records.h"
+#include "client/row_labels.h"
+#include "client/secret_seed.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::client {
+
+inline constexpr size_t kMaxIdempotencyKeyBytes = 1024;
+
+// A key determines a sequence of job identifiers, and its job is the first of them that has neither
+// failed nor been cancelled. The service accepts an identifier only once, so at most one job per
+// key succeeds, on any host and under any generation. The identifiers and the request's HMAC are
+// keyed by the home's seed, so the service can test no guess of a key or a record.
+class IdempotentRequest {
+ public:
+  struct Job {
+    std::string job_id;
+    // Set if the service has accepted the job.
+    std::optional<v1::JobRecord> record;
+  };
+
+  // Reads `sources`, which must hold all inputs of `plan`, once. `labels` may be null.
+  static absl::StatusOr<IdempotentRequest> Create(const std::filesystem::path& home_directory,
+                                                  std::string_view key, const v1::Plan& plan,
+                                                  const InputSources& sources,
+                                                  const RowLabels* labels);
+
+  // For JobHeader.request_hmac.
+  const std::string& GetHmac() const { return hmac_; }
+
+  // Fails with ALREADY_EXISTS if the key was used for another request, and with DELETED if its job
+  // was deleted.
+  absl::StatusOr<Job> FindJob(const JobService& jobs) const;
+
+ private:
+  IdempotentRequest(std::string_view key, const SecretSeed& seed, std::string_view request_digest);
+
+  std::string DeriveJobId(uint32_t attempt_index) const;
+
+  std::string key_;
+  SecretSeed seed_;
+  std::string hmac_;
+};
+
+}  // namespace keylease::client

@@ -46,7 +46,7 @@ class ClusterHistory {
  public:
   explicit ClusterHistory(uint64_t seed)
       : shard_count_(1 + seed % 3),
-        cluster_(seed, shard_count_, key_budget_bytes_),
+        cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}),
         openssl_(seed) {
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
     if (!FinishTasks("the set-up")) return;
@@ -95,7 +95,11 @@ class ClusterHistory {
     while (true) {
       const auto cell =
           co_await cluster_.CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
-      if (cell.ok() && cell->recent_job_count() == 0) co_return;
+      if (cell.ok() && cell->recent_job_count() == 0) {
+        report_.has_used_spare = cell->cell().store_groups(0).epoch() > 0;
+        for (const SimulatedTenant& tenant : tenants_) tenant.CheckRecord(*cell);
+        co_return;
+      }
       co_await cluster_.GetClientRuntime().Sleep(milliseconds(500));
     }
   }
@@ -151,6 +155,7 @@ TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
     ASSERT_EQ(InitializeLogging("simulation", level), absl::OkStatus());
   }
   HistoryReport total;
+  size_t spare_count = 0;
   uint64_t event_count = 0;
   uint64_t digest = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
@@ -161,14 +166,16 @@ TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
     total.failed_job_count += report.failed_job_count;
     total.generation_count += report.generation_count;
     total.move_count += report.move_count;
+    spare_count += report.has_used_spare ? 1 : 0;
     event_count += history.GetEventCount();
     digest ^= history.GetTraceDigest();
   }
   fmt::print(
-      "{} histories: {} verified and {} failed or cancelled jobs, {} generations, {} moves, "
+      "{} histories: {} verified and {} failed or cancelled jobs, {} generations, {} moves, {} "
+      "with a spare store in use, "
       "{} events, digest {:x}\n",
       seed_count, total.verified_job_count, total.failed_job_count, total.generation_count,
-      total.move_count, event_count, digest);
+      total.move_count, spare_count, event_count, digest);
   // A cluster that failed every job would break no promise.
   EXPECT_GT(total.verified_job_count, total.failed_job_count);
 }

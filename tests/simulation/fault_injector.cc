@@ -38,6 +38,8 @@ void FaultInjector::InjectFault() {
       [&] { cluster_.GetEtcd().SetReachable(name, false); },
       [&] { cluster_.GetEtcd().SetFaultPercent(Draw(30)); },
       [&] { stores.GetDisk(Draw(store::kReplicaCount)).FailWritesAfter(Draw(10)); },
+      [&] { cluster_.GetEtcd().DamageMember(Draw(metadata::kMemberCount)); },
+      [&] { simulator_.FailNextAccept(name); },
       [&] { stores.GetDisk(bad_slot_).FlipRandomBit(".segment"); },
       [&] { RestartStoreOnDisk(Draw(2) == 0 ? nullptr : old_disk_->Clone()); }};
   faults[Draw(std::size(faults))]();

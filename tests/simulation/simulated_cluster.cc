@@ -13,13 +13,13 @@ constexpr uint64_t kWorkspaceBudgetBytes = uint64_t{256} << 20;
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(uint64_t seed, uint32_t shard_count, uint64_t key_budget_bytes)
-    : key_budget_bytes_(key_budget_bytes), simulator_(seed) {
-  AddNodes(Role::kStore, store::kReplicaCount);
-  for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
-    nodes_[slot].set_address(stores_.GetDescription().addresses(static_cast<int>(slot)));
-  }
-  AddNodes(Role::kCoordinator, 2 * shard_count);
+SimulatedCluster::SimulatedCluster(uint64_t seed, const Options& options)
+    : key_budget_bytes_(options.key_budget_bytes),
+      simulator_(seed),
+      stores_(simulator_, 0, {}, options.spare_store_count) {
+  for (size_t index = 0; index < stores_.GetStoreCount(); ++index)
+    nodes_.push_back(stores_.GetNode(index));
+  AddNodes(Role::kCoordinator, 2 * options.shard_count);
   AddNodes(Role::kGateway, 2);
   AddNodes(Role::kWorker, 3);
   for (const v1::NodeDescription& node : nodes_) StartNode(node);
@@ -80,6 +80,7 @@ v1::NodeConfig SimulatedCluster::MakeConfig(const v1::NodeDescription& node) con
   *config.mutable_node() = node;
   config.mutable_peers()->Assign(nodes_.begin(), nodes_.end());
   config.mutable_settings()->set_allow_insecure_parameters(true);
+  config.mutable_settings()->set_spare_timeout_s(1);
   // A worker writes there only to spill values, which its workspace never requires here.
   config.set_data_directory(directory_.GetPath() / node.name());
   return config;

@@ -23,8 +23,14 @@ struct GatewayResponse {
 
 class SimulatedCluster {
  public:
+  struct Options {
+    uint32_t shard_count = 1;
+    size_t spare_store_count = 0;
+    uint64_t key_budget_bytes = 0;
+  };
+
   // Starts every node.
-  SimulatedCluster(uint64_t seed, uint32_t shard_count, uint64_t key_budget_bytes);
+  SimulatedCluster(uint64_t seed, const Options& options);
   ~SimulatedCluster();
 
   Simulator& GetSimulator() { return simulator_; }
@@ -109,7 +115,7 @@ class SimulatedCluster {
   const test::TemporaryDirectory directory_;
   Simulator simulator_;
   EtcdModel etcd_{simulator_};
-  store::SimulatedGroup stores_{simulator_, 0};
+  store::SimulatedGroup stores_;
   Runtime& client_runtime_ = simulator_.AddNode("client", Role::kTenant);
   // The stores come first, in the order of their slots.
   std::vector<v1::NodeDescription> nodes_;

@@ -31,6 +31,7 @@ constexpr char kCircuit[] = R"({
   "outputs": ["y"]})";
 
 constexpr std::chrono::seconds kShortWindow{8};
+constexpr uint64_t kRecordBytes = 1000;
 
 const ckks::Parameters& GetParameters() {
   static const ckks::Parameters kParameters = ckks::Parameters::FromName("model-256").value();
@@ -93,6 +94,7 @@ Task<void> SimulatedTenant::RunJobs(const bool& is_stopping) {
     if (action == 0) co_await SubmitJob(earlier);
     if (action == 1) co_await DeleteJob(earlier);
     if (action == 2) co_await ReadJob(earlier, 0);
+    if (action == 3 && Draw(4) == 0) co_await SendInvalidJob();
   }
 }
 
@@ -208,6 +210,32 @@ Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
   }
 }
 
+Task<void> SimulatedTenant::SendInvalidJob() {
+  Job& job = CreateJob();
+  v1::UploadJobPartRequest upload;
+  upload.set_payload(EncryptPart(job));
+  *upload.mutable_header() = job.header;
+  const bool mixes_generations = Draw(2) == 0;
+  if (mixes_generations) {
+    v1::JobPart part;
+    part.ParseFromString(upload.payload());
+    part.mutable_values(0)->mutable_identity()->set_generation(job.header.identity().generation() -
+                                                               1);
+    upload.set_payload(part.SerializeAsString());
+  }
+  const auto uploaded = co_await Call(gateway::UploadJobPart, upload);
+  if (!uploaded.ok()) co_return;
+  if (mixes_generations)
+    co_return ReportViolation("P4", job, "has stored a part of another generation");
+  v1::SubmitJobRequest request;
+  *request.mutable_header() = job.header;
+  *request.add_upload_tokens() = uploaded->message.upload_token();
+  request.mutable_upload_tokens(0)->set_size(1);
+  if ((co_await Call(gateway::SubmitJob, request)).ok()) {
+    ReportViolation("P1", job, "was accepted with an altered upload token");
+  }
+}
+
 Task<void> SimulatedTenant::SubmitJob(Job& job) {
   const Knowledge before = job.known;
   const bool must_be_refused = before.accepted_unix_ms == 0 && job.generation.is_retired;
@@ -270,6 +298,17 @@ Task<void> SimulatedTenant::CheckAllJobs(std::string other_tenant) {
   }
 }
 
+void SimulatedTenant::CheckRecord(const v1::GetCellResponse& cell) const {
+  uint64_t expected_bytes = 0;
+  for (const Job& job : jobs_) expected_bytes += job.known.is_deleted ? 0 : job.stored_bytes;
+  const auto record = std::ranges::find(cell.tenants(), name_, &v1::TenantRecord::name);
+  if (record == cell.tenants().end())
+    return report_.violations.push_back("G3: no shard has " + name_);
+  if (record->result_bytes() == expected_bytes) return;
+  report_.violations.push_back(fmt::format("G8: {} is charged {} result bytes instead of {}", name_,
+                                           record->result_bytes(), expected_bytes));
+}
+
 Task<void> SimulatedTenant::CheckListing() {
   std::set<std::string> listed_ids;
   v1::ListJobsRequest request;
@@ -310,6 +349,8 @@ void SimulatedTenant::CheckResponse(Job& job, const Knowledge& before, const Job
   if (record.state() != v1::JOB_STATE_SUCCEEDED && !IsOutcome(job.known.outcome))
     CheckFailure(job, record);
   job.known.outcome = record.state();
+  job.stored_bytes = kRecordBytes;
+  for (const v1::ObjectReference& result : record.results()) job.stored_bytes += result.size();
   if (!response->attachment.IsEmpty()) CheckResult(job, response->attachment);
 }
 

@@ -22,6 +22,7 @@ struct HistoryReport {
   size_t failed_job_count = 0;
   size_t generation_count = 0;
   size_t move_count = 0;
+  bool has_used_spare = false;
 };
 
 // Every call is repeated until it gets an error that is not retryable, so a cluster that stops
@@ -41,6 +42,8 @@ class SimulatedTenant {
   Task<void> MoveBetweenShards(uint32_t shard_count, const bool& is_stopping);
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
   Task<void> CheckAllJobs(std::string other_tenant);
+  // Compares the tenant's stored usage with its jobs. Call it after CheckAllJobs.
+  void CheckRecord(const v1::GetCellResponse& cell) const;
 
  private:
   struct Generation {
@@ -68,6 +71,8 @@ class SimulatedTenant {
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     std::string result_digest;
+    // What the job counts toward the result quota until it is deleted.
+    uint64_t stored_bytes = 0;
   };
   using JobResult = absl::StatusOr<GatewayResponse<v1::JobResponse>>;
 
@@ -87,6 +92,8 @@ class SimulatedTenant {
   // Encrypts the job's records anew each time.
   std::string EncryptPart(Job& job);
   Task<JobResult> SendJob(Job& job);
+  // Sends a part of the previous generation, or an upload token that was altered.
+  Task<void> SendInvalidJob();
   Task<void> SubmitJob(Job& job);
   Task<void> ReadJob(Job& job, uint32_t wait_ms);
   Task<void> CancelJob(Job& job);

@@ -26,7 +26,8 @@ class SimulatedGroup {
   size_t GetStoreCount() const { return stores_.size(); }
   // As in the topology.
   const v1::StoreGroup& GetDescription() const { return description_; }
-  const std::string& GetName(size_t slot) const { return stores_[slot].config.node().name(); }
+  const v1::NodeDescription& GetNode(size_t slot) const { return stores_[slot].config.node(); }
+  const std::string& GetName(size_t slot) const { return GetNode(slot).name(); }
   SimulatedDisk& GetDisk(size_t slot) const { return *stores_[slot].disk; }
 
   // Has no effect on a running store. A start that fails is repeated, as by systemd.

@@ -7,7 +7,6 @@ namespace {
 
 namespace etcd = metadata::etcd;
 
-constexpr size_t kMemberCount = 3;
 constexpr std::chrono::milliseconds kTypicalDelay{1};
 constexpr uint64_t kMaxFaultDelayMs = 5000;
 
@@ -15,12 +14,17 @@ constexpr uint64_t kMaxFaultDelayMs = 5000;
 
 class EtcdModel::Member final : public metadata::EtcdMember {
  public:
-  Member(EtcdModel& model, Runtime& runtime, std::string client_name)
-      : model_(model), runtime_(runtime), client_name_(std::move(client_name)) {}
+  Member(EtcdModel& model, Runtime& runtime, std::string client_name, size_t index)
+      : model_(model), runtime_(runtime), client_name_(std::move(client_name)), index_(index) {}
 
   Task<absl::StatusOr<etcd::RangeResponse>> ReadRange(etcd::RangeRequest request,
                                                       Duration timeout) override {
-    return Call<etcd::RangeResponse>(std::move(request), timeout);
+    auto response = co_await Call<etcd::RangeResponse>(std::move(request), timeout);
+    // The leader record is a cell's first key.
+    if (response.ok() && model_.damaged_index_ == index_ && response->kvs_size() > 1) {
+      response->mutable_kvs()->DeleteSubrange(1, 1);
+    }
+    co_return response;
   }
 
   Task<absl::StatusOr<etcd::TxnResponse>> RunTransaction(etcd::TxnRequest request,
@@ -40,13 +44,18 @@ class EtcdModel::Member final : public metadata::EtcdMember {
   EtcdModel& model_;
   Runtime& runtime_;
   const std::string client_name_;
+  const size_t index_;
 };
 
 EtcdModel::EtcdModel(Simulator& simulator)
     : simulator_(simulator), runtime_(simulator.AddNode("etcd", Role::kMetadata)) {}
 
 metadata::EtcdMembers EtcdModel::Connect(Runtime& runtime, const std::string& client_name) {
-  return metadata::EtcdMembers(kMemberCount, std::make_shared<Member>(*this, runtime, client_name));
+  metadata::EtcdMembers members;
+  while (members.size() < metadata::kMemberCount) {
+    members.push_back(std::make_shared<Member>(*this, runtime, client_name, members.size()));
+  }
+  return members;
 }
 
 void EtcdModel::SetReachable(const std::string& client_name, bool is_reachable) {

@@ -1,7 +1,8 @@
-// A model of a healthy three-member etcd cluster, on which the real election and session run.
+// A model of a three-member etcd cluster, on which the real election and session run.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -29,6 +30,9 @@ class EtcdModel {
   // This share of the requests is delayed by up to 5 s, and the same share loses its response.
   void SetFaultPercent(uint64_t percent) { fault_percent_ = percent; }
 
+  // From now on this member, and no other, omits a key of each cell that is read from it.
+  void DamageMember(size_t index) { damaged_index_ = index; }
+
   const Keys& GetKeys() const { return keys_; }
   uint64_t GetTransactionCount() const { return transaction_count_; }
   // Replaces the content, as a restore of every member's directory does.
@@ -51,6 +55,7 @@ class EtcdModel {
   bool has_quorum_ = true;
   std::set<std::string> unreachable_clients_;
   uint64_t fault_percent_ = 0;
+  std::optional<size_t> damaged_index_;
   uint64_t transaction_count_ = 0;
   TaskGroup requests_;
 };

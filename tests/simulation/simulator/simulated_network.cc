@@ -161,6 +161,10 @@ class SimulatedNetwork::PipeListener final : public Listener {
   }
   ~PipeListener() override { port_.listener = nullptr; }
   Task<absl::StatusOr<std::unique_ptr<Stream>>> Accept() override {
+    if (std::exchange(port_.node->is_next_accept_failing, false)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "cannot accept a connection: too many open files");
+    }
     co_return co_await backlog.Pop();
   }
 

@@ -38,6 +38,7 @@ class SimulatedNode final : public Runtime {
   std::chrono::milliseconds clock_offset{};
   std::array<Duration, kPoolCount> pool_delays{};
   uint64_t expiry_unix_ms = UINT64_MAX;
+  bool is_next_accept_failing = false;
 
  private:
   // Runs `callback` after `delay`, or after a pause that lasts longer, unless the node crashes.

@@ -58,6 +58,10 @@ void Simulator::SetPoolDelay(const std::string& name, Pool pool, Duration delay)
   GetNode(name).pool_delays[static_cast<size_t>(pool)] = delay;
 }
 
+void Simulator::FailNextAccept(const std::string& name) {
+  GetNode(name).is_next_accept_failing = true;
+}
+
 void Simulator::SetCertificateExpiry(const std::string& name, uint64_t expiry_unix_ms) {
   GetNode(name).expiry_unix_ms = expiry_unix_ms;
 }

@@ -60,6 +60,8 @@ class Simulator {
   void SetPoolDelay(const std::string& name, Pool pool, Duration delay);
   // For connections that the node makes or accepts from now on.
   void SetCertificateExpiry(const std::string& name, uint64_t expiry_unix_ms);
+  // The next call of Listener::Accept on the node fails, as at the limit of open descriptors.
+  void FailNextAccept(const std::string& name);
 
   // For the traffic from `source` to `destination`.
   void SetLink(const std::string& source, const std::string& destination,

@@ -1,0 +1,171 @@
+// Tenants in several shards, and their moves.
+#include <gmock/gmock.h>
+
+#include "base/object_names.h"
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::seconds;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+// kTenant starts in shard 1, whose coordinators have the indexes 2 and 3.
+class TenantMoveTest : public testing::Test {
+ protected:
+  void CrashShard(uint32_t index) {
+    for (const uint32_t offset : {0, 1})
+      cell_.simulator.CrashNode(cell_.ListCoordinators()[2 * index + offset]);
+  }
+  void StartShard(uint32_t index) {
+    for (const uint32_t offset : {0, 1})
+      cell_.StartNode(cell_.ListCoordinators()[2 * index + offset]);
+  }
+  absl::Status RequestMove(const std::string& tenant, const std::string& shard) {
+    v1::MoveTenantRequest request;
+    request.set_name(tenant);
+    request.set_shard(shard);
+    return cell_.simulator.RunTask(cell_.RequestMove(request));
+  }
+  size_t CountEtcdKeys(std::string_view shard) const {
+    return std::ranges::count_if(cell_.etcd.GetKeys(), [&](const auto& entry) {
+      return entry.first.starts_with(metadata::GetCellPrefix(shard)) &&
+             entry.first.find(kTenant) != std::string::npos;
+    });
+  }
+
+  SimulatedCell cell_{1, 3};
+};
+
+TEST_F(TenantMoveTest, NewTenantsAlternateBetweenTheOtherShardsAndKeepUniqueNames) {
+  cell_.AddTenant("south");
+  cell_.AddTenant("west");
+  cell_.MoveTenant("west", 0);
+  EXPECT_THAT(cell_.GetCell().tenant_shards(),
+              UnorderedElementsAre(Pair(kTenant, "shard-1"), Pair("south", "shard-2"),
+                                   Pair("west", "main")));
+  cell_.MoveTenant(kTenant, 2);
+  v1::CreateTenantRequest request;
+  request.set_name(kTenant);
+  EXPECT_THAT(cell_.CallOperator(&Term::CreateTenant, request).status(),
+              HasCode(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(TenantMoveTest, RefusesAnUnknownTenantOrShard) {
+  EXPECT_THAT(RequestMove("nobody", "shard-1"), HasCode(ErrorCode::kNotFound));
+  EXPECT_THAT(RequestMove(kTenant, "shard-3"), HasCode(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(TenantMoveTest, OpenJobsMoveAndOnlyAStubRemains) {
+  cell_.StopWorkers();
+  std::vector<v1::JobHeader> headers;
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(cell_.Submit(headers.emplace_back(cell_.MakeHeader())), absl::OkStatus());
+  }
+  const Duration start_time = cell_.simulator.GetElapsedTime();
+  cell_.MoveTenant(kTenant, 2);
+  EXPECT_LT(cell_.simulator.GetElapsedTime() - start_time, seconds(1));
+  // Both shards delete the inputs that they take for unused.
+  cell_.simulator.RunFor(seconds(20));
+  EXPECT_EQ(CountEtcdKeys("shard-1"), 1);
+  cell_.StartWorkers();
+  for (const v1::JobHeader& header : headers)
+    EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(TenantMoveTest, AdmissionNumbersRiseInAShardWithALowerEpoch) {
+  for (int count = 0; count < 3; ++count) {
+    CrashShard(1);
+    StartShard(1);
+    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  }
+  cell_.WaitUntilArchived();
+  cell_.MoveTenant(kTenant, 2);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(TenantMoveTest, QuotasCountWhatTheEarlierShardCounted) {
+  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  const uint64_t result_bytes = cell_.ReadTenant().result_bytes();
+  cell_.StopWorkers();
+  ASSERT_EQ(cell_.Submit(cell_.MakeHeader()), absl::OkStatus());
+  const auto expect_refusal = [&](const v1::TenantSettings& quota, uint32_t shard_index,
+                                  ErrorCode code) {
+    cell_.UpdateSettings(AddDefaults(quota));
+    cell_.MoveTenant(kTenant, shard_index);
+    EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(code)) << quota.ShortDebugString();
+  };
+  std::array<v1::TenantSettings, 3> quotas;
+  quotas[0].set_open_job_quota(1);
+  expect_refusal(quotas[0], 2, ErrorCode::kOverloaded);
+  quotas[1].set_input_quota_bytes(9);
+  expect_refusal(quotas[1], 0, ErrorCode::kOverloaded);
+  quotas[2].set_result_quota_bytes(result_bytes);
+  expect_refusal(quotas[2], 1, ErrorCode::kLimitExceeded);
+}
+
+TEST_F(TenantMoveTest, RetentionContinuesInAShardWithAnEarlierCellTime) {
+  CrashShard(2);
+  cell_.simulator.RunFor(seconds(300));
+  StartShard(2);
+  v1::TenantSettings settings;
+  settings.set_retention_s(60);
+  cell_.UpdateSettings(settings);
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  cell_.MoveTenant(kTenant, 2);
+  cell_.simulator.RunFor(seconds(50));
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  cell_.simulator.RunFor(seconds(30));
+  EXPECT_THAT(cell_.CheckOutcome(header), HasCode(ErrorCode::kDeleted));
+}
+
+TEST_F(TenantMoveTest, AMoveWaitsForItsTargetAndSurvivesItsSourcesLeader) {
+  cell_.AddTenant("south");
+  cell_.AddTenant("west");
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  CrashShard(2);
+  EXPECT_THAT(RequestMove(kTenant, "shard-2"), HasCode(ErrorCode::kUnavailable));
+  CrashShard(1);
+  StartShard(1);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader("west")), absl::OkStatus());
+  StartShard(2);
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(cell_.GetCell().tenant_shards().at(kTenant), "shard-2");
+}
+
+TEST_F(TenantMoveTest, AShardAcceptsJobsWhileTheMainShardIsDown) {
+  CrashShard(0);
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
+  StartShard(0);
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(TenantMoveTest, TheTenantHasOneOwnerAfterALossOfMetadata) {
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  const simulation::EtcdModel::Keys old_metadata = cell_.etcd.GetKeys();
+  cell_.MoveTenant(kTenant, 2);
+  cell_.WaitUntilArchived();
+  const v1::JobHeader stale_header = cell_.MakeHeader();
+  cell_.RegenerateKeys();
+  for (const simulation::EtcdModel::Keys& keys : {old_metadata, {}}) {
+    for (const uint32_t index : {0, 1, 2}) CrashShard(index);
+    cell_.simulator.RunFor(seconds(1));
+    cell_.etcd.Restore(keys);
+    cell_.etcd.ReplaceRecoveryMarker();
+    for (const uint32_t index : {0, 1, 2}) StartShard(index);
+    EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+    EXPECT_THAT(cell_.Submit(stale_header), HasCode(ErrorCode::kStaleGeneration));
+    EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+    EXPECT_THAT(cell_.GetCell().tenant_shards(), UnorderedElementsAre(Pair(kTenant, "shard-2")));
+    cell_.WaitUntilArchived();
+  }
+}
+
+}  // namespace
+}  // namespace keylease::coordinator

@@ -44,7 +44,9 @@ CommandResult RunEngine(const EngineOptions& options) {
 void RegisterBenchEngineCommand(CommandRegistry& registry) {
   auto [app, options] = registry.AddCommand(
       "bench", "engine", "Time the CKKS and client operations on one thread", RunEngine);
-  AddParametersOption(app, options.benchmark.parameters)->required();
+  AddParametersOption(app, options.benchmark.parameters)
+      ->description("small, medium, full, or the insecure model-N")
+      ->required();
   app.add_option("--key-storage", options.key_storage, "Resident keys: words, packed or seeded")
       ->capture_default_str();
   app.add_option("--rounds", options.benchmark.round_count, "Timed rounds per operation")

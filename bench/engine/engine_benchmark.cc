@@ -321,18 +321,15 @@ absl::Status MeasureOperations(const EngineBenchmarkOptions& options, const ckks
 absl::StatusOr<Json> RunEngineBenchmark(const EngineBenchmarkOptions& options,
                                         std::vector<std::unique_ptr<Library>> peers) {
   KL_ASSIGN_OR_RETURN(const auto choice, ckks::ParameterChoice::FromName(options.parameters));
-  // The deepest plans of `auto` have the ring degree of `full`.
-  KL_ASSIGN_OR_RETURN(
-      const auto context,
-      ckks::Context::FromName(choice.GetFixed() != nullptr ? options.parameters : "full"));
-  const ckks::Parameters& parameters = context->GetParameters();
-  if (parameters.IsCatalogPool()) {
+  if (choice.GetFixed() == nullptr || choice.GetFixed()->IsCatalogPool()) {
     return MakeError(
         ErrorCode::kInvalidArgument,
         fmt::format(
             "parameters {} have no chain of levels to time; use small, medium, full or model-N",
-            parameters.GetName()));
+            choice.GetName()));
   }
+  const ckks::Parameters& parameters = *choice.GetFixed();
+  const std::shared_ptr<const ckks::Context> context = ckks::Context::Get(parameters);
   if (options.round_count < 1) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("round_count {} must be at least 1", options.round_count));

@@ -17,10 +17,12 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND CMAKE_SYSTEM_PROCESSOR MATCHES "x86_
 endif()
 
 # Without the threshold, Clang leaves calls inside the NTT passes, which then take up to 1.6 times as
-# long. With a sanitizer, optimizing the inlined passes would take many minutes.
+# long. With a sanitizer, optimizing the inlined passes would take many minutes, and the checks
+# of each unrolled access through a pointer nearly triple the time. AddressSanitizer still sees them.
 set(kernel_sources kernels/avx2_kernels.cc kernels/avx512_kernels.cc kernels/portable_kernels.cc)
 if(KEYLEASE_SANITIZER)
-  set_property(SOURCE ${kernel_sources} APPEND PROPERTY COMPILE_OPTIONS -O1)
+  set_property(SOURCE ${kernel_sources} APPEND PROPERTY COMPILE_OPTIONS
+    -O1 -fno-sanitize=pointer-overflow,null,alignment,object-size)
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   set_property(SOURCE ${kernel_sources} APPEND PROPERTY COMPILE_OPTIONS -mllvm=-inline-threshold=10000)
 endif()

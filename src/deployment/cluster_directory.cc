@@ -99,6 +99,17 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
   return absl::OkStatus();
 }
 
+// Zero if a worker has the default budget, which a task may exceed.
+uint64_t GetMaxWorkspaceBytes(const std::vector<v1::NodeDescription>& nodes) {
+  uint64_t byte_count = 0;
+  for (const v1::NodeDescription& node : nodes) {
+    if (*ParseRole(node.role()) != Role::kWorker) continue;
+    if (node.workspace_budget_bytes() == 0) return 0;
+    byte_count = std::max(byte_count, node.workspace_budget_bytes());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 bool ClusterDirectory::Exists(const std::filesystem::path& path) {
@@ -209,6 +220,9 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
                                       : data_directory);
   *config.mutable_tls() = GetNodeTlsFiles("");
   *config.mutable_settings() = topology_.settings();
+  if (*ParseRole(entry.role()) == Role::kGateway && config.settings().max_workspace_bytes() == 0) {
+    config.mutable_settings()->set_max_workspace_bytes(GetMaxWorkspaceBytes(nodes_));
+  }
   for (const v1::NodeDescription& node : nodes_) {
     const Role role = *ParseRole(node.role());
     if (role != Role::kWorker && role != Role::kGateway) *config.add_peers() = node;

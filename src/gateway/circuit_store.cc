@@ -39,7 +39,9 @@ struct CompiledPlan {
 
 // Its outcome depends only on the arguments.
 absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manifest& manifest,
-                                         PlanVariant variant) {
+                                         PlanVariant variant, uint64_t workspace_bytes) {
+  // A worker keeps up to 30% of its workspace for transfers and caches.
+  const uint64_t max_task_bytes = workspace_bytes == 0 ? UINT64_MAX : workspace_bytes / 10 * 7;
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromProto(manifest.parameters()));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
@@ -47,7 +49,8 @@ absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manife
                       compiler::Compile(circuit, parameters,
                                         {.available_keys = plan::GetManifestKeys(manifest),
                                          .objective = variant.objective,
-                                         .record_count = variant.batch_class}));
+                                         .record_count = variant.batch_class,
+                                         .max_task_bytes = max_task_bytes}));
   if (const size_t size = plan.ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("the plan of circuit {} has {} bytes, above the limit of {}",
@@ -69,11 +72,12 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   KL_CO_ASSIGN_OR_RETURN(const auto manifest, co_await backend.LoadManifest(input.manifest));
   KL_CO_ASSIGN_OR_RETURN(const Buffer json, co_await backend.GetStores().Get(input.source));
   compilation_count.Increment();
-  const absl::StatusOr<CompiledPlan> plan =
-      co_await RunOnPool(backend.GetRuntime(), Pool::kCompute,
-                         [json, manifest, variant = input.variant, permit, charge] {
-                           return CompilePlan(json.GetView(), *manifest, variant);
-                         });
+  const uint64_t workspace_bytes = backend.GetSettings().max_workspace_bytes();
+  const absl::StatusOr<CompiledPlan> plan = co_await RunOnPool(
+      backend.GetRuntime(), Pool::kCompute,
+      [json, manifest, variant = input.variant, workspace_bytes, permit, charge] {
+        return CompilePlan(json.GetView(), *manifest, variant, workspace_bytes);
+      });
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (!plan.ok()) {
     outcome = plan.status();

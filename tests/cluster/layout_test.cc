@@ -1,4 +1,6 @@
 // Jobs whose inputs and outputs take several ciphertexts per chunk, under `auto`.
+#include <fmt/format.h>
+
 #include "plan/plan.h"
 #include "tests/cluster/test_tenant.h"
 
@@ -26,6 +28,21 @@ void ExpectVerifiedBatches(const std::string& circuit_json, const std::vector<si
 
 TEST(LayoutTest, MatrixProductsOfEverySizeAreWithinTheBound) {
   ExpectVerifiedBatches(kMatrixCircuit, {1, 700, 4096, 400'000});
+}
+
+// In columns, a task would need twice this workspace.
+TEST(LayoutTest, ALargeBatchFitsAnExplicitWorkspaceBudget) {
+  const TestCluster cluster({.workspace_budget_bytes = uint64_t{64} << 20});
+  const std::vector<double> weights(40, 0.1);
+  TestTenant tenant(cluster, "north",
+                    fmt::format(R"({{
+    "name": "risk", "inputs": [{{"name": "x", "length": 40, "min": -1, "max": 1}}],
+    "nodes": [{{"name": "z", "op": "affine", "inputs": ["x"], "weights": [[{}]]}},
+              {{"name": "y", "op": "sigmoid", "inputs": ["z"]}}],
+    "outputs": ["y"]}})",
+                                fmt::join(weights, ",")),
+                    "auto");
+  EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(9000)), absl::OkStatus());
 }
 
 TEST(LayoutTest, MeansAreOverAllPartsOfTheBatch) {

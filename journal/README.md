@@ -78,6 +78,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [coordinator-shards](coordinator-shards.md): dividing the tenants among threads
 - [metadata-restarts](metadata-restarts.md): restarting etcd members whose disks may be old
 - [metadata-checksums](metadata-checksums.md): detecting a corrupt etcd database
+- [backup](backup.md): backup and restore, the dashboard and installation
 - [metadata-restore](metadata-restore.md): recovery from old metadata
 
 ## Stores

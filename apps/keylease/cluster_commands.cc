@@ -270,6 +270,7 @@ void RegisterClusterCommands(CommandRegistry& registry) {
   RegisterLifecycleCommands(registry);
   RegisterClusterStatusCommands(registry);
   RegisterDashboardCommand(registry);
+  RegisterBackupCommands(registry);
   RegisterMaintenanceCommands(registry);
 }
 

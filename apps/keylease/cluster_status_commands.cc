@@ -88,6 +88,31 @@ struct CellInterval {
   }
 };
 
+// Adds the rate and the latency of the jobs that finished in `interval`.
+void AppendJobs(const CellInterval& interval, CommandOutput& output) {
+  std::map<double, int64_t> counts_by_duration;
+  for (const v1::DurationBucket& bucket : interval.after.job_durations()) {
+    counts_by_duration[bucket.max_duration_s()] += static_cast<int64_t>(bucket.job_count());
+  }
+  for (const v1::DurationBucket& bucket : interval.before.job_durations()) {
+    counts_by_duration[bucket.max_duration_s()] -= static_cast<int64_t>(bucket.job_count());
+  }
+  // The counts restart from zero at a takeover.
+  std::map<double, double> durations_by_rank;
+  double job_count = 0;
+  for (const auto& [duration_s, count] : counts_by_duration) {
+    if (count > 0) durations_by_rank[job_count += static_cast<double>(count)] = duration_s;
+  }
+  output.json["jobs_per_minute"] = 60 * job_count / interval.seconds;
+  output.json["p50_s"] = output.json["p99_s"] = nullptr;
+  if (durations_by_rank.empty()) return;
+  const double p50_s = durations_by_rank.lower_bound(0.5 * job_count)->second;
+  const double p99_s = durations_by_rank.lower_bound(0.99 * job_count)->second;
+  output.json.update({{"p50_s", p50_s}, {"p99_s", p99_s}});
+  output.text += fmt::format("{:.0f} jobs a minute; from acceptance, p50 {:.3f} s, p99 {:.3f} s\n",
+                             60 * job_count / interval.seconds, p50_s, p99_s);
+}
+
 std::string FormatByteRate(double bytes_per_second) {
   return FormatByteSize(static_cast<uint64_t>(bytes_per_second)) + "/s";
 }
@@ -257,6 +282,7 @@ CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
                   cell.coordinator(), cell.epoch(), cell.pool().policy(), cell.gateway_count(),
                   cell.cell().store_groups_size(), cell.open_job_count(), task_rate,
                   cell.pool().retried_task_count())};
+  AppendJobs(interval, output);
   AppendWorkers(interval, output);
   AppendTenants(cell.pool(), output);
   return output;

@@ -72,6 +72,13 @@ def test_page_follows_keys_and_nodes_without_outside_assets(cluster, url, browse
     assert browser.execute_script("return document.querySelector('.bar span').title").startswith(
         "constructor: 1 keys"
     )
+    latency_script = "return document.querySelectorAll('.value')[2].textContent.endsWith('s')"
+    WebDriverWait(browser, 120).until(
+        lambda _: (
+            client.run("square", [[0.5, 0.5]]) is not None
+            and browser.execute_script(latency_script)
+        )
+    )
     subprocess.run([PROGRAM, "cluster", "down", cluster.directory, "worker-1"], check=True)
     wait_for_text(browser, "problems", "worker-1 is down")
 

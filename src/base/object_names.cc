@@ -63,7 +63,9 @@ std::string GetJobRecordPrefix(std::string_view tenant) {
 
 std::string GetTenantPrefix(std::string_view tenant) { return fmt::format("tenants/{}/", tenant); }
 
-std::string GetAuditPrefix(std::string_view tenant) { return fmt::format("audit/{}/", tenant); }
+std::string GetAuditPrefix(std::string_view tenant) {
+  return fmt::format("{}{}/", kAuditRoot, tenant);
+}
 
 bool IsCatalogObject(std::string_view name) {
   return name.starts_with(GetTenantPrefix(kCatalogTenantId));

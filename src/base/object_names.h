@@ -22,6 +22,10 @@ std::string GetManifestEntryPrefix(std::string_view tenant, std::string_view sec
 std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
                             std::string_view digest);
 
+// Start the names of the copies of metadata records, and of the audit log's blocks.
+inline constexpr std::string_view kRecordCopyRoot = "records/";
+inline constexpr std::string_view kAuditRoot = "audit/";
+
 // Starts the name of every input, and of no other object.
 inline constexpr std::string_view kInputRoot = "cells/";
 // The inputs that releases up to 0.3 stored.

@@ -202,8 +202,9 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
   co_return co_await ForwardCall(request.name(), std::move(forwarded));
 }
 
-Task<v1::GetCellResponse> ShardHost::DescribeTenants() {
+Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& request) {
   const Semaphore::Permit lock = co_await LockShared();
+  if (request.flush()) co_await shard_->Flush();
   v1::GetCellResponse frozen;
   for (const auto& [name, tenant] : departed_tenants_) {
     if (!IsStub(tenant)) *frozen.add_tenants() = tenant;

@@ -53,7 +53,7 @@ class ShardHost {
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
   // Includes the frozen tenants.
-  Task<v1::GetCellResponse> DescribeTenants();
+  Task<v1::GetCellResponse> DescribeTenants(const v1::GetCellRequest& request);
   // Step 3. Do not cancel it before the term ends.
   Task<absl::Status> ImportTenant(v1::TenantExport exported);
 

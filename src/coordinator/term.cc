@@ -267,7 +267,7 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
       co_return response;
     }
     case v1::ShardRequest::kGetCell:
-      *response.mutable_cell() = co_await host_->DescribeTenants();
+      *response.mutable_cell() = co_await host_->DescribeTenants(request.get_cell());
       co_return response;
     case v1::ShardRequest::kImportTenant: {
       const auto& groups = request.import_tenant().store_groups();

@@ -145,6 +145,29 @@ absl::Status ClusterClient::CreateMetadataCluster(std::chrono::seconds timeout) 
   return directory_.MarkInitialized();
 }
 
+absl::StatusOr<v1::MemberState> ClusterClient::ReadMemberState(
+    const v1::NodeDescription& node) const {
+  v1::GetMemberStateRequest request;
+  request.set_read_log(true);
+  return CallUnary(*v1::Supervisor::NewStub(GetChannel(node)),
+                   &v1::Supervisor::Stub::GetMemberState, request, kLogReadTimeout);
+}
+
+absl::Status ClusterClient::CheckMetadataIsEmpty(std::chrono::seconds timeout) const {
+  return RetryUntilTimeout(timeout, [&] {
+    for (const v1::NodeDescription& node : directory_.GetNodes(Role::kMetadata)) {
+      const absl::StatusOr<v1::MemberState> state = ReadMemberState(node);
+      KL_RETURN_IF_ERROR(AddContext(state.status(), "cannot reach " + node.name()));
+      if (!state->running() && !state->has_log()) continue;
+      return MakeError(
+          ErrorCode::kFailedPrecondition,
+          fmt::format("{} has a log; move the metadata nodes' data directories away first",
+                      node.name()));
+    }
+    return absl::OkStatus();
+  });
+}
+
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
@@ -164,10 +187,14 @@ absl::Status ClusterClient::UndrainRemovedWorkers(const v1::CellRecord& cell) co
   return absl::OkStatus();
 }
 
-absl::Status ClusterClient::RegisterStoreGroups(const v1::CellRecord& cell) const {
+std::vector<v1::StoreGroup> ClusterClient::GetConfiguredStoreGroups() const {
   v1::NodeConfig config;
   config.mutable_peers()->Add(directory_.GetNodes().begin(), directory_.GetNodes().end());
-  const std::vector<v1::StoreGroup> groups = GetStoreGroups(config);
+  return GetStoreGroups(config);
+}
+
+absl::Status ClusterClient::RegisterStoreGroups(const v1::CellRecord& cell) const {
+  const std::vector<v1::StoreGroup> groups = GetConfiguredStoreGroups();
   KL_RETURN_IF_ERROR(directory_.MarkStoreGroupsRegistered());
   for (size_t index = cell.store_groups_size(); index < groups.size(); ++index) {
     KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
@@ -206,6 +233,12 @@ absl::StatusOr<Response> ClusterClient::CallCoordinator(
 
 absl::StatusOr<v1::GetCellResponse> ClusterClient::GetCell() const {
   return CallCoordinator(&v1::Operator::Stub::GetCell, v1::GetCellRequest());
+}
+
+absl::StatusOr<v1::GetCellResponse> ClusterClient::FlushToStores() const {
+  v1::GetCellRequest request;
+  request.set_flush(true);
+  return CallCoordinator(&v1::Operator::Stub::GetCell, request);
 }
 
 absl::StatusOr<v1::TenantRecord> ClusterClient::CreateTenant(
@@ -252,12 +285,9 @@ absl::Status ClusterClient::WaitUntilWorkerIdle(const std::string& worker_name,
 }
 
 absl::StatusOr<std::string> ClusterClient::ForceMetadataRecovery() const {
-  v1::GetMemberStateRequest request;
-  request.set_read_log(true);
   std::vector<v1::MemberState> voters;
   for (const v1::NodeDescription& node : directory_.GetNodes(Role::kMetadata)) {
-    auto state = CallUnary(*v1::Supervisor::NewStub(GetChannel(node)),
-                           &v1::Supervisor::Stub::GetMemberState, request, kLogReadTimeout);
+    auto state = ReadMemberState(node);
     if (state.ok() && absl::c_linear_search(state->members().names(), node.name()) &&
         absl::c_linear_search(state->log().voter_ids(), state->log().member_id())) {
       voters.push_back(*std::move(state));

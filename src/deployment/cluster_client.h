@@ -13,6 +13,7 @@
 
 #include "deployment/cluster_directory.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "keylease/v1/metadata.pb.h"
 #include "net/grpc/rpc.h"
 
 namespace keylease::deployment {
@@ -36,6 +37,8 @@ class ClusterClient {
   ClusterClient(ClusterDirectory directory, TlsContext tls);
 
   const ClusterDirectory& GetDirectory() const { return directory_; }
+  // The memberships in the topology, before any spare took a slot.
+  std::vector<v1::StoreGroup> GetConfiguredStoreGroups() const;
 
   // Asks the nodes concurrently. A node that does not answer delays the call by a few seconds.
   std::vector<NodeReport> GetNodeReports() const { return GetNodeReports(directory_.GetNodes()); }
@@ -46,10 +49,14 @@ class ClusterClient {
   absl::Status Initialize(std::chrono::seconds timeout) const;
   // The first step of Initialize. Members that have a log ignore it.
   absl::Status CreateMetadataCluster(std::chrono::seconds timeout) const;
+  // Fails with FAILED_PRECONDITION if a metadata node has a log.
+  absl::Status CheckMetadataIsEmpty(std::chrono::seconds timeout) const;
   absl::Status WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
                                 std::chrono::seconds timeout) const;
 
   absl::StatusOr<v1::GetCellResponse> GetCell() const;
+  // GetCell, once the stores hold all present metadata but the open jobs.
+  absl::StatusOr<v1::GetCellResponse> FlushToStores() const;
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
   absl::Status MoveTenant(const std::string& name, uint32_t shard_index) const;
@@ -67,6 +74,7 @@ class ClusterClient {
       grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
       const Request& request) const;
   std::shared_ptr<grpc::Channel> GetChannel(const v1::NodeDescription& node) const;
+  absl::StatusOr<v1::MemberState> ReadMemberState(const v1::NodeDescription& node) const;
   absl::Status RegisterStoreGroups(const v1::CellRecord& cell) const;
   // Otherwise a later worker of the same name would get no task.
   absl::Status UndrainRemovedWorkers(const v1::CellRecord& cell) const;

@@ -26,6 +26,7 @@ class LocalCluster {
                                                             const LaunchOptions& launch = {});
   LocalCluster(std::unique_ptr<ClusterClient> client, LaunchOptions launch);
 
+  const LaunchOptions& GetLaunchOptions() const { return launch_; }
   const ClusterClient& GetClient() const { return *client_; }
   const ClusterDirectory& GetDirectory() const { return client_->GetDirectory(); }
 

@@ -106,7 +106,7 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
                                                  const v1::TopologyNode& entry) {
   KL_RETURN_IF_ERROR(ValidateName("node name", entry.name()));
   const Role role = ParseRole(entry.role()).value_or(Role::kTenant);
-  if (role == Role::kTenant || role == Role::kOperator) {
+  if (!IsServerRole(role)) {
     return MakeTopologyError(fmt::format(
         "role {} is not gateway, coordinator, worker, store or metadata", QuoteText(entry.role())));
   }

@@ -15,7 +15,7 @@ namespace {
 
 // Indexed by Role.
 constexpr auto kRoleNames = std::to_array<std::string_view>(
-    {"gateway", "coordinator", "worker", "store", "metadata", "operator", "tenant"});
+    {"gateway", "coordinator", "worker", "store", "metadata", "operator", "tenant", "restore"});
 constexpr std::string_view kUriPrefix = "keylease://";
 constexpr std::string_view kSubmitSuffix = "/submit";
 

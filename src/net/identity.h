@@ -12,7 +12,20 @@
 
 namespace keylease {
 
-enum class Role { kGateway, kCoordinator, kWorker, kStore, kMetadata, kOperator, kTenant };
+// Only `keylease cluster restore` has a certificate of kRestore, while it refills the stores.
+enum class Role {
+  kGateway,
+  kCoordinator,
+  kWorker,
+  kStore,
+  kMetadata,
+  kOperator,
+  kTenant,
+  kRestore
+};
+
+// The certificate of any other role cannot authenticate a server.
+inline bool IsServerRole(Role role) { return role <= Role::kMetadata; }
 
 std::string_view GetRoleName(Role role);
 std::optional<Role> ParseRole(std::string_view name);

@@ -143,7 +143,7 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
     KL_ASSIGN_OR_RETURN(const std::string name, FormatHostName(host));
     names += "," + name;
   }
-  const bool is_client = request.role == Role::kTenant || request.role == Role::kOperator;
+  const bool is_client = !IsServerRole(request.role);
   // The common name is the role, so that no tenant can choose a name that etcd would match.
   return SignCertificate(std::string(GetRoleName(request.role)), serial, request.validity,
                          {{NID_basic_constraints, "critical,CA:FALSE"},

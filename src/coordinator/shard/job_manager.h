@@ -60,6 +60,7 @@ class JobManager {
   void FailGeneration(const std::string& tenant, uint64_t generation);
   Task<void> WaitUntilDrained(std::string tenant, uint64_t generation);
 
+  const OutcomeReporter& GetReporter() const { return reporter_; }
   size_t CountOpenJobs() const { return deadlines_.size(); }
   size_t CountOpenJobs(const std::string& tenant, uint64_t generation);
 

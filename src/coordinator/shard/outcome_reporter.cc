@@ -1,5 +1,7 @@
 #include "coordinator/shard/outcome_reporter.h"
 
+#include <algorithm>
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -10,6 +12,7 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::milliseconds kFlushDelay{200};
+constexpr double kBucketsPerDoubling = 8;
 
 prometheus::Counter* GetStateCounter(const char* state) {
   return &GetCounter("jobs_finished_total", "Jobs with an outcome", {{"state", state}});
@@ -22,6 +25,16 @@ void OutcomeReporter::AddOutcome(const v1::JobRecord& job) {
   outcomes_.push_back({job.header().identity().tenant(), job.header().job_id(), job.state(),
                        static_cast<double>(duration_ms) / 1000, job.error()});
   if (outcomes_.size() == 1) tasks_.Spawn(FlushAfterDelay());
+  const double doubling_count = std::log2(std::max<int64_t>(duration_ms, 1));
+  ++job_counts_by_bucket_[static_cast<int>(std::ceil(doubling_count * kBucketsPerDoubling))];
+}
+
+void OutcomeReporter::DescribeDurations(v1::GetCellResponse& response) const {
+  for (const auto& [index, job_count] : job_counts_by_bucket_) {
+    v1::DurationBucket& bucket = *response.add_job_durations();
+    bucket.set_max_duration_s(std::exp2(index / kBucketsPerDoubling) / 1000);
+    bucket.set_job_count(job_count);
+  }
 }
 
 Task<void> OutcomeReporter::FlushAfterDelay() {

@@ -1,9 +1,11 @@
 // Writes each job's outcome to the log and the metrics.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
+#include "keylease/v1/coordinator.pb.h"
 #include "keylease/v1/job.pb.h"
 #include "runtime/runtime.h"
 
@@ -17,6 +19,8 @@ class OutcomeReporter {
   ~OutcomeReporter() { ReportOutcomes(outcomes_); }
 
   void AddOutcome(const v1::JobRecord& job);
+  // Sets `job_durations`.
+  void DescribeDurations(v1::GetCellResponse& response) const;
 
  private:
   struct Outcome {
@@ -32,6 +36,7 @@ class OutcomeReporter {
 
   Runtime& runtime_;
   std::vector<Outcome> outcomes_;
+  std::map<int, uint64_t> job_counts_by_bucket_;
   TaskGroup tasks_;
 };
 

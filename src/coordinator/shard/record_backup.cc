@@ -4,6 +4,7 @@
 
 #include "base/format_version.h"
 #include "base/logging.h"
+#include "base/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
@@ -16,11 +17,12 @@ constexpr size_t kMaxConcurrentCopyCount = 64;
 }  // namespace
 
 std::string GetCellBackupPrefix(std::string_view cell_name) {
-  return fmt::format("records/{}/cell/", cell_name);
+  return fmt::format("{}{}/cell/", kRecordCopyRoot, cell_name);
 }
 
 std::string GetTenantBackupPrefix(std::string_view cell_name, std::string_view tenant) {
-  return fmt::format("records/{}/tenants/{}{}", cell_name, tenant, tenant.empty() ? "" : "/");
+  return fmt::format("{}{}/tenants/{}{}", kRecordCopyRoot, cell_name, tenant,
+                     tenant.empty() ? "" : "/");
 }
 
 Task<absl::StatusOr<v1::CellRecord>> ReadCellBackup(store::ObjectStore& stores,

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "runtime/combinators.h"
+
 namespace keylease::coordinator {
 namespace {
 
@@ -68,11 +70,22 @@ bool Shard::HasJobWithInputsPerCell(const std::string& tenant) {
   });
 }
 
+Task<void> Shard::Flush() {
+  co_await archiver_.Flush();
+  co_await audit_archive_.Flush();
+  std::vector<Task<void>> copies;
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    copies.push_back(backup_.WaitUntilCopied(tenant));
+  }
+  co_await WhenAll(context_.runtime, std::move(copies));
+}
+
 Task<v1::GetCellResponse> Shard::DescribeTenants() {
   v1::GetCellResponse response;
   for (const auto& [name, tenant] : registry_.GetTenants()) *response.add_tenants() = tenant;
   response.set_open_job_count(jobs_.CountOpenJobs());
   response.set_recent_job_count(table_.CountRecentJobs());
+  jobs_.GetReporter().DescribeDurations(response);
   co_await context_.session.WaitUntilDurable();
   co_return response;
 }

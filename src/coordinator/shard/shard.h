@@ -41,6 +41,8 @@ class Shard {
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(const v1::UpdateTenantRequest& request);
   // Sets the tenants and the counts of jobs.
   Task<v1::GetCellResponse> DescribeTenants();
+  // Finishes once the stores hold every job that has an outcome now, and all else but open jobs.
+  Task<void> Flush();
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;

@@ -57,6 +57,8 @@ Permissions GetPermissions(Role role) {
               .may_send_membership = true};
     case Role::kOperator:
       return {.readable = kAllKinds, .listable = kAllKinds};
+    case Role::kRestore:
+      return {.listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
     default:
       return {};
   }

@@ -60,7 +60,7 @@ class StoreNode final : public HostedNode {
     server_.emplace(
         runtime_, std::move(listener),
         net::Server::Options{.allowed_roles = {Role::kGateway, Role::kCoordinator, Role::kWorker,
-                                               Role::kStore, Role::kOperator},
+                                               Role::kStore, Role::kOperator, Role::kRestore},
                              .handle_request = std::bind_front(&StoreNode::HandleRequest, this),
                              .get_status = [this] { return GetStatus(); }});
     co_return absl::OkStatus();

@@ -1,0 +1,79 @@
+// `keylease cluster backup`, `verify-backup` and `restore`.
+
+#include <fmt/format.h>
+
+#include "absl/time/time.h"
+#include "apps/keylease/cluster_options.h"
+#include "apps/keylease/commands.h"
+#include "base/byte_size.h"
+#include "base/status.h"
+#include "deployment/backup.h"
+
+namespace keylease::cli {
+namespace {
+
+using deployment::ClusterClient;
+
+struct BackupOptions {
+  std::string directory;
+  std::string backup_directory;
+};
+
+CommandOutput DescribeBackup(const v1::BackupIndex& index, std::string_view action) {
+  const std::string time = absl::FormatTime(
+      "%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(static_cast<int64_t>(index.start_unix_ms())),
+      absl::UTCTimeZone());
+  return {
+      {{"time", time}, {"object_count", index.object_count()}, {"byte_count", index.byte_count()}},
+      fmt::format("{} the state of {}: {} objects, {}\n", action, time, index.object_count(),
+                  FormatByteSize(index.byte_count()))};
+}
+
+CommandResult RunBackup(const BackupOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
+                      deployment::BackUpCluster(*cluster, options.backup_directory));
+  return DescribeBackup(index, "Saved");
+}
+
+CommandResult RunVerifyBackup(const BackupOptions& options) {
+  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
+                      deployment::VerifyBackup(options.backup_directory));
+  return DescribeBackup(index, "Verified");
+}
+
+CommandResult RunRestore(const BackupOptions& options) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
+                      deployment::RestoreCluster(*cluster, options.backup_directory, {}));
+  CommandOutput output = DescribeBackup(index, "Restored");
+  output.text += cluster->GetDirectory().IsLocal()
+                     ? "The cluster is serving.\n"
+                     : "Start the gateways, and run `keylease cluster init`.\n";
+  return output;
+}
+
+}  // namespace
+
+void RegisterBackupCommands(CommandRegistry& registry) {
+  const auto backup = registry.AddCommand(
+      "cluster", "backup", "Copy a running cluster's tenants, keys and results", RunBackup);
+  AddDirectoryArgument(backup.app, backup.options.directory);
+  backup.app
+      .add_option("--output", backup.options.backup_directory,
+                  "An empty directory, or an earlier backup to bring up to date")
+      ->required();
+
+  const auto verify = registry.AddCommand("cluster", "verify-backup",
+                                          "Check every file of a backup", RunVerifyBackup);
+  verify.app.add_option("BACKUP", verify.options.backup_directory, "The backup's directory")
+      ->required();
+
+  const auto restore = registry.AddCommand(
+      "cluster", "restore", "Refill a stopped cluster with empty disks from a backup", RunRestore);
+  AddDirectoryArgument(restore.app, restore.options.directory);
+  restore.app.add_option("--input", restore.options.backup_directory, "The backup's directory")
+      ->required();
+}
+
+}  // namespace keylease::cli

@@ -1,0 +1,270 @@
+// Objects are created and deleted during a backup, so it copies each object before those that it
+// refers to: job records before results, and the tenants' records before keys and circuits.
+#include "deployment/backup.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "absl/hash/hash.h"
+#include "absl/time/clock.h"
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "base/object_names.h"
+#include "base/status.h"
+#include "deployment/backup_directory.h"
+#include "deployment/store_connection.h"
+#include "runtime/blocking.h"
+#include "runtime/combinators.h"
+#include "store/client/object_kind.h"
+
+namespace keylease::deployment {
+namespace {
+
+using store::ObjectKind;
+
+constexpr int kMaxAttemptCount = 20;
+// Exceeds every name, because names are UTF-8.
+constexpr char kNameLimit[] = "\xff";
+
+// The names in [first, second).
+using NameRange = std::pair<std::string, std::string>;
+using NameRanges = std::vector<NameRange>;
+
+NameRange GetPrefixRange(const std::string& prefix) { return {prefix, GetPrefixEnd(prefix)}; }
+
+NameRanges GetComplement(NameRanges disjoint_ranges) {
+  std::ranges::sort(disjoint_ranges);
+  NameRanges complement;
+  std::string begin;
+  for (auto& [excluded_begin, excluded_end] : disjoint_ranges) {
+    complement.emplace_back(std::exchange(begin, excluded_end), excluded_begin);
+  }
+  complement.emplace_back(begin, kNameLimit);
+  return complement;
+}
+
+bool IsJobRecord(ObjectKind kind) { return kind == ObjectKind::kJobRecord; }
+bool IsResult(ObjectKind kind) { return kind == ObjectKind::kResult; }
+bool IsDefinition(ObjectKind kind) { return !IsJobRecord(kind) && !store::IsPayload(kind); }
+bool IsNothing(ObjectKind /*kind*/) { return false; }
+
+// One scan of some ranges in every group.
+struct Pass {
+  // Selects the objects to copy. All tombstones are copied.
+  bool (*is_selected)(ObjectKind kind);
+  // Has the page digests and the counts.
+  v1::BackupIndex index;
+  absl::flat_hash_set<std::string> used_digests;
+  // The sum of the tombstones' hashes, which changes with any deletion.
+  size_t tombstone_hash = 0;
+};
+
+class BackupWriter {
+ public:
+  BackupWriter(const StoreConnection& connection, const BackupDirectory& directory)
+      : runtime_(connection.GetRuntime()), stores_(connection.GetStores()), directory_(directory) {}
+
+  Task<absl::Status> AddRanges(NameRanges ranges, bool (*is_selected)(ObjectKind)) {
+    KL_CO_ASSIGN_OR_RETURN(Pass pass, co_await RunPass(std::move(ranges), is_selected));
+    AddPass(pass);
+    co_return absl::OkStatus();
+  }
+
+  // Repeats the copy until no definition is deleted during it. It then has every object that its
+  // records refer to.
+  Task<absl::Status> AddDefinitions(NameRange records, NameRanges definitions) {
+    const NameRanges record_ranges = {records};
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      KL_CO_ASSIGN_OR_RETURN(const Pass before, co_await RunPass(definitions, IsNothing));
+      KL_CO_ASSIGN_OR_RETURN(const Pass first, co_await RunPass(record_ranges, IsDefinition));
+      KL_CO_ASSIGN_OR_RETURN(const Pass second, co_await RunPass(definitions, IsDefinition));
+      if (before.tombstone_hash != second.tombstone_hash) continue;
+      AddPass(first);
+      AddPass(second);
+      co_return absl::OkStatus();
+    }
+    co_return MakeError(ErrorCode::kUnavailable,
+                        fmt::format("keys or circuits were deleted during each of {} attempts to "
+                                    "copy them",
+                                    kMaxAttemptCount));
+  }
+
+  // Blocks. `index` has the fields that do not depend on the objects.
+  absl::Status Commit(v1::BackupIndex& index) const {
+    index.MergeFrom(total_.index);
+    return directory_.Commit(index, total_.used_digests);
+  }
+
+ private:
+  void AddPass(const Pass& pass) {
+    v1::BackupIndex& index = total_.index;
+    index.mutable_page_digests()->MergeFrom(pass.index.page_digests());
+    index.set_object_count(index.object_count() + pass.index.object_count());
+    index.set_byte_count(index.byte_count() + pass.index.byte_count());
+    total_.used_digests.insert(pass.used_digests.begin(), pass.used_digests.end());
+  }
+
+  Task<absl::StatusOr<Pass>> RunPass(NameRanges ranges, bool (*is_selected)(ObjectKind)) {
+    Pass pass{is_selected};
+    std::vector<Task<absl::Status>> groups;
+    for (const uint32_t group : stores_.GetGroupIndexes()) {
+      groups.push_back(CopyGroup(group, ranges, pass));
+    }
+    KL_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(runtime_, std::move(groups)));
+    co_return pass;
+  }
+
+  Task<absl::Status> CopyGroup(uint32_t group, NameRanges ranges, Pass& pass) {
+    for (auto& [begin, end] : ranges) {
+      while (begin < end) {
+        KL_CO_ASSIGN_OR_RETURN(store::ScanResult scan,
+                               co_await stores_.Scan(group, begin, end, store::kMaxListLimit,
+                                                     pass.is_selected != IsNothing));
+        KL_CO_ASSIGN_OR_RETURN(begin, co_await CopyPage(group, std::move(scan), pass));
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Returns the name at which to continue.
+  Task<absl::StatusOr<std::string>> CopyPage(uint32_t group, store::ScanResult scan, Pass& pass) {
+    v1::BackupPage page;
+    page.set_group(group);
+    for (const auto& [begin, end] : scan.tombstones) {
+      pass.tombstone_hash += absl::Hash<NameRange>()({begin, end});
+      v1::NameRange& tombstone = *page.add_tombstones();
+      tombstone.set_begin(begin);
+      tombstone.set_end(end);
+    }
+    std::vector<Task<absl::Status>> copies;
+    uint64_t max_size = 0;
+    for (store::Object& object : scan.objects) {
+      if (!pass.is_selected(store::GetObjectKind(object.reference.name()))) continue;
+      max_size = std::max(max_size, object.reference.size());
+      copies.push_back(CopyObject(std::move(object), page, pass, scan.end));
+    }
+    KL_CO_RETURN_IF_ERROR(
+        co_await WhenAllSucceed(runtime_, std::move(copies), GetTransferConcurrency(max_size)));
+    if (page.objects().empty() && page.tombstones().empty()) co_return scan.end;
+    Buffer bytes(page.SerializeAsString());
+    std::string digest = ComputeDigest(bytes.GetView());
+    pass.index.add_page_digests(digest);
+    pass.used_digests.insert(digest);
+    KL_CO_RETURN_IF_ERROR(co_await WriteContent(std::move(digest), std::move(bytes)));
+    co_return scan.end;
+  }
+
+  Task<absl::Status> CopyObject(store::Object object, v1::BackupPage& page, Pass& pass,
+                                std::string& next_name) {
+    const v1::ObjectReference& reference = object.reference;
+    if (reference.size() > store::kMaxListedContentSize) {
+      const absl::Status status = co_await CopyContent(reference);
+      const bool is_deleted = HasErrorCode(status, ErrorCode::kDeleted);
+      // A record or an audit block is replaced by a greater name, which the page may lack.
+      if (is_deleted && pass.is_selected == IsDefinition)
+        next_name = std::min(next_name, reference.name());
+      if (!status.ok()) co_return is_deleted ? absl::OkStatus() : status;
+      pass.used_digests.insert(reference.digest());
+    }
+    v1::StoredObject& stored = *page.add_objects();
+    stored.set_name(reference.name());
+    stored.set_size(reference.size());
+    stored.set_digest(reference.digest());
+    stored.set_content(std::move(object.content));
+    pass.index.set_object_count(pass.index.object_count() + 1);
+    pass.index.set_byte_count(pass.index.byte_count() + reference.size());
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> CopyContent(v1::ObjectReference reference) {
+    const std::string& digest = reference.digest();
+    if (verified_digests_.contains(digest)) co_return absl::OkStatus();
+    const bool is_intact = co_await RunOnPool(
+        runtime_, Pool::kDisk,
+        [&directory = directory_, digest] { return directory.ReadContent(digest).ok(); });
+    if (!is_intact) {
+      KL_CO_ASSIGN_OR_RETURN(Buffer content, co_await stores_.Get(reference));
+      KL_CO_RETURN_IF_ERROR(co_await WriteContent(digest, std::move(content)));
+    }
+    verified_digests_.insert(digest);
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> WriteContent(std::string digest, Buffer content) {
+    return RunOnPool(
+        runtime_, Pool::kDisk,
+        [&directory = directory_, digest = std::move(digest), content = std::move(content)] {
+          return directory.WriteContent(digest, content.GetView());
+        });
+  }
+
+  Runtime& runtime_;
+  store::ObjectStore& stores_;
+  const BackupDirectory& directory_;
+  absl::flat_hash_set<std::string> verified_digests_;
+  Pass total_{};
+};
+
+// Objects in a new group, and the records of a tenant that is between shards, may have been missed.
+absl::Status CheckSameLocations(const v1::GetCellResponse& first, const v1::GetCellResponse& last) {
+  if (first.cell().store_groups_size() != last.cell().store_groups_size()) {
+    return MakeError(ErrorCode::kUnavailable, "a store group was added during the backup");
+  }
+  std::map<std::string, uint32_t> move_counts;
+  for (const v1::TenantRecord& tenant : first.tenants()) {
+    const bool is_owned = tenant.location().state() == v1::TenantLocation::OWNED;
+    if (is_owned) move_counts[tenant.name()] = tenant.location().move_count();
+  }
+  for (const v1::TenantRecord& tenant : last.tenants()) {
+    if (move_counts[tenant.name()] == tenant.location().move_count()) continue;
+    return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("tenant {} moved between shards during the backup", tenant.name()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
+                                              const std::filesystem::path& output_directory) {
+  v1::BackupIndex index;
+  index.set_format_version(kBackupVersion);
+  index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse first_cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.FlushToStores());
+  *index.mutable_groups() = cell.cell().store_groups();
+  NameRanges jobs;
+  NameRanges results;
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    jobs.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
+    results.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
+  }
+  const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
+  const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
+  NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot))};
+  others.insert(others.end(), jobs.begin(), jobs.end());
+  others.insert(others.end(), results.begin(), results.end());
+
+  KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForWriting(output_directory));
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
+                                            {index.groups().begin(), index.groups().end()}));
+  Runtime& runtime = connection->GetRuntime();
+  BackupWriter writer(*connection, directory);
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsJobRecord)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(results, IsResult)));
+  // A job whose result was deleted after its record had been copied must be restored as deleted.
+  KL_RETURN_IF_ERROR(cluster.FlushToStores().status());
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsNothing)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse last_cell, cluster.GetCell());
+  KL_RETURN_IF_ERROR(CheckSameLocations(first_cell, last_cell));
+  KL_RETURN_IF_ERROR(writer.Commit(index));
+  return index;
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,122 @@
+#include "deployment/backup_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "absl/strings/escaping.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease::deployment {
+namespace {
+
+constexpr char kIndexFile[] = "index";
+constexpr char kContentDirectory[] = "content";
+
+absl::Status MakeDamageError(const std::filesystem::path& path, std::string_view problem) {
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("backup file {} is {}", QuoteText(path.string()), problem));
+}
+
+absl::StatusOr<std::string> ReadBackupFile(const std::filesystem::path& path) {
+  absl::StatusOr<std::string> bytes = ReadFile(path);
+  if (HasErrorCode(bytes.status(), ErrorCode::kNotFound)) return MakeDamageError(path, "missing");
+  return bytes;
+}
+
+bool IsBackupEntry(const std::filesystem::directory_entry& entry) {
+  const std::string name = entry.path().filename();
+  // A file system's root has lost+found, and AtomicFile may leave a hidden file.
+  return name == kIndexFile || name == kContentDirectory || name == "lost+found" ||
+         name.starts_with('.');
+}
+
+}  // namespace
+
+absl::StatusOr<BackupDirectory> BackupDirectory::Lock(const std::filesystem::path& path,
+                                                      int operation) {
+  FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.IsOpen()) return MakeFileError("open", path, errno);
+  if (flock(lock.Get(), operation | LOCK_NB) != 0) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("another backup or restore uses {}", QuoteText(path.string())));
+  }
+  return BackupDirectory(path, std::move(lock));
+}
+
+absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::filesystem::path& path) {
+  KL_RETURN_IF_ERROR(CreateDirectories(path, S_IRWXU));
+  KL_ASSIGN_OR_RETURN(BackupDirectory directory, Lock(path, LOCK_EX));
+  std::error_code error;
+  if (!std::ranges::all_of(std::filesystem::directory_iterator(path, error), IsBackupEntry)) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("{} has files that are not part of a backup; choose an empty "
+                                 "directory",
+                                 QuoteText(path.string())));
+  }
+  KL_RETURN_IF_ERROR(CreateDirectories(path / kContentDirectory, S_IRWXU));
+  return directory;
+}
+
+absl::StatusOr<BackupDirectory> BackupDirectory::OpenForReading(const std::filesystem::path& path) {
+  return Lock(path, LOCK_SH);
+}
+
+std::filesystem::path BackupDirectory::GetContentPath(std::string_view digest) const {
+  const std::string name = EncodeHex(digest);
+  return path_ / kContentDirectory / name.substr(0, 2) / name;
+}
+
+absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex() const {
+  KL_ASSIGN_OR_RETURN(const std::string file, ReadBackupFile(path_ / kIndexFile));
+  const std::string_view index(file.data(), file.size() - std::min(file.size(), kDigestSize));
+  if (!file.ends_with(ComputeDigest(index))) return MakeDamageError(path_ / kIndexFile, "corrupt");
+  return ParseVersioned<v1::BackupIndex, kBackupVersion>("the backup", index);
+}
+
+absl::StatusOr<v1::BackupPage> BackupDirectory::ReadPage(std::string_view digest) const {
+  KL_ASSIGN_OR_RETURN(const std::string bytes, ReadContent(digest));
+  v1::BackupPage page;
+  if (!page.ParseFromString(bytes)) return MakeDamageError(GetContentPath(digest), "malformed");
+  return page;
+}
+
+absl::StatusOr<std::string> BackupDirectory::ReadContent(std::string_view digest) const {
+  const std::filesystem::path path = GetContentPath(digest);
+  KL_ASSIGN_OR_RETURN(std::string content, ReadBackupFile(path));
+  if (ComputeDigest(content) != digest) return MakeDamageError(path, "corrupt");
+  return content;
+}
+
+absl::Status BackupDirectory::WriteContent(std::string_view digest,
+                                           std::string_view content) const {
+  const std::filesystem::path path = GetContentPath(digest);
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), S_IRWXU));
+  return WriteFileAtomically(path, content, kPrivateFileMode);
+}
+
+absl::Status BackupDirectory::Commit(const v1::BackupIndex& index,
+                                     const absl::flat_hash_set<std::string>& used_digests) const {
+  const std::string bytes = index.SerializeAsString();
+  KL_RETURN_IF_ERROR(
+      WriteFileAtomically(path_ / kIndexFile, bytes + ComputeDigest(bytes), kPrivateFileMode));
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(path_ / kContentDirectory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string digest = absl::HexStringToBytes(entry->path().filename().string());
+    const bool is_content = digest.size() == kDigestSize && entry->path() == GetContentPath(digest);
+    if (is_content && !used_digests.contains(digest) && unlink(entry->path().c_str()) != 0) {
+      return MakeFileError("remove", entry->path(), errno);
+    }
+  }
+  return error ? MakeFileError("list", path_, error.value()) : absl::OkStatus();
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,47 @@
+// The files of a cluster's backup.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/status/statusor.h"
+#include "base/file_descriptor.h"
+#include "keylease/v1/backup.pb.h"
+
+namespace keylease::deployment {
+
+// Layout:
+//   index              a BackupIndex, followed by its SHA-256
+//   content/AB/AB...   pages and large objects, each named by its SHA-256
+//
+// A new backup adds content and then replaces the index, so an interrupted one leaves the previous
+// backup intact. The directory is locked while this object exists. Thread-safe; all methods block.
+class BackupDirectory {
+ public:
+  // `path` must be absent, empty or a backup directory.
+  static absl::StatusOr<BackupDirectory> OpenForWriting(const std::filesystem::path& path);
+  static absl::StatusOr<BackupDirectory> OpenForReading(const std::filesystem::path& path);
+
+  // These three fail with DATA_LOSS for a missing or corrupt file.
+  absl::StatusOr<v1::BackupIndex> ReadIndex() const;
+  absl::StatusOr<v1::BackupPage> ReadPage(std::string_view digest) const;
+  absl::StatusOr<std::string> ReadContent(std::string_view digest) const;
+
+  absl::Status WriteContent(std::string_view digest, std::string_view content) const;
+  // Replaces the index, and removes the content whose digest is not in `used_digests`.
+  absl::Status Commit(const v1::BackupIndex& index,
+                      const absl::flat_hash_set<std::string>& used_digests) const;
+
+ private:
+  BackupDirectory(std::filesystem::path path, FileDescriptor lock)
+      : path_(std::move(path)), lock_(std::move(lock)) {}
+  static absl::StatusOr<BackupDirectory> Lock(const std::filesystem::path& path, int operation);
+  std::filesystem::path GetContentPath(std::string_view digest) const;
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+};
+
+}  // namespace keylease::deployment

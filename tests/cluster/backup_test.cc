@@ -1,0 +1,168 @@
+// Backup and restore, as docs/operations.md describes them.
+#include "deployment/backup.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <fstream>
+#include <future>
+
+#include "base/file_io.h"
+#include "deployment/tenant_removal.h"
+#include "tests/cluster/test_tenant.h"
+#include "tests/support/wait_until.h"
+
+namespace keylease::test {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+class BackupTest : public testing::Test {
+ protected:
+  TestBatch RunJob(TestTenant& tenant, size_t record_count = 2) const {
+    TestBatch batch = tenant.EncryptRecords(record_count);
+    ThrowIfError(tenant.SubmitAndVerify(batch));
+    return batch;
+  }
+
+  absl::Status BackUp() const {
+    return deployment::BackUpCluster(cluster_.GetClient(), backup_).status();
+  }
+
+  absl::Status Restore() const {
+    return deployment::RestoreCluster(cluster_.GetClient(), backup_,
+                                      cluster_.GetProcesses().GetLaunchOptions())
+        .status();
+  }
+
+  void EraseDisks(Role role) const {
+    for (const std::string& name : ListNodeNames(cluster_, role)) {
+      fs::remove_all(cluster_.GetDirectory().GetDataDirectory(name));
+    }
+  }
+
+  void LoseAllDisks() const {
+    ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+    EraseDisks(Role::kStore);
+    EraseDisks(Role::kMetadata);
+  }
+
+  std::vector<fs::path> ListBackupFiles() const {
+    std::vector<fs::path> files;
+    for (const auto& entry : fs::recursive_directory_iterator(backup_)) {
+      if (entry.is_regular_file()) files.push_back(entry.path());
+    }
+    return files;
+  }
+
+  static deployment::LocalClusterOptions MakeOptions() {
+    deployment::LocalClusterOptions options;
+    options.shard_count = 3;
+    options.store_group_count = 2;
+    return options;
+  }
+
+  TestCluster cluster_{MakeOptions()};
+  TestTenant tenant_{cluster_, "north"};
+  const fs::path backup_ = cluster_.GetScratchDirectory() / "backup";
+};
+
+TEST_F(BackupTest, UnderLoadKeepsEveryAcknowledgedResultAndDeletion) {
+  TestTenant busy_tenant(cluster_, "south");
+  std::vector<TestBatch> concurrent_batches;
+  std::atomic<int> round_count = 0;
+  std::atomic<bool> is_stopping = false;
+  std::future<void> load = std::async(std::launch::async, [&] {
+    while (!is_stopping) {
+      concurrent_batches.push_back(RunJob(busy_tenant, 100));
+      ThrowIfError(busy_tenant.GetJobs().Delete({RunJob(busy_tenant).GetJobId()}));
+      if (++round_count % 4 == 0) ThrowIfError(busy_tenant.GenerateKeys());
+    }
+  });
+  const TestBatch old_generation_batch = RunJob(tenant_);
+  ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+  const TestBatch deleted_batch = RunJob(tenant_);
+  ASSERT_EQ(tenant_.GetJobs().Delete({deleted_batch.GetJobId()}), absl::OkStatus());
+  EXPECT_TRUE(WaitUntil([&] { return round_count > 4; }));
+  const TestBatch last_batch = RunJob(tenant_, 1000);
+  const int acknowledged_count = round_count;
+  const absl::Status status = BackUp();
+  is_stopping = true;
+  load.get();
+  ASSERT_EQ(status, absl::OkStatus());
+
+  LoseAllDisks();
+  ASSERT_EQ(Restore(), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(old_generation_batch), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(last_batch), absl::OkStatus());
+  EXPECT_THAT(tenant_.SubmitAndVerify(deleted_batch), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(tenant_.SubmitAndVerify(last_batch.CopyWithNewJobId()), absl::OkStatus());
+  for (int index = 0; index < std::ssize(concurrent_batches); ++index) {
+    const absl::Status result = busy_tenant.VerifyResult(concurrent_batches[index]);
+    EXPECT_TRUE(result.ok() ||
+                (index >= acknowledged_count && HasErrorCode(result, ErrorCode::kNotFound)))
+        << index << ": " << result;
+  }
+  ASSERT_EQ(busy_tenant.GenerateKeys(), absl::OkStatus());
+  RunJob(busy_tenant);
+}
+
+TEST_F(BackupTest, ARestoreReappliesLaterRevocationsAndDeletions) {
+  TestTenant deleted_tenant(cluster_, "south");
+  const TestBatch deleted_batch = RunJob(deleted_tenant);
+  const TestBatch batch = RunJob(tenant_);
+  ASSERT_EQ(BackUp(), absl::OkStatus());
+  ASSERT_EQ(deployment::RevokeTenantCertificates(cluster_.GetClient(), "north", {}).status(),
+            absl::OkStatus());
+  ASSERT_EQ(deployment::DeleteTenant(cluster_.GetClient(), "south"), absl::OkStatus());
+  LoseAllDisks();
+  ASSERT_EQ(Restore(), absl::OkStatus());
+  EXPECT_THAT(tenant_.VerifyResult(batch), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(deleted_tenant.VerifyResult(deleted_batch), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants_size(), 1);
+}
+
+TEST_F(BackupTest, ARestoreOverwritesNothing) {
+  ASSERT_EQ(BackUp(), absl::OkStatus());
+  const TestBatch later_batch = RunJob(tenant_);
+  ASSERT_TRUE(WaitUntilArchived(cluster_));
+  EXPECT_THAT(Restore().message(), HasSubstr("stop the cluster first"));
+  ASSERT_EQ(cluster_.GetProcesses().StopAllNodes(), absl::OkStatus());
+  EXPECT_THAT(Restore().message(), HasSubstr("has a log"));
+  EraseDisks(Role::kMetadata);
+  EXPECT_THAT(Restore().message(), HasSubstr("is not empty"));
+
+  ASSERT_EQ(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, Role::kMetadata)),
+            absl::OkStatus());
+  ASSERT_EQ(cluster_.GetClient().CreateMetadataCluster(deployment::kDefaultStartTimeout),
+            absl::OkStatus());
+  ASSERT_EQ(cluster_.GetProcesses().StartAllNodes(), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(later_batch), absl::OkStatus());
+}
+
+TEST_F(BackupTest, DamageIsDetectedAndTheNextBackupRepairsIt) {
+  const TestBatch batch = RunJob(tenant_, 1000);
+  ASSERT_EQ(BackUp(), absl::OkStatus());
+  for (const fs::path& file : ListBackupFiles()) {
+    ASSERT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+    const std::string intact = ReadFile(file).value();
+    std::string damaged = intact;
+    damaged[damaged.size() / 2] ^= 1;
+    std::ofstream(file) << damaged;
+    EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss)) << file;
+    std::ofstream(file) << intact;
+  }
+  for (const fs::path& file : ListBackupFiles()) fs::resize_file(file, 1);
+  ASSERT_EQ(BackUp(), absl::OkStatus());
+  for (const fs::path& file : ListBackupFiles()) EXPECT_GT(fs::file_size(file), 1) << file;
+  LoseAllDisks();
+  ASSERT_EQ(Restore(), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+
+  std::ofstream(backup_ / "notes.txt") << "text";
+  EXPECT_THAT(BackUp().message(), HasSubstr("not part of a backup"));
+}
+
+}  // namespace
+}  // namespace keylease::test

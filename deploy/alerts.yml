@@ -22,6 +22,14 @@ groups:
         expr: keylease_certificate_expiry_unix_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `keylease cluster renew-certificates`."}
+      - alert: KeyleaseTenantCertificateExpires
+        expr: min by (tenant) (keylease_tenant_certificate_expiry_unix_seconds) - time() < 30 * 86400 > 0
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.tenant }} expires within 30 days. Run `keylease tenant issue-certificate`."}
+      - alert: KeyleaseAuthorityExpires
+        expr: min(keylease_authority_expiry_unix_seconds) - time() < 365 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate authority expires within a year. Run `keylease cluster rotate-authority`."}
       - alert: KeyleaseJobsFail
         expr: sum(rate(keylease_jobs_finished_total{state="failed"}[5m])) > 0.01 * sum(rate(keylease_jobs_finished_total[5m]))
         for: 5m

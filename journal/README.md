@@ -28,6 +28,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [key-generation](key-generation.md): the speed of key generation and encryption
 - [secret-lifecycle](secret-lifecycle.md): which secrets may become a generation
 - [prepared-generations](prepared-generations.md): rotation in two steps, and secrets at rest
+- [credentials](credentials.md): rotating the authority and revoking nodes
 - [public-key-encryption](public-key-encryption.md): wards, and the noise of their ciphertexts
 - [secret-memory](secret-memory.md): constant-time decryption, and wiping secrets
 - [seal-interoperation](seal-interoperation.md): keeping the secret in SEAL

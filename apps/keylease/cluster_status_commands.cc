@@ -10,6 +10,7 @@
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/cluster_views.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/credential_commands.h"
 #include "base/byte_size.h"
 #include "base/status.h"
 #include "deployment/cluster_client.h"
@@ -53,6 +54,11 @@ Json DescribeNodeAsJson(const deployment::ClusterDirectory& directory, const Nod
     json["resident_key_bytes"] = status.resident_key_bytes();
     json["peak_key_bytes"] = status.peak_key_bytes();
     json["key_budget_bytes"] = node.key_budget_bytes();
+  }
+  if (const v1::CredentialStatus& files = status.credentials(); status.has_credentials()) {
+    json["certificate_serial"] = files.serial();
+    json["certificate_expires_at"] = FormatUnixMilliseconds(files.expiry_unix_s() * 1000);
+    json["authority_expires_at"] = FormatUnixMilliseconds(files.authority_expiry_unix_s() * 1000);
   }
   if (report.state != NodeState::kServing || !status.detail().empty())
     json["detail"] = status.detail();
@@ -248,13 +254,20 @@ CommandResult RunTop(const TopOptions& options) {
 CommandResult DescribeNodes(const ClusterClient& cluster) {
   Json nodes = Json::array();
   std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
+  std::string warnings;
   for (const NodeReport& report : cluster.GetNodeReports()) {
+    if (report.status.has_credentials()) {
+      const v1::CredentialStatus& files = report.status.credentials();
+      const std::string& name = report.description.name();
+      warnings += WarnOfExpiry("The certificate of " + name, files.expiry_unix_s()) +
+                  WarnOfExpiry("The authority of " + name, files.authority_expiry_unix_s());
+    }
     nodes.push_back(DescribeNodeAsJson(cluster.GetDirectory(), report));
     rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
                     report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
                     report.description.address(), SummarizeNode(report)});
   }
-  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows)};
+  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows) + warnings};
 }
 
 CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {

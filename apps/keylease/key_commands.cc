@@ -5,12 +5,14 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/credential_commands.h"
 #include "apps/keylease/tenant/session.h"
 #include "base/byte_size.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/certificates.h"
 #include "plan/plan.h"
 
 namespace keylease::cli {
@@ -84,8 +86,8 @@ CommandResult DescribeManifest(const v1::Manifest& manifest) {
                {"key_count", keys.size()},
                {"key_bytes", key_bytes}},
       .text =
-          fmt::format("Generation {} at {} has {} keys, which take {} on a worker.\n", generation,
-                      parameters.GetName(), keys.size(), FormatByteSize(key_bytes))};
+          fmt::format("Generation {} at {} has {} keys, which take at most {} on a worker.\n",
+                      generation, parameters.GetName(), keys.size(), FormatByteSize(key_bytes))};
 }
 
 CommandResult DescribeUpload(const client::KeyReport& report) {
@@ -183,7 +185,10 @@ CommandResult RunStatus(const SessionOptions& options) {
     output.json["prepared_generation"] = status.prepared_generation;
     output.json["has_prepared_secret"] = status.has_prepared_secret;
   }
-  output.text += DescribeHost(status);
+  KL_ASSIGN_OR_RETURN(const CertificateInfo certificate,
+                      client::ReadCertificate(session.client->GetHomeDirectory()));
+  output.json["certificate_expires_at"] = FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
+  output.text += DescribeHost(status) + WarnOfExpiry("The certificate", certificate.expiry_unix_s);
   return output;
 }
 

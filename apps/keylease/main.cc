@@ -1,6 +1,7 @@
 // The `keylease` program: the client and operator tool.
 #include "apps/common/process_setup.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/credential_commands.h"
 
 int main(int argument_count, char** arguments) {
   keylease::cli::SetUpProcess();
@@ -10,6 +11,8 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterBatchCommands(registry);
   keylease::cli::RegisterJobCommands(registry);
   keylease::cli::RegisterClusterCommands(registry);
+  keylease::cli::RegisterAuthorityCommands(registry);
+  keylease::cli::RegisterCertificateCommands(registry);
   keylease::cli::RegisterTenantCommands(registry);
   keylease::cli::RegisterAuditCommands(registry);
   registry.AddExternalCommand("bench", "Measure throughput and latency", "keylease-bench");

@@ -7,6 +7,7 @@
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
+#include "base/file_io.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
 #include "deployment/tenants.h"
@@ -16,6 +17,8 @@ namespace {
 
 using deployment::ClusterClient;
 
+constexpr size_t kMaxRequestBytes = 64 << 10;
+
 struct TenantOptions {
   std::string name;
   std::string directory;
@@ -23,6 +26,7 @@ struct TenantOptions {
   v1::TenantSettings settings;
   uint32_t validity_days = 0;
   std::string role = "admin";
+  std::string request_path;
   std::vector<std::string> serials;
   bool revoke_all = false;
   uint32_t shard_index = 0;
@@ -31,17 +35,29 @@ struct TenantOptions {
 
 CommandOutput DescribeHome(const TenantOptions& options, const std::string& serial) {
   return {{{"tenant", options.name}, {"home", options.home}, {"serial", serial}},
-          fmt::format("Tenant {} has the certificate {} in {}\nPass that directory as --home or "
-                      "KEYLEASE_HOME.\n",
-                      options.name, serial, options.home)};
+          fmt::format("Tenant {} has the certificate {} in {}\nPass that directory {}.\n",
+                      options.name, serial, options.home,
+                      options.request_path.empty()
+                          ? "as --home or KEYLEASE_HOME"
+                          : "to `keylease certificate install` where the request was made")};
+}
+
+// Empty without --request.
+absl::StatusOr<std::string> ReadSigningRequest(const TenantOptions& options) {
+  if (options.request_path.empty()) return "";
+  KL_ASSIGN_OR_RETURN(std::string request, ReadFile(options.request_path, kMaxRequestBytes));
+  if (!request.empty()) return request;
+  return MakeError(ErrorCode::kInvalidArgument, "the file of --request is empty");
 }
 
 // A setting that is absent has the coordinator's default.
 Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant) {
-  std::vector<std::string> serials = ListIssuedSerials(cluster.GetDirectory(), tenant.name());
-  std::erase_if(serials, [&](const std::string& serial) {
-    return absl::c_linear_search(tenant.revoked_serials(), serial);
-  });
+  std::vector<std::string> serials;
+  Json expiries = Json::object();
+  for (const CertificateInfo& certificate : ListValidCertificates(cluster.GetDirectory(), tenant)) {
+    serials.push_back(certificate.serial);
+    expiries[certificate.serial] = FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
+  }
   const v1::TenantSettings& settings = tenant.settings();
   return {
       {"name", GetNameOfTenant(tenant.name())},
@@ -59,7 +75,8 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"circuit_quota_bytes", settings.circuit_quota_bytes()},
       {"submission_window_s", settings.submission_window_s()},
       {"audit_retention_s", settings.audit_retention_s()},
-      {"serials", serials}};
+      {"serials", serials},
+      {"certificates_expire_at", expiries}};
 }
 
 std::string FormatTenants(const Json& tenants) {
@@ -73,25 +90,31 @@ std::string FormatTenants(const Json& tenants) {
     }
     row.push_back(fmt::format("{} of {}", FormatByteSize(tenant["result_bytes"]),
                               FormatByteSize(tenant["result_quota_bytes"])));
-    row.push_back(fmt::format("{}", fmt::join(tenant["serials"].get<TableRow>(), " ")));
+    TableRow certificates;
+    for (const auto& [serial, expiry] : tenant["certificates_expire_at"].items()) {
+      certificates.push_back(fmt::format("{} (until {:.10})", serial, expiry.get<std::string>()));
+    }
+    row.push_back(fmt::format("{}", fmt::join(certificates, " ")));
   }
   return FormatTable(rows);
 }
 
 CommandResult RunCreate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  KL_ASSIGN_OR_RETURN(const std::string serial,
-                      CreateTenant(*cluster, options.name, options.home, options.settings));
+  KL_ASSIGN_OR_RETURN(const std::string request, ReadSigningRequest(options));
+  KL_ASSIGN_OR_RETURN(const std::string serial, CreateTenant(*cluster, options.name, options.home,
+                                                             options.settings, request));
   return DescribeHome(options, serial);
 }
 
 CommandResult RunIssueCertificate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_ASSIGN_OR_RETURN(const std::string request, ReadSigningRequest(options));
   KL_ASSIGN_OR_RETURN(
       const std::string serial,
-      IssueTenantCertificate(*cluster, options.name, options.home,
-                             std::chrono::days(options.validity_days),
-                             options.role == "submit" ? TenantRole::kSubmit : TenantRole::kAdmin));
+      IssueTenantCertificate(
+          *cluster, options.name, options.home, std::chrono::days(options.validity_days),
+          options.role == "submit" ? TenantRole::kSubmit : TenantRole::kAdmin, request));
   return DescribeHome(options, serial);
 }
 
@@ -167,6 +190,10 @@ Command<TenantOptions> AddTenantCommand(CommandRegistry& registry, const std::st
 void AddHomeOption(const Command<TenantOptions>& command) {
   command.app.add_option("--home", command.options.home, "The tenant's directory, to be written")
       ->required();
+  command.app
+      .add_option("--request", command.options.request_path,
+                  "Certify the key of this signing request instead of creating one")
+      ->type_name("CSR");
 }
 
 void AddSettingsOptions(const Command<TenantOptions>& command) {

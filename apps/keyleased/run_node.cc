@@ -16,6 +16,7 @@
 #include "deployment/pid_file.h"
 #include "gateway/gateway_node.h"
 #include "metadata/metadata_node.h"
+#include "net/credential_monitor.h"
 #include "store/replica/store_node.h"
 #include "worker/worker_node.h"
 
@@ -80,6 +81,8 @@ absl::Status RunNode(const DaemonOptions& options) {
   KL_RETURN_IF_ERROR(InitializeLogging(config.node().name(), config.settings().log_level()));
   KL_RETURN_IF_ERROR(CreateDirectories(config.data_directory(), S_IRWXU));
 
+  CredentialMonitor credential_monitor(config.tls(), *ParseRole(options.role));
+  KL_RETURN_IF_ERROR(LoadRevocationList(config.tls()));
   KL_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
                       StartRole(*ParseRole(options.role), config));
   std::unique_ptr<HttpEndpoint> endpoint;
@@ -91,6 +94,7 @@ absl::Status RunNode(const DaemonOptions& options) {
   report_start();
 
   while (!WaitForShutdown(options.watched_pid)) {
+    credential_monitor.Poll();
     if (options.log_path.empty()) continue;
     if (const absl::Status status = RotateLogIfFull(options.log_path); !status.ok()) {
       LogEvent(LogLevel::kWarning, "log_rotation_failed", {{"error", status}});

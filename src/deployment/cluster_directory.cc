@@ -1,7 +1,6 @@
 #include "deployment/cluster_directory.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/numbers.h"
@@ -17,8 +16,6 @@ namespace {
 
 constexpr char kTopologyFile[] = "topology.json";
 constexpr char kAuthorityDirectory[] = "authority";
-constexpr char kAuthorityIdentityFile[] = "authority/identity.pem";
-constexpr char kAuthorityCertificateFile[] = "authority/certificate.pem";
 constexpr char kInitializedFile[] = "initialized";
 // Exists while the topology's last store groups are not registered, and holds the first one's
 // index.
@@ -34,7 +31,7 @@ absl::Status WriteIfChanged(const std::filesystem::path& path, const std::string
                                                 : WriteFileAtomically(path, content);
 }
 
-v1::TlsFiles GetNodeTlsFiles(const std::filesystem::path& node_directory) {
+v1::TlsFiles MakeNodeTlsFiles(const std::filesystem::path& node_directory) {
   v1::TlsFiles files;
   files.set_authority_certificate(node_directory / "authority.pem");
   files.set_identity(node_directory / "identity.pem");
@@ -171,6 +168,8 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, topology_json));
   for (const v1::NodeDescription& node : previous.nodes_) {
     if (directory.FindNode(node.name()).ok()) continue;
+    KL_RETURN_IF_ERROR(directory.GetAuthority().RecordNodeCertificate(
+        node.name(), directory.GetNodeTlsFiles(node.name())));
     std::error_code ignored;
     std::filesystem::remove_all(directory.GetConfigPath(node.name()).parent_path(), ignored);
   }
@@ -186,14 +185,7 @@ absl::Status ClusterDirectory::CreateAuthority() const {
                      fmt::format("{} is neither empty nor a cluster directory; choose another",
                                  QuoteText(path_.string())));
   }
-  KL_RETURN_IF_ERROR(CreateDirectories(path_ / kAuthorityDirectory, S_IRWXU));
-  if (!FileExists(path_ / kAuthorityIdentityFile)) {
-    KL_ASSIGN_OR_RETURN(const Credential authority, keylease::CreateAuthority());
-    KL_RETURN_IF_ERROR(
-        WriteFileAtomically(path_ / kAuthorityCertificateFile, authority.certificate));
-    KL_RETURN_IF_ERROR(WriteFileAtomically(path_ / kAuthorityIdentityFile,
-                                           authority.GetIdentityPem(), kPrivateFileMode));
-  }
+  KL_RETURN_IF_ERROR(GetAuthority().Create());
   return IssueIdentity({Role::kOperator, "operator"}, GetOperatorTlsFiles()).status();
 }
 
@@ -206,8 +198,8 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
     return node.name() == entry.name() && node.role() == entry.role() &&
            node.host() == entry.host();
   });
-  if (!is_unchanged || !FileExists(GetNodeTlsFiles(node_directory).identity())) {
-    KL_RETURN_IF_ERROR(IssueNodeIdentity(entry, kDefaultCertificateValidity));
+  if (!is_unchanged || !FileExists(GetNodeTlsFiles(entry.name()).identity())) {
+    KL_RETURN_IF_ERROR(RenewNodeCertificate(entry.name(), kDefaultCertificateValidity));
   }
 
   v1::NodeConfig config;
@@ -218,7 +210,7 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
   const std::filesystem::path data_directory = GetDataDirectory(entry.name());
   config.set_data_directory(IsLocal() ? data_directory.lexically_relative(node_directory)
                                       : data_directory);
-  *config.mutable_tls() = GetNodeTlsFiles("");
+  *config.mutable_tls() = MakeNodeTlsFiles("");
   *config.mutable_settings() = topology_.settings();
   if (*ParseRole(entry.role()) == Role::kGateway && config.settings().max_workspace_bytes() == 0) {
     config.mutable_settings()->set_max_workspace_bytes(GetMaxWorkspaceBytes(nodes_));
@@ -270,11 +262,10 @@ std::filesystem::path ClusterDirectory::GetTenantDirectory(const std::string& te
   return path_ / "tenants" / tenant_name;
 }
 
-v1::TlsFiles ClusterDirectory::GetOperatorTlsFiles() const {
-  v1::TlsFiles files;
-  files.set_authority_certificate(path_ / kAuthorityCertificateFile);
-  files.set_identity(path_ / kAuthorityDirectory / "operator.pem");
-  return files;
+Authority ClusterDirectory::GetAuthority() const { return Authority(path_ / kAuthorityDirectory); }
+
+v1::TlsFiles ClusterDirectory::GetNodeTlsFiles(const std::string& node_name) const {
+  return MakeNodeTlsFiles(GetConfigPath(node_name).parent_path());
 }
 
 bool ClusterDirectory::IsInitialized() const { return FileExists(path_ / kInitializedFile); }
@@ -291,30 +282,24 @@ absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
   return existed ? SyncDirectory(path_) : absl::OkStatus();
 }
 
-absl::StatusOr<Credential> ClusterDirectory::IssueIdentity(const CertificateRequest& request,
-                                                           const v1::TlsFiles& files) const {
-  KL_ASSIGN_OR_RETURN(const std::string authority, ReadFile(path_ / kAuthorityIdentityFile));
-  KL_ASSIGN_OR_RETURN(const std::string certificate, ReadFile(path_ / kAuthorityCertificateFile));
-  KL_ASSIGN_OR_RETURN(Credential credential, IssueCertificate(authority, request));
-  KL_RETURN_IF_ERROR(WriteIfChanged(files.authority_certificate(), certificate));
-  KL_RETURN_IF_ERROR(
-      WriteFileAtomically(files.identity(), credential.GetIdentityPem(), kPrivateFileMode));
-  return credential;
-}
-
-absl::Status ClusterDirectory::IssueNodeIdentity(const v1::TopologyNode& node,
-                                                 std::chrono::days validity) const {
-  CertificateRequest request{*ParseRole(node.role()), node.name(), {}, validity};
+absl::Status ClusterDirectory::RenewNodeCertificate(const std::string& node_name,
+                                                    std::chrono::days validity) const {
+  const auto node = std::ranges::find(topology_.nodes(), node_name, &v1::TopologyNode::name);
+  if (node == topology_.nodes().end()) return FindNode(node_name).status();
+  CertificateRequest request{*ParseRole(node->role()), node_name, {}, validity};
   // etcd members verify each other's hosts, and other gRPC clients verify a gateway's.
   if (request.role == Role::kMetadata || request.role == Role::kGateway) {
-    request.hosts = {node.host()};
+    request.hosts = {node->host()};
   }
-  return IssueIdentity(request, GetNodeTlsFiles(GetConfigPath(node.name()).parent_path())).status();
+  // A revocation must also cover the certificate that this one replaces.
+  const v1::TlsFiles files = GetNodeTlsFiles(node_name);
+  KL_RETURN_IF_ERROR(GetAuthority().RecordNodeCertificate(node_name, files));
+  return IssueIdentity(request, files).status();
 }
 
 absl::Status ClusterDirectory::RenewCertificates(std::chrono::days validity) const {
   for (const v1::TopologyNode& node : topology_.nodes()) {
-    KL_RETURN_IF_ERROR(IssueNodeIdentity(node, validity));
+    KL_RETURN_IF_ERROR(RenewNodeCertificate(node.name(), validity));
   }
   return IssueIdentity({Role::kOperator, "operator", {}, validity}, GetOperatorTlsFiles()).status();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "deployment/authority.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/topology.pb.h"
 #include "net/pki.h"
@@ -45,7 +46,9 @@ class ClusterDirectory {
   std::filesystem::path GetLogPath(const std::string& node_name) const;
   std::filesystem::path GetPidPath(const std::string& node_name) const;
   std::filesystem::path GetTenantDirectory(const std::string& tenant_name) const;
-  v1::TlsFiles GetOperatorTlsFiles() const;
+  Authority GetAuthority() const;
+  v1::TlsFiles GetOperatorTlsFiles() const { return GetAuthority().GetOperatorTlsFiles(); }
+  v1::TlsFiles GetNodeTlsFiles(const std::string& node_name) const;
 
   // Whether the metadata cluster has been created. It is created only once.
   bool IsInitialized() const;
@@ -56,16 +59,18 @@ class ClusterDirectory {
 
   // Writes the authority's certificate and a new identity to the paths in `files`.
   absl::StatusOr<Credential> IssueIdentity(const CertificateRequest& request,
-                                           const v1::TlsFiles& files) const;
+                                           const v1::TlsFiles& files) const {
+    return GetAuthority().IssueIdentity(request, files);
+  }
 
   // Replaces the certificates of the operator and of every node.
   absl::Status RenewCertificates(std::chrono::days validity) const;
+  absl::Status RenewNodeCertificate(const std::string& node_name, std::chrono::days validity) const;
 
  private:
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,
                                                  const v1::Topology& topology);
   absl::Status CreateAuthority() const;
-  absl::Status IssueNodeIdentity(const v1::TopologyNode& node, std::chrono::days validity) const;
   absl::Status WriteNodeFiles(size_t node_index, const v1::Topology& previous_topology) const;
 
   std::filesystem::path path_;

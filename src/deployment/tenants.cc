@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <utility>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/file_io.h"
@@ -32,8 +34,8 @@ absl::StatusOr<bool> CheckHome(const ClusterDirectory& directory, const std::str
   const absl::Status status = ReadProtoJson(home / kClientConfigFile, config);
   if (HasErrorCode(status, ErrorCode::kNotFound)) return false;
   KL_RETURN_IF_ERROR(status);
-  const bool is_same_cluster = ReadFile(GetTenantTlsFiles(home).authority_certificate()) ==
-                               ReadFile(directory.GetOperatorTlsFiles().authority_certificate());
+  const bool is_same_cluster = directory.GetAuthority().IsOwnAuthority(
+      ReadFile(GetTenantTlsFiles(home).authority_certificate()).value_or(""));
   if (is_same_cluster && config.tenant() == tenant_id) return true;
   const bool is_deleted =
       is_same_cluster && GetNameOfTenant(config.tenant()) == GetNameOfTenant(tenant_id);
@@ -57,20 +59,20 @@ absl::Status RecordIssuedCertificate(const ClusterClient& cluster, const std::st
   return WriteFileAtomically(directory / (credential.serial + ".pem"), credential.certificate);
 }
 
-absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const std::string& tenant_id,
-                                      const std::filesystem::path& home, std::chrono::days validity,
-                                      TenantRole role) {
+absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster,
+                                      const CertificateRequest& request,
+                                      const std::filesystem::path& home) {
+  const std::string& tenant_id = request.name;
   const ClusterDirectory& directory = cluster.GetDirectory();
   KL_RETURN_IF_ERROR(CreateDirectories(home / kTlsDirectory, S_IRWXU));
   // The home gets the certificate only once the audit log has it.
   v1::TlsFiles files = GetTenantTlsFiles(home);
-  const std::filesystem::path identity_path = files.identity();
+  std::filesystem::path identity_path = files.identity();
+  if (!request.signing_request.empty()) identity_path.replace_filename(kIssuedCertificateFile);
   files.set_identity(identity_path.string() + ".new");
   const absl::Cleanup remove_staged_file = [&] { std::remove(files.identity().c_str()); };
-  KL_ASSIGN_OR_RETURN(
-      const Credential credential,
-      directory.IssueIdentity({Role::kTenant, tenant_id, {}, validity, role}, files));
-  KL_RETURN_IF_ERROR(RecordIssuedCertificate(cluster, tenant_id, credential, role));
+  KL_ASSIGN_OR_RETURN(const Credential credential, directory.IssueIdentity(request, files));
+  KL_RETURN_IF_ERROR(RecordIssuedCertificate(cluster, tenant_id, credential, request.tenant_role));
   KL_RETURN_IF_ERROR(
       WriteFileAtomically(identity_path, credential.GetIdentityPem(), kPrivateFileMode));
 
@@ -92,7 +94,8 @@ absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const std::s
 
 absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
                                          const std::filesystem::path& home,
-                                         const v1::TenantSettings& settings) {
+                                         const v1::TenantSettings& settings,
+                                         const std::string& signing_request) {
   const ClusterDirectory& directory = cluster.GetDirectory();
   while (true) {
     KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(directory, name));
@@ -112,7 +115,9 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
     if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
       // A restore may have lost the tenant, but not the revocation of its certificates.
       KL_RETURN_IF_ERROR(ReapplyRevocations(cluster, tenant));
-      return WriteHome(cluster, tenant_id, home, kDefaultCertificateValidity, TenantRole::kAdmin);
+      return WriteHome(
+          cluster, {.role = Role::kTenant, .name = tenant_id, .signing_request = signing_request},
+          home);
     }
     // The directory is older than that deletion.
     KL_RETURN_IF_ERROR(RecordTenantDeletion(directory, tenant_id));
@@ -122,14 +127,27 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,
-                                                   std::chrono::days validity, TenantRole role) {
+                                                   std::chrono::days validity, TenantRole role,
+                                                   const std::string& signing_request) {
   KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(cluster.GetDirectory(), name));
   KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), tenant_id, home).status());
   // An empty update fails if the tenant does not exist.
   v1::UpdateTenantRequest request;
   request.set_name(tenant_id);
   KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
-  return WriteHome(cluster, tenant_id, home, validity, role);
+  return WriteHome(cluster, {Role::kTenant, tenant_id, {}, validity, role, signing_request}, home);
+}
+
+std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& directory,
+                                                   const v1::TenantRecord& tenant) {
+  if (tenant.state() != v1::TENANT_STATE_ACTIVE) return {};
+  std::vector<CertificateInfo> certificates =
+      ReadCertificateDirectory(directory.GetTenantDirectory(tenant.name()));
+  std::erase_if(certificates, [&](const CertificateInfo& certificate) {
+    return std::cmp_less_equal(certificate.expiry_unix_s * 1000, GetUnixMilliseconds()) ||
+           std::ranges::count(tenant.revoked_serials(), certificate.serial) > 0;
+  });
+  return certificates;
 }
 
 }  // namespace keylease::deployment

@@ -19,6 +19,7 @@
 #include "base/status.h"
 #include "metadata/mutation.h"
 #include "metadata/roster.h"
+#include "net/credential_monitor.h"
 #include "net/identity.h"
 #include "net/node.h"
 
@@ -82,6 +83,11 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
     arguments.push_back(fmt::format("{}key-file={}", prefix, config.tls().identity()));
     arguments.push_back(
         fmt::format("{}trusted-ca-file={}", prefix, config.tls().authority_certificate()));
+  }
+  const std::filesystem::path list_path = GetRevocationListPath(config.tls());
+  if (std::error_code ignored; std::filesystem::exists(list_path, ignored)) {
+    arguments.push_back("--client-crl-file=" + list_path.string());
+    arguments.push_back("--peer-crl-file=" + list_path.string());
   }
   return arguments;
 }

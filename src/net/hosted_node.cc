@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "net/credential_monitor.h"
 #include "runtime/sent_bytes.h"
 
 namespace keylease {
@@ -15,6 +16,7 @@ v1::NodeStatus HostedNode::GetStatus() const {
   status.set_pid(getpid());
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   status.set_sent_bytes(static_cast<uint64_t>(GetSentBytesCounter().Value()));
+  *status.mutable_credentials() = CredentialMonitor::GetAppliedStatus();
   status.set_serving(true);
   FillStatus(status);
   return status;

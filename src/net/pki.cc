@@ -6,11 +6,15 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <charconv>
 #include <ctime>
+#include <iterator>
 #include <memory>
 #include <utility>
 
 #include "base/digest.h"
+#include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
@@ -27,10 +31,16 @@ using Handle = std::unique_ptr<Object, Deleter<Object, Free>>;
 using Buffer = Handle<BIO, BIO_free>;
 using Certificate = Handle<X509, X509_free>;
 using PrivateKey = Handle<EVP_PKEY, EVP_PKEY_free>;
+using SigningRequest = Handle<X509_REQ, X509_REQ_free>;
+using RevocationList = Handle<X509_CRL, X509_CRL_free>;
+using Time = Handle<ASN1_TIME, ASN1_TIME_free>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 // Certificates are valid this long before their creation, for nodes whose clocks are behind.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(7);
+constexpr std::chrono::seconds kAuthorityValidity = std::chrono::years(20);
+constexpr int kMinRsaKeyBits = 2048;
+constexpr int kMaxRsaKeyBits = 8192;
 
 absl::Status MakeOpenSslError(std::string_view action) {
   const char* reason = ERR_reason_error_string(ERR_peek_last_error());
@@ -55,12 +65,70 @@ std::string WritePem(Writer writer) {
 // The first digit is fixed so that the number is positive and has no leading zero.
 std::string GenerateSerial() { return "1" + EncodeHex(GenerateRandomBytes(8)).substr(1); }
 
-// Creates a key and its certificate, self-signed if `issuer` is null.
+// OpenSSL would otherwise ask the terminal for the passphrase of an encrypted block.
+int RefusePassphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*data*/) {
+  return -1;
+}
+
+template <typename Object, auto Read>
+Object ReadPem(const std::string& pem) {
+  return Object(Read(OpenText(pem).get(), nullptr, RefusePassphrase, nullptr));
+}
+
+std::string FormatPrivateKey(EVP_PKEY* key) {
+  return WritePem([&](BIO* output) {
+    PEM_write_bio_PrivateKey(output, key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::string FormatCertificate(X509* certificate) {
+  return WritePem([&](BIO* output) { PEM_write_bio_X509(output, certificate); });
+}
+
+struct Issuer {
+  Certificate certificate;
+  PrivateKey key;
+};
+
+absl::StatusOr<Issuer> ReadIssuer(const std::string& authority_pem) {
+  Issuer issuer{ReadPem<Certificate, PEM_read_bio_X509>(authority_pem),
+                ReadPem<PrivateKey, PEM_read_bio_PrivateKey>(authority_pem)};
+  if (!issuer.certificate || !issuer.key) return MakeOpenSslError("read the certificate authority");
+  return issuer;
+}
+
+// Returns the public key of a request whose sender has the private one.
+absl::StatusOr<PrivateKey> ReadRequestedKey(const std::string& pem) {
+  const auto request = ReadPem<SigningRequest, PEM_read_bio_X509_REQ>(pem);
+  if (!request) return MakeOpenSslError("read the signing request as PEM text");
+  PrivateKey key(X509_REQ_get_pubkey(request.get()));
+  if (!key || X509_REQ_verify(request.get(), key.get()) != 1) {
+    return MakeOpenSslError("verify the signing request");
+  }
+  std::string curve(64, 0);
+  size_t size = 0;
+  EVP_PKEY_get_group_name(key.get(), curve.data(), curve.size(), &size);
+  curve.resize(size);
+  const int bit_count = EVP_PKEY_get_bits(key.get());
+  if (curve == SN_X9_62_prime256v1 || curve == SN_secp384r1 ||
+      (EVP_PKEY_is_a(key.get(), "RSA") == 1 && bit_count >= kMinRsaKeyBits &&
+       bit_count <= kMaxRsaKeyBits)) {
+    return key;
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the signing request has a key of type {} and {} bits; use P-256, "
+                  "P-384, or RSA with {} to {} bits",
+                  EVP_PKEY_get0_type_name(key.get()), bit_count, kMinRsaKeyBits, kMaxRsaKeyBits));
+}
+
+// Certifies `requested_key`, or else a new key. The certificate is self-signed if `issuer` is null.
 absl::StatusOr<Credential> SignCertificate(const std::string& common_name,
                                            const std::string& serial, std::chrono::seconds validity,
                                            const Extensions& extensions, X509* issuer,
-                                           EVP_PKEY* issuer_key) {
-  const PrivateKey key(EVP_EC_gen("P-256"));
+                                           EVP_PKEY* issuer_key, PrivateKey requested_key = {}) {
+  const bool is_new_key = !requested_key;
+  const PrivateKey key = is_new_key ? PrivateKey(EVP_EC_gen("P-256")) : std::move(requested_key);
   const Certificate certificate(X509_new());
   if (!key || !certificate) return MakeOpenSslError("generate a private key");
   if (issuer == nullptr) {
@@ -68,8 +136,7 @@ absl::StatusOr<Credential> SignCertificate(const std::string& common_name,
     issuer_key = key.get();
   }
   X509_set_version(certificate.get(), X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()),
-                          std::stoull(serial, nullptr, 16));
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), ParseSerial(serial));
   X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kBackdating.count());
   X509_gmtime_adj(X509_getm_notAfter(certificate.get()), validity.count());
   X509_set_pubkey(certificate.get(), key.get());
@@ -90,11 +157,8 @@ absl::StatusOr<Credential> SignCertificate(const std::string& common_name,
   if (X509_sign(certificate.get(), issuer_key, EVP_sha256()) == 0) {
     return MakeOpenSslError("sign a certificate");
   }
-  return Credential{
-      WritePem([&](BIO* output) {
-        PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-      }),
-      WritePem([&](BIO* output) { PEM_write_bio_X509(output, certificate.get()); }), serial};
+  return Credential{is_new_key ? FormatPrivateKey(key.get()) : "",
+                    FormatCertificate(certificate.get()), serial};
 }
 
 absl::StatusOr<std::string> FormatHostName(const std::string& host) {
@@ -114,7 +178,7 @@ absl::StatusOr<std::string> FormatHostName(const std::string& host) {
 
 absl::StatusOr<Credential> CreateAuthority() {
   const std::string serial = GenerateSerial();
-  return SignCertificate("Keylease authority " + serial, serial, std::chrono::years(20),
+  return SignCertificate("Keylease authority " + serial, serial, kAuthorityValidity,
                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                           {NID_key_usage, "critical,keyCertSign"},
                           {NID_subject_key_identifier, "hash"}},
@@ -126,11 +190,11 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
   KL_RETURN_IF_ERROR(request.role == Role::kTenant
                          ? ValidateTenantId(request.name)
                          : ValidateName("certificate name", request.name));
-  const Certificate issuer(
-      PEM_read_bio_X509(OpenText(authority_pem).get(), nullptr, nullptr, nullptr));
-  const PrivateKey issuer_key(
-      PEM_read_bio_PrivateKey(OpenText(authority_pem).get(), nullptr, nullptr, nullptr));
-  if (!issuer || !issuer_key) return MakeOpenSslError("read the certificate authority");
+  KL_ASSIGN_OR_RETURN(const Issuer issuer, ReadIssuer(authority_pem));
+  PrivateKey requested_key;
+  if (!request.signing_request.empty()) {
+    KL_ASSIGN_OR_RETURN(requested_key, ReadRequestedKey(request.signing_request));
+  }
 
   const std::string serial = GenerateSerial();
   std::string names = fmt::format(
@@ -151,16 +215,115 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                           {NID_ext_key_usage, is_client ? "clientAuth" : "clientAuth,serverAuth"},
                           {NID_authority_key_identifier, "keyid"},
                           {NID_subject_alt_name, names}},
-                         issuer.get(), issuer_key.get());
+                         issuer.certificate.get(), issuer.key.get(), std::move(requested_key));
+}
+
+absl::StatusOr<std::string> GeneratePrivateKey() {
+  const PrivateKey key(EVP_EC_gen("P-256"));
+  if (!key) return MakeOpenSslError("generate a private key");
+  return FormatPrivateKey(key.get());
+}
+
+absl::StatusOr<std::string> CreateSigningRequest(const std::string& private_key) {
+  const auto key = ReadPem<PrivateKey, PEM_read_bio_PrivateKey>(private_key);
+  const SigningRequest request(X509_REQ_new());
+  if (!key || X509_REQ_set_pubkey(request.get(), key.get()) != 1 ||
+      X509_REQ_sign(request.get(), key.get(), EVP_sha256()) == 0) {
+    return MakeOpenSslError("create a signing request");
+  }
+  return WritePem([&](BIO* output) { PEM_write_bio_X509_REQ(output, request.get()); });
+}
+
+absl::StatusOr<std::string> JoinIdentity(const std::string& private_key,
+                                         const std::string& certificate) {
+  const auto key = ReadPem<PrivateKey, PEM_read_bio_PrivateKey>(private_key);
+  if (!key) return MakeOpenSslError("read the private key as unencrypted PEM text");
+  const auto parsed = ReadPem<Certificate, PEM_read_bio_X509>(certificate);
+  if (!parsed || X509_check_private_key(parsed.get(), key.get()) != 1) {
+    return MakeOpenSslError("use the certificate with this private key");
+  }
+  return FormatPrivateKey(key.get()) + FormatCertificate(parsed.get());
+}
+
+absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem,
+                                                std::span<const uint64_t> serials) {
+  KL_ASSIGN_OR_RETURN(const Issuer issuer, ReadIssuer(authority_pem));
+  const RevocationList list(X509_CRL_new());
+  const Time now(X509_gmtime_adj(nullptr, 0));
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
+  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer.certificate.get()));
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer.certificate.get()));
+  for (const uint64_t serial : serials) {
+    const Handle<ASN1_INTEGER, ASN1_INTEGER_free> number(ASN1_INTEGER_new());
+    ASN1_INTEGER_set_uint64(number.get(), serial);
+    X509_REVOKED* const entry = X509_REVOKED_new();
+    X509_REVOKED_set_serialNumber(entry, number.get());
+    X509_REVOKED_set_revocationDate(entry, now.get());
+    X509_CRL_add0_revoked(list.get(), entry);
+  }
+  if (X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) == 0) {
+    return MakeOpenSslError("sign a revocation list");
+  }
+  return WritePem([&](BIO* output) { PEM_write_bio_X509_CRL(output, list.get()); });
+}
+
+absl::StatusOr<std::vector<uint64_t>> ParseRevocationList(const std::string& pem) {
+  const auto list = ReadPem<RevocationList, PEM_read_bio_X509_CRL>(pem);
+  if (!list) return MakeOpenSslError("read a revocation list");
+  const auto* entries = X509_CRL_get_REVOKED(list.get());
+  std::vector<uint64_t> serials;
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    ASN1_INTEGER_get_uint64(&serials.emplace_back(),
+                            X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index)));
+  }
+  return serials;
+}
+
+uint64_t ParseSerial(std::string_view serial) {
+  uint64_t number = 0;
+  const char* const end = serial.data() + serial.size();
+  return std::from_chars(serial.data(), end, number, 16).ptr == end ? number : 0;
+}
+
+std::vector<CertificateInfo> ListCertificates(const std::string& pem) {
+  std::vector<CertificateInfo> certificates;
+  const Buffer input = OpenText(pem);
+  while (const Certificate certificate{
+      PEM_read_bio_X509(input.get(), nullptr, RefusePassphrase, nullptr)}) {
+    std::tm expiry{};
+    uint64_t serial = 0;
+    if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1 ||
+        ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate.get())) != 1) {
+      break;
+    }
+    std::string issuer = WritePem([&](BIO* output) {
+      X509_NAME_print_ex(output, X509_get_issuer_name(certificate.get()), 0, XN_FLAG_RFC2253);
+    });
+    certificates.push_back({FormatCertificate(certificate.get()), fmt::format("{:x}", serial),
+                            timegm(&expiry), std::move(issuer)});
+  }
+  // The end of the input is reported as an error, which a later TLS call would take for its own.
+  ERR_clear_error();
+  return certificates;
+}
+
+std::vector<CertificateInfo> ReadCertificateDirectory(const std::filesystem::path& directory) {
+  std::vector<CertificateInfo> certificates;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(directory, ignored)) {
+    if (file.path().extension() != ".pem") continue;
+    std::ranges::move(ListCertificates(ReadFile(file.path()).value_or("")),
+                      std::back_inserter(certificates));
+  }
+  std::ranges::sort(certificates, {}, &CertificateInfo::serial);
+  return certificates;
 }
 
 absl::StatusOr<int64_t> GetExpiryUnixSeconds(const std::string& pem) {
-  const Certificate certificate(PEM_read_bio_X509(OpenText(pem).get(), nullptr, nullptr, nullptr));
-  std::tm expiry{};
-  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
-    return MakeOpenSslError("read a certificate");
-  }
-  return timegm(&expiry);
+  const std::vector<CertificateInfo> certificates = ListCertificates(pem);
+  if (!certificates.empty()) return certificates.front().expiry_unix_s;
+  return MakeError(ErrorCode::kInvalidArgument, "the PEM text has no valid certificate");
 }
 
 }  // namespace keylease

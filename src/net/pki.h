@@ -2,7 +2,11 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -12,6 +16,7 @@ namespace keylease {
 
 // A P-256 private key and its certificate, as PEM text.
 struct Credential {
+  // Empty for a certificate from a signing request.
   std::string private_key;
   std::string certificate;
   // In hexadecimal.
@@ -30,6 +35,20 @@ struct CertificateRequest {
   std::vector<std::string> hosts;
   std::chrono::seconds validity = kDefaultCertificateValidity;
   TenantRole tenant_role = TenantRole::kAdmin;
+  // A PKCS #10 request as PEM text, of which only the public key is used. Empty creates a key.
+  std::string signing_request;
+};
+
+// Holds a certificate from a signing request, in the directory of the identity file.
+inline constexpr char kIssuedCertificateFile[] = "certificate.pem";
+
+struct CertificateInfo {
+  std::string pem;
+  // In hexadecimal.
+  std::string serial;
+  int64_t expiry_unix_s = 0;
+  // The name of the authority that signed it. Each authority has its own.
+  std::string issuer;
 };
 
 absl::StatusOr<Credential> CreateAuthority();
@@ -38,6 +57,25 @@ absl::StatusOr<Credential> CreateAuthority();
 // authenticate a server.
 absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                                             const CertificateRequest& request);
+
+// These three take and return PEM text. JoinIdentity returns the content of an `identity` file, or
+// fails if the certificate is not that of the key.
+absl::StatusOr<std::string> GeneratePrivateKey();
+absl::StatusOr<std::string> CreateSigningRequest(const std::string& private_key);
+absl::StatusOr<std::string> JoinIdentity(const std::string& private_key,
+                                         const std::string& certificate);
+
+// An X.509 certificate revocation list, as PEM text.
+absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem,
+                                                std::span<const uint64_t> serials);
+absl::StatusOr<std::vector<uint64_t>> ParseRevocationList(const std::string& pem);
+// Returns zero unless `serial` is a hexadecimal number of 64 bits.
+uint64_t ParseSerial(std::string_view serial);
+
+// The certificates in `pem` up to the first invalid one.
+std::vector<CertificateInfo> ListCertificates(const std::string& pem);
+// Those of all .pem files in `directory`, in order of serial number.
+std::vector<CertificateInfo> ReadCertificateDirectory(const std::filesystem::path& directory);
 
 // Returns when the first certificate in `pem` expires, in seconds since the Unix epoch.
 absl::StatusOr<int64_t> GetExpiryUnixSeconds(const std::string& pem);

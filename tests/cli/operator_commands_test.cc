@@ -115,7 +115,8 @@ TEST_F(ClusterUpTest, StartsReportsRestartsAndStops) {
 TEST_F(OperatorCommandTest, EveryNodeHasMetricsAndAHealthCheck) {
   for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes()) {
     EXPECT_THAT(FetchHttp(node.metrics_address(), "/metrics"),
-                HasSubstr("\nkeylease_node_serving "));
+                ::testing::AllOf(HasSubstr("\nkeylease_node_serving "),
+                                 HasSubstr("\nkeylease_authority_expiry_unix_seconds ")));
     EXPECT_TRUE(test::WaitUntil(
         [&] { return FetchHttp(node.metrics_address(), "/health").starts_with("HTTP/1.1 200"); }));
   }

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "client/chunk_encryption.h"
 #include "client/key_generator.h"
+#include "client/public_key_cipher.h"
 #include "compiler/passes/packing.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -102,6 +103,12 @@ absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
 
 absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
                                                          size_t first_record, size_t record_count) {
+  std::shared_ptr<const client::SlotCipher> public_key;
+  if (plan_->allows_public_key()) {
+    KL_ASSIGN_OR_RETURN(const std::string bytes, client::GeneratePublicKey(GetSecret("")));
+    KL_ASSIGN_OR_RETURN(public_key, client::PublicKeyCipher::Create(context_, bytes));
+  }
+  const client::SlotCipher& cipher = public_key ? *public_key : GetSecret("");
   plan::ValueMap values;
   for (size_t index = 0; index < inputs.size(); ++index) {
     const v1::PlanInput& input = plan_->inputs(index);
@@ -109,10 +116,10 @@ absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Recor
     const auto records =
         std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
     for (const v1::PlanInput* block : plan::ListBlocks(input)) {
-      KL_ASSIGN_OR_RETURN(const std::string bytes,
-                          client::EncryptBlock(GetSecret(""), *plan_, *block,
-                                               first_record / plan_->records_per_chunk(),
-                                               client::SelectBlockColumns(input, *block, records)));
+      KL_ASSIGN_OR_RETURN(
+          const std::string bytes,
+          client::EncryptBlock(cipher, *plan_, *block, first_record / plan_->records_per_chunk(),
+                               client::SelectBlockColumns(input, *block, records)));
       report_.input_bytes += bytes.size();
       KL_ASSIGN_OR_RETURN(values[block->value_index()], ckks::ParseCiphertext(*context_, bytes));
     }

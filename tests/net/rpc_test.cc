@@ -7,9 +7,12 @@
 #include <fstream>
 #include <future>
 
+#include "base/metrics.h"
 #include "base/status.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/credential_monitor.h"
 #include "net/grpc/unary_call.h"
+#include "runtime/revoked_certificates.h"
 #include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
 
@@ -89,6 +92,36 @@ TEST_F(RpcTest, RefusesACertificateThatExpiresOnAnOpenConnection) {
   ASSERT_TRUE(test::WaitUntil([&] { return !(status = Call(channel).status()).ok(); }));
   EXPECT_TRUE(HasErrorCode(status, ErrorCode::kPermissionDenied)) << status;
   EXPECT_THAT(status.ToString(), testing::HasSubstr("expired"));
+}
+
+TEST_F(RpcTest, RefusesACertificateThatIsRevokedOnAnOpenConnection) {
+  const v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
+  const auto channel =
+      TlsContext::Load(files).value().CreateChannel({address_, Role::kStore, "store-1"});
+  ASSERT_EQ(Call(channel).status(), absl::OkStatus());
+  AddRevokedSerials(std::array{ParseSerial(ReadCredentialStatus(files).serial())});
+  EXPECT_THAT(Call(channel).status().ToString(), testing::HasSubstr("is revoked"));
+}
+
+TEST_F(RpcTest, AClientRefusesARevokedServer) {
+  const v1::TlsFiles server_files = authority_.IssueFiles(Role::kStore, "store-1");
+  address_ = test::PickLoopbackAddress();
+  NameService service;
+  const auto server = TlsContext::Load(server_files)->StartServer(address_, {&service}, {}).value();
+  const v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
+  const TlsContext tls = TlsContext::Load(files).value();
+  ASSERT_EQ(Call(tls, Role::kStore).status(), absl::OkStatus());
+  const std::array serials = {ParseSerial(ReadCredentialStatus(server_files).serial())};
+  std::ofstream(GetRevocationListPath(files))
+      << IssueRevocationList(CreateAuthority()->GetIdentityPem(), serials).value();
+  EXPECT_TRUE(HasErrorCode(Call(tls, Role::kStore).status(), ErrorCode::kUnavailable));
+}
+
+TEST_F(RpcTest, ReportsTheEarliestExpiryOfATenantsCertificates) {
+  RecordTenantCertificate({Role::kTenant, "north", "1a"}, 5000);
+  RecordTenantCertificate({Role::kTenant, "north", "1b"}, 9000);
+  EXPECT_EQ(GetGauge("tenant_certificate_expiry_unix_seconds", "", {{"tenant", "north"}}).Value(),
+            5);
 }
 
 TEST_F(RpcTest, NamesAnInvalidTlsFile) {

@@ -6,10 +6,12 @@
 
 #include "base/metrics.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
+#include "net/credential_monitor.h"
 #include "net/grpc/adapters.h"
 #include "net/node_host.h"
 #include "runtime/asio/socket.h"
 #include "runtime/blocking.h"
+#include "runtime/revoked_certificates.h"
 #include "tests/net/echo_server.h"
 #include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
@@ -122,6 +124,18 @@ TEST_P(TlsTransportTest, RefusesAnotherNodeRoleOrAuthority) {
   EXPECT_THAT(
       RunOnLoop(*foreign_runtime, EchoOnNewChannel(*foreign_runtime, server_, 1)).ToString(),
       HasSubstr("certificate verify failed"));
+}
+
+Task<absl::Status> EchoAcrossRevocation(Runtime& runtime, Endpoint server, v1::TlsFiles revoked) {
+  Channel channel(runtime, std::move(server));
+  EXPECT_EQ(co_await CheckEcho(channel, "plain", Buffer()), absl::OkStatus());
+  AddRevokedSerials(std::array{ParseSerial(ReadCredentialStatus(revoked).serial())});
+  co_return co_await CheckEcho(channel, "plain", Buffer());
+}
+
+TEST_P(TlsTransportTest, ARevocationEndsAnOpenConnectionAndRefusesNewOnes) {
+  EXPECT_FALSE(RunOnLoop(*runtime_, EchoAcrossRevocation(*runtime_, server_, client_files_)).ok());
+  EXPECT_FALSE(CallServer(server_).ok());
 }
 
 TEST_P(TlsTransportTest, ReportsARefusedConnection) {

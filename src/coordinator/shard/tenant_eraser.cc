@@ -23,6 +23,7 @@ v1::TenantRecord MakeDeletedRecord(const v1::TenantRecord& tenant) {
   record.clear_collectable_circuit_objects();
   record.clear_current();
   record.clear_uploads();
+  record.clear_prepared();
   record.clear_result_bytes();
   record.clear_secret_usage();
   return record;

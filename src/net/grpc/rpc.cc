@@ -16,6 +16,7 @@
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/status.h"
+#include "net/credential_monitor.h"
 #include "net/pki.h"
 #include "runtime/asio/tls_session.h"
 
@@ -32,20 +33,29 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
  public:
   using Request = grpc::experimental::TlsCustomVerificationCheckRequest;
 
-  explicit ServerVerifier(Endpoint expected) : expected_(std::move(expected)) {}
+  ServerVerifier(Endpoint expected, v1::TlsFiles files)
+      : expected_(std::move(expected)), files_(std::move(files)) {}
 
   // gRPC has verified the certificate chain. Returns true, because the check is synchronous.
   bool Verify(Request* request, std::function<void(grpc::Status)> /*callback*/,
               grpc::Status* status) override {
     const std::vector<grpc::string_ref> uris = request->uri_names();
-    *status = ToGrpcStatus(CheckServerIdentity(
-        expected_, uris.empty() ? "" : std::string_view(uris[0].data(), uris[0].size())));
+    *status = ToGrpcStatus(
+        CheckServer(uris.empty() ? "" : std::string_view(uris[0].data(), uris[0].size())));
     return true;
   }
   void Cancel(Request* /*request*/) override {}
 
  private:
+  absl::Status CheckServer(std::string_view identity_uri) const {
+    KL_RETURN_IF_ERROR(CheckServerIdentity(expected_, identity_uri));
+    // A tenant's process has no CredentialMonitor.
+    KL_RETURN_IF_ERROR(LoadRevocationList(files_));
+    return CheckNodeIsNotRevoked(*ParseIdentityUri(identity_uri));
+  }
+
   const Endpoint expected_;
+  const v1::TlsFiles files_;
 };
 
 // Parsing a certificate takes longer than a small call, so each thread keeps the results.
@@ -133,7 +143,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
     const Endpoint& server, const ChannelOptions& channel_options) const {
   grpc::experimental::TlsChannelCredentialsOptions options;
   UseProvider(options, provider_);
-  options.set_certificate_verifier(ServerVerifier::Create<ServerVerifier>(server));
+  options.set_certificate_verifier(
+      ServerVerifier::Create<ServerVerifier>(server, frame_credentials_->GetFiles()));
   // The check per call would compare the address with the certificate's host names.
   options.set_check_call_host(false);
 
@@ -213,6 +224,11 @@ absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
       KL_ASSIGN_OR_RETURN(const uint64_t expiry_unix_ms,
                           GetPeerExpiryUnixMilliseconds(*context.auth_context()));
       KL_RETURN_IF_ERROR(CheckNotExpired(*identity, expiry_unix_ms, GetUnixMilliseconds()));
+      if (identity->role == Role::kTenant) {
+        RecordTenantCertificate(*identity, expiry_unix_ms);
+      } else {
+        KL_RETURN_IF_ERROR(CheckNodeIsNotRevoked(*identity));
+      }
       return *std::move(identity);
     }
     return MakeError(ErrorCode::kPermissionDenied,

@@ -12,6 +12,7 @@
 
 #include "base/status.h"
 #include "runtime/asio/socket.h"
+#include "runtime/revoked_certificates.h"
 #include "runtime/sent_bytes.h"
 
 namespace keylease {
@@ -95,9 +96,8 @@ TlsSession::TlsSession(TlsCredentials& credentials, FileDescriptor socket, Side 
 
 absl::StatusOr<bool> TlsSession::ContinueHandshake() {
   const int result = SSL_do_handshake(ssl_.get());
-  if (result == 1) return true;
-  KL_RETURN_IF_ERROR(CheckRetry(result));
-  return false;
+  KL_RETURN_IF_ERROR(result == 1 ? CheckPeerIsNotRevoked() : CheckRetry(result));
+  return result == 1;
 }
 
 PeerCertificate TlsSession::GetPeerCertificate() const {
@@ -128,6 +128,7 @@ size_t TlsSession::GetPlaintextCapacity() const {
 }
 
 absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  KL_RETURN_IF_ERROR(CheckPeerIsNotRevoked());
   // The update takes effect with the write below. Its message fits into kRecordOverhead.
   if (record_count_ >= records_per_key_ &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
@@ -141,6 +142,7 @@ absl::Status TlsSession::Encrypt(std::string_view plaintext) {
 }
 
 absl::StatusOr<size_t> TlsSession::Decrypt(std::span<char> plaintext) {
+  KL_RETURN_IF_ERROR(CheckPeerIsNotRevoked());
   size_t size = 0;
   if (SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return size;
   KL_RETURN_IF_ERROR(CheckRetry(0));
@@ -184,6 +186,19 @@ void TlsSession::ExpectPlaintext(size_t plaintext_size) {
 }
 
 bool TlsSession::HasUnsentCiphertext() const { return BIO_ctrl_pending(network_buffer_.get()) > 0; }
+
+absl::Status TlsSession::CheckPeerIsNotRevoked() {
+  const size_t revocation_count = GetRevokedSerialCount();
+  if (revocation_count == checked_revocation_count_) return absl::OkStatus();
+  uint64_t serial = 0;
+  ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(SSL_get0_peer_certificate(ssl_.get())));
+  if (IsSerialRevoked(serial)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("the peer's certificate {:x} is revoked", serial));
+  }
+  checked_revocation_count_ = revocation_count;
+  return absl::OkStatus();
+}
 
 absl::Status TlsSession::CheckRetry(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);

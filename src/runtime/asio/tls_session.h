@@ -24,6 +24,7 @@ inline constexpr std::string_view kPreface = "KLF1";
 class TlsCredentials {
  public:
   static absl::StatusOr<std::shared_ptr<TlsCredentials>> Load(const v1::TlsFiles& files);
+  const v1::TlsFiles& GetFiles() const { return files_; }
   std::shared_ptr<SSL_CTX> GetContext() ABSL_LOCKS_EXCLUDED(mutex_);
 
  private:
@@ -75,6 +76,8 @@ class TlsSession {
  private:
   // Returns OK if `result` of an OpenSSL call only asks for more input or output.
   absl::Status CheckRetry(int result) const;
+  // A revocation also ends the sessions that are open.
+  absl::Status CheckPeerIsNotRevoked();
 
   FileDescriptor socket_;
   std::unique_ptr<BIO, int (*)(BIO*)> network_buffer_;
@@ -82,6 +85,8 @@ class TlsSession {
   const uint64_t records_per_key_;
   // Encrypted under the current key.
   uint64_t record_count_ = 0;
+  // GetRevokedSerialCount() when the peer last passed its check.
+  size_t checked_revocation_count_ = 0;
   bool is_receive_incomplete_ = false;
   int receive_low_watermark_ = 1;
 };

@@ -1,0 +1,79 @@
+// A cluster's certificate authority, in DIR/authority/.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/node.pb.h"
+#include "net/pki.h"
+
+namespace keylease::deployment {
+
+// The steps of a rotation, in order. Each may begin once every party has applied the previous one.
+enum class RotationStage {
+  kNone,
+  // The nodes learn to trust the new authority too.
+  kTrusting,
+  // Tenants get its certificates, and learn to trust it.
+  kRenewingTenants,
+  // Nodes get its certificates.
+  kRenewingNodes,
+  // The nodes stop trusting the old authority.
+  kRetiring,
+};
+
+// Layout:
+//   identity.pem          the authority's key and certificate, perhaps encrypted at rest
+//   next-identity.pem     those of its successor, during a rotation
+//   rotation-stage        the number of the RotationStage, during a rotation
+//   certificate.pem       the trusted authorities
+//   retired.pem           the earlier authorities
+//   revoked.pem           the revoked node certificates
+//   issued/NODE/          a node's replaced and removed certificates, without their keys
+//
+// Not thread-safe. Cheap to copy.
+class Authority {
+ public:
+  explicit Authority(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Keeps an existing authority.
+  absl::Status Create() const;
+  v1::TlsFiles GetOperatorTlsFiles() const;
+
+  // Writes the trusted authorities, the revocation list and a new identity to the paths in `files`.
+  absl::StatusOr<Credential> IssueIdentity(const CertificateRequest& request,
+                                           const v1::TlsFiles& files) const;
+  // Writes only the trusted authorities and the revocation list.
+  absl::Status WriteTrust(const v1::TlsFiles& files) const;
+  // Whether `pem` has the certificate of a present or earlier authority of this cluster.
+  bool IsOwnAuthority(const std::string& pem) const;
+  // Whether the authority that a rotation leads to, or else the only one, has signed `certificate`.
+  bool IsIssuedByNewest(const CertificateInfo& certificate) const;
+
+  // Remembers the certificate in `files`, if there is one, for a later revocation.
+  absl::Status RecordNodeCertificate(const std::string& node_name, const v1::TlsFiles& files) const;
+  // The serial numbers of the recorded certificates.
+  std::vector<std::string> ListNodeSerials(const std::string& node_name) const;
+  // Adds to the revocation list.
+  absl::Status RevokeSerials(const std::vector<std::string>& serials) const;
+
+  RotationStage GetRotationStage() const;
+  // Enters the next stage, or kNone after the last. Repeat an interrupted call.
+  absl::Status AdvanceRotation() const;
+
+  // Encrypts the authority's keys, or decrypts them if `passphrase` has no value.
+  absl::Status SetPassphrase(const std::optional<std::string>& passphrase) const;
+
+ private:
+  absl::StatusOr<std::string> LoadSigner(Role role) const;
+  absl::Status AddSuccessor() const;
+  absl::Status RetirePredecessor() const;
+  std::vector<CertificateInfo> ListTrusted() const;
+
+  std::filesystem::path directory_;
+};
+
+}  // namespace keylease::deployment

@@ -1,0 +1,149 @@
+#include "deployment/credential_changes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "base/file_io.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "deployment/local_cluster.h"
+#include "deployment/tenants.h"
+#include "net/credential_monitor.h"
+
+namespace keylease::deployment {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::chrono::milliseconds kPollInterval{250};
+
+bool IsCurrent(const ClusterDirectory& directory, const NodeReport& report) {
+  // A local node reads its files when it starts.
+  if (directory.IsLocal() && report.state == NodeState::kDown) return true;
+  const v1::CredentialStatus expected =
+      ReadCredentialStatus(directory.GetNodeTlsFiles(report.description.name()));
+  return report.status.credentials().serial() == expected.serial() &&
+         report.status.credentials().trust_digest() == expected.trust_digest();
+}
+
+Names ListPendingNodes(const ClusterClient& cluster) {
+  Names names;
+  for (const NodeReport& report : cluster.GetNodeReports()) {
+    if (!IsCurrent(cluster.GetDirectory(), report)) names.push_back(report.description.name());
+  }
+  return names;
+}
+
+// The leader is last, so that there is one election.
+absl::Status RestartMetadataNodes(const LocalCluster& cluster, std::chrono::seconds timeout) {
+  const auto nodes = cluster.GetDirectory().GetNodes(Role::kMetadata);
+  std::vector<NodeReport> reports = cluster.GetClient().GetNodeReports(nodes);
+  std::ranges::stable_partition(reports, [](const auto& node) { return !node.status.leader(); });
+  for (const NodeReport& report : reports) {
+    const std::string& name = report.description.name();
+    const auto files = cluster.GetDirectory().GetNodeTlsFiles(name);
+    if (report.state == NodeState::kDown ||
+        report.status.credentials().trust_digest() == ReadCredentialStatus(files).trust_digest()) {
+      continue;
+    }
+    KL_RETURN_IF_ERROR(AddContext(cluster.GetClient().WaitUntilServing(nodes, timeout),
+                                  fmt::format("{} restarts only while its peers serve", name)));
+    KL_RETURN_IF_ERROR(cluster.StopNodes({name}));
+    KL_RETURN_IF_ERROR(cluster.StartNodes({name}));
+    KL_RETURN_IF_ERROR(cluster.GetClient().WaitUntilServing(nodes, timeout));
+  }
+  return absl::OkStatus();
+}
+
+// Writes the authorities and the revocation list for every node, and returns the pending nodes.
+absl::StatusOr<Names> ApplyNodeFiles(const std::filesystem::path& path,
+                                     const LaunchOptions& launch) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, launch));
+  const ClusterDirectory& directory = cluster->GetDirectory();
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
+    KL_RETURN_IF_ERROR(directory.GetAuthority().WriteTrust(directory.GetNodeTlsFiles(node.name())));
+  }
+  if (!directory.IsLocal()) return ListPendingNodes(cluster->GetClient());
+  KL_RETURN_IF_ERROR(RestartMetadataNodes(*cluster, launch.timeout));
+  const auto deadline = std::chrono::steady_clock::now() + launch.timeout;
+  while (true) {
+    Names names = ListPendingNodes(cluster->GetClient());
+    if (names.empty() || std::chrono::steady_clock::now() > deadline) return names;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// The holder of such a certificate may not trust the new authority either.
+absl::StatusOr<Names> ListOldTenantCertificates(const std::filesystem::path& path) {
+  KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(path));
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster->GetCell());
+  const ClusterDirectory& directory = cluster->GetDirectory();
+  Names names;
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    for (const CertificateInfo& certificate : ListValidCertificates(directory, tenant)) {
+      if (directory.GetAuthority().IsIssuedByNewest(certificate)) continue;
+      names.push_back(fmt::format("{}/{}", tenant.name(), certificate.serial));
+    }
+  }
+  return names;
+}
+
+// The operator's certificate is renewed last, so it shows whether the renewal was interrupted.
+absl::Status RenewNodesOnce(const ClusterDirectory& directory) {
+  KL_ASSIGN_OR_RETURN(const std::string pem, ReadFile(directory.GetOperatorTlsFiles().identity()));
+  const bool is_renewed = std::ranges::any_of(ListCertificates(pem), [&](const auto& certificate) {
+    return directory.GetAuthority().IsIssuedByNewest(certificate);
+  });
+  return is_renewed ? absl::OkStatus() : directory.RenewCertificates(kDefaultCertificateValidity);
+}
+
+}  // namespace
+
+absl::StatusOr<RotationReport> RotateAuthority(const std::filesystem::path& cluster_path,
+                                               const LaunchOptions& launch) {
+  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(cluster_path));
+  const Authority authority = directory.GetAuthority();
+  if (authority.GetRotationStage() == RotationStage::kNone) {
+    KL_RETURN_IF_ERROR(authority.AdvanceRotation());
+  }
+  RotationReport report;
+  while ((report.stage = authority.GetRotationStage()) != RotationStage::kNone) {
+    if (report.stage == RotationStage::kRenewingTenants) {
+      KL_ASSIGN_OR_RETURN(report.pending_tenant_certificates,
+                          ListOldTenantCertificates(cluster_path));
+    } else {
+      if (report.stage == RotationStage::kRenewingNodes) {
+        KL_RETURN_IF_ERROR(RenewNodesOnce(directory));
+      }
+      KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
+    }
+    if (!report.pending_nodes.empty() || !report.pending_tenant_certificates.empty()) break;
+    KL_RETURN_IF_ERROR(authority.AdvanceRotation());
+  }
+  return report;
+}
+
+absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
+                                            const std::string& node_name,
+                                            const LaunchOptions& launch) {
+  KL_RETURN_IF_ERROR(ValidateName("node name", node_name));
+  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(cluster_path));
+  const Authority authority = directory.GetAuthority();
+  KL_RETURN_IF_ERROR(
+      authority.RecordNodeCertificate(node_name, directory.GetNodeTlsFiles(node_name)));
+  RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
+  if (report.revoked_serials.empty()) return directory.FindNode(node_name).status();
+  if (directory.FindNode(node_name).ok()) {
+    KL_RETURN_IF_ERROR(directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity));
+    // A local node then stays connected. One that fails to do so must not prevent its revocation.
+    if (directory.IsLocal()) ApplyNodeFiles(cluster_path, launch).IgnoreError();
+  }
+  KL_RETURN_IF_ERROR(authority.RevokeSerials(report.revoked_serials));
+  KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
+  return report;
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,43 @@
+// The rotation of the authority and the revocation of nodes, while the cluster serves.
+//
+// Each change is written to DIR/nodes/, and is complete once every node reports that it uses those
+// files. For a local cluster these functions wait for that, and restart the metadata nodes one at a
+// time, because etcd reads whom to trust only at its start. For several hosts they return the nodes
+// that the operator has to update.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "deployment/authority.h"
+#include "deployment/node_launcher.h"
+
+namespace keylease::deployment {
+
+struct RotationReport {
+  // kNone once the rotation is complete.
+  RotationStage stage = RotationStage::kNone;
+  // They do not use the files in their DIR/nodes/NAME/ yet.
+  std::vector<std::string> pending_nodes;
+  // The valid certificates from the old authority, as "TENANT/SERIAL".
+  std::vector<std::string> pending_tenant_certificates;
+};
+
+// Begins or continues a rotation, as far as it can without locking out a node or a tenant.
+absl::StatusOr<RotationReport> RotateAuthority(const std::filesystem::path& cluster_path,
+                                               const LaunchOptions& launch = {});
+
+struct RevocationReport {
+  std::vector<std::string> revoked_serials;
+  // As in RotationReport.
+  std::vector<std::string> pending_nodes;
+};
+
+// Revokes every certificate that the node has had. If it is still in the topology, its directory
+// gets a new one.
+absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
+                                            const std::string& node_name,
+                                            const LaunchOptions& launch = {});
+
+}  // namespace keylease::deployment

@@ -1,0 +1,132 @@
+#include "net/credential_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/identifiers.h"
+#include "base/metrics.h"
+#include "base/status.h"
+#include "net/pki.h"
+#include "runtime/revoked_certificates.h"
+
+namespace keylease {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// TlsCredentials and gRPC each read the files again after 5 s.
+constexpr std::chrono::seconds kReloadDelay{6};
+constexpr std::chrono::days kTenantCertificateRetention{1};
+
+struct AppliedStatus {
+  std::mutex mutex;
+  v1::CredentialStatus status;
+};
+
+AppliedStatus& GetApplied() {
+  static auto& applied = *new AppliedStatus;
+  return applied;
+}
+
+void SetAppliedStatus(const v1::CredentialStatus& status) {
+  GetGauge("authority_expiry_unix_seconds", "When the newest certificate authority expires.")
+      .Set(static_cast<double>(status.authority_expiry_unix_s()));
+  const std::lock_guard lock(GetApplied().mutex);
+  GetApplied().status = status;
+}
+
+}  // namespace
+
+std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files) {
+  return std::filesystem::path(files.authority_certificate()).replace_filename("revoked.pem");
+}
+
+absl::Status LoadRevocationList(const v1::TlsFiles& files) {
+  const std::filesystem::path path = GetRevocationListPath(files);
+  const absl::StatusOr<std::string> pem = ReadFile(path);
+  if (HasErrorCode(pem.status(), ErrorCode::kNotFound)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(pem.status());
+  const absl::StatusOr<std::vector<uint64_t>> serials = ParseRevocationList(*pem);
+  if (serials.ok()) AddRevokedSerials(*serials);
+  return AddContext(serials.status(), QuoteText(path.string()));
+}
+
+absl::Status CheckNodeIsNotRevoked(const Identity& identity) {
+  if (!IsSerialRevoked(ParseSerial(identity.serial))) return absl::OkStatus();
+  return MakeError(ErrorCode::kPermissionDenied,
+                   fmt::format("certificate {} of {} {} is revoked", identity.serial,
+                               GetRoleName(identity.role), identity.name));
+}
+
+v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files) {
+  v1::CredentialStatus status;
+  for (const CertificateInfo& own : ListCertificates(ReadFile(files.identity()).value_or(""))) {
+    status.set_serial(own.serial);
+    status.set_expiry_unix_s(own.expiry_unix_s);
+  }
+  const std::string authorities = ReadFile(files.authority_certificate()).value_or("");
+  for (const CertificateInfo& authority : ListCertificates(authorities)) {
+    status.set_authority_expiry_unix_s(
+        std::max(status.authority_expiry_unix_s(), authority.expiry_unix_s));
+  }
+  status.set_trust_digest(
+      ComputeDigest(authorities + ReadFile(GetRevocationListPath(files)).value_or("")));
+  return status;
+}
+
+void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms) {
+  // This runs for each call, so a thread takes the lock once a minute for each certificate.
+  thread_local absl::flat_hash_set<std::string> recent_serials;
+  thread_local Clock::time_point period_end;
+  const Clock::time_point now = Clock::now();
+  if (now >= period_end) {
+    recent_serials.clear();
+    period_end = now + std::chrono::minutes(1);
+  }
+  if (!recent_serials.insert(tenant.serial).second) return;
+  static auto& mutex = *new std::mutex;
+  // By tenant and expiry.
+  static auto& last_uses = *new std::map<std::string, std::map<uint64_t, Clock::time_point>>;
+  const std::lock_guard lock(mutex);
+  std::map<uint64_t, Clock::time_point>& uses = last_uses[tenant.name];
+  uses[expiry_unix_ms] = now;
+  std::erase_if(uses,
+                [&](const auto& use) { return now - use.second > kTenantCertificateRetention; });
+  GetGauge("tenant_certificate_expiry_unix_seconds",
+           "The earliest expiry of the certificates that a tenant used in the last day.",
+           {{"tenant", tenant.name}})
+      .Set(static_cast<double>(uses.begin()->first) / 1000);
+}
+
+CredentialMonitor::CredentialMonitor(v1::TlsFiles files, Role role)
+    : files_(std::move(files)), role_(role), latest_(ReadCredentialStatus(files_)) {
+  SetAppliedStatus(latest_);
+}
+
+void CredentialMonitor::Poll() {
+  v1::CredentialStatus status = ReadCredentialStatus(files_);
+  // The operator sees an invalid list as a trust_digest that the node does not confirm.
+  if (!LoadRevocationList(files_).ok()) return;
+  // etcd reads whom to trust only at its start.
+  if (role_ == Role::kMetadata) status.set_trust_digest(latest_.trust_digest());
+  if (status.SerializeAsString() != latest_.SerializeAsString()) change_time_ = Clock::now();
+  latest_ = status;
+  if (Clock::now() >= change_time_ + kReloadDelay) SetAppliedStatus(latest_);
+}
+
+v1::CredentialStatus CredentialMonitor::GetAppliedStatus() {
+  const std::lock_guard lock(GetApplied().mutex);
+  return GetApplied().status;
+}
+
+}  // namespace keylease

@@ -1,0 +1,47 @@
+// A process's view of its TLS files: which certificates are revoked, and when the others expire.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+
+#include "absl/status/status.h"
+#include "keylease/v1/node.pb.h"
+#include "net/identity.h"
+
+namespace keylease {
+
+// The revocation list beside the authority's certificates. It exists after the first revocation.
+std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files);
+// Adds its entries to the process's revoked serial numbers.
+absl::Status LoadRevocationList(const v1::TlsFiles& files);
+// Fails with PERMISSION_DENIED if a loaded list has the certificate of `identity`.
+absl::Status CheckNodeIsNotRevoked(const Identity& identity);
+
+// The fields of an unreadable file are empty.
+v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files);
+
+// Updates the metric of the earliest expiry among the certificates that `tenant` used in the last
+// day.
+void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms);
+
+// Follows a node's files. One may exist at a time. Not thread-safe, except for GetAppliedStatus.
+class CredentialMonitor {
+ public:
+  // Call it before the role reads the files.
+  CredentialMonitor(v1::TlsFiles files, Role role);
+
+  // Reads the files, so it must not run on an event loop. Call it about once a second.
+  void Poll();
+
+  // The files that every new connection of this process uses. Empty without a monitor.
+  static v1::CredentialStatus GetAppliedStatus();
+
+ private:
+  const v1::TlsFiles files_;
+  const Role role_;
+  v1::CredentialStatus latest_;
+  std::chrono::steady_clock::time_point change_time_;
+};
+
+}  // namespace keylease

@@ -4,6 +4,7 @@
 #include "keylease/v1/worker.pb.h"
 #include "runtime/synchronization.h"
 #include "store/client/object_store.h"
+#include "worker/keys/key_disk_cache.h"
 #include "worker/peer_client.h"
 #include "worker/worker_options.h"
 
@@ -39,6 +40,7 @@ struct Environment {
   const WorkerOptions& options;
   store::ObjectStore& stores;
   PeerClient& peers;
+  KeyDiskCache& key_disk_cache;
   ReportBuffer& reports;
 };
 

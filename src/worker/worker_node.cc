@@ -41,6 +41,7 @@ class WorkerNode final : public HostedNode {
         description_(config.node()),
         options_(options),
         stores_(std::move(stores)),
+        key_disk_cache_(runtime, std::filesystem::path(config.data_directory()) / "cached-keys", options.disk_cache_bytes),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         link_(runtime, GetCoordinatorEndpoints(config, config.node().cell()),
               {.on_attach = std::bind_front(&WorkerNode::SendHello, this),
@@ -177,6 +178,7 @@ class WorkerNode final : public HostedNode {
     };
     set_traffic("store", usage.total_store_key_bytes());
     set_traffic("peer", usage.total_peer_key_bytes());
+    set_traffic("disk", usage.total_disk_key_bytes());
   }
 
   Runtime& runtime_;
@@ -185,8 +187,9 @@ class WorkerNode final : public HostedNode {
   const uint64_t incarnation_ = runtime_.GenerateRandom();
   const std::unique_ptr<store::ObjectStore> stores_;
   PeerClient peers_{runtime_};
+  KeyDiskCache key_disk_cache_;
   ReportBuffer reports_{runtime_};
-  const Environment environment_{runtime_, options_, *stores_, peers_, reports_};
+  const Environment environment_{runtime_, options_, *stores_, peers_, key_disk_cache_, reports_};
   Caches caches_;
   TaskRunner tasks_{environment_, caches_, description_.name()};
   Prefetcher prefetcher_{environment_, caches_};

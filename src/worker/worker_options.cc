@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
+#include "base/byte_size.h"
 #include "base/machine.h"
 #include "base/status.h"
 
@@ -26,6 +27,10 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
     KL_ASSIGN_OR_RETURN(options.key_storage, ckks::ParseKeyStorage(value));
     return absl::OkStatus();
   }
+  if (name == "worker.disk_cache") {
+    KL_ASSIGN_OR_RETURN(options.disk_cache_bytes, ParseByteSize(value));
+    return absl::OkStatus();
+  }
   if (name == "worker.min_parallel_ring_degree" &&
       absl::SimpleAtoi(value, &options.min_parallel_ring_degree)) {
     return absl::OkStatus();
@@ -40,7 +45,7 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
-                  "worker.min_parallel_ring_degree=INTEGER and worker.max_shared_chunks=INTEGER",
+                  "worker.disk_cache=SIZE, worker.min_parallel_ring_degree=INTEGER and worker.max_shared_chunks=INTEGER",
                   name, value));
 }
 

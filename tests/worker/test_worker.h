@@ -20,6 +20,9 @@ struct Budgets {
   uint64_t workspace_bytes = 0;
   uint32_t thread_count = 1;
   std::string key_storage = "auto";
+  uint64_t disk_cache_bytes = 0;
+  // Empty for a new one.
+  std::filesystem::path data_directory;
 };
 
 // Waits run the simulation, and throw std::runtime_error on timeout.

@@ -49,6 +49,7 @@ void NotifyHolder(KeyLease& lease, const absl::Status& status) {
 KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue)
     : environment_(environment), queue_(queue), lease_cache_(environment.options.key_budget_bytes) {
   tasks_.Spawn(ScrubKeys());
+  tasks_.Spawn(CopyKeysToDisk());
 }
 
 std::shared_ptr<KeyLease> KeyCache::TryLease(const std::vector<KeyRequirement>& keys,
@@ -223,6 +224,10 @@ Task<void> KeyCache::TransferRange(Entry& entry, KeyTransfer transfer, uint64_t 
     entry.resident = transfer.resident;
     entry.limb_count = transfer.resident->GetLimbCount();
     DescribeResidency(entry, *environment_.reports.GetReport().add_keys());
+    if (environment_.options.disk_cache_bytes > 0) {
+      uncopied_digests_.insert(transfer.target.GetDigest());
+      key_loaded_.NotifyAll();
+    }
   }
   NotifyWaiters(entry, transfer, last_request, status);
   lease = nullptr;
@@ -245,6 +250,22 @@ void KeyCache::NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t
     NotifyHolder(*waiter.lease, is_complete ? absl::OkStatus() : status);
     return true;
   });
+}
+
+// Copies one key at a time from memory, so that a slow disk delays no transfer and holds no buffer.
+Task<void> KeyCache::CopyKeysToDisk() {
+  KeyDiskCache& disk_cache = environment_.key_disk_cache;
+  co_await disk_cache.Open();
+  disk_cache.RemoveRetired(std::bind_front(&KeyCache::IsRetired, this));
+  while (true) {
+    while (uncopied_digests_.empty()) co_await key_loaded_.Wait();
+    const auto digest = uncopied_digests_.extract(uncopied_digests_.begin());
+    const std::optional<PinnedKey> pinned = PinResidentKey(digest.value(), UINT32_MAX);
+    if (!pinned) continue;
+    const KeyRequirement slice{entries_.at(digest.value()).key, pinned->limb_count};
+    if (IsRetired(slice.key->identity) || !disk_cache.ShouldWrite(slice)) continue;
+    co_await disk_cache.Write(slice, pinned->key, pinned->lease);
+  }
 }
 
 // Verifies the keys that were leased since their last verification, one at a time.
@@ -306,6 +327,7 @@ void KeyCache::DropRetiredKeys() {
   for (const std::string& digest : ListDigests(std::bind_front(&KeyCache::IsObsolete, this))) {
     ApplyEviction(digest, lease_cache_.Trim(digest, 0));
   }
+  environment_.key_disk_cache.RemoveRetired(std::bind_front(&KeyCache::IsRetired, this));
 }
 
 std::vector<std::string> KeyCache::ListDigests(
@@ -356,6 +378,7 @@ void KeyCache::FillUsage(v1::WorkerUsage& usage) const {
   usage.set_leased_key_bytes(lease_cache_.GetLeasedBytes());
   usage.set_total_store_key_bytes(total_traffic_.store_bytes);
   usage.set_total_peer_key_bytes(total_traffic_.peer_bytes);
+  usage.set_total_disk_key_bytes(total_traffic_.disk_bytes);
 }
 
 }  // namespace keylease::worker

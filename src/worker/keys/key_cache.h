@@ -142,6 +142,7 @@ class KeyCache {
   void NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t last_request,
                      const absl::Status& status);
 
+  Task<void> CopyKeysToDisk();
   Task<void> ScrubKeys();
   Task<void> ScrubKey(std::string key_digest);
 
@@ -153,6 +154,9 @@ class KeyCache {
   std::map<LeaseCache::LeaseId, KeyLease*> leases_;
   // Includes the digest of every entry with a waiter.
   std::set<std::string> requested_digests_;
+  // Of the keys that were loaded and may be missing from the disk cache.
+  std::set<std::string> uncopied_digests_;
+  Condition key_loaded_{environment_.runtime};
   absl::flat_hash_map<std::string, uint64_t> minimum_generations_;
   size_t transfer_count_ = 0;
   uint64_t transfer_buffer_bytes_ = 0;

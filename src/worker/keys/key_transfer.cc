@@ -48,6 +48,18 @@ absl::Status AppendRange(std::string_view range, uint64_t range_offset, KeyTrans
   return absl::OkStatus();
 }
 
+// AppendRange off the loop, for a range that starts at the next piece.
+Task<absl::Status> AppendBuffer(const Environment& environment, Buffer range, KeyTransfer& transfer, uint64_t KeyTraffic::*source) {
+  absl::Status status;
+  std::tie(status, transfer) =
+      co_await ProcessBytes(environment.runtime, range.GetSize(), [range, transfer, source]() mutable {
+        const absl::Status appended = AppendRange(range.GetView(), GetNextOffset(transfer),
+                                                  transfer, transfer.traffic.*source);
+        return std::pair(appended, transfer);
+      });
+  co_return status;
+}
+
 Task<absl::Status> ReadFromPeer(const Environment& environment, KeyTransfer& transfer) {
   v1::ReadKeyRequest request;
   request.set_key_digest(transfer.target.GetDigest());
@@ -56,14 +68,12 @@ Task<absl::Status> ReadFromPeer(const Environment& environment, KeyTransfer& tra
   KL_CO_ASSIGN_OR_RETURN(
       const Buffer range,
       co_await environment.peers.ReadKey(transfer.peer, request, GetMissingBytes(transfer)));
-  absl::Status status;
-  std::tie(status, transfer) =
-      co_await ProcessBytes(environment.runtime, range.GetSize(), [range, transfer]() mutable {
-        const absl::Status appended = AppendRange(range.GetView(), GetNextOffset(transfer),
-                                                  transfer, transfer.traffic.peer_bytes);
-        return std::pair(appended, transfer);
-      });
-  co_return status;
+  co_return co_await AppendBuffer(environment, range, transfer, &KeyTraffic::peer_bytes);
+}
+
+Task<absl::Status> ReadFromDisk(const Environment& environment, KeyTransfer& transfer) {
+  KL_CO_ASSIGN_OR_RETURN(const Buffer range, co_await environment.key_disk_cache.Read(transfer.target, GetNextOffset(transfer)));
+  co_return co_await AppendBuffer(environment, range, transfer, &KeyTraffic::disk_bytes);
 }
 
 // Appends what the replicas send. It runs on a pool, possibly after its read has timed out.
@@ -115,6 +125,13 @@ Task<absl::Status> ReadFromStores(const Environment& environment, KeyTransfer& t
 }  // namespace
 
 Task<absl::Status> RunKeyTransfer(const Environment& environment, KeyTransfer& transfer) {
+  if (environment.key_disk_cache.CanRead(transfer.target)) {
+    const absl::Status status = co_await ReadFromDisk(environment, transfer);
+    if (IsComplete(transfer)) co_return absl::OkStatus();
+    environment.key_disk_cache.Remove(*transfer.target.key);
+    LogEvent(LogLevel::kWarning, "disk_key_read_failed",
+             {{"tenant", transfer.target.key->identity.tenant()}, {"error", status}});
+  }
   if (!transfer.peer.address().empty()) {
     const absl::Status status = co_await ReadFromPeer(environment, transfer);
     if (!status.ok() && !HasErrorCode(status, ErrorCode::kOverloaded)) {

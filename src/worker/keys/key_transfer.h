@@ -13,11 +13,13 @@ struct KeyTraffic {
   KeyTraffic& operator+=(const KeyTraffic& other) {
     store_bytes += other.store_bytes;
     peer_bytes += other.peer_bytes;
+    disk_bytes += other.disk_bytes;
     return *this;
   }
 
   uint64_t store_bytes = 0;
   uint64_t peer_bytes = 0;
+  uint64_t disk_bytes = 0;
 };
 
 struct KeyTransfer {
@@ -32,7 +34,7 @@ struct KeyTransfer {
   KeyTraffic traffic;
 };
 
-// Brings `transfer.resident` to the target depth. What the peer does not deliver correctly comes
+// Brings `transfer.resident` to the target depth. What neither the disk cache nor the peer delivers correctly comes
 // from the stores, so only a failure of the stores is an error. No segment is appended after the
 // task has finished; cancel it only when the worker stops.
 Task<absl::Status> RunKeyTransfer(const Environment& environment, KeyTransfer& transfer);

@@ -60,6 +60,7 @@ v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& statu
   EnterPhase(phase_);
   trace_.set_store_key_bytes(key_fetches_->traffic.store_bytes);
   trace_.set_peer_key_bytes(key_fetches_->traffic.peer_bytes);
+  trace_.set_disk_key_bytes(key_fetches_->traffic.disk_bytes);
   for (const KeyRequirement& key : key_fetches_->keys | std::views::take(kMaxTracedKeyCount)) {
     *trace_.add_fetched_keys() = key.GetSlice();
   }

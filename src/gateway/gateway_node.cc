@@ -14,12 +14,21 @@ constexpr size_t kMaxBufferedBytes = size_t{2} << 30;
 // A client opens more connections for a burst or a key upload, and never closes them itself.
 constexpr std::chrono::seconds kIdleConnectionTimeout{60};
 constexpr size_t kMaxHashingThreadCount = 8;
+// Forwarding a smaller input saves few bytes for its delay.
+constexpr size_t kMinForwardedInputSize = size_t{128} << 10;
+
+store::QuorumOptions GetStoreOptions(const v1::NodeConfig& config) {
+  const auto& tuning = config.settings().tuning();
+  const auto forwarding = tuning.find("gateway.forward_inputs");
+  if (forwarding == tuning.end() || forwarding->second != "on") return {};
+  return {.min_forwarded_size = kMinForwardedInputSize};
+}
 
 class GatewayNode final : public HostedNode {
  public:
   GatewayNode(Runtime& runtime, const v1::NodeConfig& config, std::unique_ptr<Listener> listener)
       : HostedNode(config.node()),
-        backend_(runtime, config, store::CreateQuorumStore(runtime)),
+        backend_(runtime, config, store::CreateQuorumStore(runtime, GetStoreOptions(config))),
         service_(CreateGatewayService(backend_)),
         server_(runtime, std::move(listener), {.get_status = [this] { return GetStatus(); }}) {}
 

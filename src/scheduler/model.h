@@ -10,6 +10,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "keylease/v1/worker.pb.h"
 #include "scheduler/cost_estimator.h"
 #include "scheduler/demand_estimate.h"
@@ -162,6 +163,8 @@ struct Worker {
   bool is_stalled = false;
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
+  // The keys in its disk cache when it attached.
+  absl::flat_hash_set<std::string> disk_key_digests;
   // By working set id. Has every set of which the worker holds or loads anything.
   absl::btree_map<uint64_t, Copy> copies;
   // Changes whenever `copies` does.

@@ -53,6 +53,7 @@ Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
              .usage = hello.usage()});
   worker->peer.set_name(hello.name());
   worker->peer.set_address(hello.address());
+  worker->disk_key_digests.insert(hello.disk_key_digests().begin(), hello.disk_key_digests().end());
   workers_.push_back(worker.get());
   UpdateTotals();
   ApplyResidency(*worker, hello.keys());

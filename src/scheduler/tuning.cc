@@ -70,6 +70,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
                                             {"store", KeySourceChoice::kStore}})},
       {"oversized", MakeChoiceSetter(tuning.oversized, {{"split", OversizedJobMode::kSplit},
                                                         {"stream", OversizedJobMode::kStream}})},
+      {"gateway.forward_inputs", MakeSetter(tuning.forwards_inputs)},
       {"fetch_s_per_gb", MakeSetter(tuning.fetch_s_per_gb)},
       {"lookahead_s", MakeSetter(tuning.lookahead_s)},
       {"group_budget_fraction", MakeSetter(tuning.group_budget_fraction)},

@@ -57,6 +57,9 @@ struct Tuning {
   // counts seeded keys, because a worker evicts their expansions first.
   ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
 
+  // "gateway.forward_inputs" belongs to the gateways, and is only validated here.
+  bool forwards_inputs = false;
+
   // The first estimate of the time to receive, verify and expand 10^9 resident key bytes.
   double fetch_s_per_gb = 2;
   // Compute time that late binding keeps outstanding per thread, in addition to what hides the

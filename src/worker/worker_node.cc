@@ -41,7 +41,8 @@ class WorkerNode final : public HostedNode {
         description_(config.node()),
         options_(options),
         stores_(std::move(stores)),
-        key_disk_cache_(runtime, std::filesystem::path(config.data_directory()) / "cached-keys", options.disk_cache_bytes),
+        key_disk_cache_(runtime, std::filesystem::path(config.data_directory()) / "cached-keys",
+                        options.disk_cache_bytes),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         link_(runtime, GetCoordinatorEndpoints(config, config.node().cell()),
               {.on_attach = std::bind_front(&WorkerNode::SendHello, this),
@@ -92,6 +93,8 @@ class WorkerNode final : public HostedNode {
     hello.set_max_shared_chunk_count(options_.max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     caches_.keys.ListResidentKeys(hello);
+    for (std::string& digest : key_disk_cache_.ListKeyDigests())
+      hello.add_disk_key_digests(std::move(digest));
     *hello.mutable_usage() = GetUsage();
     LogEvent(LogLevel::kInfo, "worker_attached", {{"resident_key_count", hello.keys_size()}});
   }

@@ -45,7 +45,8 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
-                  "worker.disk_cache=SIZE, worker.min_parallel_ring_degree=INTEGER and worker.max_shared_chunks=INTEGER",
+                  "worker.disk_cache=SIZE, worker.min_parallel_ring_degree=INTEGER and "
+                  "worker.max_shared_chunks=INTEGER",
                   name, value));
 }
 

@@ -40,9 +40,9 @@ struct WorkerOptions {
 
   // "worker.key_storage".
   ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
-  // "worker.disk_cache": the size of the key cache in the data directory. Gains: a restart or a miss
-  // reads no key over the network. Off because the disk's size and speed are unknown. Turn it on
-  // where the disk is faster than the link; see journal/key-disk-cache.md.
+  // "worker.disk_cache": the size of the key cache in the data directory. Gains: a restart or a
+  // miss reads no key over the network. Off because the disk's size and speed are unknown. Turn it
+  // on where the disk is faster than the link; see journal/key-disk-cache.md.
   uint64_t disk_cache_bytes = 0;
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
   // work; see journal/worker-execution.md.

@@ -32,6 +32,20 @@ TEST_F(SchedulerTest, RefusesUnknownPoliciesAndTuning) {
   EXPECT_TRUE(Scheduler::Create({.tuning = {{"eviction", "lru"}, {"key_source", "peer"}}}).ok());
 }
 
+TEST_F(SchedulerTest, PrefersTheWorkerThatHasTheKeysOnItsDisk) {
+  AttachWorker("a");
+  v1::WorkerHello hello;
+  hello.set_name("b");
+  hello.set_key_budget_bytes(GetWholeKeyBytes(100));
+  hello.set_task_workspace_bytes(task_workspace_bytes_);
+  hello.set_max_task_workspace_bytes(task_workspace_bytes_);
+  hello.add_disk_key_digests(MakeSimulatedManifest(small_, 1).keys(0).key_digest());
+  scheduler_->AttachWorker(hello);
+  AttachWorker("c");
+  AddJob(small_, "job");
+  EXPECT_EQ(TakeOnlyTask().worker, "b");
+}
+
 TEST_F(SchedulerTest, CompletesAJobWithOneResultPerPart) {
   CreateScheduler({.epoch = 7});
   AttachWorker("a", 100, small_, 0, 1);

@@ -45,7 +45,8 @@ class FaultHistory {
     for (const bool is_background : {false, true}) {
       client_names_.push_back(fmt::format("client-{}", client_names_.size()));
       Runtime& runtime = simulator_.AddNode(client_names_.back(), Role::kGateway);
-      clients_.push_back(CreateQuorumStore(runtime, {seconds(2), is_background}));
+      clients_.push_back(
+          CreateQuorumStore(runtime, {seconds(2), is_background, /*min_forwarded_size=*/3500}));
       clients_.back()->SetGroups({group_.GetDescription()});
     }
   }

@@ -188,6 +188,35 @@ TEST_F(SimulatedGroupTest, PausedReplicaDoesNotDelayARepair) {
   }
 }
 
+TEST_F(SimulatedGroupTest, ForwardedInputCrossesOneLinkOfTheClient) {
+  const auto client = CreateQuorumStore(runtime_, {.min_forwarded_size = 0});
+  client->SetGroups({first_.GetDescription()});
+  const Buffer content{std::string(size_t{256} << 10, 'c')};
+  const auto put_input = [&] {
+    const std::string name = GetInputPrefix("tenant", "1", "job") + std::to_string(result_count_++);
+    const Duration start_time = simulator_.GetElapsedTime();
+    EXPECT_EQ(GetOutcome(simulator_.RunTask(client->Put(0, name, content))), "OK");
+    return simulator_.GetElapsedTime() - start_time;
+  };
+  for (size_t paused = 0; paused < kReplicaCount; ++paused) {
+    simulator_.PauseNode(first_.GetName(paused));
+    for (int count = 0; count < 10; ++count) EXPECT_LT(put_input(), milliseconds(500));
+    simulator_.ResumeNode(first_.GetName(paused));
+    simulator_.RunFor(seconds(1));
+  }
+  // The client reaches one store, so only that store can have written the second copy.
+  v1::StoreGroup description = first_.GetDescription();
+  description.set_addresses(1, "none:1");
+  description.set_addresses(2, "none:2");
+  const auto writer = CreateQuorumStore(runtime_, {.min_forwarded_size = 0});
+  writer->SetGroups({description});
+  std::string name = GetInputPrefix("tenant", "1", "job");
+  while (HashName(name) % kReplicaCount != 0) name += 'x';
+  const v1::ObjectReference reference = simulator_.RunTask(writer->Put(0, name, content)).value();
+  first_.CrashStore(0);
+  EXPECT_EQ(simulator_.RunTask(client_->Get(reference)).value().GetView(), content.GetView());
+}
+
 TEST_F(SimulatedGroupTest, MisdirectedAddressGivesNoQuorumWithOrWithoutNames) {
   first_.CrashStore(0);
   first_.CrashStore(1);

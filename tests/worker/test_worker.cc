@@ -32,7 +32,8 @@ TestWorker::TestWorker(simulation::Simulator& simulator, TestStore& stores, cons
   tuning["worker.key_storage"] = budgets.key_storage;
   tuning["worker.max_shared_chunks"] = "4";
   tuning["worker.disk_cache"] = std::to_string(budgets.disk_cache_bytes);
-  config.set_data_directory(budgets.data_directory.empty() ? directory_.GetPath() : budgets.data_directory);
+  config.set_data_directory(budgets.data_directory.empty() ? directory_.GetPath()
+                                                           : budgets.data_directory);
   Runtime& runtime = simulator.AddNode(name, Role::kWorker);
   node_ = simulator.RunTask(worker::CreateWorker(runtime, config, stores.CreateClient(runtime)))
               .value();

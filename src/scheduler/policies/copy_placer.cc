@@ -13,6 +13,8 @@ constexpr uint32_t kMaxLoadsPerThread = 3;
 constexpr double kFullUtilizationCostFactor = 3;
 // A transfer and the worker's backlog delay each other, and the tasks that arrive meanwhile.
 constexpr double kBacklogCostFactor = 3;
+// Of reading keys from the worker's disk cache, relative to fetching them.
+constexpr double kDiskReadCostFactor = 0.25;
 // Workers whose evictions are evaluated for one placement.
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
@@ -109,8 +111,11 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
     if (has_copy && (copy->second.IsComplete() || copy->second.load_count > 0)) continue;
     const uint64_t missing_bytes =
         working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
+    const bool is_on_disk = !worker.disk_key_digests.empty() && !working_set.needs.empty() &&
+                            worker.disk_key_digests.contains(working_set.needs.back().key->digest);
     costs.emplace_back(
-        pool_.GetFetchSeconds(missing_bytes) + kBacklogCostFactor * worker.GetBacklogSeconds(),
+        pool_.GetFetchSeconds(missing_bytes) * (is_on_disk ? kDiskReadCostFactor : 1) +
+            kBacklogCostFactor * worker.GetBacklogSeconds(),
         position);
   }
   const size_t count = std::min(costs.size(), kMaxCandidateCount);

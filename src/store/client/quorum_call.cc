@@ -25,7 +25,14 @@ QuorumCall::QuorumCall(ReplicaGroup& group, Request request, Duration timeout)
   const bool sends_to_all =
       request_.is_broadcast &&
       group.GetChannel(ranked_slots_.back()).GetBacklog().byte_count < kMaxBroadcastBacklogBytes;
-  for (size_t count = 0; count < request_.required_reply_count; ++count) SendToNextReplica();
+  if (request_.is_forwarded) {
+    contacted_count_ = kQuorumSize;
+    is_forward_pending_ = true;
+    request_.header.set_forward_slot(ranked_slots_[1]);
+    SendTo(ranked_slots_[0]);
+  } else {
+    for (size_t count = 0; count < request_.required_reply_count; ++count) SendToNextReplica();
+  }
   if (sends_to_all && contacted_count_ < kReplicaCount) {
     SendTo(ranked_slots_[contacted_count_++], /*is_spare=*/GetByteCount() >= kMinDeferredSpareSize);
   }
@@ -45,6 +52,7 @@ void QuorumCall::SendTo(size_t slot, bool is_spare) {
   replicas_[slot].is_in_flight = true;
   replicas_[slot].send_time = group_.GetRuntime().GetTime();
   request_.header.set_is_deferrable(is_spare || request_.is_background);
+  if (!is_forward_pending_ || slot != ranked_slots_[0]) request_.header.clear_forward_slot();
   group_.Send(slot, request_.header, request_.payload, [self = std::weak_ptr(self_)](Reply reply) {
     if (const auto call = self.lock()) call->ReceiveReply(std::move(reply));
   });
@@ -55,6 +63,9 @@ void QuorumCall::SendToNextReplica() {
 }
 
 void QuorumCall::ReceiveReply(Reply reply) {
+  if (reply.slot == ranked_slots_[0] && std::exchange(is_forward_pending_, false)) {
+    ReceiveForwardedReply(std::move(*reply.response.mutable_forwarded()));
+  }
   ReplicaState& replica = replicas_[reply.slot];
   replica.is_in_flight = false;
   replica.last_error = reply.status;
@@ -69,6 +80,15 @@ void QuorumCall::ReceiveReply(Reply reply) {
   if (!replica.last_error.ok()) return SendToNextReplica();
   group_.GetHedgeDelay(request_.header)
       .RecordLatency(GetByteCount(), group_.GetRuntime().GetTime() - replica.send_time);
+}
+
+void QuorumCall::ReceiveForwardedReply(v1::StoreResponse response) {
+  const size_t slot = ranked_slots_[1];
+  if (response.is_serving() && response.incarnations_size() == kReplicaCount) {
+    replies_.Push(Reply{.slot = slot, .response = std::move(response)});
+  } else if (!replicas_[slot].is_in_flight) {
+    SendTo(slot);
+  }
 }
 
 Task<void> QuorumCall::RetryUntilTimeout(Duration timeout) {

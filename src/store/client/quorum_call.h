@@ -24,6 +24,8 @@ class QuorumCall {
     size_t required_reply_count = kQuorumSize;
     // Whether the third replica gets the request at once, unless its backlog is large.
     bool is_broadcast = false;
+    // Whether the first replica sends the request to the second. Hedges and retries go directly.
+    bool is_forwarded = false;
     // Whether every replica may defer the commit.
     bool is_background = false;
   };
@@ -54,6 +56,7 @@ class QuorumCall {
   void SendTo(size_t slot, bool is_spare = false);
   void SendToNextReplica();
   void ReceiveReply(Reply reply);
+  void ReceiveForwardedReply(v1::StoreResponse response);
   Task<void> RetryUntilTimeout(Duration timeout);
   absl::Status MakeNoQuorumError() const;
 
@@ -62,6 +65,8 @@ class QuorumCall {
   const std::array<size_t, kReplicaCount> ranked_slots_;
   // How many of `ranked_slots_` have been sent the request.
   size_t contacted_count_ = 0;
+  // Whether the first replica's reply is to include that of the second.
+  bool is_forward_pending_ = false;
   std::array<ReplicaState, kReplicaCount> replicas_;
   AsyncQueue<absl::StatusOr<Reply>> replies_;
   // Tells the handlers of late replies that this is gone.

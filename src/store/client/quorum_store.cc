@@ -109,10 +109,12 @@ class QuorumStore final : public ObjectStore {
       co_return co_await outcome;
     }
     // Inputs are deleted within seconds. Anti-entropy makes the third copy of those that remain.
+    const bool is_input = GetObjectKind(change.put().name()) == ObjectKind::kInput;
     QuorumCall::Request request{
         .payload = std::move(content),
         .affinity = HashName(change.put().name()),
-        .is_broadcast = GetObjectKind(change.put().name()) != ObjectKind::kInput,
+        .is_broadcast = !is_input,
+        .is_forwarded = is_input && change.put().size() >= options_.min_forwarded_size,
         .is_background = options_.is_background};
     *request.header.mutable_write()->add_changes() = std::move(change);
     co_return (co_await WriteToQuorum(*group, std::move(request), options_.timeout)).front();

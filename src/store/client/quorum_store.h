@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <memory>
 
 #include "store/client/object_store.h"
@@ -14,6 +15,11 @@ struct QuorumOptions {
   // For a client whose writes no job waits for. Its deletions and small writes wait up to 5 ms to
   // share one request, and up to 50 ms to share the commit of another client's write.
   bool is_background = false;
+  // "gateway.forward_inputs": an input of this size goes to one replica, which sends it to a
+  // second. Gains: a gateway sends 45% fewer bytes per job. Off because the stores send those bytes
+  // instead, and an input crosses two links in series. Turn it on where the gateways' links are the
+  // limit; see journal/input-forwarding.md.
+  size_t min_forwarded_size = SIZE_MAX;
 };
 
 // The client knows no group until SetGroups.

@@ -32,7 +32,7 @@ struct Permissions {
   bool may_send_membership = false;
 };
 
-Permissions GetPermissions(Role role) {
+Permissions GetPermissions(Role role, bool is_forwarded) {
   constexpr KindSet kDefinitions = MakeKindSet(kCircuit, kPlan, kManifest);
   switch (role) {
     case Role::kGateway:
@@ -49,10 +49,11 @@ Permissions GetPermissions(Role role) {
               .writable = MakeKindSet(kJobRecord, kOther),
               .may_delete = true,
               .may_send_membership = true};
-    // Replicas fetch from each other, and never write to each other.
+    // Replicas fetch from each other, and write only the inputs that they forward.
     case Role::kStore:
       return {.readable = kAllKinds,
               .listable = kAllKinds,
+              .writable = is_forwarded ? MakeKindSet(kInput) : 0,
               .may_read_log = true,
               .may_send_membership = true};
     case Role::kOperator:
@@ -79,7 +80,7 @@ KindSet GetKinds(const v1::NameRange& range) {
 }  // namespace
 
 absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request) {
-  const Permissions permissions = GetPermissions(caller.role);
+  const Permissions permissions = GetPermissions(caller.role, request.has_forward_slot());
   const auto require = [&](bool is_allowed, std::string_view action, std::string_view name) {
     if (is_allowed) return absl::OkStatus();
     return MakeError(ErrorCode::kPermissionDenied,

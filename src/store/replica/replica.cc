@@ -6,12 +6,16 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "net/hosted_node.h"
+#include "runtime/combinators.h"
 #include "store/client/membership.h"
 
 namespace keylease::store {
 namespace {
 
 constexpr std::chrono::milliseconds kMaintenanceInterval{500};
+// A response waits this long for a forwarded write, plus its bytes at the least speed.
+constexpr std::chrono::milliseconds kForwardTimeout{200};
+constexpr size_t kMinForwardedBytesPerMillisecond = 25'000;
 
 absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size) {
   uint64_t content_size = 0;
@@ -100,6 +104,7 @@ void Replica::StartReplication() {
     assignment.starts_caught_up = !previous.is_candidate && previous.slot == *held_slot;
   }
   replication_ = nullptr;
+  forwarding_channels_ = {};
   if (!held_slot && !assignment.is_candidate) return;
   replication_ = std::make_unique<Replication>(runtime_, store_, assignment, options_);
 }
@@ -144,10 +149,18 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
                                                          v1::StoreResponse& response) {
   static prometheus::Counter& read_bytes =
       GetCounter("store_read_bytes_total", "Content bytes sent in reads");
-  if (request.has_write()) {
-    KL_CO_RETURN_IF_ERROR(co_await Write(
-        std::move(*request.mutable_write()), std::move(payload),
-        request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent, response));
+  const Urgency urgency = request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent;
+  if (request.has_write() && request.has_forward_slot() &&
+      request.forward_slot() != request.slot()) {
+    std::vector<Task<absl::Status>> writes;
+    writes.push_back(Write(request.write(), payload, urgency, response));
+    writes.push_back(ForwardWrite(std::move(request), std::move(payload), response));
+    for (const absl::Status& status : co_await WhenAll(runtime_, std::move(writes))) {
+      KL_CO_RETURN_IF_ERROR(status);
+    }
+  } else if (request.has_write()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await Write(std::move(*request.mutable_write()), std::move(payload), urgency, response));
   } else if (request.has_read()) {
     absl::StatusOr<net::Message> content = co_await store_.Read(request.read());
     if (content.ok()) read_bytes.Increment(static_cast<double>(content->GetPayloadSize()));
@@ -196,6 +209,28 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   if (statuses.size() == 1) co_return statuses.front();
   if (std::ranges::all_of(statuses, &absl::Status::ok)) co_return absl::OkStatus();
   for (const absl::Status& status : statuses) *response.add_change_errors() = ToErrorProto(status);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Replica::ForwardWrite(v1::StoreRequest request, Buffer payload,
+                                         v1::StoreResponse& response) {
+  const size_t slot = request.forward_slot();
+  if (slot >= kReplicaCount) {
+    co_return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("forward_slot is {}, but must be below {}", slot, kReplicaCount));
+  }
+  if (!forwarding_channels_[slot]) {
+    forwarding_channels_[slot] = std::make_shared<ReplicaChannel>(runtime_, membership_, slot);
+  }
+  const std::shared_ptr<ReplicaChannel> channel = forwarding_channels_[slot];
+  const Duration timeout =
+      kForwardTimeout +
+      std::chrono::milliseconds(payload.GetSize() / kMinForwardedBytesPerMillisecond);
+  Reply reply =
+      co_await WhenAny(runtime_, channel->Call(request, std::move(payload)),
+                       ReturnAfter(runtime_, timeout, Reply{.status = MakeTimeoutError(timeout)}));
+  if (reply.status.ok()) *response.mutable_forwarded() = std::move(reply.response);
   co_return absl::OkStatus();
 }
 

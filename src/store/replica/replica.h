@@ -1,6 +1,7 @@
 // One incarnation of a store: its data, its background work and its request handlers.
 #pragma once
 
+#include <array>
 #include <memory>
 
 #include "keylease/v1/node.pb.h"
@@ -38,6 +39,9 @@ class Replica {
                                                   v1::StoreResponse& response);
   Task<absl::Status> Write(v1::WriteRequest request, Buffer payload, Urgency urgency,
                            v1::StoreResponse& response);
+  // Sets `response.forwarded` if the peer in `request.forward_slot` has stored the write in time.
+  Task<absl::Status> ForwardWrite(v1::StoreRequest request, Buffer payload,
+                                  v1::StoreResponse& response);
   // Sets the fields for a request without an operation.
   void DescribeLog(v1::StoreResponse& response) const;
   // Sets the fields that every response has, after the operation.
@@ -53,6 +57,8 @@ class Replica {
   Semaphore membership_lock_;
   // Null on a spare.
   std::unique_ptr<Replication> replication_;
+  // By slot, created at first use. Calls in flight keep those of an earlier membership.
+  std::array<std::shared_ptr<ReplicaChannel>, kReplicaCount> forwarding_channels_;
 };
 
 }  // namespace keylease::store

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
@@ -147,6 +148,15 @@ Task<void> KeyDiskCache::Write(plan::KeyRequirement slice,
   if (status.ok()) co_return;
   RemoveFile(name);
   SuspendUse(status);
+}
+
+std::vector<std::string> KeyDiskCache::ListKeyDigests() const {
+  std::vector<std::string> digests;
+  digests.reserve(files_.size());
+  for (const auto& [name, file] : files_) {
+    digests.push_back(absl::HexStringToBytes(name.substr(name.rfind('+') + 1)));
+  }
+  return digests;
 }
 
 void KeyDiskCache::Remove(const plan::KeyDescriptor& key) { RemoveFile(GetFileName(key)); }

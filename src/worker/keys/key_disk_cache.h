@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "ckks/keys/resident_key.h"
@@ -34,6 +35,7 @@ class KeyDiskCache {
   Task<void> Write(plan::KeyRequirement slice, std::shared_ptr<const ckks::ResidentKey> resident,
                    std::shared_ptr<const void> lease);
 
+  std::vector<std::string> ListKeyDigests() const;
   void Remove(const plan::KeyDescriptor& key);
   // Removes the keys for whose tenant and generation `is_retired` holds.
   void RemoveRetired(absl::FunctionRef<bool(const v1::GenerationIdentity&)> is_retired);

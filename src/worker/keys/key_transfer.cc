@@ -49,10 +49,11 @@ absl::Status AppendRange(std::string_view range, uint64_t range_offset, KeyTrans
 }
 
 // AppendRange off the loop, for a range that starts at the next piece.
-Task<absl::Status> AppendBuffer(const Environment& environment, Buffer range, KeyTransfer& transfer, uint64_t KeyTraffic::*source) {
+Task<absl::Status> AppendBuffer(const Environment& environment, Buffer range, KeyTransfer& transfer,
+                                uint64_t KeyTraffic::* source) {
   absl::Status status;
-  std::tie(status, transfer) =
-      co_await ProcessBytes(environment.runtime, range.GetSize(), [range, transfer, source]() mutable {
+  std::tie(status, transfer) = co_await ProcessBytes(
+      environment.runtime, range.GetSize(), [range, transfer, source]() mutable {
         const absl::Status appended = AppendRange(range.GetView(), GetNextOffset(transfer),
                                                   transfer, transfer.traffic.*source);
         return std::pair(appended, transfer);
@@ -72,7 +73,8 @@ Task<absl::Status> ReadFromPeer(const Environment& environment, KeyTransfer& tra
 }
 
 Task<absl::Status> ReadFromDisk(const Environment& environment, KeyTransfer& transfer) {
-  KL_CO_ASSIGN_OR_RETURN(const Buffer range, co_await environment.key_disk_cache.Read(transfer.target, GetNextOffset(transfer)));
+  KL_CO_ASSIGN_OR_RETURN(const Buffer range, co_await environment.key_disk_cache.Read(
+                                                 transfer.target, GetNextOffset(transfer)));
   co_return co_await AppendBuffer(environment, range, transfer, &KeyTraffic::disk_bytes);
 }
 

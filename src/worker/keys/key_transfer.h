@@ -34,9 +34,9 @@ struct KeyTransfer {
   KeyTraffic traffic;
 };
 
-// Brings `transfer.resident` to the target depth. What neither the disk cache nor the peer delivers correctly comes
-// from the stores, so only a failure of the stores is an error. No segment is appended after the
-// task has finished; cancel it only when the worker stops.
+// Brings `transfer.resident` to the target depth. What neither the disk cache nor the peer delivers
+// correctly comes from the stores, so only a failure of the stores is an error. No segment is
+// appended after the task has finished; cancel it only when the worker stops.
 Task<absl::Status> RunKeyTransfer(const Environment& environment, KeyTransfer& transfer);
 
 }  // namespace keylease::worker

@@ -1,7 +1,9 @@
 #include "compiler/circuit_compiler.h"
 
+#include <cmath>
 #include <utility>
 
+#include "absl/strings/match.h"
 #include "base/identifiers.h"
 #include "ckks/ring/catalog.h"
 #include "compiler/coefficients/coefficient_planner.h"
@@ -22,6 +24,7 @@ namespace {
 
 // A smaller batch would leave most slots of the column layout empty.
 constexpr uint64_t kMinColumnRecordCount = 2048;
+constexpr int kSuggestedDecadeCount = 5;
 // The slots per element that windows overlap, up to a limit, below which a ring is not tried.
 constexpr size_t kSlotsPerOverlap = 4;
 constexpr size_t kMaxWindowSlotCount = 16384;
@@ -242,13 +245,18 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
   Attempt plan = !fixed                   ? CompileForCatalog(record_count)
                  : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
                                           : CompileForFixedSet(*fixed, record_count);
-  if (plan.ok() || LacksKey(plan) || !HasFunctions(circuit_) || prepared_.budget.IsExhausted()) {
+  // The expansion has higher degrees than the lowering's own approximations, and tighter ranges.
+  const bool is_refused = !plan.ok() && !LacksKey(plan);
+  if (!(is_refused ? HasFunctions(circuit_) : HasNestedFunction(circuit_)) ||
+      prepared_.budget.IsExhausted()) {
     return plan;
   }
-  // The expansion has higher degrees and tighter ranges than the lowering's own approximations.
   const bool keeps_refusal = depends_on_parameters_;
   Attempt expanded = CompileExpansion(choice, record_count);
-  return expanded.ok() || LacksKey(expanded) || !keeps_refusal ? expanded : plan;
+  if (expanded.ok() || LacksKey(expanded) || !keeps_refusal) {
+    KeepBetter(std::move(expanded), record_count, plan);
+  }
+  return plan;
 }
 
 CircuitCompiler::Attempt CircuitCompiler::CompileExpansion(const ckks::ParameterChoice& choice,
@@ -332,6 +340,32 @@ std::string CircuitCompiler::SuggestParameters(uint64_t record_count) {
   return fmt::format("no other built-in secure parameter set would do, so {}", kRemedy);
 }
 
+// Multiplies by ten until the circuit fits, and then tries a fifth and a half of that.
+std::optional<double> CircuitCompiler::SuggestMaxError(uint64_t record_count) const {
+  Circuit relaxed = circuit_;
+  CompileOptions options = options_;
+  options.available_keys.reset();
+  const auto fits = [&](double max_error) {
+    if (options.max_work_units == 0) return false;
+    relaxed.max_error = max_error;
+    CircuitCompiler compiler(relaxed, choice_, options);
+    const bool is_accepted = compiler.CompileForChoice(choice_, record_count).ok();
+    options.max_work_units -=
+        std::min(options.max_work_units, compiler.prepared_.budget.GetUsedWorkUnits());
+    return is_accepted;
+  };
+  const int first_exponent = static_cast<int>(std::floor(std::log10(circuit_.max_error) + 1e-9)) + 1;
+  for (int exponent = first_exponent; exponent < first_exponent + kSuggestedDecadeCount; ++exponent) {
+    const double power = std::pow(10.0, exponent);
+    if (!fits(power)) continue;
+    for (const double lower : {power / 5, power / 2}) {
+      if (lower > circuit_.max_error && fits(lower)) return lower;
+    }
+    return power;
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   prepared_.budget.Reset();
   const uint64_t batch_class = plan::GetBatchClass(record_count);
@@ -355,6 +389,13 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
     status =
         MakeCircuitError("{}; {}", std::string(status.message()), SuggestParameters(batch_class));
     options_.available_keys = std::move(available_keys);
+  }
+  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && HasFunctions(circuit_) &&
+      !absl::EndsWith(status.message(), "would do")) {
+    if (const std::optional<double> max_error = SuggestMaxError(batch_class)) {
+      status = MakeCircuitError("{}; max_error {:g} would fit", std::string(status.message()),
+                                *max_error);
+    }
   }
   return AddContext(status, "circuit " + QuoteText(circuit_.name));
 }

@@ -52,6 +52,8 @@ class CircuitCompiler {
   // The compiler of a circuit with the same function, or null for a rewrite that does not apply.
   std::unique_ptr<CircuitCompiler> MakeRewrite(const std::optional<Circuit>& circuit) const;
   std::string SuggestParameters(uint64_t record_count);
+  // A larger max_error with which the circuit compiles, within one more budget of work.
+  std::optional<double> SuggestMaxError(uint64_t record_count) const;
 
   const ckks::ParameterChoice choice_;
   CompileOptions options_;

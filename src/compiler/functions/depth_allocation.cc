@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/identifiers.h"
+#include "ckks/ring/catalog.h"
 
 namespace keylease::compiler {
 namespace {
@@ -136,7 +137,8 @@ class DepthAllocator {
   }
 
   // Per site, the products that one more level costs. On the longest path it also adds a limb.
-  std::vector<double> EstimateCosts() const {
+  // Fails if no ring has enough limbs for that path.
+  absl::StatusOr<std::vector<double>> EstimateCosts() const {
     const std::vector<CircuitNode>& nodes = circuit_.nodes;
     fused_.budget.Charge(4 * kWorkPerOperand * nodes.size());
     std::vector<size_t> own_depths(nodes.size());
@@ -164,6 +166,13 @@ class DepthAllocator {
       }
     }
     const size_t total_depth = std::ranges::max(depths);
+    if (const size_t limit = ckks::GetCatalog().back().GetMaxLimbCount(); total_depth >= limit) {
+      const size_t last = std::ranges::max_element(depths) - depths.begin();
+      return MakeCircuitError(
+          "the circuit is too deep: up to node {}, its functions need more than the {} limbs of the "
+          "largest ring; shorten the circuit, narrow its ranges or raise max_error",
+          QuoteText(nodes[last].name), limit);
+    }
     std::vector<double> costs;
     for (const FunctionSite& site : fused_.sites) {
       const bool is_critical = depths[site.node_index] + heights[site.node_index] == total_depth;
@@ -175,7 +184,7 @@ class DepthAllocator {
 
   absl::Status DeepenOneSite(const Constraint& constraint) {
     const std::vector<double> gains = ComputeSiteGains(constraint.id);
-    const std::vector<double> costs = EstimateCosts();
+    KL_ASSIGN_OR_RETURN(const std::vector<double> costs, EstimateCosts());
     std::optional<size_t> best;
     std::optional<size_t> worst_final;
     double final_error = 0;

@@ -122,6 +122,19 @@ bool HasFunctions(const Circuit& circuit) {
       circuit.nodes, [](const CircuitNode& node) { return !GetTraits(node.operation).is_exact; });
 }
 
+bool HasNestedFunction(const Circuit& circuit) {
+  std::vector<bool> is_affine;
+  for (const CircuitNode& node : circuit.nodes) {
+    const bool has_affine_operands =
+        std::ranges::all_of(node.operands, [&](size_t operand) -> bool { return is_affine[operand]; });
+    const bool is_exact = GetTraits(node.operation).is_exact;
+    if (!is_exact && !has_affine_operands) return true;
+    is_affine.push_back(has_affine_operands && is_exact && node.operation != Operation::kPolynomial &&
+                        (node.operation != Operation::kMultiply || node.operands.size() == 1));
+  }
+  return false;
+}
+
 bool NeedsExpansion(const Circuit& circuit) {
   return std::ranges::any_of(circuit.nodes, [](const CircuitNode& node) {
     if (node.operation == Operation::kChebyshev) return !node.series_bounds;

@@ -9,6 +9,8 @@ namespace keylease::compiler {
 
 // Whether the circuit has an operation that is not exact.
 bool HasFunctions(const Circuit& circuit);
+// Whether one of those reads a value that is not affine in the inputs, so that intervals are loose.
+bool HasNestedFunction(const Circuit& circuit);
 // Whether the circuit has an element-wise operation that the lowering does not know.
 bool NeedsExpansion(const Circuit& circuit);
 

@@ -17,6 +17,9 @@ constexpr double kFillMargin = 1.01;
 constexpr double kMinRelativeScale = 0x1p12;
 // The operand of a multiplier may end at this many times its least scale.
 constexpr double kMultiplierMargin = 4;
+// The least multiplier of a product with a fixed scale. Its rounding keeps the result near that
+// scale, whereas without one any deviation would double with each square.
+constexpr double kMinFixedMultiplier = 4;
 constexpr uint64_t kWorkPerBasis = 50;
 
 // `base` with every count of the widest other primes and every subset of the narrower ones. Outside
@@ -58,22 +61,26 @@ class ChainFitter {
  public:
   ChainFitter(const Graph& graph, const ckks::Parameters& parameters,
               std::span<const NodeLimits> limits, std::span<const KeyBasis> key_bases,
-              std::vector<NodeScale> structure, WorkBudget& budget)
+              std::vector<NodeScale> structure, bool fixes_shared_scales, WorkBudget& budget)
       : graph_(graph),
         parameters_(parameters),
         model_(parameters),
         limits_(limits),
         key_bases_(key_bases),
         structure_(std::move(structure)),
+        fixes_shared_scales_(fixes_shared_scales),
         budget_(budget),
         min_scales_(graph.nodes.size()),
         min_unrescaled_scales_(graph.nodes.size()),
-        is_squared_(graph.nodes.size()),
+        is_final_(graph.nodes.size()),
+        is_pinned_(graph.nodes.size()),
         targets_{.scales = std::vector<double>(graph.nodes.size()),
                  .weight_scales = std::vector<double>(graph.nodes.size())} {}
 
   std::optional<ScaleAssignment> Run() && {
+    if (fixes_shared_scales_) MarkFixedScales();
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) DeriveMinScales(id);
+    if (fixes_shared_scales_) PinScales();
     targets_.scales = min_scales_;
     if (!FitLowestLevel()) return std::nullopt;
     for (size_t level = 2; level <= GetMaxLevel(structure_); ++level) {
@@ -87,6 +94,42 @@ class ChainFitter {
   }
 
  private:
+  void MarkFixedScales() {
+    std::vector<size_t> use_counts(graph_.nodes.size());
+    for (const GraphNode& node : graph_.nodes) {
+      for (const NodeId operand : node.GetOperands()) ++use_counts[operand];
+      product_counts_.push_back(node.GetOperands().size() - node.terms.size());
+    }
+    for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
+      targets_.is_fixed.push_back(use_counts[id] > 1);
+      targets_.tolerances.push_back(limits_[id].rounding.bound / 4);
+    }
+  }
+
+  bool IsFixed(NodeId id) const { return !targets_.is_fixed.empty() && targets_.is_fixed[id]; }
+
+  // Whether the node has its operand's scale, up to its coefficient.
+  bool IsAlias(NodeId id) const {
+    const GraphNode& node = graph_.nodes[id];
+    return node.kind == NodeKind::kCombine && node.terms.size() == 1 &&
+           structure_[id].rescale_count == 0 && node.terms[0].coefficient != 0;
+  }
+
+  // The aliases of a shared value cannot differ in their scales, so all take the largest minimum.
+  void PinScales() {
+    for (NodeId id = graph_.nodes.size(); id-- > 0;) {
+      if (!IsAlias(id)) continue;
+      const Term& term = graph_.nodes[id].terms[0];
+      min_scales_[term.left] =
+          std::max(min_scales_[term.left], min_scales_[id] * std::abs(term.coefficient));
+    }
+    for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
+      DeriveMinScales(id);
+      is_pinned_[id] = IsFixed(id) || (IsAlias(id) && is_pinned_[graph_.nodes[id].GetOperand()]);
+    }
+    is_final_ = is_pinned_;
+  }
+
   // What a term's operands would give without a multiplier.
   double GetMinTermScale(const Term& term) const {
     double scale = 1 / std::abs(term.coefficient);
@@ -106,6 +149,17 @@ class ChainFitter {
                     1 / std::max(node.GetLinearGain(), 0x1p-60));
   }
 
+  // A product of two fixed scales matches the node's other products only by its multiplier.
+  double GetMinMultiplier(NodeId id, const Term& term) const {
+    const GraphNode& node = graph_.nodes[id];
+    if (!term.right) return 1;
+    const double minimum = IsFixed(id) ? kMinFixedMultiplier : 1;
+    if (!IsFixed(term.left) || !IsFixed(*term.right) || product_counts_[id] == 1) return minimum;
+    return std::max(minimum, node.terms.size() * std::abs(term.coefficient) *
+                                 graph_.nodes[term.left].magnitude *
+                                 graph_.nodes[*term.right].magnitude / targets_.tolerances[id]);
+  }
+
   double GetMinCombinationScale(NodeId id) const {
     const GraphNode& node = graph_.nodes[id];
     double scale = 0;
@@ -116,7 +170,7 @@ class ChainFitter {
                                   ? min_scales_[id] * min_scales_[term.left] * kMultiplierMargin *
                                         graph_.nodes[term.left].magnitude * node.terms.size() /
                                         kMultiplierTolerance
-                                  : GetMinTermScale(term));
+                                  : GetMinTermScale(term) * GetMinMultiplier(id, term));
     }
     return IsUniform(node.constants)
                ? scale
@@ -127,7 +181,7 @@ class ChainFitter {
     const GraphNode& node = graph_.nodes[id];
     budget_.Charge(node.EstimatePassWork());
     double& scale = min_scales_[id];
-    scale = kMinRelativeScale / std::max(node.magnitude, 0x1p-60);
+    scale = std::max(scale, kMinRelativeScale / std::max(node.magnitude, 0x1p-60));
     if (node.kind == NodeKind::kInput) {
       // This assumes that the input leaves a prime to divide by. The verifier does not.
       const Noise noise = graph_.allows_public_key
@@ -158,7 +212,7 @@ class ChainFitter {
 
   // Any more than a square requests would double with each further square.
   void RequestScale(NodeId id, double scale) {
-    if (!is_squared_[id]) targets_.scales[id] = std::max(targets_.scales[id], scale);
+    if (!is_final_[id]) targets_.scales[id] = std::max(targets_.scales[id], scale);
   }
 
   // The node's requested scale, times what the rescales between its levels so far divide by.
@@ -170,9 +224,9 @@ class ChainFitter {
   void RequestTermScale(const Term& term, double scale) {
     const std::vector<NodeId> factors = term.ListFactors();
     const double excess = scale / GetMinTermScale(term);
-    if (factors.size() == 2 && is_squared_[factors[0]] != is_squared_[factors[1]]) {
-      const NodeId fixed = factors[is_squared_[factors[1]]];
-      const NodeId free = factors[is_squared_[factors[0]]];
+    if (factors.size() == 2 && is_final_[factors[0]] != is_final_[factors[1]]) {
+      const NodeId fixed = factors[is_final_[factors[1]]];
+      const NodeId free = factors[is_final_[factors[0]]];
       RequestScale(free, min_scales_[free] * excess * min_scales_[fixed] / targets_.scales[fixed]);
       return;
     }
@@ -188,11 +242,11 @@ class ChainFitter {
     };
     for (NodeId id = graph_.input_count; id < graph_.nodes.size(); ++id) {
       const Term& term = graph_.nodes[id].terms.front();
-      if (!is_working(id) || term.right != term.left || term.coefficient == 0) continue;
-      if (!is_squared_[term.left]) targets_.scales[term.left] = 0;
-      is_squared_[term.left] = false;
-      RequestTermScale(term, GetUnrescaledScale(id));
-      is_squared_[term.left] = true;
+      if (!is_working(id) || term.right != term.left || term.coefficient == 0 || is_pinned_[term.left]) continue;
+      if (!is_final_[term.left]) targets_.scales[term.left] = 0;
+      is_final_[term.left] = false;
+      RequestTermScale(term, GetUnrescaledScale(id) / GetMinMultiplier(id, term));
+      is_final_[term.left] = true;
     }
     for (NodeId id = graph_.nodes.size(); id-- > graph_.input_count;) {
       const GraphNode& node = graph_.nodes[id];
@@ -205,7 +259,7 @@ class ChainFitter {
       }
       for (const Term& term : node.terms) {
         const bool has_multiplier = !term.right && structure_[id].rescale_count > 0;
-        if (term.coefficient != 0 && !has_multiplier) RequestTermScale(term, scale);
+        if (term.coefficient != 0 && !has_multiplier) RequestTermScale(term, scale / GetMinMultiplier(id, term));
       }
     }
   }
@@ -297,34 +351,58 @@ class ChainFitter {
   const std::span<const KeyBasis> key_bases_;
   // Only the levels and rescale counts.
   const std::vector<NodeScale> structure_;
+  // Whether a value with several uses stays at its least scale. A polynomial of high degree has
+  // hundreds of them, and a request from one use would disturb the others. See journal/functions.md.
+  const bool fixes_shared_scales_;
   WorkBudget& budget_;
   std::vector<double> min_scales_;
   std::vector<double> min_unrescaled_scales_;
-  // Whether a square or a cube has determined the scale.
-  std::vector<bool> is_squared_;
+  // Whether the scale is final: a square or a cube has determined it, or it is pinned.
+  std::vector<bool> is_final_;
+  // Whether it stays at its least scale, as a fixed value or an alias of one.
+  std::vector<bool> is_pinned_;
+  // Empty unless some scales are fixed.
+  std::vector<size_t> product_counts_;
   std::vector<PrimeSet> levels_;
   ScaleTargets targets_;
 };
+
+size_t CountLimbs(const ScaleAssignment& assignment) {
+  size_t count = 0;
+  for (NodeId id = 0; id < assignment.nodes.size(); ++id) {
+    count += assignment.GetWorkingPrimes(id).GetCount();
+  }
+  return count;
+}
 
 }  // namespace
 
 std::optional<ScaleAssignment> FitScales(const Graph& graph, const ckks::Parameters& parameters,
                                          std::span<const NodeLimits> limits,
                                          std::span<const KeyBasis> key_bases, WorkBudget& budget) {
-  std::vector<NodeScale> structure(graph.nodes.size());
-  for (NodeId id = 0; id < structure.size(); ++id) {
-    structure[id].rescale_count = graph.nodes[id].GetMinRescaleCount();
-  }
-  for (int fit_count = 0; fit_count < kMaxFitCount && !budget.IsExhausted(); ++fit_count) {
-    RaiseLevels(graph, structure);
-    std::optional<ScaleAssignment> assignment =
-        ChainFitter(graph, parameters, limits, key_bases, structure, budget).Run();
-    if (!assignment || assignment->IsFeasible(graph)) return assignment;
+  std::optional<ScaleAssignment> best;
+  for (const bool fixes_shared_scales : {false, true}) {
+    std::vector<NodeScale> structure(graph.nodes.size());
     for (NodeId id = 0; id < structure.size(); ++id) {
-      structure[id] = {.rescale_count = assignment->nodes[id].rescale_count};
+      structure[id].rescale_count = graph.nodes[id].GetMinRescaleCount();
+    }
+    for (int fit_count = 0; fit_count < kMaxFitCount && !budget.IsExhausted(); ++fit_count) {
+      RaiseLevels(graph, structure);
+      std::optional<ScaleAssignment> assignment =
+          ChainFitter(graph, parameters, limits, key_bases, structure, fixes_shared_scales, budget).Run();
+      if (!assignment) break;
+      if (assignment->IsFeasible(graph)) {
+        if (!best || CountLimbs(*assignment) < CountLimbs(*best)) best = std::move(assignment);
+        // Fixed scales take more bits, and pay only by avoiding rescales.
+        if (fit_count == 0) return best;
+        break;
+      }
+      for (NodeId id = 0; id < structure.size(); ++id) {
+        structure[id] = {.rescale_count = assignment->nodes[id].rescale_count};
+      }
     }
   }
-  return std::nullopt;
+  return best;
 }
 
 }  // namespace keylease::compiler

@@ -203,6 +203,12 @@ class Lowering {
       return expression.terms[0].left;
     }
     SeparateShallowTerms(expression.terms, source);
+    // Zero padding stays zero. With the constant, a product of centered values would be large there.
+    const GraphNode& first = graph_.nodes[expression.terms[0].left];
+    if (const size_t size = expression.constants.size();
+        size > 0 && size < first.period && first.GetRange(size).GetMagnitude() == 0) {
+      expression.constants.resize(first.period);
+    }
     GraphNode node{.terms = std::move(expression.terms),
                    .constants = std::move(expression.constants)};
     node.added_error.parts[kFloatingPoint] = expression.folding_error;

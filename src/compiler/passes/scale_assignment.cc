@@ -92,6 +92,8 @@ class ScaleAssigner {
  private:
   bool IsFitted() const { return !targets_.scales.empty(); }
 
+  bool IsFixed(NodeId id) const { return !targets_.is_fixed.empty() && targets_.is_fixed[id]; }
+
   bool IsFlexible(NodeId id) const { return is_flexible_[id] && scales_[id].scale == 0; }
 
   bool IsFlexible(const Term& term) const {
@@ -101,7 +103,7 @@ class ScaleAssigner {
   // Whether the node can probably take any scale that a user requests.
   bool ComputeFlexibility(NodeId id) const {
     const GraphNode& node = nodes_[id];
-    if (is_shared_[id]) return false;
+    if (is_shared_[id] || IsFixed(id)) return false;
     if (node.kind == NodeKind::kTransform ||
         (node.GetMinRescaleCount() > 0 && !node.HasProduct())) {
       return true;
@@ -163,7 +165,7 @@ class ScaleAssigner {
     if (entry.scale != 0) return entry.scale;
     budget_.Charge(nodes_[id].EstimatePassWork());
     const double natural = GetNaturalScale(id);
-    const double factor = is_shared_[id] ? kSharedScaleFactor : 0x1p200;
+    const double factor = IsFixed(id) ? 1 : is_shared_[id] ? kSharedScaleFactor : 0x1p200;
     const double desired =
         std::clamp(requested.value_or(natural), natural / factor, natural * factor);
     entry.unrescaled_scale = SelectUnrescaledScale(id, desired, std::min(desired, natural));
@@ -340,11 +342,13 @@ class ScaleAssigner {
     NodeScale& entry = scales_[id];
     const double request = GetTermRequest(id, desired, precision);
     const std::vector<double> term_scales = AssignTermScales(id, request, precision);
+    const double tolerance = std::max(kMultiplierTolerance / precision,
+                                      targets_.tolerances.empty() ? 0 : targets_.tolerances[id]);
     for (;; AddRescale(entry)) {
       const double ideal = std::max(request, desired * GetDivisor(entry));
       bool is_excessive = false;
       for (const double scale : ListCandidates(id, term_scales, ideal)) {
-        if (!TryMultipliers(id, term_scales, scale, kMultiplierTolerance / precision)) continue;
+        if (!TryMultipliers(id, term_scales, scale, tolerance)) continue;
         is_excessive = IsExcessive(entry, scale, desired);
         if (!is_excessive) return scale;
         break;

@@ -41,6 +41,10 @@ struct ScaleTargets {
   std::vector<double> scales;
   std::vector<double> weight_scales;
   std::vector<size_t> rescale_counts;
+  // Empty, or whether a node keeps to its entry of `scales`, whatever its users request.
+  std::vector<bool> is_fixed;
+  // Empty, or the error that the rounding of a node's multipliers may add in any case.
+  std::vector<double> tolerances;
 };
 
 struct ScaleAssignment {

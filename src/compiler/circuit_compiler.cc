@@ -3,7 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "absl/strings/match.h"
 #include "base/identifiers.h"
 #include "ckks/ring/catalog.h"
 #include "compiler/coefficients/coefficient_planner.h"
@@ -354,8 +353,10 @@ std::optional<double> CircuitCompiler::SuggestMaxError(uint64_t record_count) co
         std::min(options.max_work_units, compiler.prepared_.budget.GetUsedWorkUnits());
     return is_accepted;
   };
-  const int first_exponent = static_cast<int>(std::floor(std::log10(circuit_.max_error) + 1e-9)) + 1;
-  for (int exponent = first_exponent; exponent < first_exponent + kSuggestedDecadeCount; ++exponent) {
+  const int first_exponent =
+      static_cast<int>(std::floor(std::log10(circuit_.max_error) + 1e-9)) + 1;
+  for (int exponent = first_exponent; exponent < first_exponent + kSuggestedDecadeCount;
+       ++exponent) {
     const double power = std::pow(10.0, exponent);
     if (!fits(power)) continue;
     for (const double lower : {power / 5, power / 2}) {
@@ -391,7 +392,7 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
     options_.available_keys = std::move(available_keys);
   }
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && HasFunctions(circuit_) &&
-      !absl::EndsWith(status.message(), "would do")) {
+      !choice_.GetFixed()) {
     if (const std::optional<double> max_error = SuggestMaxError(batch_class)) {
       status = MakeCircuitError("{}; max_error {:g} would fit", std::string(status.message()),
                                 *max_error);

@@ -258,5 +258,24 @@ TEST_F(ResultDecryptorTest, NonlinearFunctionOfAnIncompleteBatchSumIsRejected) {
   EXPECT_THAT(SumChunks({0, 0, 2}), FailsWith(ErrorCode::kVerificationFailed, "other chunks"));
 }
 
+TEST_F(ResultDecryptorTest, ARoundedOutputIsExact) {
+  CompilePlan(R"("length": 1, "min": 0, "max": 3, "resolution": 0.5)",
+              R"({"name": "z", "op": "sqrt", "inputs": ["x"]},
+                 {"name": "y", "op": "round", "inputs": ["z"], "resolution": 0.3})",
+              3);
+  EXPECT_THAT(Decrypt({Serialize(RunChunk(0, 2.5))}).value().values,
+              testing::ElementsAre(1.5, 1.5, 1.5));
+}
+
+TEST_F(ResultDecryptorTest, AppliesAFinalSoftmaxOfManyClasses) {
+  CompilePlan(R"("length": 1, "min": -9, "max": 9)",
+              R"({"name": "z", "op": "affine", "inputs": ["x"], "weights": [[0], [1], [2], [-90]]},
+                 {"name": "y", "op": "softmax", "inputs": ["z"]})",
+              2);
+  const ResultRows rows = Decrypt({Serialize(RunChunk(0, std::log(2.0)))}).value();
+  const std::vector expected = {1 / 7.0, 2 / 7.0, 4 / 7.0, 0.0, 1 / 7.0, 2 / 7.0, 4 / 7.0, 0.0};
+  EXPECT_THAT(rows.values, testing::Pointwise(testing::DoubleNear(0.001), expected));
+}
+
 }  // namespace
 }  // namespace keylease::client

@@ -50,6 +50,8 @@ struct SeriesBounds {
   double slope = 0;
   // Whether that noise may take the variable out of [-1, 1].
   bool may_overstep = false;
+  // Whether `slope` holds only for the values that the elements can take, and so not for padding.
+  bool is_slope_local = false;
 };
 
 // An input or an operation. A field that its operation does not use keeps its default.

@@ -210,7 +210,7 @@ SignApproximator::Composition SignApproximator::AppendStage(Composition composit
     for (double& coefficient : composition.stages.back()) coefficient *= factor;
     composition.minimum *= factor * (1 - 0x1p-40);
   }
-  const double gap = composition.minimum;
+  const double gap = composition.last_gap = composition.minimum;
   const double design_gap = std::clamp(gap, kMinDesignGap / degree, kMaxDesignGap);
   const ChebyshevSeries series = FitSignStage(design_gap, degree, budget_);
   const SeriesRange values(series, kSignCellCount * 16);
@@ -241,7 +241,10 @@ SeriesComposition SignApproximator::Approximate(size_t depth) {
   if (result.stages.empty()) return {};
   const double center = (result.minimum + result.maximum) / 2;
   for (double& coefficient : result.stages.back()) coefficient /= center;
-  return {std::move(result.stages), result.maximum / center - 1 + 0x1p-40};
+  return {.stages = std::move(result.stages),
+          .error = result.maximum / center - 1 + 0x1p-40,
+          .first_gap = best_[0].minimum,
+          .last_gap = result.last_gap};
 }
 
 }  // namespace keylease::compiler

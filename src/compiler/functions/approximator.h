@@ -27,6 +27,10 @@ struct SeriesComposition {
   bool holds_on_domain = false;
   // Whether the result is the argument times the composition.
   bool multiplies_argument = false;
+  // Of a sign: where |u| >= `first_gap`, the last stage's argument is at least `last_gap` from
+  // zero.
+  double first_gap = 0;
+  double last_gap = 0;
 };
 
 // On all of `domain`, where `function` must be continuous.
@@ -52,6 +56,7 @@ class SignApproximator {
     std::vector<ChebyshevSeries> stages;
     double minimum = 0;
     double maximum = 1;
+    double last_gap = 0;
   };
 
   Composition AppendStage(Composition composition, size_t degree) const;

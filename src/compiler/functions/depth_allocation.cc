@@ -169,7 +169,8 @@ class DepthAllocator {
     if (const size_t limit = ckks::GetCatalog().back().GetMaxLimbCount(); total_depth >= limit) {
       const size_t last = std::ranges::max_element(depths) - depths.begin();
       return MakeCircuitError(
-          "the circuit is too deep: up to node {}, its functions need more than the {} limbs of the "
+          "the circuit is too deep: up to node {}, its functions need more than the {} limbs of "
+          "the "
           "largest ring; shorten the circuit, narrow its ranges or raise max_error",
           QuoteText(nodes[last].name), limit);
     }

@@ -11,6 +11,8 @@ namespace {
 // A series tolerates at least this much noise in u, or else kMaxOverstep / degree^2.
 constexpr double kMinNoiseMargin = 0x1p-12;
 constexpr double kStageNoiseMargin = 0x1p-7;
+// With less of its greatest slope, a stage would get more noise than its margin allows.
+constexpr double kMinLocalSlopeShare = 0x1p-10;
 // Within this / degree^2 of [-1, 1], |T_k| <= cosh(k / degree) and |T_k'| <= k^2 cosh(1).
 constexpr double kMaxOverstep = 0.5;
 
@@ -74,6 +76,24 @@ class SiteExpander {
     result_.nodes.push_back(std::move(node));
   }
 
+  // The last stage of a sign is nearly flat on the values that reach it, which takes about 8 bits
+  // off the noise of all earlier stages. Only a kink's argument may be inside the gap. The result
+  // is then multiplied by that small argument, so the slope counts in proportion to it.
+  void LocalizeSlope(const FunctionSite& site, const SiteApproximation& sign,
+                     CircuitNode& stage) const {
+    SeriesBounds& bounds = *stage.series_bounds;
+    const Interval used{sign.last_gap - kStageNoiseMargin, kMaxStageValue + kStageNoiseMargin};
+    const double slope =
+        SeriesRange(DifferentiateSeries(stage.coefficients)).GetRange(used).GetMagnitude();
+    double share = kMinLocalSlopeShare;
+    for (const Interval& range : ListRanges(fused_.circuit.nodes[site.node_index].operands[0])) {
+      if (!sign.multiplies_argument) break;
+      share = std::max(share, sign.first_gap * site.domain.GetRadius() / range.GetMagnitude());
+    }
+    bounds.slope = std::min(bounds.slope, std::max(slope, share * bounds.slope));
+    bounds.is_slope_local = true;
+  }
+
   void AddSite(size_t site_index, CircuitNode node) {
     const FunctionSite& site = fused_.sites[site_index];
     const SiteApproximation& approximation = allocation_.approximations[site_index];
@@ -98,6 +118,7 @@ class SiteExpander {
       AddSeries(node, series, is_first ? site.domain : Interval{-1, 1}, used, std::move(bounds));
       node.operands = {result_.nodes.size() - 1};
     }
+    if (approximation.stages.size() > 1) LocalizeSlope(site, approximation, result_.nodes.back());
     if (!approximation.multiplies_argument) return;
     node.operation = Operation::kMultiply;
     node.operands.push_back(argument);
@@ -125,11 +146,12 @@ bool HasFunctions(const Circuit& circuit) {
 bool HasNestedFunction(const Circuit& circuit) {
   std::vector<bool> is_affine;
   for (const CircuitNode& node : circuit.nodes) {
-    const bool has_affine_operands =
-        std::ranges::all_of(node.operands, [&](size_t operand) -> bool { return is_affine[operand]; });
+    const bool has_affine_operands = std::ranges::all_of(
+        node.operands, [&](size_t operand) -> bool { return is_affine[operand]; });
     const bool is_exact = GetTraits(node.operation).is_exact;
     if (!is_exact && !has_affine_operands) return true;
-    is_affine.push_back(has_affine_operands && is_exact && node.operation != Operation::kPolynomial &&
+    is_affine.push_back(has_affine_operands && is_exact &&
+                        node.operation != Operation::kPolynomial &&
                         (node.operation != Operation::kMultiply || node.operands.size() == 1));
   }
   return false;

@@ -181,10 +181,12 @@ SeriesComposition SiteApproximator::ApproximateHomogeneous(const FunctionSite& s
     ScaleResult(radius, result);
     return result;
   }
-  const double gap = std::min(negligible_error / radius, 0x1p-16);
+  // Within the gap, the error is then four times the negligible one.
+  const bool is_relu = site.function->IsPlain(Operation::kRelu);
+  const double gap = std::min((is_relu ? 4 : 2) * negligible_error / radius, 0x1p-16);
   SeriesComposition result = ApproximateSign(gap, depth - 1);
   result.error = std::max(result.error, gap * (2 + result.error));
-  if (site.function->IsPlain(Operation::kRelu)) result = ConvertToStep(std::move(result));
+  if (is_relu) result = ConvertToStep(std::move(result));
   result.error *= radius;
   result.holds_on_domain = result.multiplies_argument = true;
   return result;

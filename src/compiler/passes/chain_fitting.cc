@@ -242,7 +242,9 @@ class ChainFitter {
     };
     for (NodeId id = graph_.input_count; id < graph_.nodes.size(); ++id) {
       const Term& term = graph_.nodes[id].terms.front();
-      if (!is_working(id) || term.right != term.left || term.coefficient == 0 || is_pinned_[term.left]) continue;
+      if (!is_working(id) || term.right != term.left || term.coefficient == 0 ||
+          is_pinned_[term.left])
+        continue;
       if (!is_final_[term.left]) targets_.scales[term.left] = 0;
       is_final_[term.left] = false;
       RequestTermScale(term, GetUnrescaledScale(id) / GetMinMultiplier(id, term));
@@ -259,7 +261,8 @@ class ChainFitter {
       }
       for (const Term& term : node.terms) {
         const bool has_multiplier = !term.right && structure_[id].rescale_count > 0;
-        if (term.coefficient != 0 && !has_multiplier) RequestTermScale(term, scale / GetMinMultiplier(id, term));
+        if (term.coefficient != 0 && !has_multiplier)
+          RequestTermScale(term, scale / GetMinMultiplier(id, term));
       }
     }
   }
@@ -352,7 +355,8 @@ class ChainFitter {
   // Only the levels and rescale counts.
   const std::vector<NodeScale> structure_;
   // Whether a value with several uses stays at its least scale. A polynomial of high degree has
-  // hundreds of them, and a request from one use would disturb the others. See journal/functions.md.
+  // hundreds of them, and a request from one use would disturb the others. See
+  // journal/functions.md.
   const bool fixes_shared_scales_;
   WorkBudget& budget_;
   std::vector<double> min_scales_;
@@ -389,7 +393,8 @@ std::optional<ScaleAssignment> FitScales(const Graph& graph, const ckks::Paramet
     for (int fit_count = 0; fit_count < kMaxFitCount && !budget.IsExhausted(); ++fit_count) {
       RaiseLevels(graph, structure);
       std::optional<ScaleAssignment> assignment =
-          ChainFitter(graph, parameters, limits, key_bases, structure, fixes_shared_scales, budget).Run();
+          ChainFitter(graph, parameters, limits, key_bases, structure, fixes_shared_scales, budget)
+              .Run();
       if (!assignment) break;
       if (assignment->IsFeasible(graph)) {
         if (!best || CountLimbs(*assignment) < CountLimbs(*best)) best = std::move(assignment);

@@ -203,7 +203,8 @@ class Lowering {
       return expression.terms[0].left;
     }
     SeparateShallowTerms(expression.terms, source);
-    // Zero padding stays zero. With the constant, a product of centered values would be large there.
+    // Zero padding stays zero. With the constant, a product of centered values would be large
+    // there.
     const GraphNode& first = graph_.nodes[expression.terms[0].left];
     if (const size_t size = expression.constants.size();
         size > 0 && size < first.period && first.GetRange(size).GetMagnitude() == 0) {

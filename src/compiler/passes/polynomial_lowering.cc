@@ -376,7 +376,7 @@ NodeId LowerSeries(const CircuitNode& node, FunctionCall call, ApproximationCach
     }
     const Interval& range = variable.GetRange(position).real;
     const auto [entry, is_new] = padding_ranges.try_emplace(range, Interval().Widen(magnitude));
-    if (is_new && range.GetRadius() == 0) {
+    if (is_new && range.GetRadius() == 0 && !bounds.is_slope_local) {
       entry->second = Interval::FromPoint(EvaluateSeries(polynomial.coefficients, range.minimum));
     }
     result.ranges.push_back({entry->second});

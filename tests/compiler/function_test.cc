@@ -1,0 +1,219 @@
+// Functions, comparisons and rounding: their depth, their bounds and their refusals.
+#include "compiler/functions/approximator.h"
+#include "plan/noise_budget.h"
+#include "tests/compiler/compiler_fixture.h"
+#include "tests/compiler_support/expansion_check.h"
+
+namespace keylease::compiler::test {
+namespace {
+
+// `input` has the fields of x but its name. A node without "inputs" reads the one before it.
+Circuit ParseChain(const std::string& input, const std::string& nodes, double max_error = 0.001) {
+  Json description = Json::parse(input);
+  description["name"] = "x";
+  description.emplace("length", 1);
+  return MakeChain(1, 0, 0, Json::parse(nodes).get<std::vector<Json>>(),
+                   {{"inputs", Json::array({description})}, {"max_error", max_error}});
+}
+
+// The degrees of the expansion's series, which is checked in cleartext.
+std::vector<size_t> ListDegrees(const Circuit& circuit) {
+  std::mt19937_64 random(1);
+  const Circuit expanded = CheckExpansion(circuit, 2000, random).value();
+  std::vector<size_t> degrees;
+  for (const CircuitNode& node : expanded.nodes) {
+    if (node.series_bounds) degrees.push_back(node.coefficients.size() - 1);
+  }
+  return degrees;
+}
+
+void ExpectRefusal(const Circuit& circuit, const std::vector<std::string>& fragments) {
+  ExpectError(Compile(circuit, {}).status(), ErrorCode::kInvalidCircuit, fragments);
+}
+
+// 3.78 log(max(b, 1)) + 11.2 log(max(i, 1)) + 6.43, as in the MELD score.
+constexpr const char* kLogarithmSum = R"(
+    {"op": "maximum", "constant": 1}, {"op": "log"},
+    {"op": "affine", "weights": [[3.78, 11.2]], "bias": 6.43})";
+
+TEST(ApproximateOnInterval, ReachesBernsteinsConstantForAKink) {
+  const UnivariateFunction relu({{}, {Operation::kRelu}});
+  WorkBudget budget(UINT64_MAX);
+  for (const auto& [domain, factor] : {std::pair(Interval{-1, 1}, 1.0), {{-0.4, 1.6}, 0.8}}) {
+    const SeriesComposition result = ApproximateOnInterval(relu, domain, 9, 1e-9, budget);
+    // A truncated series errs by 0.32 / degree.
+    EXPECT_NEAR(result.error * 511 / factor, 0.143, 0.006);
+    double error = 0;
+    for (int index = -20000; index <= 20000; ++index) {
+      const double exact = std::max(0.0, domain.GetCenter() + index / 20000.0);
+      error = std::max(error, std::abs(EvaluateSeries(result.stages[0], index / 20000.0) - exact));
+    }
+    EXPECT_LE(error, result.error);
+  }
+}
+
+TEST(Functions, EachRunsWithinItsBound) {
+  for (const std::string node :
+       {R"({"op": "log"})", R"({"op": "sqrt"})", R"({"op": "inverse"})",
+        R"({"op": "power", "exponent": -1.2})", R"({"op": "power", "exponent": 3})",
+        R"({"op": "subtract", "constant": 2}, {"op": "abs"})",
+        R"({"op": "subtract", "constant": 2}, {"op": "relu"})",
+        R"({"op": "minimum", "constant": [1, 2, 3]})", R"({"op": "maximum", "constant": 2})",
+        R"({"op": "rotate", "steps": 1}, {"op": "divide", "inputs": ["x", "n0"]})",
+        R"({"op": "rotate", "steps": 1}, {"op": "maximum", "inputs": ["x", "n0"]})",
+        R"({"op": "chebyshev", "coefficients": [1, 2, 0, -1, 3, 1], "min": 0.5, "max": 4})",
+        R"({"op": "softmax"})"}) {
+    SCOPED_TRACE(node);
+    const Circuit circuit =
+        ParseChain(R"({"length": 3, "min": 0.5, "max": 4})", "[" + node + "]", 0.003);
+    ListDegrees(circuit);
+    VerifyCircuit(circuit);
+  }
+}
+
+TEST(Functions, OfOneVariableAreFused) {
+  const Circuit survival = ParseChain(R"({"min": -3, "max": 3})", R"([{"op": "exp"},
+      {"op": "multiply", "constant": -0.1}, {"op": "exp"}, {"op": "sqrt"}, {"op": "log"},
+      {"op": "tanh"}])");
+  EXPECT_THAT(ListDegrees(survival), testing::ElementsAre(testing::Le(15)));
+}
+
+TEST(Functions, CoverWideRanges) {
+  const std::string wide = R"({"min": -1000, "max": 1000})";
+  EXPECT_THAT(ListDegrees(ParseChain(wide, R"([{"op": "sigmoid"}])")),
+              testing::ElementsAre(testing::Le(4095)));
+  VerifyCircuit(ParseChain(wide, R"([{"op": "sigmoid"}])"));
+  EXPECT_THAT(ListDegrees(ParseChain(R"({"min": 0.01, "max": 100})", R"([{"op": "inverse"}])")),
+              testing::ElementsAre(testing::Le(1023)));
+  VerifyCircuit(ParseChain(R"({"min": 0, "max": 100})", R"([{"op": "sqrt"}])", 0.01));
+}
+
+TEST(Functions, AKinkBeyondTheHighestDegreeTakesAComposition) {
+  const Circuit circuit =
+      ParseChain(R"({"min": -10, "max": 100})", R"([{"op": "maximum", "constant": 3}])", 0.0005);
+  EXPECT_THAT(ListDegrees(circuit),
+              testing::AllOf(testing::SizeIs(testing::Gt(2)), testing::Each(testing::Le(31))));
+  EXPECT_TRUE(Compile(circuit, {}).ok());
+}
+
+TEST(Functions, PolesAreRefusedWithTheirCause) {
+  const std::string input = R"({"min": 0, "max": 5})";
+  ExpectRefusal(ParseChain(input, R"([{"op": "log"}])"),
+                {"node \"n0\"", "argument of log spans [0, 5]", "must be positive"});
+  ExpectRefusal(ParseChain(input, R"([{"op": "subtract", "constant": 1}, {"op": "sqrt"}])"),
+                {"spans [-1, 4]", "must not be negative"});
+  ExpectRefusal(ParseChain(input, R"([{"op": "subtract", "constant": 1},
+                                      {"op": "divide", "inputs": ["x", "n0"]}])"),
+                {"divisor", "pole at 0"});
+  ExpectRefusal(
+      ParseChain(input, R"([{"op": "chebyshev", "coefficients": [1, 1], "min": 0, "max": 4}])"),
+      {"not within"});
+}
+
+TEST(Functions, ACircuitThatIsTooDeepIsRefusedWithTheErrorThatFits) {
+  std::vector<Json> layers;
+  for (int count = 0; count < 4; ++count) {
+    layers.insert(layers.end(), {MakeDenseNode(4, 4, 2), MakeNode("abs")});
+  }
+  const absl::Status status = Compile(MakeChain(4, -1, 1, layers), {}).status();
+  ExpectError(status, ErrorCode::kInvalidCircuit, {"too deep", "would fit"});
+  const std::string message(status.message());
+  const double max_error = std::stod(message.substr(message.rfind("max_error ") + 10));
+  EXPECT_TRUE(Compile(MakeChain(4, -1, 1, layers, {{"max_error", max_error}}), {}).ok());
+}
+
+TEST(Thresholds, AreExactAtEveryPossibleValue) {
+  for (const std::string operation : {"greater", "greater_equal"}) {
+    // In doubles, 3 * 0.1 is above 0.3 and 7 * 0.1 is above 0.7.
+    const Circuit circuit = ParseChain(
+        R"({"length": 4, "min": 0, "max": 1.2, "resolution": 0.1})",
+        R"([{"op": ")" + operation + R"(", "constant": [0.3, 0.7, 0.55, 5]}, {"op": "round"}])");
+    EXPECT_EQ(EvaluateCircuit(circuit, {{3 * 0.1, 7 * 0.1, 0.5, 1.2}}).value()[0],
+              operation == "greater" ? Records({0, 0, 0, 0}) : Records({1, 1, 0, 0}));
+    ListDegrees(circuit);
+    VerifyCircuit(circuit);
+  }
+}
+
+TEST(Thresholds, OfOneInputShareOneTableAcrossASum) {
+  const Circuit score = ParseChain(R"({"length": 2, "min": 0, "max": 60, "resolution": 1})", R"([
+      {"op": "affine", "weights": [[1, 0]]}, {"op": "affine", "inputs": ["x"], "weights": [[0, 1]]},
+      {"op": "greater", "inputs": ["n0"], "constant": 8},
+      {"op": "greater", "inputs": ["n1"], "constant": 30}, {"op": "add", "inputs": ["n2", "n3"]},
+      {"op": "greater_equal", "inputs": ["n0"], "constant": 25},
+      {"op": "subtract", "inputs": ["n4", "n5"]}, {"op": "round"}])");
+  EXPECT_THAT(ListDegrees(score), testing::ElementsAre(testing::Le(127), testing::Le(127)));
+  VerifyCircuit(score);
+}
+
+TEST(Thresholds, OnManyValuesOrOnAQuotientTakeAComposition) {
+  const std::string threshold = R"({"op": "greater_equal", "constant": 30})";
+  EXPECT_GT(ListDegrees(
+                ParseChain(R"({"min": 0, "max": 100, "resolution": 0.01})", "[" + threshold + "]"))
+                .size(),
+            2);
+  // A weight of 120 and a height of 2 give exactly 30.
+  const Circuit obesity =
+      ParseChain(R"({"length": 2, "min": [110, 1.9], "max": [130, 2.1], "resolution": [1, 0.01]})",
+                 R"([{"op": "affine", "weights": [[0, 1]]}, {"op": "power", "exponent": 2},
+                     {"op": "affine", "inputs": ["x"], "weights": [[1, 0]]},
+                     {"op": "divide", "inputs": ["n2", "n1"]}, )" +
+                     threshold + "]");
+  EXPECT_GT(ListDegrees(obesity).size(), 2);
+}
+
+TEST(Thresholds, WithoutAGapAreRefusedWithTheRemedy) {
+  const std::string input = R"({"min": 0, "max": 5})";
+  ExpectRefusal(ParseChain(input, R"([{"op": "greater", "constant": 2}])"), {"\"resolution\""});
+  ExpectRefusal(ParseChain(input, R"([{"op": "round"}])"), {"\"resolution\""});
+  ExpectRefusal(ParseChain(R"({"min": 0, "max": 5, "resolution": 0.5})", R"([{"op": "round"}])"),
+                {"half-way"});
+  VerifyCircuit(ParseChain(input, R"([{"op": "greater", "constant": 6}])"));
+}
+
+TEST(Rounding, IsProvedByEnumerationAndSpendsNoNoiseBudget) {
+  const VerifiedPlan result =
+      VerifyCircuit(ParseChain(R"({"length": 2, "min": 0.5, "max": 4, "resolution": 0.1})",
+                               std::string("[") + kLogarithmSum + R"(, {"op": "round"}])"));
+  EXPECT_EQ(result.report.error, 0);
+  const v1::Plan plan = plan::ParsePlan(result.plan.SerializeAsString()).value();
+  EXPECT_EQ(plan.format_version(), 3);
+  EXPECT_EQ(plan.outputs(0).added_noise_stddev(), 0);
+  EXPECT_EQ(plan::GetNoiseSpending(plan, 1000)[0].budget_fraction, 0);
+}
+
+TEST(Ranges, ACenteredProductDoesNotCountUnusedPositions) {
+  const Circuit circuit = ParseChain(R"({"length": 2, "min": 99, "max": 101})", R"([
+      {"op": "affine", "weights": [[1, 0]], "bias": -100},
+      {"op": "affine", "inputs": ["x"], "weights": [[1, 2]], "bias": -300},
+      {"op": "multiply", "inputs": ["n0", "n1"]}, {"op": "sigmoid"}])");
+  EXPECT_LE(VerifyCircuit(circuit).GetInputLimbCount(), 7);
+}
+
+// Intervals would give the difference the range [-6, 6].
+TEST(Ranges, KeepWhatTheTermsOfASumHaveInCommon) {
+  const Circuit circuit = ParseChain(R"({"length": 2, "min": -1, "max": 1})", R"([
+      {"op": "affine", "weights": [[3, 0], [3, 0.1]], "bias": 2.5}, {"op": "relu"},
+      {"op": "affine", "weights": [[1, -1]], "bias": 1}, {"op": "log"}])",
+                                     0.05);
+  ListDegrees(circuit);
+  VerifyCircuit(circuit);
+}
+
+// A small forest on ranks. Its last sum has products with unrelated weights.
+TEST(Functions, ALargeBatchOfTreesTakesColumnsWithTheSelectedKeys) {
+  const Circuit circuit = ParseChain(R"({"length": 3, "min": 0, "max": 6, "resolution": 1})", R"([
+      {"op": "affine", "weights": [[1, 0, 0], [1, 0, 0], [0, 1, 0], [0, 1, 0], [0, 0, 1]]},
+      {"op": "greater", "constant": [1, 4, 2, 3, 0]}, {"op": "rotate", "steps": 2},
+      {"op": "multiply", "inputs": ["n1", "n2"]},
+      {"op": "affine", "weights": [[0.31, -0.17, 0.23, 0.41, -0.29]]}])",
+                                     0.01);
+  const VerifiedPlan result = VerifyCircuit(
+      circuit, {},
+      {.available_keys = SelectKeys({&circuit, 1}, {}).value(), .record_count = 10000});
+  EXPECT_EQ(result.plan.inputs(0).blocks_size(), 3);
+  EXPECT_LE(result.plan.parameters().ring_degree(), 16384);
+}
+
+}  // namespace
+}  // namespace keylease::compiler::test

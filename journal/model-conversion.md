@@ -40,13 +40,26 @@ skl2onnx's `Scaler` multiplies by a reciprocal where scikit-learn divides. That 
 400 held-out records, by up to 0.27. The first test blamed the converter; it agrees with ONNX Runtime on all of them. A
 circuit follows the model that it was given. For scikit-learn that is the model on float64 records.
 
-A missing value takes an existing rank if every split routes it like that rank, and else one more. Each split is then a
-sum of steps `rank > k`, which also covers sets of categories. A second element per feature would have doubled the input.
+A missing value takes an existing rank if every split routes it like that rank. Otherwise the feature is ranked twice, once
+for the splits that send it left and once for the others. The first design gave it one more rank instead, which made a split
+the difference of two steps. Its interval is then [-1, 1] or [0, 2], each product of a path widens that, and histogram
+boosting with its default 100 trees did not fit any ring. Sets of categories are still sums of steps.
 
 | Form of a tree of depth d, calculated | Levels | Interval range of the sum |
 |---|---|---|
 | Nested `right + c (left - right)` | d - 1 | Triples with each level |
 | **A product per left turn, in a balanced tree** | log2 d | The sum of the differences; every product stays in [0, 1] |
+
+The order of the elements decides the rotation keys. With each level packed densely and equal comparisons shared, the
+matrices between levels have every diagonal. With each tree at one offset in all levels, they are banded. Plans for one
+record of the breast cancer data, with the compiler's estimate:
+
+| Model | Dense: keys, core-ms | Banded |
+|---|---|---|
+| Forest, 20 trees of depth 5 | 1,983 MB, 664 | 1,370 MB, 392 |
+| Boosting, 100 trees | 3,316 MB, 1,961 | 1,041 MB, 834 |
+| Histogram boosting, 30 trees | 5,629 MB, 3,534 | 2,448 MB, 1,526 |
+| Forest, 100 full trees | Over the limit on compilation | 1,933 MB, 1,385 |
 
 ## Default ranges
 

@@ -1,11 +1,35 @@
 import re
+import runpy
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+import keylease
+
 ROOT = Path(__file__).parents[2]
+MODEL_DIRECTORY = ROOT / "examples/models"
+MODEL_NAMES = sorted(
+    {path.stem for path in MODEL_DIRECTORY.glob("*.py")} - {"harness", "train_digits"}
+)
+
+
+@pytest.fixture(scope="module")
+def model_cluster():
+    with keylease.LocalCluster(worker_count=2) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("name", MODEL_NAMES)
+def test_model_runs_within_its_bound(name, model_cluster, monkeypatch):
+    monkeypatch.syspath_prepend(MODEL_DIRECTORY)
+    example = runpy.run_path(str(MODEL_DIRECTORY / f"{name}.py"))
+    run_and_check = runpy.run_path(str(MODEL_DIRECTORY / "harness.py"))["run_and_check"]
+    hospital = model_cluster.create_tenant(name)
+    result = run_and_check(hospital, example["circuit"], example["records"], example["expected"])
+    if name in ("meld", "news2"):
+        assert result.values[:, 0].tolist() == list(example["expected"])
 
 
 @pytest.mark.parametrize(

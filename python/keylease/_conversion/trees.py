@@ -44,6 +44,8 @@ class Split:
 Tree: TypeAlias = Split | Floats
 # A split, and whether a record goes left there.
 _Turn: TypeAlias = tuple[Split, bool]
+# The element that ranks the feature of a split, and for each rank whether it goes left.
+_RankTable: TypeAlias = tuple[Element, NDArray[np.bool_]]
 _Path: TypeAlias = tuple[_Turn, ...]
 
 
@@ -84,18 +86,22 @@ def sum_trees(
     for tree in trees:
         for split in _list_splits(tree):
             splits_by_feature.setdefault(split.feature_index, []).append(split)
-    tables: dict[Split, tuple[Element, NDArray[np.bool_]]] = {}
+    tables: dict[Split, _RankTable] = {}
     for index, splits in splits_by_feature.items():
         feature = get_column_feature(features[index], model_name)
-        element, outcomes = _rank_feature(feature, splits, accepts_missing)
-        tables |= {split: (element, row) for split, row in zip(splits, outcomes, strict=True)}
-    conditions = _compare_ranks(builder, tables)
+        tables |= _rank_feature(feature, splits, accepts_missing)
+        if any(np.diff(tables[split][1]).sum() > 1 for split in splits):
+            # A sum of several steps has a range beyond [0, 1], which each product widens. Ranked
+            # apart, the splits of one direction take a missing value as the first or last rank.
+            for is_left in {split.is_missing_left for split in splits}:
+                group = [split for split in splits if split.is_missing_left == is_left]
+                tables |= _rank_feature(feature, group, accepts_missing)
     # A tree is its rightmost leaf, plus a difference for each left turn that a record takes.
-    differences: dict[_Path, Floats] = {}
-    bias = np.sum([_collect_differences(tree, (), differences) for tree in trees], axis=0)
-    products = _multiply_paths(builder, list(differences), conditions)
-    weights = np.reshape(list(differences.values()), (len(differences), len(bias))).T
-    return builder.apply_affine([products[path] for path in differences], weights, bias)
+    differences: list[dict[_Path, Floats]] = [{} for _ in trees]
+    bias = np.sum(list(map(_collect_differences, trees, differences)), axis=0)
+    products = _PathProducts(builder, tables).compute([list(paths) for paths in differences])
+    weights = [difference for paths in differences for difference in paths.values()]
+    return builder.apply_affine(products, np.reshape(weights, (-1, len(bias))).T, bias)
 
 
 def _list_splits(tree: Tree) -> Iterator[Split]:
@@ -123,8 +129,7 @@ def _find_column_thresholds(feature: ColumnFeature, thresholds: Floats) -> Float
 
 def _rank_feature(
     feature: ColumnFeature, splits: list[Split], accepts_missing: bool
-) -> tuple[Element, NDArray[np.bool_]]:
-    """Return the element that ranks `feature`, and for each split the ranks that go left."""
+) -> dict[Split, _RankTable]:
     ranks: list[tuple[bool, ...]] = []
 
     def list_outcomes(values: Any) -> list[tuple[bool, ...]]:
@@ -142,6 +147,9 @@ def _rank_feature(
             ranks.append(outcomes)
         return ranks.index(outcomes)
 
+    def make_tables(element: Element) -> dict[Split, _RankTable]:
+        return {split: (element, row) for split, row in zip(splits, np.array(ranks).T, strict=True)}
+
     if feature.codes:
         rank_by_code = {
             code: find_rank(code)
@@ -157,7 +165,7 @@ def _rank_feature(
         element = Element(
             feature.column_index, missing, None, tuple(codes), tuple(codes.values()), unknown
         )
-        return element, np.array(ranks).T
+        return make_tables(element)
     all_thresholds = np.array([value for split in splits for value in split.thresholds], np.float64)
     thresholds = _find_column_thresholds(feature, all_thresholds[np.isfinite(all_thresholds)])
     last_value = np.nextafter(thresholds[-1], math.inf) if len(thresholds) else 0.0
@@ -170,73 +178,103 @@ def _rank_feature(
         None if feature.missing_marker is None else float(feature.missing_marker),
         thresholds=tuple(thresholds[changes].tolist()),
     )
-    return element, np.array(ranks).T
+    return make_tables(element)
 
 
-def _compare_ranks(
-    builder: CircuitBuilder, tables: dict[Split, tuple[Element, NDArray[np.bool_]]]
-) -> dict[Split, Combination]:
-    """Return for each split 1 if a record goes left, and else 0, as a sum of steps `rank > k`."""
-    ranks = {element: builder.read_element(element) for element, _ in tables.values()}
-    jumps = {split: np.diff(row.astype(int)) for split, (_, row) in tables.items()}
-    keys = {
-        split: [(ranks[element], int(rank)) for rank in np.flatnonzero(jumps[split])]
-        for split, (element, _) in tables.items()
-    }
-    # A rank of 0 or 1 is its own step.
-    steps = {
-        (ranks[element], 0): ranks[element] for element, row in tables.values() if len(row) == 2
-    }
-    compared = [
-        key
-        for key in dict.fromkeys(key for row in keys.values() for key in row)
-        if key not in steps
-    ]
-    if compared:
-        thresholds = [rank + 0.5 for _, rank in compared]
-        outcomes = builder.apply(lambda value: value > thresholds, [key[0] for key in compared])
-        steps |= zip(compared, outcomes, strict=True)
-    return {
-        split: builder.combine(
-            [steps[key] for key in keys[split]], jumps[split][jumps[split] != 0], row[0]
-        )
-        for split, (_, row) in tables.items()
-    }
-
-
-def _collect_differences(tree: Tree, path: _Path, differences: dict[_Path, Floats]) -> Floats:
+def _collect_differences(tree: Tree, differences: dict[_Path, Floats], path: _Path = ()) -> Floats:
     """Return the rightmost leaf of `tree`, and add what each left turn within it changes."""
     if not isinstance(tree, Split):
         return tree
-    left = _collect_differences(tree.left, (*path, (tree, True)), differences)
-    right = _collect_differences(tree.right, (*path, (tree, False)), differences)
+    left = _collect_differences(tree.left, differences, (*path, (tree, True)))
+    right = _collect_differences(tree.right, differences, (*path, (tree, False)))
     if (left != right).any():
         differences[(*path, (tree, True))] = left - right
     return right
 
 
-def _multiply_paths(
-    builder: CircuitBuilder, paths: list[_Path], conditions: dict[Split, Combination]
-) -> dict[_Path, Combination]:
-    """Return 1 for each path that a record takes. A path of n turns takes log2(n) levels."""
-    products: dict[_Path, Combination] = {}
-    levels: dict[int, dict[_Path, int]] = {}
+def _split_path(path: _Path) -> tuple[_Path, _Path]:
+    """Cut at a power of two, so that n turns take log2(n) levels, and siblings share a prefix."""
+    cut = 1 << ((len(path) - 1).bit_length() - 1)
+    return path[:cut], path[cut:]
 
-    def schedule_product(path: _Path) -> None:
+
+class _PathProducts:
+    """Computes 1 for each path that a record takes, and else 0.
+
+    Each level is one vector: first the comparisons, then products of up to 2, 4, 8 turns and so on.
+    A tree has the same offset in all of them, so the matrices between levels have few diagonals,
+    and need few rotation keys.
+    """
+
+    def __init__(self, builder: CircuitBuilder, tables: dict[Split, _RankTable]) -> None:
+        self._builder = builder
+        self._tables = tables
+        self._ranks = {element: builder.read_element(element) for element, _ in tables.values()}
+        # By tree, then by level: the steps `rank > k`, or the paths.
+        self._schedules: list[dict[int, dict[Any, None]]] = []
+
+    def compute(self, paths_by_tree: list[list[_Path]]) -> list[Combination]:
+        for paths in paths_by_tree:
+            self._schedules.append({})
+            for path in paths:
+                self._schedule_path(path)
+        results: list[dict[Any, Combination]] = [{} for _ in paths_by_tree]
+        for level in sorted({level for schedule in self._schedules for level in schedule}):
+            self._compute_level(level, results)
+        return [
+            self._get_product(path, known)
+            for paths, known in zip(paths_by_tree, results, strict=True)
+            for path in paths
+        ]
+
+    def _list_steps(self, split: Split) -> dict[tuple[Combination, int], int]:
+        """Return the weight of each step `rank > k` in the indicator of going left."""
+        element, is_left = self._tables[split]
+        jumps = np.diff(is_left.astype(int)).tolist()
+        return {(self._ranks[element], rank): jump for rank, jump in enumerate(jumps) if jump}
+
+    def _schedule_path(self, path: _Path) -> None:
+        keys = self._schedules[-1].setdefault((len(path) - 1).bit_length(), {})
         if len(path) == 1:
-            ((split, is_left),) = path
-            products[path] = builder.add_complement(conditions[split])[is_left]
-            return
-        level = (len(path) - 1).bit_length()
-        if path not in levels.setdefault(level, {}):
-            cut = levels[level][path] = 1 << (level - 1)
-            schedule_product(path[:cut])
-            schedule_product(path[cut:])
+            keys |= dict.fromkeys(self._list_steps(path[0][0]))
+        elif path not in keys:
+            keys[path] = None
+            for part in _split_path(path):
+                self._schedule_path(part)
 
-    for path in paths:
-        schedule_product(path)
-    for _, cuts in sorted(levels.items()):
-        prefixes = [products[path[:cut]] for path, cut in cuts.items()]
-        suffixes = [products[path[cut:]] for path, cut in cuts.items()]
-        products |= zip(cuts, builder.apply(operator.mul, prefixes, suffixes), strict=True)
-    return products
+    def _get_product(self, path: _Path, known: dict[Any, Combination]) -> Combination:
+        if len(path) > 1:
+            return known[path]
+        ((split, is_left),) = path
+        steps = self._list_steps(split)
+        condition = self._builder.combine(
+            [known[step] for step in steps], steps.values(), self._tables[split][1][0]
+        )
+        return condition if is_left else self._builder.combine([condition], [-1], 1)
+
+    def _compute_level(self, level: int, results: list[dict[Any, Combination]]) -> None:
+        zero = Combination({})
+        operands: list[tuple[Any, Any]] = []
+        offsets = []
+        for schedule, known in zip(self._schedules, results, strict=True):
+            keys = schedule.get(level, {})
+            offsets.append(len(operands))
+            for key in keys:
+                if level == 0:
+                    operands.append((key[0], key[1] + 0.5))
+                else:
+                    prefix, suffix = _split_path(key)
+                    operands.append(
+                        (self._get_product(prefix, known), self._get_product(suffix, known))
+                    )
+            padding_count = max(map(len, schedule.values()), default=0) - len(keys)
+            operands += [(zero, 0.5 if level == 0 else zero)] * padding_count
+        if not operands:
+            return
+        left, right = zip(*operands, strict=True)
+        if level == 0:
+            outputs = self._builder.apply(lambda ranks: ranks > right, left)
+        else:
+            outputs = self._builder.apply(operator.mul, left, right)
+        for schedule, known, offset in zip(self._schedules, results, offsets, strict=True):
+            known |= zip(schedule.get(level, {}), outputs[offset:], strict=False)

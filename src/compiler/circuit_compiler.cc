@@ -141,13 +141,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
     layouts.resize(std::min<size_t>(layouts.size(), 1));
   }
   Attempt best;
-  for (const Layout& layout : layouts) {
-    KeepBetter(PlanWithAvailableKeys(ring, layout), record_count, best);
-  }
-  if (const std::optional<Layout> folded = FoldBestLayout(ring, layouts, record_count)) {
-    Attempt plan = PlanWithAvailableKeys(ring, *folded);
-    if (plan.ok()) KeepBetter(std::move(plan), record_count, best);
-  }
+  TryLayouts(ring, layouts, record_count, best);
   if (ring.IsCatalogPool() && !is_split_ && (best.ok() || LacksKey(best))) {
     if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
@@ -160,10 +154,25 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
     layout = layouts.front();
     layout->has_fitted_scales = false;
   }
-  if (layout.ok()) layout->sum_radix = kHoistedSumRadix;
-  KeepBetter(layout.ok() ? PlanWithAvailableKeys(ring, *layout) : layout.status(), record_count,
-             best);
+  if (layout.ok()) {
+    layout->sum_radix = kHoistedSumRadix;
+    TryLayouts(ring, {*layout}, record_count, best);
+  } else {
+    KeepBetter(layout.status(), record_count, best);
+  }
   return best;
+}
+
+void CircuitCompiler::TryLayouts(const ckks::Parameters& ring, const std::vector<Layout>& layouts,
+                                 uint64_t record_count, Attempt& best) {
+  for (const Layout& layout : layouts) {
+    KeepBetter(PlanWithAvailableKeys(ring, layout), record_count, best);
+  }
+  if (const std::optional<Layout> folded = FoldBestLayout(ring, layouts, record_count)) {
+    Attempt plan = PlanWithAvailableKeys(ring, *folded);
+    if (plan.ok() || (LacksKey(plan) && !LacksKey(best)))
+      KeepBetter(std::move(plan), record_count, best);
+  }
 }
 
 std::optional<Layout> CircuitCompiler::FoldBestLayout(const ckks::Parameters& pool,
@@ -179,6 +188,11 @@ std::optional<Layout> CircuitCompiler::FoldBestLayout(const ckks::Parameters& po
       best = layout;
       best_cost = cost;
     }
+  }
+  // A chunk that is too large may fit once it is folded.
+  if (!best && !layouts.empty() &&
+      circuit_.input_count * pool.GetPackedBytes(pool.GetPool()) > kMaxChunkBytes) {
+    best = layouts.front();
   }
   for (size_t index = 0; best && index < circuit_.input_count; ++index) {
     best->folds_inputs |= CanFoldInput(prepared_.folded, *best, index);
@@ -296,7 +310,8 @@ std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
   columns_->is_split_ = true;
   columns_->prepared_.budget.Reset();
   Attempt plan = columns_->CompileForChoice(choice_, record_count);
-  if (!plan.ok() || plan::GetUncutWorkspaceBytes(*plan, 1) > options_.max_task_bytes) {
+  const uint64_t max_task_bytes = std::min(options_.max_task_bytes, plan::kMaxOversizedTaskBytes);
+  if (!plan.ok() || plan::GetUncutWorkspaceBytes(*plan, 1) > max_task_bytes) {
     return std::nullopt;
   }
   return JoinBlocks(circuit_, *std::move(plan));

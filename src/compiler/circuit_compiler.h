@@ -36,6 +36,9 @@ class CircuitCompiler {
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
   // Compiles the circuit that ExpandFunctions gives.
   Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // Replaces `best` by any better plan of `layouts`, or of FoldBestLayout.
+  void TryLayouts(const ckks::Parameters& ring, const std::vector<Layout>& layouts,
+                  uint64_t record_count, Attempt& best);
   // The layout of `layouts` that costs least with any keys, with its real inputs folded. No value
   // if it has none to fold.
   std::optional<Layout> FoldBestLayout(const ckks::Parameters& pool,

@@ -19,6 +19,9 @@ inline constexpr size_t kMaxInlinePayloadBytes = size_t{32} << 10;
 // What one task may use of a worker's minimum workspace of 64 MiB.
 inline constexpr size_t kMinTaskWorkspaceBytes = size_t{48} << 20;
 
+// What a task may take when it runs alone on a worker with the default workspace.
+inline constexpr uint64_t kMaxOversizedTaskBytes = uint64_t{4} << 30;
+
 struct TaskMemory {
   // What the task holds until it has computed, if its largest step takes `step_bytes`. The second
   // copy of the input part is freed before the first step.

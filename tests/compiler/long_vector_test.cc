@@ -1,4 +1,5 @@
 // Vectors beyond one ciphertext, operations over a record's elements, and cohorts.
+#include "compiler/passes/splitting.h"
 #include "plan/ports.h"
 #include "plan/task_memory.h"
 #include "tests/compiler/compiler_fixture.h"
@@ -106,6 +107,19 @@ TEST(FoldedInputTest, ARealInputSendsHalfOfItsCoefficients) {
   whole.compaction.reset();
   EXPECT_LT(RunRecords(circuit, plan, plan.records_per_chunk()).input_bytes,
             0.51 * ckks::GetSerializedCiphertextBytes(ring, whole));
+}
+
+// Of 9,000 selected elements, the output reads three, and two of them are equal.
+TEST(ColumnTest, UnusedAndRepeatedElementsTakeNoNode) {
+  Json selection = {{"op", "affine"}, {"row_count", 9000}};
+  for (size_t row = 0; row < 9000; ++row) selection["entries"].push_back({row, row % 2, 1});
+  const Json sum = {
+      {"op", "affine"}, {"row_count", 1}, {"entries", {{0, 0, 1}, {0, 7, 2}, {0, 8999, -1}}}};
+  const Circuit circuit = MakeChain(2, -1, 1, {selection, MakePolynomial({0, 1, 1}), sum});
+  EXPECT_LT(SplitIntoColumns(circuit).value().nodes.size(), 10);
+  const v1::Plan plan = Compile(circuit, {}, {.record_count = plan::kUnboundedBatchClass}).value();
+  EXPECT_EQ(plan.inputs(0).blocks_size(), 2);
+  RunRecords(circuit, plan, 100);
 }
 
 TEST(WorkspaceTest, PartsAndLayoutsFitTheWorkspaceOfTheWorkers) {

@@ -256,7 +256,7 @@ TEST(Refusal, NamesTheNodeTheLimitAndAParameterSetThatWouldDo) {
                 {"node \"n3\"", "needs 6 limbs", "small has 4", "medium would do"});
   ExpectRefusal(MakeChain(2, -1, 1, std::vector(40, square)), "full",
                 {"too deep", "no other built-in"});
-  ExpectRefusal(MakeChain(600'000, 0, 1, {}), "model-256",
+  ExpectRefusal(MakeChain(600'000, 0, 1, {square}), "model-256",
                 {"600000 elements", "128 slots", "small would do"});
   ExpectRefusal(MakeChain(2, -1, 1, std::vector(3, square), {{"max_error", 1e-9}}), "small",
                 {"node \"n2\" cannot meet max_error 1e-09", "medium would do"});

@@ -13,8 +13,6 @@ namespace keylease::compiler {
 namespace {
 
 constexpr uint64_t kTargetPartBytes = 8'000'000;
-// A part must fit one message.
-constexpr uint64_t kMaxChunkBytes = 120'000'000;
 
 template <typename Port>
 void DescribeShape(const CircuitNode& node, Port& port) {

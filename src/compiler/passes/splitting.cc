@@ -15,7 +15,7 @@ namespace keylease::compiler {
 namespace {
 
 // These bound the time and memory of a compilation. In columns, a weight takes two nodes.
-constexpr size_t kMaxSplitNodeCount = 4096;
+constexpr size_t kMaxSplitNodeCount = 8192;
 constexpr size_t kMaxSplitElementCount = size_t{1} << 23;
 // A pair saves the bytes of one ciphertext, and costs a conjugation for each row that reads it.
 constexpr size_t kMaxPairedRowCount = 4;
@@ -50,6 +50,33 @@ size_t GetWindowOverlap(const CircuitNode& node) {
 constexpr std::array kElementFields = {&CircuitNode::minimum, &CircuitNode::maximum,
                                        &CircuitNode::resolution, &CircuitNode::constants};
 
+// Per node and element, whether an output depends on it.
+std::vector<std::vector<bool>> ListUsedElements(const Circuit& circuit) {
+  std::vector<std::vector<bool>> is_used(circuit.nodes.size());
+  for (const size_t output : circuit.outputs)
+    is_used[output].assign(circuit.nodes[output].length, true);
+  for (size_t index = is_used.size(); index-- > circuit.input_count;) {
+    const CircuitNode& node = circuit.nodes[index];
+    if (is_used[index].empty()) continue;
+    for (const size_t operand : node.operands) {
+      std::vector<bool>& is_read = is_used[operand];
+      is_read.resize(circuit.nodes[operand].length);
+      if (node.operation == Operation::kAffine) {
+        for (const MatrixEntry& entry : node.entries) {
+          if (is_used[index][entry.row]) is_read[entry.column] = true;
+        }
+        // The operand of a constant row.
+        is_read[0] = true;
+        continue;
+      }
+      for (size_t element = 0; element < is_read.size(); ++element) {
+        if (!IsElementWise(node.operation) || is_used[index][element]) is_read[element] = true;
+      }
+    }
+  }
+  return is_used;
+}
+
 struct SplitOptions {
   // Of all pieces but a value's last, and of the longest node.
   size_t piece_length = 1;
@@ -63,10 +90,10 @@ class Splitter {
       : circuit_(circuit), options_(options), builder_(circuit) {}
 
   std::optional<Circuit> Run() && {
-    const std::vector<bool> is_used = ListUsedNodes(circuit_);
     for (size_t index = 0; index < circuit_.nodes.size(); ++index) {
       pieces_.emplace_back();
-      if (index >= circuit_.input_count && !is_used[index]) continue;
+      is_output_ = std::ranges::count(circuit_.outputs, index) > 0;
+      if (index >= circuit_.input_count && is_used_[index].empty()) continue;
       if (!SplitNode(index) || !HasRoom()) return std::nullopt;
     }
     Circuit& split = builder_.GetCircuit();
@@ -85,12 +112,14 @@ class Splitter {
     return nodes.size() <= kMaxSplitNodeCount && element_count_ <= kMaxSplitElementCount;
   }
 
-  // add_piece(first element, length) returns the index of a node.
+  // add_piece(first element, length) returns the index of a node. An unused column gets none.
   template <typename Function>
   bool AddPieces(const CircuitNode& node, size_t piece_length, const Function& add_piece) {
     for (size_t first = 0; first < node.length && HasRoom(); first += piece_length) {
+      const bool is_needed = options_.max_length > 1 || node.operation == Operation::kInput ||
+                             is_used_[pieces_.size() - 1][first];
       pieces_.back().push_back(
-          {add_piece(first, std::min(piece_length, node.length - first)), first});
+          {is_needed ? add_piece(first, std::min(piece_length, node.length - first)) : 0, first});
     }
     return HasRoom();
   }
@@ -121,6 +150,9 @@ class Splitter {
     CircuitNode model = node;
     model.columns.clear();
     for (const auto field : kElementFields) (model.*field).clear();
+    // Columns with equal operands and constants share one node.
+    const bool shares_nodes = options_.max_length == 1 && !is_output_ && !node.operands.empty();
+    std::map<std::pair<std::vector<size_t>, std::vector<double>>, size_t> shared_nodes;
     return AddPieces(node, piece_length, [&](size_t first, size_t length) {
       CircuitNode piece = model;
       piece.length = length;
@@ -132,16 +164,23 @@ class Splitter {
         const auto numbers = std::span(node.*field).subspan(first, length);
         (piece.*field).assign(numbers.begin(), numbers.end());
       }
-      return builder_.AddNode(std::move(piece));
+      if (!shares_nodes) return builder_.AddNode(std::move(piece));
+      const auto [entry, is_new] = shared_nodes.try_emplace({piece.operands, piece.constants});
+      if (is_new) entry->second = builder_.AddNode(std::move(piece));
+      return entry->second;
     });
   }
 
   bool SplitMatrix(const CircuitNode& node, const LinearMap& map) {
-    auto end = map.entries.begin();
+    const Pieces& operand = pieces_[node.operands[0]];
+    const bool has_columns =
+        operand.size() == circuit_.nodes[node.operands[0]].length && options_.max_length == 1;
     return AddPieces(node, options_.piece_length, [&](size_t first, size_t length) {
-      const auto begin = end;
-      while (end != map.entries.end() && end->row < first + length) ++end;
-      return builder_.AddMatrix(node, pieces_[node.operands[0]], {begin, end}, first,
+      const auto begin = std::ranges::lower_bound(map.entries, first, {}, &MatrixEntry::row);
+      const auto end = std::ranges::lower_bound(map.entries, first + length, {}, &MatrixEntry::row);
+      const bool is_selection = end - begin == 1 && begin->value == 1 && map.bias[first] == 0;
+      if (has_columns && is_selection && !is_output_) return operand[begin->column].node_index;
+      return builder_.AddMatrix(node, operand, {begin, end}, first,
                                 std::span(map.bias).subspan(first, length));
     });
   }
@@ -191,7 +230,10 @@ class Splitter {
   const Circuit& circuit_;
   const SplitOptions options_;
   CircuitBuilder builder_;
+  // Whether the current node is an output, whose pieces must be distinct nodes.
+  bool is_output_ = false;
   // Per node of `circuit_`.
+  const std::vector<std::vector<bool>> is_used_ = ListUsedElements(circuit_);
   std::vector<Pieces> pieces_;
   // The first of the new nodes, and the sum of their lengths.
   size_t counted_node_count_ = 0;

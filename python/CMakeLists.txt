@@ -10,7 +10,7 @@ file(GLOB sources CONFIGURE_DEPENDS bindings/*.cc)
 nanobind_add_module(_core NB_SUPPRESS_WARNINGS ${sources})
 keylease_set_target_options(_core)
 target_compile_definitions(_core PRIVATE KEYLEASE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(_core PRIVATE keylease_client keylease_deployment)
+target_link_libraries(_core PRIVATE keylease_operator)
 target_link_options(_core PRIVATE LINKER:--exclude-libs,ALL)
 
 install(TARGETS _core DESTINATION keylease COMPONENT python)

@@ -1,5 +1,5 @@
 # This program holds a tenant's secret key, so it links no load generator.
-keylease_add_library(cli keylease_command_line keylease_client keylease_deployment
+keylease_add_library(cli keylease_command_line keylease_operator
   civetweb::civetweb-cpp)
 keylease_embed_files(keylease_cli dashboard_assets.inc
   dashboard/index.html dashboard/script.js dashboard/style.css)

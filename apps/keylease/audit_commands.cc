@@ -3,13 +3,13 @@
 
 #include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
-#include "apps/keylease/operator_session.h"
 #include "apps/keylease/tenant/session.h"
 #include "base/byte_size.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/tenant_id.h"
 #include "client/audit_reader.h"
+#include "operator/operator_session.h"
 
 namespace keylease::cli {
 namespace {

@@ -1,4 +1,4 @@
-// `keylease circuit compile|register|list|show|delete`.
+// `keylease circuit compile|register|subscribe|list|show|delete`.
 #include <fmt/format.h>
 
 #include "apps/keylease/commands.h"
@@ -9,6 +9,7 @@
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
 #include "compiler/report.h"
+#include "absl/algorithm/container.h"
 
 namespace keylease::cli {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 struct CircuitOptions : SessionOptions {
   std::string path;
   std::string name;
+  uint32_t version = 0;
   std::string parameters = "auto";
   uint64_t record_count = 0;
   std::string format = "text";
@@ -37,24 +39,38 @@ CommandResult RunCompile(const CircuitOptions& options) {
   return output;
 }
 
+// A circuit is registered whether or not the current keys can run it.
+CommandResult AddReadiness(client::Client& client, const client::CircuitVersion& circuit, CommandOutput output) {
+  const absl::Status plan_status =
+      client.GetPlan(circuit).status();
+  output.json["ready"] = plan_status.ok();
+  if (!plan_status.ok()) {
+    output.json["not_ready_reason"] = std::string(plan_status.message());
+    output.text += fmt::format("It cannot run yet: {}\n", std::string(plan_status.message()));
+    KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, client.GetTenant());
+    output.json["pending"] = tenant.pending_circuit_digests().contains(circuit.name);
+    if (output.json["pending"])
+      output.text += "Until it can, the name runs the previous version.\n";
+  }
+  return output;
+}
+
 CommandResult RunRegister(const CircuitOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const std::string json, ReadFile(options.path, compiler::kMaxCircuitBytes));
   KL_ASSIGN_OR_RETURN(const std::string name, session.client->RegisterCircuit(json));
   CommandOutput output{.json = {{"name", name}}, .text = fmt::format("Registered {}.\n", name)};
-  // The circuit is registered whether or not the current keys can run it.
-  const absl::Status plan_status =
-      session.client->GetPlan(client::CircuitVersion{name, ComputeDigest(json), json}).status();
-  output.json["ready"] = plan_status.ok();
-  if (!plan_status.ok()) {
-    output.json["not_ready_reason"] = std::string(plan_status.message());
-    output.text += fmt::format("It cannot run yet: {}\n", std::string(plan_status.message()));
-    KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
-    output.json["pending"] = tenant.pending_circuit_digests().contains(name);
-    if (output.json["pending"])
-      output.text += "Until it can, the name runs the previous version.\n";
-  }
-  return output;
+  return AddReadiness(*session.client, {name, ComputeDigest(json), json}, std::move(output));
+}
+
+CommandResult RunSubscribe(const CircuitOptions& options) {
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const v1::CatalogModel model,
+                      client::SubscribeCircuit(session.client->GetGatewayPool(), options.name, options.version));
+  const std::string& digest = model.source().digest();
+  return AddReadiness(*session.client, {model.name(), digest},
+      {{{"name", model.name()}, {"version", model.version()}, {"circuit_digest", EncodeHex(digest)}},
+       fmt::format("Subscribed to version {} of {}.\n", model.version(), model.name())});
 }
 
 CommandResult RunList(const SessionOptions& options) {
@@ -68,10 +84,29 @@ CommandResult RunList(const SessionOptions& options) {
   return output;
 }
 
+CommandResult ShowSubscription(client::Client& client, const std::string& name) {
+  CommandOutput output{{{"name", name}, {"subscribed", true}},
+                       fmt::format("{} is a model of the catalog, whose weights stay with the service.\n", name)};
+  const absl::StatusOr<client::BoundPlan> bound = client.GetPlan(name);
+  KL_RETURN_IF_ERROR(IsRetryable(bound.status()) ? bound.status() : absl::OkStatus());
+  output.json["ready"] = bound.ok();
+  if (!bound.ok()) {
+    output.json["not_ready_reason"] = std::string(bound.status().message());
+    output.text += fmt::format("It cannot run: {}\n", std::string(bound.status().message()));
+    return output;
+  }
+  output.json["circuit_digest"] = EncodeHex(bound->plan->circuit_digest());
+  KL_ASSIGN_OR_RETURN(output.json["interface"], client::DescribeInterface(*bound->plan));
+  output.text += output.json["interface"].dump(2) + "\n";
+  return output;
+}
+
 CommandResult RunShow(const CircuitOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
+  if (absl::c_linear_search(tenant.subscription_names(), options.name)) return ShowSubscription(*session.client, options.name);
   KL_ASSIGN_OR_RETURN(const std::string json, session.client->GetCircuit(options.name));
-  return CommandOutput{{{"name", options.name},
+  return CommandOutput{{{"name", options.name}, {"subscribed", false},
                         {"circuit_digest", EncodeHex(ComputeDigest(json))},
                         {"circuit", Json::parse(json, nullptr, /*allow_exceptions=*/false)}},
                        json};
@@ -118,7 +153,9 @@ void RegisterCircuitCommands(CommandRegistry& registry) {
     app.add_option("FILE", options.path, "The circuit's JSON file")->required();
     AddSessionOptions(app, options);
   }
-  AddNameCommand(registry, "show", "Print a registered circuit", RunShow);
+  const auto subscribe = AddNameCommand(registry, "subscribe", "Register a model of the catalog under its name", RunSubscribe);
+  subscribe.app.add_option("--version", subscribe.options.version, "Default the newest")->check(CLI::PositiveNumber);
+  AddNameCommand(registry, "show", "Print a circuit, or what a subscriber gets of a model", RunShow);
   AddNameCommand(registry, "delete", "Delete a circuit's name and its versions", RunDelete);
   auto [app, options] = registry.AddCommand("circuit", "list", "List registered circuits", RunList);
   AddSessionOptions(app, options);

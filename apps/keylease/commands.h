@@ -6,6 +6,7 @@
 namespace keylease::cli {
 
 void RegisterCircuitCommands(CommandRegistry& registry);
+void RegisterCatalogCommands(CommandRegistry& registry);
 void RegisterKeyCommands(CommandRegistry& registry);
 void RegisterBatchCommands(CommandRegistry& registry);
 void RegisterJobCommands(CommandRegistry& registry);

@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterCertificateCommands(registry);
   keylease::cli::RegisterTenantCommands(registry);
   keylease::cli::RegisterAuditCommands(registry);
+  keylease::cli::RegisterCatalogCommands(registry);
   registry.AddExternalCommand("bench", "Measure throughput and latency", "keylease-bench");
   registry.AddExternalCommand("capacity", "Estimate the workers that a workload needs",
                               "keylease-bench");

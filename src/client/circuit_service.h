@@ -1,14 +1,29 @@
-// A tenant's calls for its circuits that need neither its keys nor its plans.
+// The deletion of circuits, and the model catalog as a tenant uses it.
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <string>
 
 #include "client/gateway_pool.h"
+#include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {
 
 // Deletes the name and its stored versions, or fails with NOT_FOUND. Accepted jobs finish, and
 // results stay readable.
 absl::Status DeleteCircuit(GatewayPool& gateways, const std::string& circuit_name);
+
+absl::StatusOr<v1::ModelList> ListCatalog(GatewayPool& gateways);
+
+// A `version` of zero is as in ModelSelector.
+absl::StatusOr<v1::ModelSelector> MakeModelSelector(const std::string& name, uint32_t version);
+
+// Makes `name` mean this version of the catalog's model, or the newest one if `version` is zero. As
+// with a registration, a version that the current keys cannot run waits for KeyService to add keys.
+absl::StatusOr<v1::CatalogModel> SubscribeCircuit(GatewayPool& gateways, const std::string& name,
+                                                  uint32_t version);
+
+// The report of `circuit compile` for what a subscriber has of a plan, with its known answers.
+absl::StatusOr<nlohmann::json> DescribeInterface(const v1::Plan& interface);
 
 }  // namespace keylease::client

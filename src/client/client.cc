@@ -170,7 +170,7 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
   request.set_circuit_name(circuit.name);
   request.set_circuit_digest(circuit.digest);
   absl::StatusOr<BoundPlan> plan = FetchCircuitPlan(request);
-  if (HasErrorCode(plan.status(), ErrorCode::kNotFound)) {
+  if (HasErrorCode(plan.status(), ErrorCode::kNotFound) && !circuit.json.empty()) {
     v1::RegisterCircuitRequest registration;
     registration.set_circuit_json(std::string(circuit.json));
     registration.set_keep_registered_version(true);
@@ -178,7 +178,7 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
     plan = FetchCircuitPlan(request);
   }
   if (plan.ok()) KL_RETURN_IF_ERROR(CheckCircuitDigest(request, plan->plan->circuit_digest()));
-  if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) &&
+  if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && !circuit.json.empty() &&
       GetCircuit(circuit.name).value_or(std::string(circuit.json)) != circuit.json) {
     return AddContext(plan.status(),
                       fmt::format("circuit {} is registered in another version, and keys are "
@@ -317,6 +317,8 @@ absl::StatusOr<BoundPlan> Client::FetchPlan(const v1::GetPlanRequest& request,
     return *std::move(cached_plan);
   }
   KL_ASSIGN_OR_RETURN(BoundPlan plan, BoundPlan::Parse(response.plan(), response.identity()));
+  // The subscriber of a model gets only a part of the plan that the digest names.
+  if (plan.plan->has_private_weights()) plan.digest = response.plan_digest();
   if (plan.digest != (request.has_plan_digest() ? request.plan_digest() : response.plan_digest())) {
     return MakeError(ErrorCode::kDataLoss, "the plan from the service does not match its digest");
   }

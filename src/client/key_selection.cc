@@ -7,6 +7,9 @@
 
 #include "base/identifiers.h"
 #include "client/key_service.h"
+#include "absl/algorithm/container.h"
+#include "plan/plan.h"
+#include "ckks/keys/key_id.h"
 
 namespace keylease::client {
 namespace {
@@ -65,6 +68,33 @@ std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
   return errors;
 }
 
+bool HasSubscriptions(const v1::GetTenantResponse& tenant) {
+  return !tenant.subscription_names().empty() || !tenant.pending_subscription_names().empty();
+}
+
+// Only the service can compile the catalog's models, so it says which further keys they need.
+absl::Status AddModelKeys(GatewayPool& gateways, const ckks::ParameterChoice& parameters,
+                          std::span<const v1::KeySlice> existing_keys, KeySelection& selection) {
+  std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
+  for (const v1::KeySlice& slice : selection.slices) plan::MergeKey(slice, keys);
+  v1::SelectModelKeysRequest request;
+  *request.mutable_parameters() = parameters.ToProto();
+  request.mutable_existing_keys()->Assign(keys.begin(), keys.end());
+  KL_ASSIGN_OR_RETURN(const auto response, gateways.Call(&Calls::SelectModelKeys, request));
+  for (const v1::KeySlice& slice : response.keys()) {
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(slice));
+    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(ring, slice));
+    if (slice.role() == v1::KEY_ROLE_SWITCH) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       fmt::format("a model of the catalog asks for a switch key to target {}", QuoteText(slice.target())));
+    }
+    plan::MergeKey(slice, selection.slices);
+  }
+  std::ranges::copy(response.skipped_circuit_errors(), std::back_inserter(selection.skipped_circuit_errors));
+  selection.needs_public_keys |= response.needs_public_keys();
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<KeySelection> KeyService::SelectKeys(
@@ -76,12 +106,15 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
   if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
     KL_ASSIGN_OR_RETURN(auto errors, RemoveInvalidCircuits(tenant, parameters, circuits));
     std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
-    if (circuits.empty() && !tenant.has_manifest()) return slices.status();
+    if (circuits.empty() && !tenant.has_manifest() && !HasSubscriptions(tenant)) return slices.status();
     slices = compiler::SelectKeys(circuits, parameters, existing_keys);
   }
   KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
   selection.needs_public_keys =
       std::ranges::any_of(circuits, &compiler::Circuit::allows_public_key);
+  if (HasSubscriptions(tenant)) {
+    KL_RETURN_IF_ERROR(AddModelKeys(gateways_, parameters, existing_keys, selection));
+  }
   return selection;
 }
 
@@ -89,8 +122,8 @@ absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
     const v1::GetTenantResponse& tenant) const {
   std::vector<v1::GetCircuitRequest> requests;
   for (const std::string& name : tenant.circuit_names()) {
-    requests.emplace_back().set_circuit_name(name);
-    if (!tenant.pending_circuit_digests().contains(name)) continue;
+    if (!absl::c_linear_search(tenant.subscription_names(), name)) requests.emplace_back().set_circuit_name(name);
+    if (!tenant.pending_circuit_digests().contains(name) || absl::c_linear_search(tenant.pending_subscription_names(), name)) continue;
     requests.emplace_back().set_circuit_name(name);
     requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
   }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "ckks/ring/parameters.h"
+#include "gateway/catalog.h"
 #include "gateway/coordinator_client.h"
 #include "gateway/limits/tenant_limits.h"
 #include "gateway/store_monitor.h"
@@ -44,6 +45,7 @@ class Backend {
   store::ObjectStore& GetStores() { return *stores_; }
   CoordinatorClient& GetCoordinator() { return coordinator_; }
   bool HasCoordinator() const { return coordinator_.IsAttached(); }
+  Catalog& GetCatalog() { return catalog_; }
   TenantLimits& GetLimits() { return limits_; }
   CompilationCache& GetCompilations() { return compilations_; }
   KeyAllowanceCache& GetKeyAllowances() { return key_allowances_; }
@@ -81,6 +83,7 @@ class Backend {
   CompilationCache compilations_;
   KeyAllowanceCache key_allowances_;
   CoordinatorClient coordinator_;
+  Catalog catalog_{runtime_, coordinator_};
 };
 
 }  // namespace keylease::gateway

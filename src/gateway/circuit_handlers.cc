@@ -12,6 +12,7 @@
 #include "base/object_names.h"
 #include "gateway/circuit_store.h"
 #include "plan/plan.h"
+#include "plan/private_weights.h"
 
 namespace keylease::gateway {
 namespace {
@@ -108,12 +109,15 @@ Task<absl::StatusOr<v1::ObjectReference>> FindPlanByDigest(Backend& backend,
                                               GetPlanName(tenant.name(), digest));
 }
 
-Task<absl::StatusOr<v1::TenantRecord>> ReadTenantWithCircuit(Call& call,
-                                                             const std::string& circuit_name) {
-  v1::TenantRequest::ReadTenant read;
-  // An invalid name could be as large as a message, and no circuit has it.
-  read.set_circuit_name(ValidateName("circuit name", circuit_name).ok() ? circuit_name : "");
-  co_return co_await call.ReadTenant(std::move(read));
+// The client cannot check an interface against the plan's digest, so it is made from bytes that have
+// just been verified, and never from a cache.
+Task<absl::StatusOr<v1::Plan>> ExtractInterface(Call& call, Buffer plan_bytes) {
+  KL_CO_RETURN_IF_ERROR(call.ChargeBytes(2 * plan_bytes.GetSize()));
+  co_return co_await ProcessBytes(call.backend.GetRuntime(), plan_bytes.GetSize(),
+      [plan_bytes, charges = call.GetCharges()]() -> absl::StatusOr<v1::Plan> {
+        KL_ASSIGN_OR_RETURN(const v1::Plan plan, plan::ParsePlan(plan_bytes.GetView()));
+        return plan::ExtractInterface(plan);
+      });
 }
 
 bool HasAllKeysOf(const v1::Manifest& manifest, const v1::Manifest& other) {
@@ -139,6 +143,14 @@ double GetNoiseBudgetUsedFraction(const v1::TenantRecord& tenant, const v1::Mani
 }
 
 }  // namespace
+
+Task<absl::StatusOr<v1::TenantRecord>> ReadTenantWithCircuit(Call& call,
+                                                             const std::string& circuit_name) {
+  v1::TenantRequest::ReadTenant read;
+  // An invalid name could be as large as a message, and no circuit has it.
+  read.set_circuit_name(ValidateName("circuit name", circuit_name).ok() ? circuit_name : "");
+  co_return co_await call.ReadTenant(std::move(read));
+}
 
 Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenant,
                                  v1::TenantRequest::CommitManifest& commit) {
@@ -183,10 +195,14 @@ Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call,
   if (tenant.has_prepared()) *response.mutable_prepared() = tenant.prepared();
   response.set_allow_insecure_parameters(call.backend.GetSettings().allow_insecure_parameters());
   response.set_submission_window_s(tenant.settings().submission_window_s());
-  for (const auto& circuit : tenant.circuits()) response.add_circuit_names(circuit.first);
+  for (const auto& [name, source] : tenant.circuits()) {
+    response.add_circuit_names(name);
+    if (IsCatalogObject(source.name())) response.add_subscription_names(name);
+  }
   std::sort(response.mutable_circuit_names()->begin(), response.mutable_circuit_names()->end());
   for (const auto& [name, source] : tenant.pending_circuits()) {
     (*response.mutable_pending_circuit_digests())[name] = source.digest();
+    if (IsCatalogObject(source.name())) response.add_pending_subscription_names(name);
   }
   if (tenant.has_current()) {
     KL_CO_ASSIGN_OR_RETURN(const auto manifest,
@@ -263,6 +279,12 @@ Task<absl::StatusOr<v1::GetCircuitResponse>> GetCircuit(Call& call, v1::GetCircu
   KL_CO_ASSIGN_OR_RETURN(const auto source,
                          co_await FindCircuitVersion(call.backend, tenant, request.circuit_name(),
                                                      request.circuit_digest()));
+  if (IsCatalogObject(source.name())) {
+    co_return MakeError(
+        ErrorCode::kPermissionDenied,
+        fmt::format("circuit {} is a model of the catalog, whose weights stay with the service",
+                    QuoteText(request.circuit_name())));
+  }
   KL_CO_RETURN_IF_ERROR(
       co_await call.AttachObject(v1::GetCircuitResponse::kCircuitJsonFieldNumber, source));
   co_return v1::GetCircuitResponse();
@@ -281,6 +303,11 @@ Task<absl::StatusOr<v1::GetPlanResponse>> GetPlan(Call& call, v1::GetPlanRequest
   response.set_plan_digest(plan.digest());
   if (plan.digest() == request.cached_plan_digest()) co_return response;
   KL_CO_RETURN_IF_ERROR(co_await call.AttachObject(v1::GetPlanResponse::kPlanFieldNumber, plan));
+  if (!plan::HasPrivateWeights(call.attachment.content.GetView())) co_return response;
+  KL_CO_ASSIGN_OR_RETURN(const v1::Plan interface, co_await ExtractInterface(call, std::exchange(call.attachment, {}).content));
+  // A result's plan, which is requested by its digest, stays available after a withdrawal.
+  if (request.has_circuit_name()) KL_CO_RETURN_IF_ERROR(co_await call.backend.GetCatalog().CheckNotWithdrawn(interface));
+  response.set_plan(interface.SerializeAsString());
   co_return response;
 }
 

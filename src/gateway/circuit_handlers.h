@@ -11,6 +11,10 @@ namespace keylease::gateway {
 Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenant,
                                  v1::TenantRequest::CommitManifest& commit);
 
+// The record has no other circuit than `circuit_name`.
+Task<absl::StatusOr<v1::TenantRecord>> ReadTenantWithCircuit(Call& call,
+                                                             const std::string& circuit_name);
+
 // Registers the stored circuit of `put`. `tenant` has at least the circuit of that name, and
 // `waits_for_keys` is as in RegisterCircuitRequest.
 Task<absl::Status> CommitCircuit(Call& call, const v1::TenantRecord& tenant,

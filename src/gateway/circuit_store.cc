@@ -38,25 +38,25 @@ struct CompiledPlan {
 };
 
 // Its outcome depends only on the arguments.
-absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manifest& manifest,
+absl::StatusOr<CompiledPlan> CompilePlan(const v1::ObjectReference& source, std::string_view json, const v1::Manifest& manifest,
                                          PlanVariant variant, uint64_t workspace_bytes) {
   // A worker keeps up to 30% of its workspace for transfers and caches.
   const uint64_t max_task_bytes = workspace_bytes == 0 ? UINT64_MAX : workspace_bytes / 10 * 7;
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromProto(manifest.parameters()));
-  KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
-  KL_ASSIGN_OR_RETURN(const v1::Plan plan,
-                      compiler::Compile(circuit, parameters,
+  KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, ParseStoredCircuit(source, json));
+  const absl::StatusOr<v1::Plan> plan = compiler::Compile(circuit, parameters,
                                         {.available_keys = plan::GetManifestKeys(manifest),
                                          .objective = variant.objective,
                                          .record_count = variant.batch_class,
-                                         .max_task_bytes = max_task_bytes}));
-  if (const size_t size = plan.ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
+                                         .max_task_bytes = max_task_bytes});
+  KL_RETURN_IF_ERROR(RedactModelError(circuit, parameters.GetName(), plan.status()));
+  if (const size_t size = plan->ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("the plan of circuit {} has {} bytes, above the limit of {}",
                                  QuoteText(circuit.name), size, kMaxMessageBytes));
   }
-  const Buffer bytes(plan.SerializeAsString());
+  const Buffer bytes(plan->SerializeAsString());
   return CompiledPlan{bytes, ComputeDigest(bytes.GetView())};
 }
 
@@ -64,19 +64,17 @@ absl::StatusOr<CompiledPlan> CompilePlan(std::string_view json, const v1::Manife
 Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, Compilation input) {
   static auto& compilation_count = GetCounter("gateway_compilations_total", "Started compilations");
   const std::string& tenant = input.tenant.name();
-  // The permit is held until the plan is stored, and by the compiler even after a cancellation.
-  KL_CO_ASSIGN_OR_RETURN(const auto permit, co_await backend.GetLimits().WaitToCompile(tenant));
-  KL_CO_ASSIGN_OR_RETURN(
-      const auto charge,
-      backend.GetLimits().ChargeBytes(tenant, kCircuitMemoryFactor * input.source.size()));
+  // It is held until the plan is stored.
+  KL_CO_ASSIGN_OR_RETURN(const auto reservation,
+                         co_await ReserveCompilation(backend, tenant, input.source.size()));
   KL_CO_ASSIGN_OR_RETURN(const auto manifest, co_await backend.LoadManifest(input.manifest));
   KL_CO_ASSIGN_OR_RETURN(const Buffer json, co_await backend.GetStores().Get(input.source));
   compilation_count.Increment();
   const uint64_t workspace_bytes = backend.GetSettings().max_workspace_bytes();
   const absl::StatusOr<CompiledPlan> plan = co_await RunOnPool(
       backend.GetRuntime(), Pool::kCompute,
-      [json, manifest, variant = input.variant, workspace_bytes, permit, charge] {
-        return CompilePlan(json.GetView(), *manifest, variant, workspace_bytes);
+      [source = input.source, json, manifest, variant = input.variant, workspace_bytes, reservation] {
+        return CompilePlan(source, json.GetView(), *manifest, variant, workspace_bytes);
       });
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (!plan.ok()) {
@@ -110,17 +108,27 @@ v1::TenantRecord CopyStorageSettings(const v1::TenantRecord& tenant) {
 
 }  // namespace
 
-Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json) {
-  KL_CO_ASSIGN_OR_RETURN(const auto permit,
-                         co_await call.backend.GetLimits().WaitToCompile(call.caller.name));
+Task<absl::StatusOr<CompilationReservation>> ReserveCompilation(Backend& backend,
+                                                                std::string tenant,
+                                                                uint64_t json_size) {
+  CompilationReservation reservation;
+  KL_CO_ASSIGN_OR_RETURN(reservation.permit, co_await backend.GetLimits().WaitToCompile(tenant));
   // A longer text is refused by the parser before it allocates anything.
-  const uint64_t parsed_size = std::min(json.GetSize(), compiler::kMaxCircuitBytes);
+  const uint64_t parsed_size = std::min(json_size, compiler::kMaxCircuitBytes);
+  KL_CO_ASSIGN_OR_RETURN(reservation.charge, backend.GetLimits().ChargeBytes(
+                                                 tenant, kCircuitMemoryFactor * parsed_size));
+  co_return reservation;
+}
+
+Task<absl::StatusOr<CircuitSummary>> SummarizeCircuit(Call& call, Buffer json) {
   KL_CO_ASSIGN_OR_RETURN(
-      const auto charge,
-      call.backend.GetLimits().ChargeBytes(call.caller.name, kCircuitMemoryFactor * parsed_size));
-  const auto parse = [json, permit, charge]() -> absl::StatusOr<CircuitSummary> {
+      const auto reservation,
+      co_await ReserveCompilation(call.backend, call.caller.name, json.GetSize()));
+  const auto parse = [json, reservation]() -> absl::StatusOr<CircuitSummary> {
     KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json.GetView()));
-    return CircuitSummary{circuit.name, circuit.digest};
+    const auto has_target = [](const auto& node) { return !node.target.empty(); };
+    return CircuitSummary{circuit.name, circuit.digest,
+                          std::ranges::any_of(circuit.nodes, has_target)};
   };
   co_return co_await RunOnPool(call.backend.GetRuntime(), Pool::kCompute, parse);
 }

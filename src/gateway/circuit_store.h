@@ -12,7 +12,19 @@ namespace keylease::gateway {
 struct CircuitSummary {
   std::string name;
   std::string digest;
+  bool has_switch_key = false;
 };
+
+// A tenant's turn to compile, and its charge for the memory. Pool work captures it, because a
+// cancellation does not stop the compiler.
+struct CompilationReservation {
+  WeightedQueue::Permit permit;
+  MemoryQuota::Charge charge;
+};
+
+Task<absl::StatusOr<CompilationReservation>> ReserveCompilation(Backend& backend,
+                                                                std::string tenant,
+                                                                uint64_t json_size);
 
 // What selects one of a circuit's plans, besides the keys.
 struct PlanVariant {

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "gateway/access.h"
 #include "gateway/audit_handlers.h"
+#include "gateway/catalog_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/grpc/job_stream.h"
 #include "gateway/grpc/raw_call.h"
@@ -86,6 +87,11 @@ class GatewayService final : public grpc::Service {
     AddTenantMethod("GetCircuit", GetCircuit, kDefinitionCallBytes);
     AddTenantMethod("GetPlan", GetPlan, kDefinitionCallBytes);
     AddTenantMethod("DeleteCircuit", DeleteCircuit, kDefinitionCallBytes);
+    AddTenantMethod("PublishModel", PublishModel, kDefinitionCallBytes);
+    AddTenantMethod("WithdrawModel", WithdrawModel, kDefinitionCallBytes);
+    AddTenantMethod("ListCatalog", ListCatalog, kDefinitionCallBytes);
+    AddTenantMethod("SubscribeCircuit", SubscribeCircuit, kDefinitionCallBytes);
+    AddTenantMethod("SelectModelKeys", SelectModelKeys, kDefinitionCallBytes);
     AddTenantMethod("ListAuditEvents", ListAuditEvents, kDefinitionCallBytes);
     AddTenantMethod("BeginKeyUpload", BeginKeyUpload, kDefinitionCallBytes);
     AddTenantMethod("UploadKey", UploadKey, kDefinitionCallBytes);

@@ -1,8 +1,8 @@
-#include "apps/keylease/operator_session.h"
+#include "operator/operator_session.h"
 
 #include <vector>
 
-namespace keylease::cli {
+namespace keylease {
 
 absl::StatusOr<OperatorSession> OperatorSession::Open(const std::string& cluster_directory) {
   OperatorSession session;
@@ -17,4 +17,4 @@ absl::StatusOr<OperatorSession> OperatorSession::Open(const std::string& cluster
   return session;
 }
 
-}  // namespace keylease::cli
+}  // namespace keylease

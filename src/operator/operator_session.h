@@ -1,4 +1,4 @@
-// What an operator's command needs to call the gateways.
+// An operator's connections to a cluster's coordinators and gateways.
 #pragma once
 
 #include <memory>
@@ -7,7 +7,7 @@
 #include "client/gateway_pool.h"
 #include "deployment/cluster_client.h"
 
-namespace keylease::cli {
+namespace keylease {
 
 struct OperatorSession {
   static absl::StatusOr<OperatorSession> Open(const std::string& cluster_directory);
@@ -17,4 +17,4 @@ struct OperatorSession {
   std::unique_ptr<client::GatewayPool> gateways;
 };
 
-}  // namespace keylease::cli
+}  // namespace keylease

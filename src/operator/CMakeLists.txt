@@ -1,0 +1,1 @@
+keylease_add_library(operator keylease_client keylease_deployment)

@@ -1,6 +1,7 @@
 // `keylease circuit compile|register|subscribe|list|show|delete`.
 #include <fmt/format.h>
 
+#include "absl/algorithm/container.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/tenant/session.h"
 #include "base/digest.h"
@@ -9,7 +10,6 @@
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
 #include "compiler/report.h"
-#include "absl/algorithm/container.h"
 
 namespace keylease::cli {
 namespace {
@@ -40,9 +40,9 @@ CommandResult RunCompile(const CircuitOptions& options) {
 }
 
 // A circuit is registered whether or not the current keys can run it.
-CommandResult AddReadiness(client::Client& client, const client::CircuitVersion& circuit, CommandOutput output) {
-  const absl::Status plan_status =
-      client.GetPlan(circuit).status();
+CommandResult AddReadiness(client::Client& client, const client::CircuitVersion& circuit,
+                           CommandOutput output) {
+  const absl::Status plan_status = client.GetPlan(circuit).status();
   output.json["ready"] = plan_status.ok();
   if (!plan_status.ok()) {
     output.json["not_ready_reason"] = std::string(plan_status.message());
@@ -65,11 +65,15 @@ CommandResult RunRegister(const CircuitOptions& options) {
 
 CommandResult RunSubscribe(const CircuitOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
-  KL_ASSIGN_OR_RETURN(const v1::CatalogModel model,
-                      client::SubscribeCircuit(session.client->GetGatewayPool(), options.name, options.version));
+  KL_ASSIGN_OR_RETURN(
+      const v1::CatalogModel model,
+      client::SubscribeCircuit(session.client->GetGatewayPool(), options.name, options.version));
   const std::string& digest = model.source().digest();
-  return AddReadiness(*session.client, {model.name(), digest},
-      {{{"name", model.name()}, {"version", model.version()}, {"circuit_digest", EncodeHex(digest)}},
+  return AddReadiness(
+      *session.client, {model.name(), digest},
+      {{{"name", model.name()},
+        {"version", model.version()},
+        {"circuit_digest", EncodeHex(digest)}},
        fmt::format("Subscribed to version {} of {}.\n", model.version(), model.name())});
 }
 
@@ -85,8 +89,9 @@ CommandResult RunList(const SessionOptions& options) {
 }
 
 CommandResult ShowSubscription(client::Client& client, const std::string& name) {
-  CommandOutput output{{{"name", name}, {"subscribed", true}},
-                       fmt::format("{} is a model of the catalog, whose weights stay with the service.\n", name)};
+  CommandOutput output{
+      {{"name", name}, {"subscribed", true}},
+      fmt::format("{} is a model of the catalog, whose weights stay with the service.\n", name)};
   const absl::StatusOr<client::BoundPlan> bound = client.GetPlan(name);
   KL_RETURN_IF_ERROR(IsRetryable(bound.status()) ? bound.status() : absl::OkStatus());
   output.json["ready"] = bound.ok();
@@ -104,9 +109,11 @@ CommandResult ShowSubscription(client::Client& client, const std::string& name) 
 CommandResult RunShow(const CircuitOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, session.client->GetTenant());
-  if (absl::c_linear_search(tenant.subscription_names(), options.name)) return ShowSubscription(*session.client, options.name);
+  if (absl::c_linear_search(tenant.subscription_names(), options.name))
+    return ShowSubscription(*session.client, options.name);
   KL_ASSIGN_OR_RETURN(const std::string json, session.client->GetCircuit(options.name));
-  return CommandOutput{{{"name", options.name}, {"subscribed", false},
+  return CommandOutput{{{"name", options.name},
+                        {"subscribed", false},
                         {"circuit_digest", EncodeHex(ComputeDigest(json))},
                         {"circuit", Json::parse(json, nullptr, /*allow_exceptions=*/false)}},
                        json};
@@ -153,9 +160,12 @@ void RegisterCircuitCommands(CommandRegistry& registry) {
     app.add_option("FILE", options.path, "The circuit's JSON file")->required();
     AddSessionOptions(app, options);
   }
-  const auto subscribe = AddNameCommand(registry, "subscribe", "Register a model of the catalog under its name", RunSubscribe);
-  subscribe.app.add_option("--version", subscribe.options.version, "Default the newest")->check(CLI::PositiveNumber);
-  AddNameCommand(registry, "show", "Print a circuit, or what a subscriber gets of a model", RunShow);
+  const auto subscribe = AddNameCommand(
+      registry, "subscribe", "Register a model of the catalog under its name", RunSubscribe);
+  subscribe.app.add_option("--version", subscribe.options.version, "Default the newest")
+      ->check(CLI::PositiveNumber);
+  AddNameCommand(registry, "show", "Print a circuit, or what a subscriber gets of a model",
+                 RunShow);
   AddNameCommand(registry, "delete", "Delete a circuit's name and its versions", RunDelete);
   auto [app, options] = registry.AddCommand("circuit", "list", "List registered circuits", RunList);
   AddSessionOptions(app, options);

@@ -5,11 +5,11 @@
 #include <iterator>
 #include <utility>
 
-#include "base/identifiers.h"
-#include "client/key_service.h"
 #include "absl/algorithm/container.h"
-#include "plan/plan.h"
+#include "base/identifiers.h"
 #include "ckks/keys/key_id.h"
+#include "client/key_service.h"
+#include "plan/plan.h"
 
 namespace keylease::client {
 namespace {
@@ -86,11 +86,13 @@ absl::Status AddModelKeys(GatewayPool& gateways, const ckks::ParameterChoice& pa
     KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(ring, slice));
     if (slice.role() == v1::KEY_ROLE_SWITCH) {
       return MakeError(ErrorCode::kPermissionDenied,
-                       fmt::format("a model of the catalog asks for a switch key to target {}", QuoteText(slice.target())));
+                       fmt::format("a model of the catalog asks for a switch key to target {}",
+                                   QuoteText(slice.target())));
     }
     plan::MergeKey(slice, selection.slices);
   }
-  std::ranges::copy(response.skipped_circuit_errors(), std::back_inserter(selection.skipped_circuit_errors));
+  std::ranges::copy(response.skipped_circuit_errors(),
+                    std::back_inserter(selection.skipped_circuit_errors));
   selection.needs_public_keys |= response.needs_public_keys();
   return absl::OkStatus();
 }
@@ -106,7 +108,8 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
   if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
     KL_ASSIGN_OR_RETURN(auto errors, RemoveInvalidCircuits(tenant, parameters, circuits));
     std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
-    if (circuits.empty() && !tenant.has_manifest() && !HasSubscriptions(tenant)) return slices.status();
+    if (circuits.empty() && !tenant.has_manifest() && !HasSubscriptions(tenant))
+      return slices.status();
     slices = compiler::SelectKeys(circuits, parameters, existing_keys);
   }
   KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
@@ -122,8 +125,11 @@ absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
     const v1::GetTenantResponse& tenant) const {
   std::vector<v1::GetCircuitRequest> requests;
   for (const std::string& name : tenant.circuit_names()) {
-    if (!absl::c_linear_search(tenant.subscription_names(), name)) requests.emplace_back().set_circuit_name(name);
-    if (!tenant.pending_circuit_digests().contains(name) || absl::c_linear_search(tenant.pending_subscription_names(), name)) continue;
+    if (!absl::c_linear_search(tenant.subscription_names(), name))
+      requests.emplace_back().set_circuit_name(name);
+    if (!tenant.pending_circuit_digests().contains(name) ||
+        absl::c_linear_search(tenant.pending_subscription_names(), name))
+      continue;
     requests.emplace_back().set_circuit_name(name);
     requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
   }

@@ -109,11 +109,12 @@ Task<absl::StatusOr<v1::ObjectReference>> FindPlanByDigest(Backend& backend,
                                               GetPlanName(tenant.name(), digest));
 }
 
-// The client cannot check an interface against the plan's digest, so it is made from bytes that have
-// just been verified, and never from a cache.
+// The client cannot check an interface against the plan's digest, so it is made from bytes that
+// have just been verified, and never from a cache.
 Task<absl::StatusOr<v1::Plan>> ExtractInterface(Call& call, Buffer plan_bytes) {
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(2 * plan_bytes.GetSize()));
-  co_return co_await ProcessBytes(call.backend.GetRuntime(), plan_bytes.GetSize(),
+  co_return co_await ProcessBytes(
+      call.backend.GetRuntime(), plan_bytes.GetSize(),
       [plan_bytes, charges = call.GetCharges()]() -> absl::StatusOr<v1::Plan> {
         KL_ASSIGN_OR_RETURN(const v1::Plan plan, plan::ParsePlan(plan_bytes.GetView()));
         return plan::ExtractInterface(plan);
@@ -304,9 +305,12 @@ Task<absl::StatusOr<v1::GetPlanResponse>> GetPlan(Call& call, v1::GetPlanRequest
   if (plan.digest() == request.cached_plan_digest()) co_return response;
   KL_CO_RETURN_IF_ERROR(co_await call.AttachObject(v1::GetPlanResponse::kPlanFieldNumber, plan));
   if (!plan::HasPrivateWeights(call.attachment.content.GetView())) co_return response;
-  KL_CO_ASSIGN_OR_RETURN(const v1::Plan interface, co_await ExtractInterface(call, std::exchange(call.attachment, {}).content));
+  KL_CO_ASSIGN_OR_RETURN(
+      const v1::Plan interface,
+      co_await ExtractInterface(call, std::exchange(call.attachment, {}).content));
   // A result's plan, which is requested by its digest, stays available after a withdrawal.
-  if (request.has_circuit_name()) KL_CO_RETURN_IF_ERROR(co_await call.backend.GetCatalog().CheckNotWithdrawn(interface));
+  if (request.has_circuit_name())
+    KL_CO_RETURN_IF_ERROR(co_await call.backend.GetCatalog().CheckNotWithdrawn(interface));
   response.set_plan(interface.SerializeAsString());
   co_return response;
 }

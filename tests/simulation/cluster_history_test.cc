@@ -7,10 +7,12 @@
 #include <openssl/rand.h>
 
 #include <cstdio>
+#include <optional>
 #include <sstream>
 
 #include "base/logging.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/simulated_auditor.h"
 #include "tests/simulation/simulated_tenant.h"
 
 namespace keylease::simulation {
@@ -49,6 +51,9 @@ class ClusterHistory {
         cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}),
         openssl_(seed) {
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
+    if (simulator_.DrawInteger(4) == 0) {
+      tasks_.Spawn(departing_tenant_.emplace(cluster_, "west", departing_report_).SetUp());
+    }
     if (!FinishTasks("the set-up")) return;
     FaultInjector faults(cluster_);
     RunLoadWithFaults(faults);
@@ -58,12 +63,20 @@ class ClusterHistory {
     tasks_.Spawn(tenants_[0].CheckAllJobs("south"));
     tasks_.Spawn(tenants_[1].CheckAllJobs("north"));
     if (!FinishTasks("the final reads")) return;
+    for (const SimulatedTenant& tenant : tenants_) tasks_.Spawn(auditor_.CheckRecords(tenant));
+    if (!FinishTasks("the audit")) return;
     tasks_.Spawn(WaitUntilEtcdHasNoJob());
     if (!FinishTasks("archival (G6)")) return;
     CheckEtcdKeys();
     if (cluster_.GetPeakKeyBytes() > key_budget_bytes_) {
       report_.violations.push_back(fmt::format("P5: a worker held {} key bytes of {}",
                                                cluster_.GetPeakKeyBytes(), key_budget_bytes_));
+    }
+    for (const SimulatedTenant& tenant : tenants_)
+      tasks_.Spawn(auditor_.DeleteTenant(tenant.GetName()));
+    if (FinishTasks("the deletion of the tenants") &&
+        !simulator_.RunUntil([this] { return !cluster_.HasResidentKeys(); }, kRecoveryTimeout)) {
+      report_.violations.push_back("G10: a worker keeps keys of a deleted tenant");
     }
   }
 
@@ -79,6 +92,8 @@ class ClusterHistory {
       tasks_.Spawn(tenant.RegenerateKeys(is_stopping_));
       if (shard_count_ > 1) tasks_.Spawn(tenant.MoveBetweenShards(shard_count_, is_stopping_));
     }
+    tasks_.Spawn(auditor_.RunAlongside(tenants_[0].GetName(), is_stopping_));
+    if (departing_tenant_) tasks_.Spawn(DeleteTenantUnderLoad());
     for (int count = 0; count < kFaultCount; ++count) {
       faults.InjectFault();
       // Short faults race with the calls in flight, and long ones outlast the failure detectors.
@@ -89,6 +104,17 @@ class ClusterHistory {
     faults.CutPowerAndLoseDisk();
     faults.RepairFaults();
     is_stopping_ = true;
+  }
+
+  Task<void> DeleteTenantUnderLoad() {
+    tasks_.Spawn(departing_tenant_->RunJobs(has_departed_));
+    tasks_.Spawn(departing_tenant_->RegenerateKeys(has_departed_));
+    if (shard_count_ > 1)
+      tasks_.Spawn(departing_tenant_->MoveBetweenShards(shard_count_, has_departed_));
+    co_await cluster_.GetClientRuntime().Sleep(milliseconds(simulator_.DrawInteger(12'000)));
+    std::ranges::copy(departing_report_.violations, std::back_inserter(report_.violations));
+    co_await auditor_.DeleteTenant(departing_tenant_->GetName());
+    has_departed_ = true;
   }
 
   Task<void> WaitUntilEtcdHasNoJob() {
@@ -137,6 +163,11 @@ class ClusterHistory {
   HistoryReport report_;
   std::array<SimulatedTenant, 2> tenants_{
       {{cluster_, "north", report_}, {cluster_, "south", report_}}};
+  SimulatedAuditor auditor_{cluster_, report_};
+  // It is deleted during the faults, and then reports its refused calls as violations.
+  HistoryReport departing_report_;
+  std::optional<SimulatedTenant> departing_tenant_;
+  bool has_departed_ = false;
   bool is_stopping_ = false;
   TaskGroup tasks_;
 };

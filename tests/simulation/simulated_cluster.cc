@@ -54,6 +54,12 @@ uint64_t SimulatedCluster::GetPeakKeyBytes() const {
   return byte_count;
 }
 
+bool SimulatedCluster::HasResidentKeys() const {
+  return std::ranges::any_of(workers_, [](const auto& entry) {
+    return entry.second->GetStatus().resident_key_bytes() > 0;
+  });
+}
+
 // The short timeouts cancel handlers at every step.
 Duration SimulatedCluster::DrawCallTimeout() {
   if (simulator_.DrawInteger(8) != 0) return std::chrono::seconds(8);

@@ -46,12 +46,13 @@ class SimulatedCluster {
 
   // The most resident key bytes that any worker has had.
   uint64_t GetPeakKeyBytes() const;
+  bool HasResidentKeys() const;
 
   // Runs `handle(call, arguments...)` on a random gateway. As over gRPC, the call fails if that
   // gateway crashes, and the handler is cancelled at the call's timeout.
   template <typename Response, typename... Arguments>
-  Task<absl::StatusOr<GatewayResponse<Response>>> CallGateway(
-      std::string tenant, Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
+  Task<absl::StatusOr<GatewayResponse<Response>>> CallGatewayAs(
+      Identity caller, Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
       std::type_identity_t<Arguments>... arguments) {
     using Result = absl::StatusOr<GatewayResponse<Response>>;
     const std::string& name = gateway_names_[simulator_.DrawInteger(gateway_names_.size())];
@@ -61,10 +62,16 @@ class SimulatedCluster {
     Runtime& runtime = gateway.backend.GetRuntime();
     Future<Result> result(client_runtime_);
     gateway.calls.Spawn(SendResult(WithTimeout(runtime, timeout,
-                                               RunHandler(gateway.backend, std::move(tenant),
+                                               RunHandler(gateway.backend, std::move(caller),
                                                           handle, std::move(arguments)...)),
                                    result.GetPromise()));
     co_return co_await WithTimeout(client_runtime_, timeout, AwaitFuture(std::move(result)));
+  }
+
+  // The same with an admin certificate of `tenant`.
+  template <typename Handler, typename... Arguments>
+  auto CallGateway(std::string tenant, Handler handle, Arguments... arguments) {
+    return CallGatewayAs({Role::kTenant, std::move(tenant), "1"}, handle, std::move(arguments)...);
   }
 
   // Calls a random coordinator, which fails with UNAVAILABLE unless it leads the main shard.
@@ -86,12 +93,12 @@ class SimulatedCluster {
 
   template <typename Response, typename... Arguments>
   static Task<absl::StatusOr<GatewayResponse<Response>>> RunHandler(
-      gateway::Backend& backend, std::string tenant,
+      gateway::Backend& backend, Identity caller,
       Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Arguments...),
       Arguments... arguments) {
     // A paused gateway gets no further than this.
     co_await Yield(backend.GetRuntime());
-    gateway::Call call(backend, {Role::kTenant, std::move(tenant), "1"});
+    gateway::Call call(backend, std::move(caller));
     KL_CO_RETURN_IF_ERROR(backend.GetLimits().AdmitCall(call.caller));
     KL_CO_ASSIGN_OR_RETURN(Response response, co_await handle(call, std::move(arguments)...));
     co_return GatewayResponse<Response>{std::move(response), call.attachment.content};

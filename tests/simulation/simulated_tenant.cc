@@ -61,6 +61,16 @@ uint64_t SimulatedTenant::GetKeyBytesOfJob() {
   return plan::GetKeyBytes(GetParameters(), GetKeySlices());
 }
 
+std::vector<JobSummary> SimulatedTenant::SummarizeJobs() const {
+  std::vector<JobSummary> summaries;
+  summaries.reserve(jobs_.size());
+  for (const Job& job : jobs_) {
+    summaries.push_back({job.header.job_id(), job.known.accepted_unix_ms != 0, job.known.is_deleted,
+                         job.read_count});
+  }
+  return summaries;
+}
+
 Task<void> SimulatedTenant::SetUp() {
   v1::CreateTenantRequest creation;
   creation.set_name(name_);
@@ -367,6 +377,7 @@ void SimulatedTenant::CheckFailure(const Job& job, const v1::JobRecord& record) 
 }
 
 void SimulatedTenant::CheckResult(Job& job, const Buffer& result) {
+  ++job.read_count;
   const std::string digest = ComputeDigest(result.GetView());
   if (digest == job.result_digest) return;
   if (!job.result_digest.empty()) return ReportViolation("G2", job, "has two results");

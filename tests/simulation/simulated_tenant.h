@@ -25,6 +25,15 @@ struct HistoryReport {
   bool has_used_spare = false;
 };
 
+// What the responses have proved about a job.
+struct JobSummary {
+  std::string job_id;
+  bool is_accepted = false;
+  bool is_deleted = false;
+  // The responses that had its result.
+  size_t read_count = 0;
+};
+
 // Every call is repeated until it gets an error that is not retryable, so a cluster that stops
 // serving shows as a task that never finishes.
 class SimulatedTenant {
@@ -33,6 +42,10 @@ class SimulatedTenant {
 
   // The key bytes that one of its jobs needs on a worker.
   static uint64_t GetKeyBytesOfJob();
+
+  const std::string& GetName() const { return name_; }
+  size_t CountGenerations() const { return generations_.size(); }
+  std::vector<JobSummary> SummarizeJobs() const;
 
   // Creates the tenant, its circuit and its first generation.
   Task<void> SetUp();
@@ -73,6 +86,7 @@ class SimulatedTenant {
     std::string result_digest;
     // What the job counts toward the result quota until it is deleted.
     uint64_t stored_bytes = 0;
+    size_t read_count = 0;
   };
   using JobResult = absl::StatusOr<GatewayResponse<v1::JobResponse>>;
 

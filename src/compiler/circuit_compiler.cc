@@ -60,6 +60,9 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
       options_(std::move(options)),
       circuit_(ExpandVectorOperations(ExpandSoftmax(circuit))),
       prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
+  options_.has_private_weights |= circuit.has_private_weights;
+  // The client applies the weights of lanes.
+  if (options_.has_private_weights) prepared_.lane_period = 0;
   if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
     affine_ = ComposeAffineCircuit(circuit_, prepared_.budget);
   }
@@ -395,6 +398,7 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   }
   if (plan.ok()) {
     LimitPartWorkspace(options_.max_task_bytes, *plan);
+    if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, *plan));
     return plan;
   }
   absl::Status status = plan.status();

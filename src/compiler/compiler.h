@@ -64,6 +64,8 @@ struct CompileOptions {
   // What a task may use on the worker with the most workspace. Parts shrink to fit it, and a batch
   // takes columns only if they fit.
   uint64_t max_task_bytes = UINT64_MAX;
+  // Passes Circuit::has_private_weights on to the circuits that the compiler derives from one.
+  bool has_private_weights = false;
   // Bounds the compile time to a few seconds; see journal/review-compiler-and-client.md.
   uint64_t max_work_units = 5'000'000'000;
 };

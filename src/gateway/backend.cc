@@ -41,10 +41,13 @@ absl::Status Backend::CheckLinks(const std::string& tenant) const {
 Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> Backend::LoadPlan(
     std::string tenant, v1::ObjectReference reference) {
   std::string name = reference.name();
-  return plans_.GetOrLoad(std::move(name),
-                          [this, tenant = std::move(tenant), reference = std::move(reference)] {
-                            return ReadPlan(tenant, reference);
-                          });
+  KL_CO_ASSIGN_OR_RETURN(
+      auto loaded, co_await plans_.GetOrLoad(std::move(name), [this, tenant = std::move(tenant),
+                                                               reference = std::move(reference)] {
+        return ReadPlan(tenant, reference);
+      }));
+  KL_CO_RETURN_IF_ERROR(co_await catalog_.CheckNotWithdrawn(loaded->plan));
+  co_return loaded;
 }
 
 Task<absl::StatusOr<std::shared_ptr<const v1::Manifest>>> Backend::LoadManifest(

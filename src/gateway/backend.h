@@ -56,7 +56,7 @@ class Backend {
   // stopped responding, which is long before the calls that wait for them fail.
   absl::Status CheckLinks(const std::string& tenant) const;
 
-  // `tenant` is charged for the memory of a load.
+  // For a new job, so it refuses a withdrawn model. `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
                                                                    v1::ObjectReference reference);
   // A manifest that a newer generation has just replaced gives UNAVAILABLE.

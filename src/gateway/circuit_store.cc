@@ -38,18 +38,20 @@ struct CompiledPlan {
 };
 
 // Its outcome depends only on the arguments.
-absl::StatusOr<CompiledPlan> CompilePlan(const v1::ObjectReference& source, std::string_view json, const v1::Manifest& manifest,
-                                         PlanVariant variant, uint64_t workspace_bytes) {
+absl::StatusOr<CompiledPlan> CompilePlan(const v1::ObjectReference& source, std::string_view json,
+                                         const v1::Manifest& manifest, PlanVariant variant,
+                                         uint64_t workspace_bytes) {
   // A worker keeps up to 30% of its workspace for transfers and caches.
   const uint64_t max_task_bytes = workspace_bytes == 0 ? UINT64_MAX : workspace_bytes / 10 * 7;
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromProto(manifest.parameters()));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, ParseStoredCircuit(source, json));
-  const absl::StatusOr<v1::Plan> plan = compiler::Compile(circuit, parameters,
-                                        {.available_keys = plan::GetManifestKeys(manifest),
-                                         .objective = variant.objective,
-                                         .record_count = variant.batch_class,
-                                         .max_task_bytes = max_task_bytes});
+  const absl::StatusOr<v1::Plan> plan =
+      compiler::Compile(circuit, parameters,
+                        {.available_keys = plan::GetManifestKeys(manifest),
+                         .objective = variant.objective,
+                         .record_count = variant.batch_class,
+                         .max_task_bytes = max_task_bytes});
   KL_RETURN_IF_ERROR(RedactModelError(circuit, parameters.GetName(), plan.status()));
   if (const size_t size = plan->ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
     return MakeError(ErrorCode::kLimitExceeded,
@@ -73,7 +75,8 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   const uint64_t workspace_bytes = backend.GetSettings().max_workspace_bytes();
   const absl::StatusOr<CompiledPlan> plan = co_await RunOnPool(
       backend.GetRuntime(), Pool::kCompute,
-      [source = input.source, json, manifest, variant = input.variant, workspace_bytes, reservation] {
+      [source = input.source, json, manifest, variant = input.variant, workspace_bytes,
+       reservation] {
         return CompilePlan(source, json.GetView(), *manifest, variant, workspace_bytes);
       });
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();

@@ -4,8 +4,6 @@
 #include <google/protobuf/util/field_mask_util.h>
 #include <google/protobuf/wire_format_lite.h>
 
-#include <map>
-
 #include "plan/plan.h"
 
 namespace keylease::plan {
@@ -13,25 +11,15 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 
-// Gives the ports' values new indices. The scale of any other value may reveal a weight.
-class ValueSelector {
- public:
-  ValueSelector(const v1::Plan& source, v1::Plan& target) : source_(source), target_(target) {}
-
-  template <typename Port>
-  void SelectValues(Port& port) {
-    const auto [entry, is_new] = indices_.try_emplace(port.value_index(), target_.values_size());
-    if (is_new) *target_.add_values() = source_.values(static_cast<int>(port.value_index()));
-    port.set_value_index(entry->second);
-    for (Port& block : *port.mutable_blocks()) SelectValues(block);
-  }
-
- private:
-  const v1::Plan& source_;
-  v1::Plan& target_;
-  // By index in `source_`.
-  std::map<uint32_t, uint32_t> indices_;
-};
+// Keeps the indices, on which position tags depend. Every other value stays empty, because its
+// scale may reveal a weight.
+template <typename Port>
+void CopyValues(const v1::Plan& plan, const Port& port, v1::Plan& interface) {
+  const int index = static_cast<int>(port.value_index());
+  while (interface.values_size() <= index) interface.add_values();
+  *interface.mutable_values(index) = plan.values(index);
+  for (const Port& block : port.blocks()) CopyValues(plan, block, interface);
+}
 
 }  // namespace
 
@@ -61,9 +49,8 @@ v1::Plan ExtractInterface(const v1::Plan& plan) {
   v1::Plan interface;
   google::protobuf::util::FieldMaskUtil::MergeMessageTo(plan, mask, {}, &interface);
 
-  ValueSelector selector(plan, interface);
-  for (v1::PlanInput& input : *interface.mutable_inputs()) selector.SelectValues(input);
-  for (v1::PlanOutput& output : *interface.mutable_outputs()) selector.SelectValues(output);
+  for (const v1::PlanInput& input : plan.inputs()) CopyValues(plan, input, interface);
+  for (const v1::PlanOutput& output : plan.outputs()) CopyValues(plan, output, interface);
   v1::Stage& stage = *interface.add_stages();
   stage.set_name(plan.circuit_name());
   for (const v1::KeySlice& slice : GetRequiredKeys(plan)) *stage.add_keys() = slice;

@@ -44,7 +44,7 @@ class RetainedObjectsTest : public testing::Test {
     return simulator_.RunTask(auditor_.CountObjects(prefix));
   }
 
-  SimulatedCluster cluster_{/*seed=*/1, /*shard_count=*/1, SimulatedTenant::GetKeyBytesOfJob()};
+  SimulatedCluster cluster_{/*seed=*/1, {.key_budget_bytes = SimulatedTenant::GetKeyBytesOfJob()}};
   Simulator& simulator_ = cluster_.GetSimulator();
   HistoryReport report_;
   SimulatedTenant tenant_{cluster_, "north", report_};

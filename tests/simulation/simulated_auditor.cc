@@ -34,9 +34,7 @@ SimulatedAuditor::SimulatedAuditor(SimulatedCluster& cluster, HistoryReport& rep
       runtime_(cluster.GetClientRuntime()),
       report_(report),
       stores_(
-          store::CreateQuorumStore(cluster.GetSimulator().AddNode("auditor", Role::kOperator))) {
-  stores_->SetGroups({cluster.GetStores().GetDescription()});
-}
+          store::CreateQuorumStore(cluster.GetSimulator().AddNode("auditor", Role::kOperator))) {}
 
 void SimulatedAuditor::Expect(bool holds, std::string_view promise, const std::string& tenant,
                               std::string_view description) {
@@ -58,6 +56,9 @@ Task<void> SimulatedAuditor::ReadEvents(std::string tenant, std::vector<v1::Audi
 }
 
 Task<size_t> SimulatedAuditor::CountObjects(std::string prefix) {
+  // A spare may have taken a store's slot.
+  const auto cell = co_await CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
+  stores_->SetGroups({cell.value().cell().store_groups(0)});
   const auto objects = co_await RetryUntil(runtime_, TimePoint::max(), {},
                                            [&] { return stores_->List(0, {.prefix = prefix}); });
   co_return objects.value().size();

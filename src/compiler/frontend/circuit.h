@@ -120,6 +120,9 @@ struct Circuit {
   uint64_t max_published_outputs = 0;
   // Whether it has `"encryption": "public_key"`.
   bool allows_public_key = false;
+  // Not part of the JSON. The ports of its plans then have no weight, and the same two known
+  // answers.
+  bool has_private_weights = false;
   // Zero if the circuit sets no limit.
   uint64_t max_records = 0;
   // In topological order. The first `input_count` are the inputs.

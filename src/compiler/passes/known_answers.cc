@@ -13,6 +13,8 @@ namespace {
 // For the search, and again for the results of the selected records.
 constexpr uint64_t kMaxEvaluationWork = 100'000'000;
 constexpr size_t kMaxKnownAnswerCount = 64;
+// All plans of a circuit with private weights take theirs from the same records.
+constexpr size_t kPrivateKnownAnswerCount = 2;
 // The columns of all known answers together, unless two alone have more.
 constexpr size_t kMaxKnownAnswerColumnCount = 4096;
 constexpr size_t kMaxIrregularSegmentCount = 8;
@@ -104,6 +106,11 @@ class KnownAnswerSearch {
     return best;
   }
 
+  // The ends of a steep segment would reveal the sign of every weight.
+  absl::StatusOr<Segment> MakeFixedSegment() {
+    return MakeSegment(MakeIrregularPoint(0), MakeIrregularPoint(1));
+  }
+
   absl::StatusOr<Sample> SampleSegment(const Segment& segment, double fraction) {
     Point point = segment.begin.point;
     for (size_t input = 0; input < point.size(); ++input) {
@@ -191,6 +198,7 @@ class KnownAnswerSearch {
 
 size_t CountKnownAnswers(const v1::Plan& plan, size_t max_evaluation_count) {
   if (!plan.reserves_known_answer()) return 1;
+  if (plan.has_private_weights()) return kPrivateKnownAnswerCount;
   size_t column_count = 0;
   for (const v1::PlanInput& input : plan.inputs()) column_count += input.minimum_size();
   for (const v1::PlanOutput& output : plan.outputs()) column_count += output.minimum_size();
@@ -229,12 +237,15 @@ bool CanSumKnownAnswers(const Circuit& circuit) {
 
 absl::Status AddKnownAnswers(const Circuit& circuit, v1::Plan& plan) {
   KnownAnswerSearch search(circuit);
-  KL_ASSIGN_OR_RETURN(const Segment segment, search.FindSteepSegment());
+  KL_ASSIGN_OR_RETURN(const Segment segment, plan.has_private_weights()
+                                                 ? search.MakeFixedSegment()
+                                                 : search.FindSteepSegment());
   const size_t count = CountKnownAnswers(plan, search.GetMaxEvaluationCount());
+  const size_t step_count = plan.has_private_weights() ? kPrivateKnownAnswerCount : count;
   for (size_t index = 0; index < count; ++index) {
     // Off the segment's center, where the outputs of a symmetric circuit vanish.
-    KL_ASSIGN_OR_RETURN(Sample sample,
-                        search.SampleSegment(segment, (index + std::numbers::phi - 1) / count));
+    KL_ASSIGN_OR_RETURN(
+        Sample sample, search.SampleSegment(segment, (index + std::numbers::phi - 1) / step_count));
     for (int input = 0; input < plan.inputs_size(); ++input) {
       plan.mutable_inputs(input)->mutable_known_answer()->Add(sample.point[input].begin(),
                                                               sample.point[input].end());

@@ -1,6 +1,7 @@
 #include "compiler/passes/plan_interface.h"
 
 #include "base/byte_size.h"
+#include "base/format_version.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/known_answers.h"
 #include "compiler/passes/result_compaction.h"
@@ -155,6 +156,17 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
   for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
   for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
   plan.set_format_version(plan::GetOldestFormatVersion(plan));
+  return absl::OkStatus();
+}
+
+absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan) {
+  plan.set_has_private_weights(true);
+  plan.set_format_version(kPlanVersion);
+  for (v1::PlanInput& input : *plan.mutable_inputs()) input.clear_known_answer();
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) output.clear_known_answer();
+  KL_RETURN_IF_ERROR(AddKnownAnswers(circuit, plan));
+  for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
   return absl::OkStatus();
 }
 

@@ -24,6 +24,9 @@ void LimitPartWorkspace(uint64_t max_task_bytes, v1::Plan& plan);
 absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& parameters,
                                v1::Plan& plan);
 
+// Sets `has_private_weights` of a complete plan, and replaces its known answers accordingly.
+absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan);
+
 // Adds the ports of a slot layout to a plan that has its stages and values, and completes it.
 absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,
                                    const Graph& graph, const Verification& verification,

@@ -57,7 +57,7 @@ class Dispatcher {
   // By tenant.
   std::map<std::string, uint64_t> minimum_generations_;
   // Those that have sent their hello, by name.
-  std::map<std::string, Worker> workers_;
+  absl::flat_hash_map<std::string, Worker> workers_;
   // A job has two owners while its tenant moves, or while a deposed leader is still attached. Each
   // gets the completion, and the scheduler drops the job when the last has removed it.
   absl::flat_hash_map<JobKey, absl::InlinedVector<LocalSchedulerLink*, 1>> job_owners_;

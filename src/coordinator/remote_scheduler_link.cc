@@ -118,7 +118,13 @@ void RemoteSchedulerLink::SendJob(OpenJob& job) {
   const uint64_t definition_id = SendDefinition(job.submission.plan, job.submission.manifest).id;
   v1::SchedulerCall& call = AddCall();
   call.set_definition_id(definition_id);
-  *call.mutable_add_job()->mutable_record() = *job.submission.record;
+  // Every other field would cost the scheduler's loop an allocation.
+  const v1::JobRecord& source = *job.submission.record;
+  v1::JobRecord& record = *call.mutable_add_job()->mutable_record();
+  *record.mutable_header() = source.header();
+  *record.mutable_plan() = source.plan();
+  *record.mutable_manifest() = source.manifest();
+  *record.mutable_inputs() = source.inputs();
   call.mutable_add_job()->set_input_content(std::exchange(job.submission.input_content, {}));
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "scheduler/cost_estimator.h"
 #include "scheduler/model.h"
@@ -128,7 +129,7 @@ class Pool {
 
   const Tuning& tuning_;
   CostEstimator costs_;
-  std::map<std::string, std::unique_ptr<Worker>> workers_by_name_;
+  absl::flat_hash_map<std::string, std::unique_ptr<Worker>> workers_by_name_;
   std::vector<Worker*> workers_;
   absl::node_hash_map<std::string, Key> keys_;
   absl::btree_map<uint64_t, WorkingSet*> backlog_;

@@ -44,7 +44,8 @@ struct TenantOptions {
   double weight = 1;
 };
 
-// An accepted job. `plan` and `manifest` are the contents of the objects that `record` names.
+// An accepted job. `plan` and `manifest` are the contents of the objects that `record` names. The
+// scheduler reads only the record's header, plan, manifest and inputs.
 struct JobSubmission {
   std::shared_ptr<const v1::JobRecord> record;
   std::shared_ptr<const v1::Plan> plan;

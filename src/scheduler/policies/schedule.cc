@@ -3,6 +3,7 @@
 // another copy costs. Every cost is in core-seconds.
 #include <algorithm>
 #include <cmath>
+#include <random>
 
 #include "scheduler/policies/copy_placer.h"
 #include "scheduler/policies/policy.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr uint32_t kMinTasksPerThread = 2;
 constexpr uint32_t kMaxTasksPerThread = 32;
 constexpr uint32_t kMaxBatchTaskCount = 4;
+// The best of this many holders is nearly as good as the best of a thousand, whose examination would
+// be the largest cost of a task.
+constexpr size_t kHolderSampleSize = 32;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
@@ -87,7 +91,8 @@ class SchedulePolicy final : public Policy {
   };
 
   struct Batch {
-    uint64_t worker_id = 0;
+    // Valid only while it is among the holders.
+    Worker* worker = nullptr;
     uint32_t task_count = 0;
   };
 
@@ -161,13 +166,17 @@ class SchedulePolicy final : public Policy {
            work.compute_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count;
   }
 
-  Worker* ChooseHolder(const WorkingSet& working_set) const {
+  Worker* ChooseHolder(const WorkingSet& working_set) {
     const std::vector<std::unique_ptr<WorkingSet>>& sets = working_set.plan->working_sets;
     const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
                                      ? sets[working_set.group_index + 1].get()
                                      : nullptr;
+    const std::vector<Worker*>& holders = GetHolders(working_set);
+    size_t index = holders.size() > kHolderSampleSize ? sample_random_() % holders.size() : 0;
     Placement best;
-    for (Worker* worker : GetHolders(working_set)) {
+    for (size_t count = 0; count < holders.size() && (count < kHolderSampleSize || best.worker == nullptr); ++count) {
+      Worker* const worker = holders[index];
+      if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
       const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
       if (!NeedsWork(*worker, work)) continue;
@@ -189,15 +198,12 @@ class SchedulePolicy final : public Policy {
     if (std::exchange(batch_time_, now) != now) batches_.clear();
     Batch& batch = batches_[working_set.id];
     const std::vector<Worker*>& holders = working_set.holders;
-    const auto previous = std::find_if(holders.begin(), holders.end(), [&](const Worker* worker) {
-      return worker->id == batch.worker_id && pool_.CanRun(*worker, working_set);
-    });
-    if (previous != holders.end() && batch.task_count < kMaxBatchTaskCount &&
-        (holder == nullptr || !holder->IsIdle())) {
+    if (batch.task_count > 0 && batch.task_count < kMaxBatchTaskCount && (holder == nullptr || !holder->IsIdle()) &&
+        std::ranges::find(holders, batch.worker) != holders.end() && pool_.CanRun(*batch.worker, working_set)) {
       ++batch.task_count;
-      return *previous;
+      return batch.worker;
     }
-    batch = holder == nullptr ? Batch() : Batch{holder->id, 1};
+    batch = holder == nullptr ? Batch() : Batch{holder, 1};
     return holder;
   }
 
@@ -263,6 +269,8 @@ class SchedulePolicy final : public Policy {
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;
+  // Has a fixed seed, so that a simulation replays.
+  std::minstd_rand sample_random_;
   TimePoint tick_time_;
   // The lowest rank that has found no worker to load its keys since `tick_time_`.
   uint64_t waiting_miss_rank_ = UINT64_MAX;

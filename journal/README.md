@@ -76,8 +76,10 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [identifiers-and-collection](identifiers-and-collection.md): idempotent submission, and deleting unreferenced objects
 - [coordinator-runtime](coordinator-runtime.md): the coordinator as coroutines
 - [coordinator-scale](coordinator-scale.md): one coordinator for 1,000 workers
-- [coordinator-shards](coordinator-shards.md): dividing the tenants among threads
+- [coordinator-shards](coordinator-shards.md): shards with their own leaders, one scheduler, and tenant moves
 - [metadata-restarts](metadata-restarts.md): restarting etcd members whose disks may be old
+- [spare-metadata](spare-metadata.md): replacing a lost metadata node without an operator
+- [simulated-histories](simulated-histories.md): what the fault histories cover, and the broken builds that they catch
 - [metadata-checksums](metadata-checksums.md): detecting a corrupt etcd database
 - [backup](backup.md): backup and restore, the dashboard and installation
 - [metadata-restore](metadata-restore.md): recovery from old metadata

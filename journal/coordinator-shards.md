@@ -30,3 +30,49 @@ calls, so the default pays nothing. Otherwise a bridge sends each loop iteration
 - The first run with four shards completed fewer jobs than one, 303,000 a minute, with the leader's loop 32% busy. A
   transaction held at most 2,048 mutations, or about 300 jobs. With 8,192, the next run completed 503,000. The machine's
   other load changed between these runs too.
+
+## Shards with their own leaders
+
+The threads stopped at 503,000 jobs a minute, because the leader's loop still carried every gateway request, the commit
+log and the scheduler. They are in the history up to commit 31af7d3. The third option above replaced them.
+
+Estimates and measurements from before it was built, at 1,000,000 jobs a minute:
+
+| Resource | Evidence | Needed |
+|---|---|---|
+| The coordinator's loop | 115 to 155 us per job | 1.9 to 2.6 threads |
+| The scheduler alone | 8 to 10 us per job with simulated workers, about 30 live | 13 to 50% of a thread |
+| etcd, replaying real records through 1, 4 and 8 sessions | Commit p50 19, 18 and 26 ms; p99 177, 65 and 97 ms | 0.6 to 1.5 cores |
+| A store's commit thread | 52 to 57% busy at 250,000 jobs a minute | 4 groups at least |
+
+| Choice | Alternative | Why |
+|---|---|---|
+| A shard's coordinators are processes of their own | Any process leads several shards, a thread each | A connection belongs to one loop, so threads need a port each or a hop through the main loop. Processes need neither, and the topology places them. The bridges between loops went |
+| A move destroys the `Shard` and recovers it from etcd | Each part forgets one tenant | A dozen parts hold tasks that refer to a tenant, and the audit log added more meanwhile. A rebuild cannot miss one. The price: the other tenants of both shards repeat their calls, and their open jobs run again |
+| `main` reserves a new name with a stub, and the target creates the tenant | Create it in `main`, then move it | A creation would rebuild a loaded shard |
+| Admission numbers start with the move count | An offset to the target's epoch | It needs no stored field and no arithmetic |
+| A job belongs to every link that has added it | To the link with the latest epoch and move count | The scheduler needs no view of elections or moves. A delayed `AddJob` of the source cannot take a job from the target |
+| A shard reuses the scheduler's admission decision for 50 ms | The scheduler sends its limits every 20 ms | The shard need not know the fair queue's rules, and refusals still cost the scheduler a bounded amount |
+| A freeze and an import reach the stores' copies before the other shard acts | etcd alone | A restore from old or empty metadata would find two owners, or none. The model has no restores; a directed test does |
+
+`tests/models/tenant_move.pml` refutes these simplifications among others: switching a directory record and letting the
+source notice later (two outcomes, a lost job, P2 and P4); exporting before the freeze is durable; keeping no stub;
+writing the tenant's record first; releasing on any acknowledgment; and one input range per shard (an open job loses its
+input).
+
+## The scheduler's loop
+
+It is the one serial part, and 17,000 jobs a second leave it 59 us each. `coordinator_benchmark 5 6000 1000` has 1,000
+stub workers. All runs shared 32 cores with other work, at a load of 30 to 140, so only adjacent runs compare.
+
+The first run showed 40 us per job and 804,000 jobs a minute. That flattered it: the stubs finished at once, so a few
+of them got all tasks, many per message. With one thread and 10 ms per task, nearly every task and report is a TLS
+record and a system call of its own.
+
+| Change | The loop's CPU time per job |
+|---|---|
+| Accepted connections on three I/O threads | 60, 71 and 72 us, against 86, 147 and 122 without, alternating |
+| The best of 32 holders instead of all | `ChooseWorker` and `CanRun` fell from 25% of the loop's samples to about 5%. The benchmark's circuit needs no key, so all 1,000 workers are holders |
+| Workers by hash; a job's record without the fields that the scheduler ignores | Not measured separately |
+
+What remains is flat: parsing and freeing protobuf messages, the hops between a stream's tasks, and cache misses.

@@ -26,3 +26,17 @@ could make one coordinator notice a common outage or recovery 2 s before the oth
 
 In simulation the standby leads within 4 s of a cut from the gateways or the workers, and within 5 s of one
 from the stores. Two coordinators that each lack something alternate, at intervals that grow to 60 s.
+
+## Within three seconds
+
+A live run at 6,000 jobs a minute had a p99 of 8.6 s after the leader was cut from etcd, 3.4 and 3.5 s after cuts from
+the gateways and the workers, and 4.2 s while the disk of etcd's leader took 400 ms to synchronize.
+
+| Cause | Change | Slowest simulated job, before and after |
+|---|---|---|
+| The standby led after 1.5 s, but the old leader kept sending heartbeats until its commit timed out | The new leader announces its epoch to the shard's other coordinators | 8.5 s; under 3 s |
+| The standby waited 1.2 s, in case the connections came from peers that had just started | Such a peer connects once. One that has kept connecting for 0.3 s counts at once | 3.6 s; under 3 s |
+| etcd's leader responds only after its own disk has the write | Each supervisor times a small synchronization. A leader above 150 ms and 8 times a peer's hands over | Not simulated |
+
+A leader that stops its heartbeats while a commit stalls would also release its peers, but during an etcd election it
+would make 1,000 workers probe the standby for nothing. Probing earlier or more often has the same cost.

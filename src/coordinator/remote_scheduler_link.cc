@@ -16,12 +16,10 @@ constexpr Duration kAdmissionDecisionLifetime = std::chrono::milliseconds(50);
 constexpr Duration kDefinitionCheckInterval = std::chrono::seconds(1);
 
 scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
-  scheduler::JobCompletion completion{
-      .tenant = std::move(*message.mutable_tenant()),
-      .job_id = std::move(*message.mutable_job_id()),
-      .status = FromErrorProto(message.error()),
-      .has_losing_attempts = message.has_losing_attempts(),
-      .result_content = std::move(*message.mutable_result_content())};
+  scheduler::JobCompletion completion{.tenant = std::move(*message.mutable_tenant()),
+                                      .job_id = std::move(*message.mutable_job_id()),
+                                      .status = FromErrorProto(message.error()),
+                                      .has_losing_attempts = message.has_losing_attempts()};
   std::ranges::move(*message.mutable_results(), std::back_inserter(completion.results));
   std::ranges::move(*message.mutable_traces(), std::back_inserter(completion.traces));
   return completion;
@@ -120,12 +118,11 @@ void RemoteSchedulerLink::SendJob(OpenJob& job) {
   call.set_definition_id(definition_id);
   // Every other field would cost the scheduler's loop an allocation.
   const v1::JobRecord& source = *job.submission.record;
-  v1::JobRecord& record = *call.mutable_add_job()->mutable_record();
+  v1::JobRecord& record = *call.mutable_add_job();
   *record.mutable_header() = source.header();
   *record.mutable_plan() = source.plan();
   *record.mutable_manifest() = source.manifest();
   *record.mutable_inputs() = source.inputs();
-  call.mutable_add_job()->set_input_content(std::exchange(job.submission.input_content, {}));
 }
 
 void RemoteSchedulerLink::SendWeight(const std::string& tenant, double weight) {

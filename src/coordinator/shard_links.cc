@@ -12,7 +12,6 @@ void FormatCompletion(scheduler::JobCompletion completion, v1::JobCompletion& me
   for (v1::ObjectReference& result : completion.results) *message.add_results() = std::move(result);
   for (v1::TaskTrace& trace : completion.traces) *message.add_traces() = std::move(trace);
   message.set_has_losing_attempts(completion.has_losing_attempts);
-  message.set_result_content(std::move(completion.result_content));
 }
 
 template <typename Message>
@@ -69,8 +68,7 @@ void ShardLinks::HandleCall(Links::Peer& link, Session& session, v1::SchedulerCa
     case v1::SchedulerCall::kAddJob: {
       const Definition& definition = session.definitions.at(call.definition_id());
       return session.scheduler.AddJob(
-          {MoveToShared(call.mutable_add_job()->mutable_record()), definition.plan,
-           definition.manifest, std::move(*call.mutable_add_job()->mutable_input_content())});
+          {MoveToShared(call.mutable_add_job()), definition.plan, definition.manifest});
     }
     case v1::SchedulerCall::kRemoveAllJobs:
       return ResetJobs(link, session);

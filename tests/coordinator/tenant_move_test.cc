@@ -145,6 +145,18 @@ TEST_F(TenantMoveTest, AShardAcceptsJobsWhileTheMainShardIsDown) {
   EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
 }
 
+TEST_F(TenantMoveTest, OnlyTheMainShardLetsPayloadsTravelWithTasks) {
+  const auto get_max_inline_bytes = [&] {
+    return cell_.Call(kTenant, SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1))
+        .value()
+        .admission()
+        .max_inline_bytes();
+  };
+  EXPECT_EQ(get_max_inline_bytes(), 0);
+  cell_.MoveTenant(kTenant, 0);
+  EXPECT_GT(get_max_inline_bytes(), 0);
+}
+
 TEST_F(TenantMoveTest, TheTenantHasOneOwnerAfterALossOfMetadata) {
   const v1::JobHeader header = cell_.MakeHeader();
   ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());

@@ -24,7 +24,7 @@ g8-published-outputs-are-not-reserved coordinator AdmissionTest.*
 g8-result-bytes-are-not-committed $histories
 g8-takeover-forgets-input-bytes coordinator TenantMoveTest.*
 p1-gateway-skips-upload-token-signatures $histories
-p1-store-client-skips-digests store DamagedDiskTest.Reader*
+p1-store-client-skips-digests simulation CorruptPayloadTest.*
 p1-worker-never-scrubs-keys worker CorruptionTest.*
 p1-worker-skips-key-digests worker *KeyIdentityTest.*
 p2-checkpoint-drops-job-records $histories

@@ -7,6 +7,7 @@
 #include "base/generation_identity.h"
 #include "base/metrics.h"
 #include "base/object_names.h"
+#include "net/node.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "plan/task_memory.h"
@@ -111,11 +112,13 @@ std::string GetJobInputPrefix(const v1::JobRecord& job) {
   return GetInputPrefix(GetTenantName(job), job.admission_number(), job.header().job_id());
 }
 
-v1::TenantResponse DescribeAdmission(const v1::JobRecord& job, size_t open_job_count) {
-  // Beyond this, payloads would take the time and memory of the coordinator's one loop.
+v1::TenantResponse DescribeAdmission(const v1::JobRecord& job, const std::string& shard_name,
+                                     size_t open_job_count) {
+  // Beyond this, payloads would take the time and memory of the scheduler's loop. Only the main
+  // shard's own jobs show how busy that is.
   constexpr size_t kMaxOpenJobCountForInlining = 256;
   v1::TenantResponse response;
-  if (open_job_count < kMaxOpenJobCountForInlining) {
+  if (shard_name == kMainShard && open_job_count < kMaxOpenJobCountForInlining) {
     response.mutable_admission()->set_max_inline_bytes(plan::kMaxInlinePayloadBytes);
   }
   response.mutable_admission()->set_input_prefix(GetJobInputPrefix(job));
@@ -206,7 +209,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::GrantAdmission(
                                                  .uploaded_bytes = request.payload_bytes(),
                                                  .expiry = now + kAdmissionLifetime,
                                                  .last_expiry = now + kMaxAdmissionLifetime};
-  return DescribeAdmission(*job, jobs_.CountOpenJobs());
+  return DescribeAdmission(*job, context_.cell_name, jobs_.CountOpenJobs());
 }
 
 absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
@@ -243,7 +246,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
   parts_.inputs.SetCharge(tenant.name(), admission.job->admission_number(), charge);
   admission.expiry =
       std::min(context_.runtime.GetTime() + kAdmissionLifetime, admission.last_expiry);
-  return DescribeAdmission(*admission.job, jobs_.CountOpenJobs());
+  return DescribeAdmission(*admission.job, context_.cell_name, jobs_.CountOpenJobs());
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,

@@ -14,8 +14,8 @@ namespace {
 constexpr uint32_t kMinTasksPerThread = 2;
 constexpr uint32_t kMaxTasksPerThread = 32;
 constexpr uint32_t kMaxBatchTaskCount = 4;
-// The best of this many holders is nearly as good as the best of a thousand, whose examination would
-// be the largest cost of a task.
+// The best of this many holders is nearly as good as the best of a thousand, whose examination
+// would be the largest cost of a task.
 constexpr size_t kHolderSampleSize = 32;
 // The cost of handing a job to another worker between two groups, relative to the first group.
 constexpr double kHandoverFraction = 0.25;
@@ -174,7 +174,8 @@ class SchedulePolicy final : public Policy {
     const std::vector<Worker*>& holders = GetHolders(working_set);
     size_t index = holders.size() > kHolderSampleSize ? sample_random_() % holders.size() : 0;
     Placement best;
-    for (size_t count = 0; count < holders.size() && (count < kHolderSampleSize || best.worker == nullptr); ++count) {
+    for (size_t count = 0;
+         count < holders.size() && (count < kHolderSampleSize || best.worker == nullptr); ++count) {
       Worker* const worker = holders[index];
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
@@ -198,8 +199,10 @@ class SchedulePolicy final : public Policy {
     if (std::exchange(batch_time_, now) != now) batches_.clear();
     Batch& batch = batches_[working_set.id];
     const std::vector<Worker*>& holders = working_set.holders;
-    if (batch.task_count > 0 && batch.task_count < kMaxBatchTaskCount && (holder == nullptr || !holder->IsIdle()) &&
-        std::ranges::find(holders, batch.worker) != holders.end() && pool_.CanRun(*batch.worker, working_set)) {
+    if (batch.task_count > 0 && batch.task_count < kMaxBatchTaskCount &&
+        (holder == nullptr || !holder->IsIdle()) &&
+        std::ranges::find(holders, batch.worker) != holders.end() &&
+        pool_.CanRun(*batch.worker, working_set)) {
       ++batch.task_count;
       return batch.worker;
     }

@@ -38,10 +38,12 @@ list_quick_checks() {
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
 list_mistakes_checks() {
-  local move="tenant_move violated" store="spare_store violated" pair mistake
+  local move="tenant_move violated" store="spare_store violated" pair mistake property
   echo "$move" MAX_MOVES=1 MAX_TAKEOVERS=1 MISTAKE=NO_FENCE PROPERTY=ONE_OUTCOME
-  for pair in DIRECTORY_ONLY:{ONE_OUTCOME,NO_JOB_LOST,P2,P4} \
-    {NO_STUB,EXPORT_BEFORE_COMMIT,KEEP_ADMISSIONS,DROP_ARCHIVED_BOUND}:ONE_OUTCOME \
+  for property in ONE_OUTCOME NO_JOB_LOST P2 P4; do
+    echo "$move" LEADER_COUNT=2 MAX_MOVES=1 MAX_TAKEOVERS=0 MISTAKE=DIRECTORY_ONLY PROPERTY=$property
+  done
+  for pair in {NO_STUB,EXPORT_BEFORE_COMMIT,KEEP_ADMISSIONS,DROP_ARCHIVED_BOUND}:ONE_OUTCOME \
     {UNNUMBERED_ACKNOWLEDGMENT,TENANT_RECORD_FIRST,INPUT_RANGE_PER_SHARD}:NO_JOB_LOST \
     {NO_MOVE_PREFIX,DROP_WATERMARK}:NO_JOB_LOST ARCHIVE_BEFORE_COMMIT:P2 \
     {DROP_RETIRING,NO_GENERATION_RECHECK}:P4 NO_STUB:ONE_OWNER \

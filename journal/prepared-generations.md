@@ -26,6 +26,13 @@ Only the host that made a generation used to remember it. Now every host records
 restored prepared generation that is not newer is ignored. A commit is durable before any response shows it, so an
 observation can be ahead of the service only after a loss of metadata.
 
+A batch that was encrypted under the restored generation needs no plan, so its submission has the check too. It costs a call
+only for a batch that is older than the host's newest generation.
+
+Reservations of published outputs that are newer than the backup are lost. A ledger in each home would miss the other hosts'
+jobs. So the restore exhausts every secret that the backup names, also those without a reservation in it. It cannot name a
+target that was added later.
+
 ## At rest
 
 | Option | Outcome |

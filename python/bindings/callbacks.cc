@@ -43,17 +43,19 @@ client::ProgressCallback Callbacks::MakeProgressCallback() {
   };
 }
 
-client::SealCallbacks Callbacks::MakeSealCallbacks() {
-  const auto encrypt = [this](const client::Slots& slots, size_t limb_count, double scale) {
+client::SealCallbacks Callbacks::MakeSealCallbacks(uint64_t generation) {
+  const auto encrypt = [this, generation](const client::Slots& slots, size_t limb_count,
+                                          double scale) {
     return CallPython([&]() -> absl::StatusOr<std::string> {
-      const nb::bytes saved(seal_secret_.attr("encrypt")(MoveToArray(slots), limb_count, scale));
+      const nb::bytes saved(
+          seal_secret_.attr("encrypt")(generation, MoveToArray(slots), limb_count, scale));
       return std::string(saved.c_str(), saved.size());
     });
   };
-  const auto decrypt = [this](std::string_view ciphertext) {
+  const auto decrypt = [this, generation](std::string_view ciphertext) {
     return CallPython([&]() -> absl::StatusOr<client::Slots> {
       const nb::object decoded =
-          seal_secret_.attr("decrypt")(nb::bytes(ciphertext.data(), ciphertext.size()));
+          seal_secret_.attr("decrypt")(generation, nb::bytes(ciphertext.data(), ciphertext.size()));
       const auto slots = nb::cast<SlotArray>(
           nb::module_::import_("numpy").attr("ravel")(decoded).attr("astype")("complex128"));
       return client::Slots(slots.data(), slots.data() + slots.size());
@@ -66,7 +68,8 @@ client::StepOptions Callbacks::MakeStepOptions(const client::Client& client) {
   client::StepOptions options{.progress = MakeProgressCallback()};
   if (seal_secret_.is_none()) return options;
   options.open_cipher = [this, &client](const client::BoundPlan& plan) {
-    return client::OpenSealCipher(client, plan.context, plan.identity, MakeSealCallbacks());
+    return client::OpenSealCipher(client, plan.context, plan.identity,
+                                  MakeSealCallbacks(plan.identity.generation()));
   };
   return options;
 }
@@ -74,7 +77,8 @@ client::StepOptions Callbacks::MakeStepOptions(const client::Client& client) {
 std::shared_ptr<const client::SlotCipher> Callbacks::OpenCipher(const client::Client& client,
                                                                 const client::BoundPlan& plan) {
   if (seal_secret_.is_none()) return nullptr;
-  return Unwrap(client::OpenSealCipher(client, plan.context, plan.identity, MakeSealCallbacks()));
+  return Unwrap(client::OpenSealCipher(client, plan.context, plan.identity,
+                                       MakeSealCallbacks(plan.identity.generation())));
 }
 
 }  // namespace keylease::python

@@ -13,14 +13,14 @@ namespace keylease::python {
 // GIL. An exception from one, or from a signal handler, stops the operation.
 class Callbacks {
  public:
-  // `report_progress` takes a phase and two counts. `seal_secret` is a keylease.seal.SealSecret.
-  // Either may be None.
+  // `report_progress` takes a phase and two counts. `seal_secret` is a
+  // keylease.seal.LockedSealSecrets. Either may be None.
   Callbacks(nb::object report_progress, nb::object seal_secret)
       : report_progress_(std::move(report_progress)), seal_secret_(std::move(seal_secret)) {}
 
   // What these return refers to this object.
   client::ProgressCallback MakeProgressCallback();
-  client::SealCallbacks MakeSealCallbacks();
+  client::SealCallbacks MakeSealCallbacks(uint64_t generation);
   client::StepOptions MakeStepOptions(const client::Client& client);
   // Null without a SEAL secret.
   std::shared_ptr<const client::SlotCipher> OpenCipher(const client::Client& client,

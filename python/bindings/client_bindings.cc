@@ -1,7 +1,7 @@
-// The service client, with its jobs and keys.
+// The service client, with its jobs.
 #include "base/digest.h"
-#include "client/seal/seal_generation.h"
 #include "python/bindings/callbacks.h"
+#include "python/bindings/key_bindings.h"
 
 namespace keylease::python {
 namespace {
@@ -10,7 +10,6 @@ using client::Batch;
 using client::BoundPlan;
 using client::Client;
 using client::JobResult;
-using client::KeyReport;
 using std::chrono::milliseconds;
 
 std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
@@ -18,50 +17,6 @@ std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds overloaded_timeout, size_t thread_count) {
   return LeakInForkedChild(
       Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count})));
-}
-
-KeyReport GenerateKeys(Client& client, const std::optional<ParameterArgument>& argument,
-                       const std::optional<std::vector<int64_t>>& steps, client::KeyOptions options,
-                       Callbacks& callbacks) {
-  options.progress = callbacks.MakeProgressCallback();
-  const ckks::ParameterChoice parameters =
-      argument ? ResolveParameters(*argument)
-               : Unwrap(client.GetKeyService().GetDefaultParameters());
-  if (steps) options.slices = Unwrap(client::ListStepKeys(parameters, *steps));
-  return callbacks.Unwrap(client.GetKeyService().Generate(parameters, options));
-}
-
-KeyReport ExtendKeys(Client& client, Callbacks& callbacks) {
-  return callbacks.Unwrap(
-      client.GetKeyService().Extend({.progress = callbacks.MakeProgressCallback()}));
-}
-
-// SEAL takes step 0 for conjugation.
-std::vector<int64_t> ListSealSteps(Client& client, const ckks::Parameters& parameters,
-                                   bool extend) {
-  std::vector<int64_t> steps;
-  for (const v1::KeySlice& slice :
-       Unwrap(client::ListRequiredSealKeys(client, parameters, extend))) {
-    if (slice.role() == v1::KEY_ROLE_CONJUGATION) steps.push_back(0);
-    if (slice.role() != v1::KEY_ROLE_ROTATION) continue;
-    steps.push_back(Unwrap(parameters.GetRotationSteps(slice.galois_element())));
-  }
-  // Several hybrid keys may be summed from one of SEAL's.
-  std::sort(steps.begin(), steps.end());
-  steps.erase(std::unique(steps.begin(), steps.end()), steps.end());
-  return steps;
-}
-
-KeyReport ImportSealKeys(Client& client, const ckks::Parameters& parameters,
-                         const std::vector<nb::bytes>& saved_keys, bool extend,
-                         client::KeyOptions options, Callbacks& callbacks) {
-  options.progress = callbacks.MakeProgressCallback();
-  std::vector<std::string_view> views;
-  views.reserve(saved_keys.size());
-  for (const nb::bytes& bytes : saved_keys) views.emplace_back(bytes.c_str(), bytes.size());
-  const ScopedGilRelease release;
-  return callbacks.Unwrap(client::ImportSealGeneration(
-      client, parameters, views, callbacks.MakeSealCallbacks(), {extend, std::move(options)}));
 }
 
 v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {
@@ -119,24 +74,6 @@ void BindRecords(nb::module_& module) {
       .def_prop_ro("error_code", [](const JobRecord& self) { return self.error().code(); })
       .def_prop_ro("error_message", [](const JobRecord& self) { return self.error().message(); });
   nb::class_<JobResult>(module, "EncryptedResult").def_ro("status", &JobResult::job);
-  nb::class_<client::KeyOptions>(module, "KeyOptions")
-      .def(
-          "__init__",
-          [](client::KeyOptions* self, bool immediate, bool allow_insecure_parameters,
-             bool leave_seal) {
-            new (self) client::KeyOptions{.immediate = immediate,
-                                          .allow_insecure_parameters = allow_insecure_parameters,
-                                          .leave_seal = leave_seal};
-          },
-          nb::arg("immediate"), nb::arg("allow_insecure_parameters"),
-          nb::arg("leave_seal") = false);
-  nb::class_<KeyReport>(module, "KeyReport", "The outcome of a key upload.")
-      .def_prop_ro("generation",
-                   [](const KeyReport& self) { return self.manifest.identity().generation(); })
-      .def_prop_ro("key_count", [](const KeyReport& self) { return self.manifest.keys_size(); })
-      .def_ro("uploaded_key_count", &KeyReport::uploaded_key_count)
-      .def_ro("uploaded_byte_count", &KeyReport::uploaded_byte_count)
-      .def_ro("skipped_circuit_errors", &KeyReport::skipped_circuit_errors);
 }
 
 }  // namespace
@@ -146,8 +83,9 @@ void BindClient(nb::module_& module) {
       .def(nb::init<nb::object, nb::object>(), nb::arg().none(), nb::arg().none());
   BindRecords(module);
   using Text = const std::string&;
-  nb::class_<Client>(module, "Client")
-      .def_static("open", OpenClient, ReleaseGil())
+  nb::class_<Client> client_class(module, "Client");
+  BindKeys(module, client_class);
+  client_class.def_static("open", OpenClient, ReleaseGil())
       .def("close", &Client::Close, ReleaseGil())
       .def(
           "register_circuit",
@@ -164,15 +102,6 @@ void BindClient(nb::module_& module) {
             return Unwrap(self.GetPlan(client::CircuitVersion{circuit.name, circuit.digest, json}));
           },
           ReleaseGil())
-      .def("generate_keys", GenerateKeys, nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg(),
-           ReleaseGil())
-      .def("extend_keys", ExtendKeys, ReleaseGil())
-      .def(
-          "add_target",
-          [](Client& self, Text name) { Unwrap(self.GetKeyService().AddTarget(name)); },
-          ReleaseGil())
-      .def("list_seal_steps", ListSealSteps, ReleaseGil())
-      .def("import_seal_keys", ImportSealKeys)
       .def("save_labels", SaveLabels, ReleaseGil())
       .def("find_labels", FindLabels, ReleaseGil())
       .def("check_labels", CheckLabels, ReleaseGil())

@@ -1,6 +1,14 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
-from keylease._core import JobStatus, KeyReport, Parameters, Plan, __version__
+from keylease._core import (
+    Certificate,
+    JobStatus,
+    KeyReport,
+    KeyStatus,
+    Parameters,
+    Plan,
+    __version__,
+)
 from keylease.async_client import AsyncClient, AsyncJob, AsyncScorer
 from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit
@@ -33,6 +41,7 @@ from keylease.errors import (
 )
 from keylease.estimators import convert_sklearn
 from keylease.functions import exp, log, relu, sigmoid, softmax, sqrt, tanh
+from keylease.home import Home
 from keylease.inputs import Input
 from keylease.job import Job
 from keylease.onnx_models import convert_onnx
@@ -47,6 +56,7 @@ __all__ = [
     "AsyncJob",
     "AsyncScorer",
     "CancelledError",
+    "Certificate",
     "Circuit",
     "Client",
     "DeadlineExceededError",
@@ -54,6 +64,7 @@ __all__ = [
     "EncryptedBatch",
     "ExceedsBudgetError",
     "GenerationConflictError",
+    "Home",
     "Input",
     "InputOutOfRangeError",
     "InsecureParametersError",
@@ -64,6 +75,7 @@ __all__ = [
     "JobStatus",
     "KeyMismatchError",
     "KeyReport",
+    "KeyStatus",
     "KeyleaseError",
     "LimitExceededError",
     "LocalCluster",

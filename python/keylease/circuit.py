@@ -70,6 +70,10 @@ class Circuit:
         """Write the JSON file that `keylease circuit register` takes."""
         Path(path).write_text(self.json_text, encoding="utf-8")
 
+    def allow_public_key(self) -> Self:
+        """Return a version that a ward can encrypt for, without the secret key."""
+        return type(self)(json.dumps(json.loads(self.json_text) | {"encryption": "public_key"}))
+
     def compile(self, parameters: str | Parameters = "auto", *, record_count: int = 0) -> Plan:
         """Compile offline, to learn the error bound and the size of the keys.
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Self, TypeAlias
 
 from keylease import _core
-from keylease._core import JobStatus, KeyReport, Parameters, Plan
+from keylease._core import JobStatus, KeyReport, KeyStatus, Parameters, Plan
 from keylease._deadline import Deadline, limit_time
 from keylease._pipeline import BatchKeys, Pipeline
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
@@ -21,7 +21,7 @@ from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError
 from keylease.job import Job
 from keylease.result import Result
 from keylease.scorer import Scorer
-from keylease.seal import LockedSealSecret, SealSecret
+from keylease.seal import LockedSealSecrets, SealSecrets
 
 # Takes the phase, such as "encrypting", the completed count and the total count.
 ProgressCallback: TypeAlias = Callable[[str, int, int], object]
@@ -42,7 +42,7 @@ class Client:
         self,
         home: str | os.PathLike[str] | None = None,
         *,
-        seal_secret: SealSecret | None = None,
+        seal_secret: SealSecrets | None = None,
         progress: ProgressCallback | None = None,
         unavailable_timeout: float = 30,
         overloaded_timeout: float = 300,
@@ -52,8 +52,8 @@ class Client:
 
         Args:
             home: The directory from `keylease tenant create`. The default is `$KEYLEASE_HOME`.
-            seal_secret: Encrypts and decrypts instead of the keyring. The attribute of this name
-                can be assigned later.
+            seal_secret: Encrypts and decrypts instead of the keyring: one secret, or a mapping of
+                generations to theirs. The attribute of this name can be assigned later.
             progress: Called during long operations. An exception from it stops the operation.
             unavailable_timeout: Seconds for which a request is repeated while no gateway serves it.
             overloaded_timeout: Seconds for which a request is repeated under backpressure.
@@ -109,6 +109,8 @@ class Client:
         *,
         steps: Iterable[int] | None = None,
         immediate: bool = False,
+        prepare: bool = False,
+        discard_prepared: bool = False,
         allow_insecure_parameters: bool = False,
         leave_seal: bool = False,
         timeout: float | None = None,
@@ -121,16 +123,48 @@ class Client:
             steps: Whole keys for these rotations, in slots, and for relinearization. By default,
                 the key slices that the registered circuits need.
             immediate: Fails the previous generation's jobs instead of letting them finish.
-            allow_insecure_parameters: Accepts custom parameters below 128-bit security.
+            prepare: Uploads the keys, but keeps the current generation until `activate_keys`.
+            discard_prepared: Discards a prepared generation instead of raising an error.
+            allow_insecure_parameters: Accepts custom parameters beyond the security limit.
             leave_seal: Creates the secret in the home although the current one is in SEAL.
         """
         with limit_time(timeout):
             return self._connection.generate_keys(
                 parameters,
                 None if steps is None else list(steps),
-                _core.KeyOptions(immediate, allow_insecure_parameters, leave_seal),
+                _core.KeyOptions(
+                    immediate=immediate,
+                    prepare=prepare,
+                    discard_prepared=discard_prepared,
+                    allow_insecure_parameters=allow_insecure_parameters,
+                    leave_seal=leave_seal,
+                ),
                 self._make_callbacks(),
             )
+
+    def activate_keys(self, *, timeout: float | None = None) -> KeyReport:
+        """Make the prepared generation current, and return once it is acknowledged."""
+        with limit_time(timeout):
+            return self._connection.activate_keys(self._make_callbacks())
+
+    def get_key_status(self, *, timeout: float | None = None) -> KeyStatus:
+        """Return the current and the prepared generation, and what this host can do with them."""
+        with limit_time(timeout):
+            return self._connection.get_key_status()
+
+    def create_ward(
+        self,
+        ward_home: str | os.PathLike[str],
+        *,
+        share_certificate: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Make a home that encrypts with the public key, and cannot decrypt.
+
+        It needs a certificate from the operator, unless `share_certificate` copies this host's.
+        """
+        with limit_time(timeout):
+            self._connection.create_ward(ward_home, share_certificate)
 
     def extend_keys(self, *, timeout: float | None = None) -> KeyReport:
         """Add the keys that newly registered circuits lack to the current generation."""
@@ -158,6 +192,8 @@ class Client:
         *,
         extend: bool = False,
         immediate: bool = False,
+        prepare: bool = False,
+        discard_prepared: bool = False,
         allow_insecure_parameters: bool = False,
         timeout: float | None = None,
     ) -> KeyReport:
@@ -168,7 +204,9 @@ class Client:
             saved_keys: Saved `RelinKeys` and any number of saved `GaloisKeys`.
             extend: Adds to the current generation, which must have the same secret key.
             immediate: Fails the previous generation's jobs instead of letting them finish.
-            allow_insecure_parameters: Accepts custom parameters below 128-bit security.
+            prepare: Uploads the keys, but keeps the current generation until `activate_keys`.
+            discard_prepared: Discards a prepared generation instead of raising an error.
+            allow_insecure_parameters: Accepts custom parameters beyond the security limit.
         """
         with limit_time(timeout):
             if self.seal_secret is None:
@@ -177,7 +215,12 @@ class Client:
                 resolve_parameters(parameters),
                 list(saved_keys),
                 extend,
-                _core.KeyOptions(immediate, allow_insecure_parameters),
+                _core.KeyOptions(
+                    immediate=immediate,
+                    prepare=prepare,
+                    discard_prepared=discard_prepared,
+                    allow_insecure_parameters=allow_insecure_parameters,
+                ),
                 self._make_callbacks(),
             )
 
@@ -336,7 +379,7 @@ class Client:
         secret = self.seal_secret
         return _core.Callbacks(
             progress or self.progress,
-            None if secret is None else LockedSealSecret(secret, self._seal_lock),
+            None if secret is None else LockedSealSecrets(secret, self._seal_lock),
         )
 
     def _create_submission(

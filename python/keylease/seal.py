@@ -1,11 +1,14 @@
 """The interface to a secret key that stays in Microsoft SEAL."""
 
 import threading
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+from keylease.errors import MissingKeyError
 
 
 class SealSecret(Protocol):
@@ -26,17 +29,30 @@ class SealSecret(Protocol):
         ...
 
 
-@dataclass(frozen=True)
-class LockedSealSecret:
-    """Serializes the calls that concurrent operations make to one `SealSecret`."""
+# One secret for whichever generation is used, or the secrets by generation.
+SealSecrets: TypeAlias = SealSecret | Mapping[int, SealSecret]
 
-    secret: SealSecret
+
+@dataclass(frozen=True)
+class LockedSealSecrets:
+    """Selects a generation's secret, and serializes the calls of concurrent operations."""
+
+    secrets: SealSecrets
     lock: threading.Lock
 
-    def encrypt(self, slots: NDArray[np.complex128], limb_count: int, scale: float, /) -> bytes:
+    def encrypt(
+        self, generation: int, slots: NDArray[np.complex128], limb_count: int, scale: float, /
+    ) -> bytes:
         with self.lock:
-            return self.secret.encrypt(slots, limb_count, scale)
+            return self._get_secret(generation).encrypt(slots, limb_count, scale)
 
-    def decrypt(self, ciphertext: bytes, /) -> ArrayLike:
+    def decrypt(self, generation: int, ciphertext: bytes, /) -> ArrayLike:
         with self.lock:
-            return np.array(self.secret.decrypt(ciphertext))
+            return np.array(self._get_secret(generation).decrypt(ciphertext))
+
+    def _get_secret(self, generation: int) -> SealSecret:
+        if not isinstance(self.secrets, Mapping):
+            return self.secrets
+        if generation not in self.secrets:
+            raise MissingKeyError(f"seal_secret has no entry for generation {generation}")
+        return self.secrets[generation]

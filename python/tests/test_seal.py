@@ -102,6 +102,31 @@ def test_job_runs_without_a_secret_outside_seal(client, tmp_path, parameters, is
     assert not (client.home / "secrets").exists()
 
 
+def test_each_generation_uses_its_own_secret_and_an_import_resumes(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+    old_job = client.submit(POWER, SPECTRA[:2])
+    secret = TensealSecret(SMALL, tmp_path)
+    saved_keys = secret.create_keys(client.list_seal_steps(SMALL))
+    client.seal_secret = {1: client.seal_secret, 2: secret}
+
+    def interrupt_upload(_phase, completed_count, _total_count):
+        if completed_count > 0:
+            raise InterruptedError
+
+    client.progress = interrupt_upload
+    with pytest.raises(InterruptedError):
+        client.import_seal_keys(SMALL, saved_keys, prepare=True)
+    client.progress = None
+    report = client.import_seal_keys(SMALL, saved_keys, prepare=True)
+    assert report.uploaded_key_count < report.key_count
+    assert client.activate_keys().generation == 2
+    assert_runs_within_bound(client)
+    assert len(old_job.get_result()["output"]) == 2
+    del client.seal_secret[1]
+    with pytest.raises(keylease.MissingKeyError, match="generation 1"):
+        client.get_job(old_job.job_id).get_result()
+
+
 def test_scorer_uses_the_secret_in_seal(client, tmp_path):
     client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
     with ThreadPoolExecutor(8) as pool:

@@ -113,7 +113,7 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
       label_store_(home_directory),
       gateways_(std::move(gateways)),
       keys_(*gateways_, keyring_, thread_count),
-      jobs_(*gateways_, &label_store_),
+      jobs_(*gateways_, &label_store_, &keyring_.GetHistory()),
       labels_(home_directory, keyring_, label_store_, jobs_, [this](const v1::JobHeader& header) {
         const absl::StatusOr<BoundPlan> plan = GetJobPlan(header);
         return plan.ok() && plan->plan->allows_public_key();

@@ -145,7 +145,12 @@ void JobService::StartJob(const Batch& batch, const ProgressCallback& progress,
   }
   auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
   if (absl::Status status = AddOnlyPart(batch, request); !status.ok()) return poll(status);
-  gateways_.CallAsync(&Calls::SubmitJob, std::move(request), poll);
+  CheckGeneration(batch.GetHeader(), [this, request = std::move(request), poll,
+                                      context = GetCallContext()](absl::Status status) mutable {
+    const ScopedCallContext scope(context);
+    if (!status.ok()) return poll(status);
+    gateways_.CallAsync(&Calls::SubmitJob, std::move(request), poll);
+  });
 }
 
 void JobService::WaitAsync(const std::string& job_id, JobCallback on_finished) const {
@@ -316,9 +321,27 @@ absl::StatusOr<v1::JobResponse> JobService::FetchJob(v1::GetJobRequest request) 
   return response;
 }
 
+void JobService::CheckGeneration(const v1::JobHeader& header,
+                                 std::function<void(absl::Status)> on_checked) const {
+  const uint64_t newest = history_ != nullptr ? history_->GetNewestAcknowledged() : 0;
+  if (header.identity().generation() >= newest) return on_checked(absl::OkStatus());
+  // An up-to-date service refuses an old batch itself, or returns its job if it was accepted in
+  // time.
+  gateways_.CallAsync(
+      &Calls::GetTenant, v1::GetTenantRequest(),
+      [newest, on_checked = std::move(on_checked)](absl::StatusOr<v1::GetTenantResponse> tenant) {
+        on_checked(tenant.ok() ? CheckGenerationIsNewest(tenant->manifest().identity(), newest)
+                               : tenant.status());
+      });
+}
+
 absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
                                                       v1::SubmitJobRequest request,
                                                       const ProgressCallback& progress) const {
+  const auto check = std::make_shared<std::promise<absl::Status>>();
+  CheckGeneration(batch.GetHeader(),
+                  [check](absl::Status status) { check->set_value(std::move(status)); });
+  KL_RETURN_IF_ERROR(check->get_future().get());
   if (batch.GetPartCount() == 1) {
     KL_RETURN_IF_ERROR(AddOnlyPart(batch, request));
     return NameJobInError(batch.GetHeader().job_id(),

@@ -13,6 +13,7 @@
 
 #include "client/batch.h"
 #include "client/gateway_pool.h"
+#include "client/generation_history.h"
 #include "client/label_store.h"
 #include "client/progress.h"
 
@@ -55,8 +56,10 @@ std::string GetJobStateName(v1::JobState state);
 class JobService {
  public:
   // Removes from `labels`, which may be null, the labels of the jobs that it finds deleted.
-  explicit JobService(GatewayPool& gateways, const LabelStore* labels = nullptr)
-      : gateways_(gateways), labels_(labels) {}
+  // With `history`, it submits nothing to a service that has returned to an older generation.
+  explicit JobService(GatewayPool& gateways, const LabelStore* labels = nullptr,
+                      const GenerationHistory* history = nullptr)
+      : gateways_(gateways), labels_(labels), history_(history) {}
 
   // Returns once the job is accepted, or the existing job if its identifier is known. Holds a few
   // parts in memory at a time, and skips those that an interrupted upload has stored.
@@ -101,6 +104,10 @@ class JobService {
  private:
   template <typename Request, typename Response>
   void CallInBackground(GatewayPool::Method<Request, Response> method, Request request);
+  // Passes STALE_GENERATION if the service would accept the batch although this host knows a newer
+  // generation, as after a restore. For a batch of the newest one it makes no call.
+  void CheckGeneration(const v1::JobHeader& header,
+                       std::function<void(absl::Status)> on_checked) const;
   absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;
@@ -115,6 +122,7 @@ class JobService {
 
   GatewayPool& gateways_;
   const LabelStore* const labels_;
+  const GenerationHistory* const history_;
   std::mutex mutex_;
   // The calls of CallInBackground in progress. Guarded by mutex_.
   size_t background_call_count_ = 0;

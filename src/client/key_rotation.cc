@@ -73,14 +73,6 @@ absl::Status KeyService::CheckHasSecret(const v1::GenerationIdentity& identity) 
   return keyring_.LoadGeneration(identity).status();
 }
 
-absl::Status KeyService::CheckServiceIsNewest(const v1::GenerationIdentity& identity) const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
-  if (identity.generation() >= newest_acknowledged) return absl::OkStatus();
-  // The service itself refuses an old batch, or returns its job if it was accepted in time.
-  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
-  return CheckGenerationIsNewest(tenant.manifest().identity(), newest_acknowledged);
-}
-
 absl::StatusOr<KeyStatus> KeyService::GetStatus() const {
   const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());

@@ -104,9 +104,6 @@ class KeyService {
   // the signing key and the public keys if they are missing. A new home gets this one's gateway
   // addresses, and with `share_certificate` also its certificate.
   absl::Status CreateWard(const std::filesystem::path& ward_home, bool share_certificate) const;
-  // Fails with STALE_GENERATION if the service would accept a batch of `identity` although this
-  // host knows a newer generation, as after a restore. Makes a call only for such an older batch.
-  absl::Status CheckServiceIsNewest(const v1::GenerationIdentity& identity) const;
 
   // Fails with MISSING_KEY before the first generation is prepared or current.
   absl::StatusOr<KeyStatus> GetStatus() const;

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
 #include "absl/hash/hash.h"
+#include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/backup.h"
@@ -163,6 +165,42 @@ absl::Status RefillStores(const ClusterClient& cluster, const BackupDirectory& d
   });
 }
 
+// The secrets of the tenant's generations and targets.
+absl::StatusOr<std::set<std::string>> ListSecretKeyIds(const StoreConnection& connection,
+                                                       const v1::TenantRecord& tenant) {
+  std::set<std::string> ids = {tenant.current().identity().secret_key_id(),
+                               tenant.prepared().identity().secret_key_id()};
+  for (const v1::KeyUpload& upload : tenant.uploads())
+    ids.insert(upload.identity().secret_key_id());
+  for (const v1::SecretUsage& usage : tenant.secret_usage()) ids.insert(usage.secret_key_id());
+  if (tenant.has_current()) {
+    KL_ASSIGN_OR_RETURN(const Buffer bytes,
+                        RunOnLoop(connection.GetRuntime(),
+                                  connection.GetStores().Get(tenant.current().manifest())));
+    KL_ASSIGN_OR_RETURN(const auto manifest, ParseVersioned<v1::Manifest, kManifestVersion>(
+                                                 "manifest", bytes.GetView()));
+    for (const v1::ManifestEntry& key : manifest.keys()) ids.insert(key.target_secret_key_id());
+  }
+  ids.erase("");
+  return ids;
+}
+
+// Any of the backup's secrets may have published all its outputs after the backup.
+absl::Status ExhaustPublishedOutputs(const ClusterClient& cluster) {
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
+                                            cluster.GetConfiguredStoreGroups()));
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    KL_ASSIGN_OR_RETURN(const std::set<std::string> ids, ListSecretKeyIds(*connection, tenant));
+    v1::UpdateTenantRequest request;
+    request.set_name(tenant.name());
+    request.mutable_exhausted_secret_key_ids()->Add(ids.begin(), ids.end());
+    KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  }
+  return absl::OkStatus();
+}
+
 // Expects the metadata nodes, the coordinators and the stores to run.
 absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupDirectory& directory,
                                  const v1::BackupIndex& index, std::chrono::seconds timeout) {
@@ -173,7 +211,8 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupDirec
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(
       cluster.WaitUntilServing(cluster.GetDirectory().GetNodes(Role::kCoordinator), timeout));
-  return ReapplyTenantRemovals(cluster);
+  KL_RETURN_IF_ERROR(ReapplyTenantRemovals(cluster));
+  return ExhaustPublishedOutputs(cluster);
 }
 
 std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directory) {

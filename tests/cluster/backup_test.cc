@@ -68,6 +68,44 @@ class BackupTest : public testing::Test {
   const fs::path backup_ = cluster_.GetScratchDirectory() / "backup";
 };
 
+TEST_F(BackupTest, ARestoreRevivesNoRetiredGenerationAndNoPublishedOutputs) {
+  const auto make_circuit = [](const std::string& node) {
+    return R"({"name": "open", "max_error": 0.1, "publish": true, "max_published_outputs": 4,
+      "inputs": [{"name": "x", "length": 1, "min": -1, "max": 1}], "outputs": ["y"],
+      "nodes": [{"name": "y", "inputs": ["x"], )" +
+           node + "}]}";
+  };
+  TestTenant publisher(cluster_, "south", make_circuit(R"("op": "sum")"), "auto");
+  TestTenant sharer(cluster_, "east", make_circuit(R"("op": "sum")"), "auto");
+  ThrowIfError(sharer.GetClient().GetKeyService().AddTarget("partner"));
+  sharer.GetClient()
+      .RegisterCircuit(make_circuit(R"("op": "switch_key", "target": "partner")"))
+      .value();
+  ThrowIfError(sharer.GenerateKeys());
+  const TestBatch retired_batch = tenant_.EncryptRecords(2);
+  ThrowIfError(BackUp());
+  RunJob(publisher, 4);
+  RunJob(sharer, 4);
+  ThrowIfError(tenant_.GenerateKeys());
+  LoseAllDisks();
+  ASSERT_EQ(Restore(), absl::OkStatus());
+
+  EXPECT_THAT(tenant_.SubmitAndVerify(retired_batch), HasCode(ErrorCode::kStaleGeneration));
+  std::promise<absl::Status> outcome;
+  tenant_.GetJobs().SubmitAndWaitAsync(
+      retired_batch.ciphertexts, [&](const auto& result) { outcome.set_value(result.status()); });
+  EXPECT_THAT(outcome.get_future().get(), HasCode(ErrorCode::kStaleGeneration));
+  ThrowIfError(tenant_.GenerateKeys());
+  EXPECT_EQ(RunJob(tenant_).ciphertexts.GetHeader().identity().generation(), 3);
+
+  const auto is_refused = HasCode(ErrorCode::kLimitExceeded);
+  EXPECT_THAT(publisher.SubmitAndVerify(publisher.EncryptRecords(1)), is_refused);
+  ThrowIfError(publisher.GenerateKeys());
+  RunJob(publisher, 4);
+  ThrowIfError(sharer.GenerateKeys());
+  EXPECT_THAT(sharer.SubmitAndVerify(sharer.EncryptRecords(1)), is_refused);
+}
+
 TEST_F(BackupTest, UnderLoadKeepsEveryAcknowledgedResultAndDeletion) {
   TestTenant busy_tenant(cluster_, "south");
   std::vector<TestBatch> concurrent_batches;

@@ -51,6 +51,18 @@ std::string FindTargetId(const v1::Plan& plan, const v1::Manifest& manifest,
   return target;
 }
 
+v1::SecretUsage MakeExhaustionEntry(const std::string& secret_key_id) {
+  v1::SecretUsage usage;
+  usage.set_secret_key_id(secret_key_id);
+  return usage;
+}
+
+std::string DescribeReplacement(const v1::SecretUsage& charge) {
+  return charge.switch_target().empty()
+             ? "replace the secret with `keylease keys generate`"
+             : "replace the secret of target " + QuoteText(charge.switch_target());
+}
+
 }  // namespace
 
 NoiseCharges GetNoiseCharges(const v1::Plan& plan, const v1::Manifest& manifest,
@@ -78,6 +90,14 @@ bool HasPublishedOutputs(const NoiseCharges& charges) {
 
 absl::Status CheckPublishedOutputs(const v1::TenantRecord& tenant, const NoiseCharges& charges) {
   for (const v1::SecretUsage& charge : charges) {
+    if (charge.published_fraction() == 0) continue;
+    if (FindUsage(tenant.secret_usage(), MakeExhaustionEntry(charge.secret_key_id())) !=
+        tenant.secret_usage().end()) {
+      return MakeError(ErrorCode::kLimitExceeded,
+                       "the cluster was restored, so it does not know how many outputs were "
+                       "published under this secret; " +
+                           DescribeReplacement(charge));
+    }
     const auto usage = FindUsage(tenant.secret_usage(), charge);
     const double used = usage == tenant.secret_usage().end() ? 0 : usage->published_fraction();
     if (used + charge.published_fraction() <= 1 + kRoundingTolerance) continue;
@@ -85,10 +105,7 @@ absl::Status CheckPublishedOutputs(const v1::TenantRecord& tenant, const NoiseCh
         ErrorCode::kLimitExceeded,
         fmt::format("the job needs {:.4g}% of its circuit's max_published_outputs, and earlier "
                     "jobs have used {:.4g}% under this secret; submit fewer records, or {}",
-                    100 * charge.published_fraction(), 100 * used,
-                    charge.switch_target().empty()
-                        ? "replace the secret with `keylease keys generate`"
-                        : "replace the secret of target " + QuoteText(charge.switch_target())));
+                    100 * charge.published_fraction(), 100 * used, DescribeReplacement(charge)));
   }
   return absl::OkStatus();
 }
@@ -98,6 +115,10 @@ void ReservePublishedOutputs(const NoiseCharges& charges, v1::TenantRecord& tena
     v1::SecretUsage& usage = GetOrCreateUsage(tenant, charge);
     usage.set_published_fraction(usage.published_fraction() + charge.published_fraction());
   }
+}
+
+void ExhaustPublishedOutputs(const std::string& secret_key_id, v1::TenantRecord& tenant) {
+  GetOrCreateUsage(tenant, MakeExhaustionEntry(secret_key_id)).set_published_fraction(1);
 }
 
 void SpendNoiseBudget(const NoiseCharges& charges, v1::TenantRecord& tenant) {

@@ -23,6 +23,8 @@ bool HasPublishedOutputs(const NoiseCharges& charges);
 absl::Status CheckPublishedOutputs(const v1::TenantRecord& tenant, const NoiseCharges& charges);
 // At acceptance. A job that fails keeps its reservation.
 void ReservePublishedOutputs(const NoiseCharges& charges, v1::TenantRecord& tenant);
+// Refuses all further published outputs under a secret, in every ring.
+void ExhaustPublishedOutputs(const std::string& secret_key_id, v1::TenantRecord& tenant);
 // At a successful outcome.
 void SpendNoiseBudget(const NoiseCharges& charges, v1::TenantRecord& tenant);
 

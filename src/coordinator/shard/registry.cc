@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/tenant_id.h"
+#include "coordinator/shard/noise_usage.h"
 #include "net/identity.h"
 
 namespace keylease::coordinator {
@@ -174,7 +175,12 @@ absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantR
     events.push_back(MakeEvent(v1::AUDIT_ACTION_ISSUE_CERTIFICATE, kOperatorCertificate,
                                issued.serial(), "role " + issued.role()));
   }
-  if (!events.empty()) CommitTenant(*tenant, std::move(events));
+  for (const std::string& id : request.exhausted_secret_key_ids()) {
+    ExhaustPublishedOutputs(id, *tenant);
+  }
+  if (!events.empty() || !request.exhausted_secret_key_ids().empty()) {
+    CommitTenant(*tenant, std::move(events));
+  }
   return tenant;
 }
 

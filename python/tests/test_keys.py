@@ -1,0 +1,72 @@
+"""Rotation in two steps, wards, and the files of a home."""
+
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+import keylease
+from keylease import Circuit, Home, Input
+
+PRODUCT = Circuit.from_outputs(
+    "product", Input("x", 1, minimum=0, maximum=4) * Input("y", 1, minimum=0, maximum=4)
+).allow_public_key()
+FRAME = pd.DataFrame([[1.0], [3.0]], ["ann", "bob"])
+
+
+@pytest.fixture
+def holder(client):
+    client.register_circuit(PRODUCT)
+    client.generate_keys("model-256")
+    return client
+
+
+def test_a_prepared_secret_is_distributed_before_its_activation(holder, tmp_path):
+    second = keylease.Client(shutil.copytree(holder.home, tmp_path / "second"))
+    assert holder.generate_keys(prepare=True).generation == 2
+    status = second.get_key_status()
+    assert (status.generation, status.can_decrypt) == (1, True)
+    assert (status.prepared_generation, status.has_prepared_secret) == (2, False)
+
+    secret_count = Home(holder.home).back_up_secrets(tmp_path / "backup")
+    assert Home(second.home).restore_secrets(tmp_path / "backup") == secret_count
+    assert Home(second.home).verify_secrets(tmp_path / "backup") == secret_count
+    assert holder.activate_keys().generation == 2
+    result = second.run("product", {"x": FRAME, "y": FRAME})
+    assert result["output"].ravel() == pytest.approx([1, 9], abs=result.error_bound)
+
+
+def test_a_ward_and_the_key_holder_contribute_to_one_labelled_job(holder, tmp_path):
+    holder.create_ward(tmp_path / "ward", share_certificate=True)
+    ward = keylease.Client(tmp_path / "ward")
+    status = ward.get_key_status()
+    assert (status.can_encrypt, status.can_decrypt) == (True, False)
+    parts = [ward.encrypt("product", {"x": FRAME}), holder.encrypt("product", {"y": FRAME})]
+    job = ward.submit_batch(keylease.EncryptedBatch.merge(parts))
+    with pytest.raises(keylease.MissingKeyError):
+        job.get_result()
+    frame = holder.get_job(job.job_id).get_result(index=FRAME.index).to_frame()
+    assert frame["output"].to_dict() == pytest.approx({"ann": 1, "bob": 9}, abs=0.001)
+
+
+def test_protected_secrets_need_the_passphrase(holder, monkeypatch):
+    Home(holder.home).protect_secrets("correct")
+    assert "passphrase" in holder.get_key_status().problem
+    monkeypatch.setenv("KEYLEASE_PASSPHRASE_COMMAND", "echo correct")
+    assert holder.get_key_status().can_decrypt
+
+
+def test_a_certificate_is_renewed_from_a_signing_request(cluster, tmp_path):
+    client = cluster.create_tenant("requester")
+    home = Home(client.home)
+    (tmp_path / "request").write_text(home.request_certificate())
+    command = [Path(sys.executable).with_name("keylease"), "tenant", "issue-certificate"]
+    options = ["--cluster", cluster.directory, "--request", "request", "--home", "reply"]
+    subprocess.run([*command, "requester", *options, "--days", "2"], cwd=tmp_path, check=True)
+    assert home.install_certificate(tmp_path / "reply").serial == home.read_certificate().serial
+    assert home.read_certificate().expiry_unix_seconds < time.time() + 3 * 86400
+    assert keylease.Client(client.home).list_jobs() == []

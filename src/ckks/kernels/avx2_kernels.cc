@@ -152,8 +152,12 @@ class FmaArithmetic {
     }
     return _mm256_castsi256_pd(LoadIntegers(source));
   }
+  // A forward pass leaves the residues of a wide prime below 4q, which MultiplyTwiddle accepts.
+  static __m256d LoadMultiplicand(const uint64_t* source) {
+    return _mm256_castsi256_pd(LoadIntegers(source));
+  }
   __m256d LoadIntermediate(const uint64_t* source) const {
-    return CenterIfWide(_mm256_castsi256_pd(LoadIntegers(source)));
+    return CenterIfWide(LoadMultiplicand(source));
   }
   static void StoreIntermediate(__m256d residues, uint64_t* target) {
     StoreIntegers(_mm256_castpd_si256(residues), target);
@@ -182,9 +186,12 @@ class FmaArithmetic {
   }
   void RunInverseButterfly(__m256d& x, __m256d& y, const Twiddle& twiddle) const {
     const __m256d difference = x - y;
-    x = Center(x + y);
+    x += y;
     y = MultiplyTwiddle(difference, twiddle);
   }
+  // Applied after the second stage of every group of up to four. A product is below 0.63q, so the
+  // operands of a wide prime then stay below 4q, and their quotients below 2^51.
+  __m256d ReduceInverseSum(__m256d sum) const { return Center(sum); }
   static void FinishInversePass(__m256d* /*vectors*/) {}
   static __m256d FinishInverseProduct(__m256d product) { return product; }
   static void Interleave(__m256d& x, __m256d& y) {

@@ -30,7 +30,7 @@ The search takes the fewest bytes over both bit counts. An error of c1 is multip
 - Wrong at first: that multiplier took the scale of a result below 1 above the prime, where SEAL refuses to decode. It
   is now limited outside the catalog. This was found by reading, and the test checks the scale, not SEAL.
 - A client of 0.3.0 cannot parse the format, and states no batch size. Such a request keeps whole results.
-- Results on several primes stay whole, and inputs in slots are not rounded: that saves 1 to 2% on several primes.
+- Results on several primes are not rounded, and inputs in slots are not rounded: that saves 1 to 2% on several primes.
 - In slots, a flipped bit of coefficient 0 of a serialized c0 shifts every slot by one real number. Only a known answer
   or the range shows it. Every other coefficient also changes the imaginary parts.
 
@@ -104,6 +104,41 @@ The last pair gains 6.3 and 6.8 times, short of ten. The workers gain 13 to 14 t
 over half of the time, at 14 to 15 ms per MB.
 
 Not built: folding the weights into the inputs' scales. It would save a prime, but leave the server only additions.
+
+## Folded inputs
+
+Real slots make coefficient N - i the negative of coefficient i, so half of an input's bytes carry nothing. The client
+subtracts coefficient N - i of c0 from coefficient i and sends the first half. The worker adds the ciphertext to its
+conjugate, which gives the same sum as with all of c0. The folded c0 is a public function of the ciphertext.
+
+| Option for the deep network | Input | Cost |
+|---|---|---|
+| Whole | 2,253 kB | |
+| **Folded** | 1,127 kB | One conjugation on 11 limbs: 96.6 to 102.4 ms estimated, and 14 MB of keys |
+| Pairs | The same as folded | Needs a narrowing matrix, which this circuit lacks |
+| Repeated, for a small batch | Down to 35 kB | 500 MB of keys per batch class |
+
+The mean job's input falls by about 110 kB, for about 0.6 ms of arithmetic (calculated). The division after the conjugation
+has more noise than an encryption, so the compiler keeps the unfolded plan where that would cost a limb.
+
+## The workers' workspace
+
+A task of the risk score in columns needs over 120 MB, and one in interleaved slots 46 to 52. So a worker with an explicit
+workspace of 64 MiB ran small batches and refused large ones.
+
+| Option | Outcome |
+|---|---|
+| Cap every plan at the minimum workspace | Impossible: one record of the deep network needs about 110 MB. It would also forbid columns |
+| Shrink every part that can fit the minimum | Lowers `max_records` up to four times on clusters that have no limit |
+| **The gateway compiles for the largest explicit budget** | Only such clusters change. The default budget never refused these jobs |
+
+A budget that is given only on a worker's command line is unknown to the gateways, unless `max_workspace_bytes` states it.
+
+## Unused columns
+
+Trees are padded to equal shapes, and repeat their comparisons. The split now skips elements that no output reads, takes a
+selection for the selected node, and shares equal nodes; its limit rose from 4,096 to 8,192 nodes. 20 trees of depth 5
+then fit columns: 5.2 instead of 142 estimated core-seconds per 10,000 records. 100 boosted trees still take interleaved slots.
 
 ## Implementation details
 

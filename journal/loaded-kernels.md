@@ -47,6 +47,31 @@ no twist, the short sums gave 0.89 on both.
 - **Padding** had gained 3 to 6% with chain keys before the twist, when the outer pass mapped 16 streams to one L1 set.
   It also changes the workspace that stored plans state.
 
+## The transforms' rooflines
+
+Microseconds at N = 32768, cached, as medians of 301 alternating rounds on one thread at a load of about 90. The floor is a
+loop with as many multiplications and nothing else, timed in the same rounds: 3 per butterfly with IFMA, and 4 with AVX2.
+
+| | Floor | Forward, 45 bits | Forward, 50 | Inverse, 45 | Inverse, 50 |
+|---|---|---|---|---|---|
+| AVX-512 | 14.6 | 37 | 42 | 40 | 42 |
+| AVX2, before | 39 | 111 | 122 | 134 | 133 |
+| AVX2, with fewer reductions | 39 | 112 | **113** | **122** | **121** |
+
+The inverse had centered every sum, and now centers those of one stage in four. The forward transform had centered all
+residues that a pass loads, and now leaves the half that it only multiplies. Both were compared with the AVX-512 results on 3,000
+random and extreme inputs per prime. No whole job was timed; by the shares below they are worth about 4% of one.
+
+Both paths remain about three times above their floors. A 50-bit butterfly takes 9 instructions with IFMA, and an AVX2
+butterfly 8 or more, so a thread with a busy sibling is limited by dispatch before the multipliers. A quotient that is rounded up
+would center the product, but the reduction of the other operand then takes the instruction that this saves; that was not built.
+
+In a profile of workers that ran single jobs of several circuits, forward NTTs took 17% of the samples, inverse NTTs 10% and key
+products 14%, counting only symbols above 0.8%. The coding of compact ciphertexts was below that.
+
+With AddressSanitizer and UndefinedBehaviorSanitizer, `avx512_kernels.cc` took 56 s to compile. Removing `flatten` or
+`always_inline` did not help (59 and 73 s). Without the checks of pointer arithmetic, null, alignment and object size it takes 21 s.
+
 ## Not built
 
 AES-CTR inlined with VAES and fused with the range check had brought seeded chain keys from 1.02 to 0.94 of packed ones. It is a

@@ -110,6 +110,16 @@ TEST(FoldedInputTest, ARealInputSendsHalfOfItsCoefficients) {
 }
 
 // Of 9,000 selected elements, the output reads three, and two of them are equal.
+TEST(RepeatedResultTest, AResultOnSeveralPrimesSendsOneRepetition) {
+  const Circuit circuit = MakeChain(512, -30, 30, {MakePolynomial({0, 0, 1}), MakeNode("sum")});
+  const v1::Plan plan = CompileAndParse(circuit, {});
+  ASSERT_GT(plan.outputs(0).limb_count(), 1);
+  const ckks::Parameters ring = ckks::Parameters::FromProto(plan.parameters()).value();
+  const ckks::CiphertextShape whole = {plan::GetWireHeader(plan, plan.outputs(0), 1).shape.basis};
+  EXPECT_LT(RunRecords(circuit, plan, 1).result_bytes,
+            0.51 * ckks::GetSerializedCiphertextBytes(ring, whole));
+}
+
 TEST(ColumnTest, UnusedAndRepeatedElementsTakeNoNode) {
   Json selection = {{"op", "affine"}, {"row_count", 9000}};
   for (size_t row = 0; row < 9000; ++row) selection["entries"].push_back({row, row % 2, 1});

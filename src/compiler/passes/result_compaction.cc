@@ -48,18 +48,23 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
                               const v1::Plan& plan, OutputError output, size_t repetition_count,
                               v1::PlanOutput& block) {
   const ckks::PrimeSet primes = plan::GetPrimes(plan, block);
-  if (primes.GetCount() > 1) return output;
   const size_t degree = parameters.GetRingDegree();
+  v1::CompactFormat repeated;
+  // With fewer, the client's check of all slots would too often accept a wrong key.
+  constexpr size_t kMinCoefficientCount = 32;
+  repeated.set_repetition_count(std::min(repetition_count, degree / kMinCoefficientCount));
+  if (primes.GetCount() > 1) {
+    // Only one prime can be rounded. SEAL decodes through doubles, in which the omitted coefficients
+    // of several primes would drown the others.
+    if (parameters.IsCatalogPool() && repetition_count > 1) *block.mutable_compact_format() = repeated;
+    return output;
+  }
   ResultShape shape{parameters.GetPrime(primes.GetFirst()), degree, block.scale()};
   if (const auto& weights = block.lane_weights(); !weights.empty()) {
     shape.variance_gain = std::inner_product(weights.begin(), weights.end(), weights.begin(), 0.0);
   }
   // SEAL decodes only at a scale below the modulus, which limits the multiplier.
   if (!parameters.IsCatalogPool()) output.magnitude = std::max(output.magnitude, 1.0);
-  v1::CompactFormat repeated;
-  // With fewer, the client's check of all slots would too often accept a wrong key.
-  constexpr size_t kMinCoefficientCount = 32;
-  repeated.set_repetition_count(std::min(repetition_count, degree / kMinCoefficientCount));
   const std::optional<v1::CompactFormat> format =
       SelectResultFormat(circuit, output, shape, degree / repeated.repetition_count(), repeated);
   if (!format) return output;

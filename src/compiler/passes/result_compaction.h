@@ -19,7 +19,7 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
                                                     v1::CompactFormat format = {});
 
 // Gives the output `block` of a slot layout, whose slots repeat `repetition_count` times, its
-// compact format if it has one prime. Returns its error in the form in which it then travels.
+// compact format if it has one. Returns its error in the form in which it then travels.
 OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& parameters,
                               const v1::Plan& plan, OutputError output, size_t repetition_count,
                               v1::PlanOutput& block);

@@ -82,10 +82,11 @@ TEST_F(HospitalCommandTest, BatchIsOneJobAndBelongsToItsGeneration) {
 }
 
 TEST_F(HospitalCommandTest, CircuitThatDoesNotCompileBlocksNoOtherKeys) {
-  WriteText("long.json", R"({"name": "long", "nodes": [], "outputs": ["x"],
-      "inputs": [{"name": "x", "length": 5000, "min": 0, "max": 1}]})");
-  EXPECT_EQ(RunJson("circuit register long.json")["ready"], false);
-  EXPECT_THAT(RunText("keys extend"), HasSubstr("No keys for circuit \"long\""));
+  WriteText("deep.json", R"({"name": "deep", "outputs": ["y"],
+      "inputs": [{"name": "x", "length": 1, "min": -12, "max": 12}],
+      "nodes": [{"name": "y", "op": "sigmoid", "inputs": ["x"]}]})");
+  EXPECT_EQ(RunJson("circuit register deep.json")["ready"], false);
+  EXPECT_THAT(RunText("keys extend"), HasSubstr("No keys for circuit \"deep\""));
   EXPECT_EQ(
       RunJson("keys generate --parameters small --immediate")["skipped_circuit_errors"].size(), 1);
   ExpectScores(RunJson("run score --input x=in.csv --id-column id --output out.csv"));

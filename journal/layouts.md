@@ -103,6 +103,8 @@ core-seconds from empty caches, on a shared machine of 32 cores.
 The last pair gains 6.3 and 6.8 times, short of ten. The workers gain 13 to 14 times, but stores and gateways now take
 over half of the time, at 14 to 15 ms per MB.
 
+[cost-by-circuit.md](cost-by-circuit.md) has the later figures, with one conjugation per chunk.
+
 Not built: folding the weights into the inputs' scales. It would save a prime, but leave the server only additions.
 
 ## Folded inputs

@@ -54,9 +54,10 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
   constexpr size_t kMinCoefficientCount = 32;
   repeated.set_repetition_count(std::min(repetition_count, degree / kMinCoefficientCount));
   if (primes.GetCount() > 1) {
-    // Only one prime can be rounded. SEAL decodes through doubles, in which the omitted coefficients
-    // of several primes would drown the others.
-    if (parameters.IsCatalogPool() && repetition_count > 1) *block.mutable_compact_format() = repeated;
+    // Only one prime can be rounded. SEAL decodes through doubles, in which the omitted
+    // coefficients of several primes would drown the others.
+    if (parameters.IsCatalogPool() && repetition_count > 1)
+      *block.mutable_compact_format() = repeated;
     return output;
   }
   ResultShape shape{parameters.GetPrime(primes.GetFirst()), degree, block.scale()};

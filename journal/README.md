@@ -21,6 +21,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [rotation-schedules](rotation-schedules.md): trading compute for key bytes
 - [fitted-plans](fitted-plans.md): a ring, primes and keys for each circuit
 - [layouts](layouts.md): the bytes that a job carries
+- [functions](functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
 - [decrypted-values](decrypted-values.md): noise on results, and the verifier
 
 ## Client

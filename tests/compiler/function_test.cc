@@ -88,6 +88,13 @@ TEST(Functions, CoverWideRanges) {
   VerifyCircuit(ParseChain(R"({"min": 0, "max": 100})", R"([{"op": "sqrt"}])", 0.01));
 }
 
+TEST(Functions, ThatHardlyAffectTheOutputsCompile) {
+  const std::string input = R"({"min": 0.4, "max": 0.4001})";
+  VerifyCircuit(ParseChain(input, R"([{"op": "inverse"}])"));
+  VerifyCircuit(
+      ParseChain(input, R"([{"op": "log"}, {"op": "polynomial", "coefficients": [1, 1, 1]}])"));
+}
+
 TEST(Functions, AKinkBeyondTheHighestDegreeTakesAComposition) {
   const Circuit circuit =
       ParseChain(R"({"min": -10, "max": 100})", R"([{"op": "maximum", "constant": 3}])", 0.0005);
@@ -108,6 +115,14 @@ TEST(Functions, PolesAreRefusedWithTheirCause) {
   ExpectRefusal(
       ParseChain(input, R"([{"op": "chebyshev", "coefficients": [1, 1], "min": 0, "max": 4}])"),
       {"not within"});
+}
+
+TEST(Functions, RefuseAComplexArgument) {
+  for (const std::string operation : {"abs", "round", "softmax"}) {
+    ExpectRefusal(ParseChain(R"({"length": 4, "type": "complex", "min": 0, "max": 0.1})",
+                             R"([{"op": ")" + operation + R"("}])"),
+                  {"its argument is complex"});
+  }
 }
 
 TEST(Functions, ACircuitThatIsTooDeepIsRefusedWithTheErrorThatFits) {

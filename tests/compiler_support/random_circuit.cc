@@ -129,6 +129,8 @@ class CircuitGenerator {
     if (kind_ != CircuitKind::kFunctions || value.is_complex || DrawChance(0.3)) return input;
     constexpr std::array kResolutions = {1.0, 0.5, 0.3, 0.1, 0.1, 0.01, 1e-4};
     const double resolution = factor * kResolutions[DrawCount(0, kResolutions.size() - 1)];
+    if (std::max(-std::ranges::min(minimum), std::ranges::max(maximum)) > 1e8 * resolution)
+      return input;
     for (size_t index = 0; index < length; ++index) {
       minimum[index] = resolution * std::floor(minimum[index] / resolution);
     }

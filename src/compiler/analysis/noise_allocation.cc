@@ -1,5 +1,7 @@
 #include "compiler/analysis/noise_allocation.h"
 
+#include <array>
+
 #include "compiler/analysis/error_network.h"
 #include "plan/noise_budget.h"
 
@@ -114,7 +116,20 @@ std::vector<NodeShares> ListShares(const Graph& graph) {
   return shares;
 }
 
-// The outputs are all rounded, or none is.
+// The outputs that get added noise, the rounded ones, and the variables of series. Like a rounded
+// output, a variable must stay within a margin, however little its series affects the outputs.
+std::array<std::vector<GraphOutput>, 3> GroupLimitedValues(const Graph& graph) {
+  std::array<std::vector<GraphOutput>, 3> groups;
+  for (const GraphOutput& output : graph.outputs) groups[output.rounding_gap > 0].push_back(output);
+  for (const GraphNode& node : graph.nodes) {
+    if (node.region && node.region->has_margin) {
+      groups[2].push_back({node.region->start, 1, node.region->max_error});
+    }
+  }
+  return groups;
+}
+
+// For one of those groups.
 NoiseLimit GetOutputLimit(const Circuit& circuit, const Graph& graph,
                           const std::vector<GraphOutput>& outputs, size_t ring_degree) {
   double ideal_error = 0;
@@ -146,10 +161,7 @@ std::vector<NodeLimits> AllocateNoise(const Circuit& circuit, const Graph& graph
     bound_share_sum += share.rounding + share.key + share.weights;
   }
   std::vector<NodeLimits> limits(graph.nodes.size());
-  for (const bool is_rounded : {false, true}) {
-    std::vector<GraphOutput> outputs = graph.outputs;
-    std::erase_if(outputs,
-                  [&](const auto& output) { return is_rounded != (output.rounding_gap > 0); });
+  for (const std::vector<GraphOutput>& outputs : GroupLimitedValues(graph)) {
     if (outputs.empty()) continue;
     const std::vector<SiteGain> gains = GainAnalysis(graph, budget).ComputeGains(outputs);
     const NoiseLimit total = GetOutputLimit(circuit, graph, outputs, ring_degree);

@@ -94,9 +94,23 @@ class SiteExpander {
     bounds.is_slope_local = true;
   }
 
+  // Unlike a series, it leaves the noise of its argument free.
+  void AddConstant(double value, CircuitNode node) {
+    node.operation = Operation::kMultiply;
+    node.constants.assign(node.length, 0);
+    result_.nodes.push_back(node);
+    node.operation = Operation::kAdd;
+    node.operands = {result_.nodes.size() - 1};
+    node.constants.assign(node.length, value);
+    result_.nodes.push_back(std::move(node));
+  }
+
   void AddSite(size_t site_index, CircuitNode node) {
     const FunctionSite& site = fused_.sites[site_index];
     const SiteApproximation& approximation = allocation_.approximations[site_index];
+    if (approximation.stages.size() == 1 && approximation.stages[0].size() == 1) {
+      return AddConstant(approximation.stages[0][0], std::move(node));
+    }
     const size_t argument = node.operands[0];
     std::vector<Interval> ranges = ListRanges(fused_.circuit.nodes[site.node_index].operands[0]);
     for (const ChebyshevSeries& series : approximation.stages) {

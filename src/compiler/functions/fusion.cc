@@ -292,7 +292,7 @@ class Fusion {
     const Interval range = fused_.graph.JoinValues(operand).range;
     const Interval domain{node.domain_minimum, node.domain_maximum};
     if (node.operation == kChebyshev &&
-        !domain.Widen(kDomainTolerance * domain.GetMagnitude()).Contains(range)) {
+        !domain.Widen(0x1p-30 * domain.GetRadius()).Contains(range)) {
       return MakeCircuitError(
           "its argument spans [{:.6g}, {:.6g}], which is not within its \"min\" {} and \"max\" {}",
           range.minimum, range.maximum, domain.minimum, domain.maximum);

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxListSize = size_t{1} << 20;
 // A larger lattice may have many points that the scalar cannot take.
 constexpr double kMaxPreferredStepCount = 4096;
+constexpr int kMaxRecursionDepth = 64;
 constexpr uint64_t kWorkPerValue = 100;
 constexpr double kRelativeRoundingError = 0x1p-51;
 
@@ -55,7 +56,7 @@ class ValueEnumerator {
   // sums meet in the middle, so it covers up to kMaxListSize squared combinations.
   std::optional<Neighbors> FindNeighbors(ScalarId id, const Lattice& offsets,
                                          double tie_tolerance) {
-    std::optional<std::vector<ValueList>> terms = ListTerms(id);
+    std::optional<std::vector<ValueList>> terms = ListTerms(id, 0);
     std::optional<ValueList> lower = ListPoints(offsets);
     if (!terms || !lower) return std::nullopt;
     std::optional<ValueList> upper = ValueList{{0}};
@@ -123,7 +124,7 @@ class ValueEnumerator {
   }
 
   // The lists of the weighted terms whose sum the scalar is, through any nesting of sums.
-  std::optional<std::vector<ValueList>> ListTerms(ScalarId id) {
+  std::optional<std::vector<ValueList>> ListTerms(ScalarId id, int depth) {
     std::vector<ValueList> terms = {{{0}}};
     for (std::map<ScalarId, double> weights = {{id, 1}}; !weights.empty();) {
       const auto [term_id, weight] = *weights.rbegin();
@@ -143,7 +144,7 @@ class ValueEnumerator {
             kRelativeRoundingError * std::abs(terms[0].points[0]);
         continue;
       }
-      std::optional<ValueList> list = ListValues(term_id);
+      std::optional<ValueList> list = ListValues(term_id, depth + 1);
       if (list) list = CombineLists(*list, {{weight}}, true);
       if (!list) return std::nullopt;
       terms.push_back(*std::move(list));
@@ -151,9 +152,9 @@ class ValueEnumerator {
     return terms;
   }
 
-  std::optional<ValueList> ListImage(const Scalar& scalar) {
+  std::optional<ValueList> ListImage(const Scalar& scalar, int depth) {
     const std::optional<UnivariateFunction>& function = fused_.sites[scalar.site_index].function;
-    const std::optional<ValueList> arguments = ListValues(scalar.operands[0].id);
+    const std::optional<ValueList> arguments = ListValues(scalar.operands[0].id, depth + 1);
     if (!function || !arguments) return std::nullopt;
     fused_.budget.Charge(function->GetWork() * arguments->points.size());
     const Interval& range = scalars_[scalar.operands[0].id].values.range;
@@ -169,18 +170,20 @@ class ValueEnumerator {
     return SortList(std::move(list));
   }
 
-  std::optional<ValueList> ListValues(ScalarId id) {
+  std::optional<ValueList> ListValues(ScalarId id, int depth) {
     const Scalar& scalar = scalars_[id];
     std::optional<ValueList> list;
-    if (!Charge(1)) return list;
+    if (depth > kMaxRecursionDepth || !Charge(1)) return list;
     if (HasSmallLattice(scalar)) return ListPoints(*scalar.values.lattice);
     if (scalar.kind == ScalarKind::kFunction) {
-      list = ListImage(scalar);
+      list = ListImage(scalar, depth);
     } else if (scalar.kind == ScalarKind::kProduct) {
-      const std::optional<ValueList> left = ListValues(scalar.operands[0].id);
-      const std::optional<ValueList> right = left ? ListValues(scalar.operands[1].id) : left;
+      const std::optional<ValueList> left = ListValues(scalar.operands[0].id, depth + 1);
+      const std::optional<ValueList> right =
+          left ? ListValues(scalar.operands[1].id, depth + 1) : left;
       if (right) list = CombineLists(*left, *right, true);
-    } else if (const auto terms = scalar.kind == ScalarKind::kSum ? ListTerms(id) : std::nullopt) {
+    } else if (const auto terms =
+                   scalar.kind == ScalarKind::kSum ? ListTerms(id, depth) : std::nullopt) {
       list = ValueList{{0}};
       for (size_t index = 0; list && index < terms->size(); ++index) {
         list = CombineLists(*list, (*terms)[index], false);

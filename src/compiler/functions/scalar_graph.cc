@@ -12,7 +12,7 @@ constexpr double kRelativeRoundingError = 0x1p-52;
 // Bounds the time and the memory of the affine forms. Later sums use only intervals.
 constexpr uint64_t kMaxFormTermCount = uint64_t{1} << 23;
 // It bounds the memory too, at about 200 bytes per scalar.
-constexpr uint64_t kWorkPerScalar = 1500;
+constexpr uint64_t kWorkPerScalar = 2500;
 constexpr uint64_t kWorkPerOperand = 60;
 constexpr uint64_t kWorkPerFormTerm = 8;
 

@@ -74,6 +74,8 @@ struct Region {
   // that are congruent modulo this stride, and e is the error of that.
   size_t sum_stride = 0;
   double argument_gain = 1;
+  // Whether `max_error` is a wide margin, which the noise allocation then observes.
+  bool has_margin = false;
 
   // The offsets at which the argument reads `start`, among `period` positions.
   std::vector<size_t> ListShifts(size_t period) const;

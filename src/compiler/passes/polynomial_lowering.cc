@@ -18,6 +18,8 @@ constexpr double kMaxMonomialCancellation = 32;
 constexpr double kMinDominantShare = 1.0 / 16;
 // With an error of at most this / degree^2 in u, |X_k(u)| <= cosh(k / degree) in either basis.
 constexpr double kMaxArgumentError = 0.5;
+// One series with a narrower margin would lower the noise that all the others may have.
+constexpr double kMinWideMargin = 0x1p-12;
 constexpr int kMaxRefinementCount = 3;
 constexpr double kRefinementRatio = 0.95;
 // The range analysis samples a polynomial on fixed grids and once per position.
@@ -366,6 +368,7 @@ NodeId LowerSeries(const CircuitNode& node, FunctionCall call, ApproximationCach
   // The rounding of the graph's constants moves u as noise does.
   const double max_noise = bounds.max_noise - graph.ideal_errors[basis[1]].GetTotal();
   GraphNode result{.region = Region{basis[1], bounds.slope, 0, max_noise}};
+  result.region->has_margin = max_noise >= kMinWideMargin && lanes == nullptr;
   const double magnitude = std::cosh(1.0) * SumMagnitudes(polynomial.coefficients);
   std::map<Interval, Interval> padding_ranges;
   for (size_t position = 0; position < variable.period; ++position) {

@@ -30,6 +30,8 @@ void PrintError(const absl::Status& error) {
 }
 
 // Returns whether the command succeeded and all of its output was written.
+bool is_json_output = false;
+
 bool PrintOutput(CommandOutput output, bool as_json) {
   if (as_json) {
     if (!output.error.ok()) {
@@ -63,6 +65,8 @@ std::string GetCommandPath(const CLI::App& app) {
 }
 
 }  // namespace
+
+bool IsJsonOutput() { return is_json_output; }
 
 CommandRegistry::CommandRegistry()
     : root_("Runs CKKS circuits on encrypted patient records.", "keylease") {
@@ -105,8 +109,9 @@ void CommandRegistry::AddExternalCommand(const std::string& name, const std::str
 int CommandRegistry::Run(int argument_count, const char* const* arguments) {
   arguments_.assign(arguments, arguments + argument_count);
   // Not taken from the parser, because a parse error must be printed as JSON too.
-  const bool as_json = std::any_of(arguments, arguments + argument_count,
-                                   [](std::string_view argument) { return argument == "--json"; });
+  const bool as_json = is_json_output =
+      std::any_of(arguments, arguments + argument_count,
+                  [](std::string_view argument) { return argument == "--json"; });
   std::string usage_error = "a subcommand is required";
   try {
     root_.parse(argument_count, arguments);

@@ -16,6 +16,9 @@ namespace keylease::cli {
 
 using Json = nlohmann::ordered_json;
 
+// Whether the running command has the flag --json.
+bool IsJsonOutput();
+
 // What a command prints on standard output: `json` with --json, otherwise `text`.
 struct CommandOutput {
   Json json = Json::object();

@@ -9,7 +9,8 @@
 
 namespace keylease::cli {
 
-// Draws only if standard error is a terminal. Thread-safe.
+// Unless standard error is a terminal, as under cron, it prints a line every few seconds instead.
+// Thread-safe.
 class ProgressBar {
  public:
   ProgressBar();
@@ -25,7 +26,10 @@ class ProgressBar {
  private:
   using Clock = std::chrono::steady_clock;
 
+  void MaybePrintProgressLine(std::string_view label, uint64_t completed, uint64_t total);
+
   const bool is_terminal_;
+  const Clock::time_point start_time_ = Clock::now();
 
   // Guards the members below.
   std::mutex mutex_;

@@ -54,7 +54,7 @@ absl::StatusOr<PreparedJob> PrepareJob(const Session& session, const EncryptOpti
   KL_ASSIGN_OR_RETURN(const client::BoundPlan bound, FindPlan(*session.client, options.circuit));
   KL_RETURN_IF_ERROR(CheckIdColumnName(*bound.plan, options.inputs.id_column));
   KL_ASSIGN_OR_RETURN(const InputRecords inputs,
-                      ReadInputFiles(*bound.plan, options.inputs, options.output));
+                      ReadInputFiles(*bound.plan, options.inputs, options.output, *session.bar));
   const client::SharedLabels& labels = inputs.labels;
   return PreparedJob{
       inputs,
@@ -71,6 +71,15 @@ CommandResult RunCircuit(const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(auto file, OpenCommandOutput(options.output, kPrivateFileMode));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const PreparedJob prepared, PrepareJob(session, options));
+  const v1::Plan& plan = *prepared.request.plan.plan;
+  const client::SharedLabels& labels = prepared.inputs.labels;
+  // A table whose records are all invalid is an error, and so is a total over none.
+  if (prepared.inputs.record_count == 0 && !plan.is_per_batch() &&
+      (!labels || labels->skipped_rows.empty())) {
+    CommandResult output = WriteEmptyResultFile(plan, labels, std::move(file));
+    if (output.ok()) prepared.AddReport(*output);
+    return output;
+  }
   client::Submission submission(*session.client, prepared.request);
   const absl::StatusOr<client::JobResult> result = submission.SubmitAndWait({session.progress});
   if (!result.ok()) {
@@ -82,7 +91,7 @@ CommandResult RunCircuit(const EncryptOptions& options) {
                      fmt::format("{}. If the job was accepted, `keylease job result {}` gets it",
                                  std::string(error.message()), submission.GetJobId()));
   }
-  CommandResult output = WriteResultFile(session, *result, prepared.inputs.labels, std::move(file),
+  CommandResult output = WriteResultFile(session, *result, labels, std::move(file),
                                          options.check ? &prepared.inputs : nullptr);
   if (!output.ok()) return AddContext(output.status(), "job " + submission.GetJobId());
   prepared.AddReport(*output);

@@ -95,6 +95,11 @@ class Client {
                        const ProgressCallback& progress = {},
                        std::shared_ptr<const SlotCipher> cipher = {});
 
+  // Fails with MISSING_KEY if Decrypt would lack a secret for a result of `plan`.
+  absl::Status CheckCanDecrypt(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher) {
+    return LoadResultKeys(plan, std::move(cipher)).status();
+  }
+
   // Submission::SubmitAndWait and Decrypt, in bounded memory. Returns the succeeded job.
   absl::StatusOr<v1::JobRecord> Run(const BoundPlan& plan, const InputSources& sources,
                                     const ResultSink& sink, const ProgressCallback& progress = {});

@@ -49,7 +49,10 @@ absl::StatusOr<IdempotentRequest> IdempotentRequest::Create(
                         HashRecords(*sources.at(input.name()), GetRecordColumnCount(input)));
     hasher.Update(digest);
   }
-  if (labels != nullptr) hasher.Update(ComputeLabelBinding(*seed, *labels).hmac());
+  if (labels != nullptr) {
+    KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(*seed, *labels));
+    hasher.Update(binding.hmac());
+  }
   return IdempotentRequest(key, *seed, hasher.Finish());
 }
 

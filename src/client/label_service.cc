@@ -24,7 +24,7 @@ absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels) const {
   if (!key) {
     KL_ASSIGN_OR_RETURN(key, LoadKey(batch.GetHeader().identity()));
   }
-  v1::LabelBinding binding = ComputeLabelBinding(*key, *labels);
+  KL_ASSIGN_OR_RETURN(v1::LabelBinding binding, ComputeLabelBinding(*key, *labels));
   batch.SetLabels(std::move(binding), std::move(labels));
   return absl::OkStatus();
 }
@@ -69,8 +69,9 @@ absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLab
   }
   KL_RETURN_IF_ERROR(ValidateLabels(labels, header.record_count()));
   const auto is_bound_under = [&](const SecretSeed& key) {
-    const std::string hmac = ComputeLabelBinding(key, labels).hmac();
-    return ComputeLabelCommitment(header.job_id(), hmac) == header.label_commitment();
+    const absl::StatusOr<v1::LabelBinding> binding = ComputeLabelBinding(key, labels);
+    return binding.ok() &&
+           ComputeLabelCommitment(header.job_id(), binding->hmac()) == header.label_commitment();
   };
   const std::optional<SecretSeed> ward_key = FindWardKey(header);
   if (ward_key && is_bound_under(*ward_key)) return absl::OkStatus();

@@ -6,7 +6,10 @@
 #include "client/label_store.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
+#include <array>
 #include <charconv>
 #include <optional>
 
@@ -73,6 +76,33 @@ absl::StatusOr<v1::SavedLabels> ReadLabelFile(const fs::path& path) {
   return MakeCorruptionError(path);
 }
 
+// What precedes the `size` bytes of a field in a serialized message.
+std::string FormatFieldPrefix(int field_number, uint64_t size) {
+  using WireFormat = google::protobuf::internal::WireFormatLite;
+  std::array<uint8_t, 16> prefix{};
+  uint8_t* end = WireFormat::WriteTagToArray(field_number, WireFormat::WIRETYPE_LENGTH_DELIMITED,
+                                             prefix.data());
+  return {prefix.data(), google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(size, end)};
+}
+
+// Serializes an element of SavedLabels.columns without holding its labels.
+absl::Status WriteColumn(const LabelColumn& column, const LabelColumn::ByteVisitor& append) {
+  v1::LabelColumn description;
+  description.set_name(column.GetName());
+  description.set_type(column.GetType());
+  const uint64_t offset_bytes = column.GetRowCount() * sizeof(uint32_t);
+  const std::string head =
+      description.SerializeAsString() +
+      FormatFieldPrefix(v1::LabelColumn::kTextFieldNumber, column.GetTextSize());
+  const std::string offset_prefix =
+      FormatFieldPrefix(v1::LabelColumn::kEndOffsetsFieldNumber, offset_bytes);
+  const uint64_t size = head.size() + column.GetTextSize() + offset_prefix.size() + offset_bytes;
+  KL_RETURN_IF_ERROR(append(FormatFieldPrefix(v1::SavedLabels::kColumnsFieldNumber, size) + head));
+  KL_RETURN_IF_ERROR(column.VisitText(append));
+  KL_RETURN_IF_ERROR(append(offset_prefix));
+  return column.VisitEndOffsets(append);
+}
+
 }  // namespace
 
 absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hmac,
@@ -81,17 +111,22 @@ absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hm
   v1::SavedLabels saved;
   saved.set_hmac(hmac);
   saved.set_generation(header.identity().generation());
-  for (const LabelColumn& column : labels.columns) *saved.add_columns() = column.GetProto();
   for (const SkippedRow& row : labels.skipped_rows) {
     v1::SkippedRow& saved_row = *saved.add_skipped_rows();
     saved_row.set_row_index(row.row_index);
     saved_row.set_reason(row.reason);
   }
-  std::string content = fmt::format("{}\n", kLabelFileVersion);
-  saved.AppendToString(&content);
-  content += ComputeDigest(content);
   KL_RETURN_IF_ERROR(CreateDirectories(directory_, kDirectoryMode));
-  return WriteFileAtomically(path, content, kPrivateFileMode);
+  KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kPrivateFileMode));
+  Hasher hasher;
+  const auto append = [&](std::string_view bytes) {
+    hasher.Update(bytes);
+    return file->Append(bytes);
+  };
+  KL_RETURN_IF_ERROR(append(fmt::format("{}\n", kLabelFileVersion) + saved.SerializeAsString()));
+  for (const LabelColumn& column : labels.columns) KL_RETURN_IF_ERROR(WriteColumn(column, append));
+  KL_RETURN_IF_ERROR(file->Append(hasher.Finish()));
+  return file->Commit();
 }
 
 absl::StatusOr<SharedLabels> LabelStore::Load(const std::string& job_id,

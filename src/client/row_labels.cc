@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kHmacContext = "keylease row labels 1";
 
 // The hashed bytes determine the labels and the skipped rows.
-std::string ComputeLabelDigest(const RowLabels& labels) {
+absl::StatusOr<std::string> ComputeLabelDigest(const RowLabels& labels) {
   std::string layout;
   AppendField<uint64_t>(layout, labels.skipped_rows.size());
   for (const SkippedRow& row : labels.skipped_rows) AppendField(layout, row.row_index);
@@ -25,18 +25,32 @@ std::string ComputeLabelDigest(const RowLabels& labels) {
   }
   Hasher hasher;
   hasher.Update(layout);
+  const auto update = [&hasher](std::string_view bytes) {
+    hasher.Update(bytes);
+    return absl::OkStatus();
+  };
   for (const LabelColumn& column : labels.columns) {
-    const auto& offsets = column.GetProto().end_offsets();
-    hasher.Update(
-        {reinterpret_cast<const char*>(offsets.data()), offsets.size() * sizeof(uint32_t)});
-    hasher.Update(column.GetProto().text());
+    KL_RETURN_IF_ERROR(column.VisitEndOffsets(update));
+    KL_RETURN_IF_ERROR(column.VisitText(update));
   }
   return hasher.Finish();
 }
 
+absl::Status VisitSpool(const EncryptedSpool& spool, const LabelColumn::ByteVisitor& visitor) {
+  std::string block;
+  for (EncryptedSpool::Reader reader(spool); reader.GetRemainingBytes() > 0;) {
+    block.resize(std::min<uint64_t>(reader.GetRemainingBytes(), EncryptedSpool::kBlockBytes));
+    KL_RETURN_IF_ERROR(reader.Read(std::as_writable_bytes(std::span(block))));
+    KL_RETURN_IF_ERROR(visitor(block));
+  }
+  return absl::OkStatus();
+}
+
 size_t CountLabelBytes(const RowLabels& labels) {
   size_t byte_count = 0;
-  for (const LabelColumn& column : labels.columns) byte_count += column.GetProto().ByteSizeLong();
+  for (const LabelColumn& column : labels.columns) {
+    byte_count += column.GetTextSize() + column.GetRowCount() * sizeof(uint32_t);
+  }
   for (const SkippedRow& row : labels.skipped_rows) byte_count += sizeof(row) + row.reason.size();
   return byte_count;
 }
@@ -51,6 +65,42 @@ LabelColumn::LabelColumn(std::string name, std::string type) {
 void LabelColumn::Append(std::string_view label) {
   proto_.mutable_text()->append(label);
   proto_.add_end_offsets(proto_.text().size());
+}
+
+absl::Status LabelColumn::AppendToSpool(std::string_view label) {
+  if (!spools_) spools_ = std::make_shared<Spools>();
+  KL_RETURN_IF_ERROR(spools_->text.Append(std::as_bytes(std::span(label))));
+  const uint32_t end_offset = spools_->text.GetSize();
+  return spools_->end_offsets.Append(std::as_bytes(std::span(&end_offset, 1)));
+}
+
+size_t LabelColumn::GetRowCount() const {
+  return spools_ ? spools_->end_offsets.GetSize() / sizeof(uint32_t) : proto_.end_offsets_size();
+}
+
+absl::Status LabelColumn::VisitText(const ByteVisitor& visitor) const {
+  return spools_ ? VisitSpool(spools_->text, visitor) : visitor(proto_.text());
+}
+
+absl::Status LabelColumn::VisitEndOffsets(const ByteVisitor& visitor) const {
+  if (spools_) return VisitSpool(spools_->end_offsets, visitor);
+  return visitor({reinterpret_cast<const char*>(proto_.end_offsets().data()),
+                  GetRowCount() * sizeof(uint32_t)});
+}
+
+LabelColumn::Reader::Reader(const LabelColumn& column) : column_(&column) {
+  if (!column.spools_) return;
+  text_.emplace(column.spools_->text);
+  end_offsets_.emplace(column.spools_->end_offsets);
+}
+
+absl::StatusOr<std::string_view> LabelColumn::Reader::ReadLabel() {
+  if (!text_) return column_->GetLabel(row_index_++);
+  const uint32_t begin = offset_;
+  KL_RETURN_IF_ERROR(end_offsets_->Read(std::as_writable_bytes(std::span(&offset_, 1))));
+  label_.resize(offset_ - begin);
+  KL_RETURN_IF_ERROR(text_->Read(std::as_writable_bytes(std::span(label_))));
+  return label_;
 }
 
 std::string_view LabelColumn::GetLabel(size_t row_index) const {
@@ -99,10 +149,12 @@ RowLabels MakeRowNumbers(uint64_t row_count) {
   return labels;
 }
 
-v1::LabelBinding ComputeLabelBinding(const SecretSeed& key, const RowLabels& labels) {
+absl::StatusOr<v1::LabelBinding> ComputeLabelBinding(const SecretSeed& key,
+                                                     const RowLabels& labels) {
+  KL_ASSIGN_OR_RETURN(const std::string digest, ComputeLabelDigest(labels));
   v1::LabelBinding binding;
   binding.set_key_id(key.secret_key_id);
-  binding.set_hmac(key.ComputeHmac(std::string(kHmacContext) + ComputeLabelDigest(labels)));
+  binding.set_hmac(key.ComputeHmac(std::string(kHmacContext) + digest));
   return binding;
 }
 

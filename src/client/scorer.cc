@@ -19,8 +19,11 @@ namespace keylease::client {
 namespace {
 
 constexpr std::chrono::milliseconds kProgressInterval{100};
-// With many calls, more jobs than this cost more CPU time than they save in waiting.
-constexpr size_t kBusyActiveJobCount = 2;
+// A job is overdue once it takes this many times as long as the last one.
+constexpr int kOverdueFactor = 2;
+// The callers of a shared job are expected back for this fraction of its duration, up to a limit.
+constexpr int kExpectationDivisor = 3;
+constexpr std::chrono::milliseconds kMaxExpectationTime{30};
 
 enum class JobState {
   // Accepts further calls.
@@ -62,8 +65,9 @@ struct Scorer::SharedJob {
   }
 
   JobState state = JobState::kQueued;
-  // Those that have not left. None is added after kQueued.
+  // Those that have not left. None is added once `submission` exists.
   std::vector<Call*> calls;
+  Deadline start_time;
   // Stopped when the last call leaves.
   std::stop_source stop_source;
   // Set in kCompleted.
@@ -124,10 +128,17 @@ absl::StatusOr<std::unique_ptr<Scorer::Call>> Scorer::StartCall(Record record,
   KL_RETURN_IF_ERROR(ValidateRecords(plan, MakeSources(plan, record, 1)).status());
   std::unique_ptr<Call> call(new Call(shared_from_this(), std::move(record), std::move(notify)));
   const std::lock_guard lock(mutex_);
-  if (queued_jobs_.empty() || queued_jobs_.back()->calls.size() >= plan.max_records()) {
-    queued_jobs_.push_back(std::make_shared<SharedJob>());
+  const auto has_room = [&](const JobPointer& job) {
+    return job->calls.size() < plan.max_records();
+  };
+  if (collecting_job_ && has_room(collecting_job_)) {
+    call->job_ = collecting_job_;
+  } else if (!queued_jobs_.empty() && has_room(queued_jobs_.back())) {
+    call->job_ = queued_jobs_.back();
+  } else {
+    call->job_ = queued_jobs_.emplace_back(std::make_shared<SharedJob>());
   }
-  call->job_ = queued_jobs_.back();
+  if (expected_call_count_ > 0 && --expected_call_count_ == 0) expected_calls_arrived_.notify_all();
   call->job_->calls.push_back(call.get());
   ++call_count_;
   ActivateQueuedJobs();
@@ -146,6 +157,7 @@ bool Scorer::Call::IsCompleted() const {
 
 absl::Status Scorer::Call::RunStep(const StepOptions& options) {
   Lock lock(scorer_->mutex_);
+  if (job_->state == JobState::kQueued) scorer_->ActivateQueuedJobs();
   if (!job_->HasDueStep()) return absl::OkStatus();
   const JobState state = job_->state;
   absl::Status status = state == JobState::kReadyToSubmit
@@ -184,9 +196,18 @@ void Scorer::Call::Leave() {
 }
 
 void Scorer::ActivateQueuedJobs() {
-  const size_t max_count =
-      call_count_ <= kMaxActiveJobCount ? kMaxActiveJobCount : kBusyActiveJobCount;
-  while (active_job_count_ < max_count && !queued_jobs_.empty()) {
+  const Deadline now = Deadline::clock::now();
+  // With many calls, a second job costs more CPU time than it saves in waiting.
+  const auto has_room = [&] {
+    const bool is_overdue = now - last_activation_time_ > kOverdueFactor * last_job_duration_;
+    return active_job_count_ <
+           (call_count_ <= kMaxActiveJobCount || is_overdue ? kMaxActiveJobCount : 1);
+  };
+  while (!queued_jobs_.empty() && has_room()) {
+    last_activation_time_ = now;
+    if (!collecting_job_ && expected_call_count_ > 0 && now < expectation_end_) {
+      collecting_job_ = queued_jobs_.front();
+    }
     queued_jobs_.front()->SetState(JobState::kReadyToSubmit);
     queued_jobs_.pop_front();
     ++active_job_count_;
@@ -195,6 +216,9 @@ void Scorer::ActivateQueuedJobs() {
 
 void Scorer::CompleteJob(SharedJob& job, absl::Status status) {
   if (job.state == JobState::kCompleted) return;
+  if (collecting_job_.get() == &job) collecting_job_ = nullptr;
+  if (status.ok()) last_job_duration_ = Deadline::clock::now() - job.start_time;
+  if (status.ok() && job.calls.size() > 1) ExpectCallers(job);
   job.status = std::move(status);
   job.state = JobState::kCompleted;
   for (const Call* call : job.calls) call->notify_();
@@ -202,7 +226,16 @@ void Scorer::CompleteJob(SharedJob& job, absl::Status status) {
   ActivateQueuedJobs();
 }
 
+void Scorer::ExpectCallers(const SharedJob& job) {
+  const Deadline now = Deadline::clock::now();
+  if (now >= expectation_end_) expected_call_count_ = 0;
+  expected_call_count_ += job.calls.size();
+  expectation_end_ = now + std::min<Deadline::duration>(last_job_duration_ / kExpectationDivisor,
+                                                        kMaxExpectationTime);
+}
+
 void Scorer::CollectRecords(SharedJob& job) {
+  job.start_time = Deadline::clock::now();
   size_t record_count = 0;
   for (Call* call : job.calls) {
     call->row_index_ = record_count++;
@@ -213,11 +246,18 @@ void Scorer::CollectRecords(SharedJob& job) {
   }
   job.submission.emplace(
       client_, JobRequest{.plan = initial_plan_,
-                          .sources = MakeSources(*initial_plan_.plan, job.matrices, record_count)});
+                          .sources = MakeSources(*initial_plan_.plan, job.matrices, record_count),
+                          .decrypts_result = true});
 }
 
 absl::Status Scorer::SubmitJob(const JobPointer& job, const StepOptions& options, Lock& lock) {
   job->state = JobState::kEncrypting;
+  if (job == collecting_job_) {
+    expected_calls_arrived_.wait_until(lock, std::min(expectation_end_, GetCallContext().deadline),
+                                       [this] { return expected_call_count_ == 0; });
+    if (job->state == JobState::kCompleted) return absl::OkStatus();
+    collecting_job_ = nullptr;
+  }
   if (!job->submission) CollectRecords(*job);
   lock.unlock();
   const auto batch = [&]() -> absl::StatusOr<MemoryBatch> {

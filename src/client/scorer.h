@@ -1,6 +1,8 @@
 // Scoring of single records, with concurrent calls combined into shared jobs.
 #pragma once
 
+#include <chrono>
+#include <condition_variable>
 #include <cstddef>
 #include <deque>
 #include <functional>
@@ -26,8 +28,9 @@ struct ScoredRecord {
   BoundPlan plan;
 };
 
-// While there are at most kMaxActiveJobCount calls, each has its own job at once. Beyond that,
-// fewer jobs are active, and the calls that arrive meanwhile share the next one.
+// While there are at most kMaxActiveJobCount calls, each has its own job at once. Beyond that, one
+// job is active unless it is overdue, and the calls that arrive meanwhile share the next one. The
+// callers of a shared job tend to call again at once, so the next job briefly waits for them.
 //
 // A scorer has no threads. One caller of a job encrypts or decrypts for all of them, and another
 // repeats that step if this caller times out or is interrupted. Thread-safe.
@@ -91,6 +94,7 @@ class Scorer : public std::enable_shared_from_this<Scorer> {
   // These require `mutex_`. Those with a `lock` release it while they block.
   void ActivateQueuedJobs();
   void CompleteJob(SharedJob& job, absl::Status status);
+  void ExpectCallers(const SharedJob& job);
   void CollectRecords(SharedJob& job);
   absl::Status SubmitJob(const JobPointer& job, const StepOptions& options, Lock& lock);
   absl::Status DecryptJob(SharedJob& job, const StepOptions& options, Lock& lock);
@@ -107,6 +111,14 @@ class Scorer : public std::enable_shared_from_this<Scorer> {
   std::deque<JobPointer> queued_jobs_;
   size_t active_job_count_ = 0;
   size_t call_count_ = 0;
+  Deadline last_activation_time_;
+  Deadline::duration last_job_duration_ = std::chrono::seconds(1);
+  // The callers of completed jobs that have not called again, and until when they are expected.
+  size_t expected_call_count_ = 0;
+  Deadline expectation_end_;
+  std::condition_variable expected_calls_arrived_;
+  // An active job that takes the expected calls.
+  JobPointer collecting_job_;
 };
 
 }  // namespace keylease::client

@@ -26,10 +26,18 @@ ProgressCallback OmitUploads(const ProgressCallback& progress) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Batch>> Submission::Encrypt(const StepOptions& options) {
+  while (true) {
+    absl::StatusOr<std::unique_ptr<Batch>> batch = CreateBatch(options);
+    if (!PrepareRetry(batch.status())) return batch;
+  }
+}
+
+absl::StatusOr<std::unique_ptr<Batch>> Submission::CreateBatch(const StepOptions& options) {
   KL_ASSIGN_OR_RETURN(
       const BoundPlan plan,
       client_.GetCurrentPlan(request_.plan, std::max(stale_time_, Clock::now() - kMaxPlanAge)));
   KL_ASSIGN_OR_RETURN(auto cipher, options.OpenCipher(plan));
+  if (request_.decrypts_result) KL_RETURN_IF_ERROR(client_.CheckCanDecrypt(plan, cipher));
   const EncryptOptions encryption{
       .allow_missing_inputs = request_.allow_missing_inputs && !request_.idempotency_key,
       .job_timeout_s = request_.job_timeout_s,
@@ -87,6 +95,7 @@ absl::StatusOr<v1::JobRecord> Submission::Submit(const StepOptions& options) {
 }
 
 absl::StatusOr<JobResult> Submission::SubmitAndWait(const StepOptions& options) {
+  request_.decrypts_result = true;
   JobService& jobs = client_.GetJobService();
   const WaitOptions wait{.progress = OmitUploads(options.progress)};
   return RepeatAttempts<JobResult>(options, [&](const Batch* batch) {
@@ -95,6 +104,7 @@ absl::StatusOr<JobResult> Submission::SubmitAndWait(const StepOptions& options) 
 }
 
 void Submission::Start(const StepOptions& options, JobCallback on_finished) {
+  request_.decrypts_result = true;
   const absl::StatusOr<std::unique_ptr<Batch>> batch = BeginAttempt(options);
   if (!batch.ok()) return on_finished(batch.status());
   JobService& jobs = client_.GetJobService();

@@ -21,6 +21,8 @@ struct JobRequest {
   // Whether a later process needs them.
   bool saves_labels = false;
   std::optional<std::string> idempotency_key;
+  // Submits nothing unless this host can decrypt the result. SubmitAndWait and Start imply it.
+  bool decrypts_result = false;
   // As in EncryptOptions.
   bool allow_missing_inputs = false;
   uint32_t job_timeout_s = 0;
@@ -63,13 +65,14 @@ class Submission {
   const std::string& GetJobId() const { return job_id_; }
 
  private:
+  absl::StatusOr<std::unique_ptr<Batch>> CreateBatch(const StepOptions& options);
   // Returns null if the service has the job of the idempotency key.
   absl::StatusOr<std::unique_ptr<Batch>> BeginAttempt(const StepOptions& options);
   template <typename Result, typename Attempt>
   absl::StatusOr<Result> RepeatAttempts(const StepOptions& options, Attempt attempt);
 
   Client& client_;
-  const JobRequest request_;
+  JobRequest request_;
   std::optional<IdempotentRequest> idempotent_request_;
   std::string job_id_;
   std::optional<v1::JobRecord> existing_job_;

@@ -68,7 +68,9 @@ TEST_F(InputCommandTest, StandardStreamsCarryRecordsBatchesAndResults) {
                      "--id-column id --output - | keylease submit -) | cat > piped.csv"),
             0);
   EXPECT_THAT(ReadText("piped.csv"), MatchesRegex(scores_));
-  EXPECT_EQ(RunShell("echo a,b | keylease run score --input - --output - --json > empty.csv"), 1);
+  EXPECT_EQ(
+      RunShell("printf 'a,b\\n1,x' | keylease run score --input - --output - --json > empty.csv"),
+      1);
   EXPECT_EQ(ReadText("empty.csv"), "");
 }
 
@@ -123,6 +125,30 @@ TEST_F(InputCommandTest, RewritingTheInputDuringAJobChangesNothing) {
   SignalWorkers(SIGCONT);
   ASSERT_EQ(exit_code.get(), 0);
   EXPECT_THAT(ReadText("out.csv"), MatchesRegex(scores_));
+}
+
+TEST_F(InputCommandTest, AKilledRunReportsProgressAndIsFoundByItsKey) {
+  const std::string command =
+      "run score --input in.csv --id-column id --output out.csv --idempotency-key monday";
+  SignalWorkers(SIGSTOP);
+  ASSERT_EQ(RunShell(fmt::format("{{ : > log; keylease {} 2> log & }}; "
+                                 "until grep -q 's: Waiting for the result' log; do "
+                                 "kill -0 $! || exit; sleep 0.1; done; kill -9 $!",
+                                 command)),
+            0);
+  SignalWorkers(SIGCONT);
+  const std::string job_id = RunJson("job list")["jobs"].at(0)["job_id"];
+  RunJson("keys generate");
+  EXPECT_EQ(RunJson(command)["job_id"], job_id);
+  EXPECT_THAT(ReadText("out.csv"), MatchesRegex(scores_));
+  WriteText("in.csv", "id,a,b\np1,1,0.5\np2,3,2\n");
+  ExpectFailure(command, "ALREADY_EXISTS", "other row labels");
+}
+
+TEST_F(InputCommandTest, AnEmptyTableGivesAnEmptyResult) {
+  WriteText("in.csv", "id,a,b\n");
+  EXPECT_EQ(RunJson("run score --input in.csv --id-column id --output out.csv")["record_count"], 0);
+  EXPECT_EQ(ReadText("out.csv"), "id,y\n");
 }
 
 TEST_F(InputCommandTest, RevocationDuringAJobKeepsItsLabels) {

@@ -36,7 +36,7 @@ class LabelTest : public testing::Test {
     part.set_format_version(kJobPartVersion);
     part.add_values()->set_name(input_name);
     MemoryBatch batch(header, {part.SerializeAsString()});
-    if (labels) batch.SetLabels(ComputeLabelBinding(key_, *labels), labels);
+    if (labels) batch.SetLabels(ComputeLabelBinding(key_, *labels).value(), labels);
     return batch;
   }
 
@@ -77,7 +77,7 @@ TEST_F(LabelTest, EqualHmacsMeanEqualLabelsAndSkippedRows) {
       description += fmt::format("skipped {}", row_index);
     }
     descriptions.insert(description);
-    const std::string hmac = ComputeLabelBinding(key_, labels).hmac();
+    const std::string hmac = ComputeLabelBinding(key_, labels).value().hmac();
     ASSERT_EQ(descriptions_by_hmac.emplace(hmac, description).first->second, description);
   }
   EXPECT_EQ(descriptions_by_hmac.size(), descriptions.size());
@@ -128,6 +128,30 @@ TEST_F(LabelTest, FileWithAnyFlippedBitOrOfAnotherJobIsRefused) {
   }
   std::filesystem::rename(SaveLabels(MakeBatch("x", MakeLabels({"p2", "p1"}))), path);
   EXPECT_THAT(LoadLabels(batch), FailsWith(ErrorCode::kDataLoss, "does not hold the labels"));
+}
+
+TEST_F(LabelTest, SpooledLabelsAreBoundAndSavedAsThoseInMemory) {
+  constexpr size_t kRowCount = EncryptedSpool::kBlockBytes / 3;
+  RowLabels in_memory{{LabelColumn("id")}};
+  RowLabels spooled{{LabelColumn("id")}};
+  const auto make_label = [](size_t row) { return row % 7 == 0 ? "" : fmt::format("p{}", row); };
+  for (size_t row = 0; row < kRowCount; ++row) {
+    in_memory.columns[0].Append(make_label(row));
+    ASSERT_THAT(spooled.columns[0].AppendToSpool(make_label(row)), IsOk());
+  }
+  const std::string hmac = ComputeLabelBinding(key_, spooled).value().hmac();
+  EXPECT_EQ(hmac, ComputeLabelBinding(key_, in_memory).value().hmac());
+  v1::JobHeader header;
+  header.set_job_id(GenerateJobId());
+  header.set_record_count(kRowCount);
+  header.set_label_commitment(ComputeLabelCommitment(header.job_id(), hmac));
+  ASSERT_THAT(store_.Save(header, hmac, spooled), IsOk());
+  const SharedLabels loaded = store_.Load(header.job_id(), header).value();
+  LabelColumn::Reader reader(spooled.columns[0]);
+  for (size_t row = 0; row < kRowCount; ++row) {
+    ASSERT_EQ(reader.ReadLabel().value(), make_label(row));
+    ASSERT_EQ(loaded->columns.at(0).GetLabel(row), make_label(row));
+  }
 }
 
 TEST_F(LabelTest, Version1FileOpensOnlyForAJobWithoutACommitment) {

@@ -141,7 +141,7 @@ TEST_F(SubmissionTest, RecordsAreEncryptedAgainAfterARegeneration) {
     results.push_back(std::async(
         std::launch::async, [this, key] { return MakeSubmission(values_, key).SubmitAndWait(); }));
   }
-  ASSERT_TRUE(WaitForJobCount("queued", 2));
+  ASSERT_TRUE(WaitForJobCount("", 2));
   ASSERT_EQ(tenant_.GenerateKeys(/*immediate=*/true), absl::OkStatus());
   StartWorkers();
   for (PendingResult& pending : results) {
@@ -188,7 +188,7 @@ TEST_F(SubmissionTest, StreamedJobsSurviveTheirGatewaysAndAreCancelledWithTheirC
     MakeSubmission(values.emplace_back(MakeValues(1, index))).Start({}, on_finished);
     results.push_back(std::move(result));
   }
-  ASSERT_TRUE(WaitForJobCount("queued", kJobCount));
+  ASSERT_TRUE(WaitForJobCount("", kJobCount));
   const std::vector<std::string> gateways = ListNodeNames(cluster_, Role::kGateway);
   ThrowIfError(cluster_.GetProcesses().KillNodes(gateways));
   ThrowIfError(cluster_.GetProcesses().StartNodes(gateways));

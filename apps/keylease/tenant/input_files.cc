@@ -19,6 +19,8 @@
 namespace keylease::cli {
 namespace {
 
+constexpr uint64_t kRowsPerReport = 10'000;
+
 // Returns the path for each input name.
 absl::StatusOr<std::map<std::string, std::string>> MatchArguments(
     const v1::Plan& plan, const std::vector<std::string>& arguments) {
@@ -122,9 +124,10 @@ class InputReader {
                                  QuoteText(options_.id_column)));
   }
 
-  absl::StatusOr<InputRecords> ReadRecords() && {
+  absl::StatusOr<InputRecords> ReadRecords(ProgressBar& bar) && {
     for (uint64_t row_index = 0; !invalid_records_.IsRefusalComplete(); ++row_index) {
       KL_RETURN_IF_ERROR(CheckInterruption());
+      if (row_index % kRowsPerReport == kRowsPerReport - 1) bar.Update("Reading", row_index + 1, 0);
       const absl::StatusOr<bool> has_record = ReadRecord(row_index);
       if (has_record.ok() && *has_record) continue;
       if (has_record.ok()) break;
@@ -178,7 +181,7 @@ class InputReader {
     if (!has_record) return false;
     std::string skip_reason;
     if (id_reader_ != nullptr) {
-      labels_.columns[0].Append(id_reader_->GetId());
+      KL_RETURN_IF_ERROR(labels_.columns[0].AppendToSpool(id_reader_->GetId()));
       if (id_reader_->GetId().empty()) {
         skip_reason = id_reader_->DescribeRow() + ": the identifier is missing";
         invalid_records_.AddError(MakeError(ErrorCode::kInvalidInput, skip_reason));
@@ -189,6 +192,7 @@ class InputReader {
       labels_.skipped_rows.push_back({row_index, std::move(skip_reason)});
       return true;
     }
+    ++result_.record_count;
     for (size_t index = 0; index < inputs_.size(); ++index) {
       KL_RETURN_IF_ERROR(result_.records[index]->Append(inputs_[index].values));
     }
@@ -335,10 +339,11 @@ void AddInputOptions(CLI::App& app, InputOptions& options) {
 }
 
 absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOptions& options,
-                                            const std::filesystem::path& output_path) {
+                                            const std::filesystem::path& output_path,
+                                            ProgressBar& bar) {
   InputReader reader(plan, options);
   KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
-  return std::move(reader).ReadRecords();
+  return std::move(reader).ReadRecords(bar);
 }
 
 absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,
@@ -352,7 +357,7 @@ absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& 
   while (true) {
     KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
     if (!has_record) return labels;
-    column.Append(reader->GetId());
+    KL_RETURN_IF_ERROR(column.AppendToSpool(reader->GetId()));
   }
 }
 

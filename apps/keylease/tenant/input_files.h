@@ -8,6 +8,7 @@
 
 #include "apps/common/command_registry.h"
 #include "apps/common/csv/table_reader.h"
+#include "apps/common/progress_bar.h"
 #include "client/record_validation.h"
 #include "client/records.h"
 #include "client/row_labels.h"
@@ -30,7 +31,8 @@ void AddInputOptions(CLI::App& app, InputOptions& options);
 struct InputRecords {
   // The valid records of each input, in the plan's order.
   std::vector<std::shared_ptr<client::SpooledRecords>> records;
-  // The same by name.
+  uint64_t record_count = 0;
+  // The same records by name.
   client::InputSources sources;
   // Null if there is neither an identifier column nor a skipped record.
   client::SharedLabels labels;
@@ -41,7 +43,8 @@ struct InputRecords {
 // Reads and validates one file for each input of `plan`. Refuses an input that `output_path` would
 // replace.
 absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOptions& options,
-                                            const std::filesystem::path& output_path);
+                                            const std::filesystem::path& output_path,
+                                            ProgressBar& bar);
 
 // Returns the column `name` of a CSV file.
 absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,

@@ -31,8 +31,9 @@ std::vector<std::string> ListOutputColumns(const v1::Plan& plan) {
 
 // A data frame's default index repeats the position of each row.
 bool IsDefaultIndex(const client::LabelColumn& column) {
+  client::LabelColumn::Reader reader(column);
   for (size_t row = 0; column.GetName().empty() && row < column.GetRowCount(); ++row) {
-    if (column.GetLabel(row) != std::to_string(row)) return false;
+    if (reader.ReadLabel().value_or("") != std::to_string(row)) return false;
   }
   return column.GetName().empty();
 }
@@ -47,7 +48,9 @@ class ResultWriter {
         output_columns_(ListOutputColumns(plan)),
         skipped_rows_(labels.skipped_rows) {
     for (const client::LabelColumn& column : labels.columns) {
-      if (!IsDefaultIndex(column)) label_columns_.push_back(&column);
+      if (IsDefaultIndex(column)) continue;
+      label_columns_.push_back(&column);
+      label_readers_.emplace_back(column);
     }
   }
 
@@ -73,7 +76,7 @@ class ResultWriter {
 
   absl::Status WriteRows(const client::ResultRows& rows) {
     for (size_t row = 0; row < rows.row_count; ++row) {
-      BeginRow();
+      KL_RETURN_IF_ERROR(BeginRow());
       for (size_t column = 0; column < rows.column_count; ++column) {
         writer_.AddNumber(rows.values[row * rows.column_count + column]);
       }
@@ -87,18 +90,20 @@ class ResultWriter {
   uint64_t GetEscapedCellCount() const { return writer_.GetEscapedCellCount(); }
 
  private:
-  void BeginRow() {
-    for (const client::LabelColumn* column : label_columns_) {
-      writer_.AddText(column->GetLabel(next_row_index_));
+  absl::Status BeginRow() {
+    for (client::LabelColumn::Reader& reader : label_readers_) {
+      KL_ASSIGN_OR_RETURN(const std::string_view label, reader.ReadLabel());
+      writer_.AddText(label);
     }
     ++next_row_index_;
+    return absl::OkStatus();
   }
 
   // Writes the skipped rows that precede the next record.
   absl::Status WriteSkippedRows() {
     while (!skipped_rows_.empty() && skipped_rows_.front().row_index == next_row_index_) {
       skipped_rows_ = skipped_rows_.subspan(1);
-      BeginRow();
+      KL_RETURN_IF_ERROR(BeginRow());
       for (size_t column = 0; column < output_columns_.size(); ++column) writer_.AddText("");
       KL_RETURN_IF_ERROR(writer_.EndRow());
     }
@@ -107,6 +112,7 @@ class ResultWriter {
 
   CsvWriter writer_;
   std::vector<const client::LabelColumn*> label_columns_;
+  std::vector<client::LabelColumn::Reader> label_readers_;
   const std::vector<std::string> output_columns_;
   // Those not yet written.
   std::span<const client::SkippedRow> skipped_rows_;
@@ -206,6 +212,16 @@ absl::Status CheckIdColumnName(const v1::Plan& plan, const std::string& id_colum
   return MakeError(ErrorCode::kInvalidArgument,
                    fmt::format("--id-column {} is also an output column of circuit {}; rename one",
                                QuoteText(id_column), plan.circuit_name()));
+}
+
+CommandResult WriteEmptyResultFile(const v1::Plan& plan, const client::SharedLabels& labels,
+                                   std::unique_ptr<OutputFile> file) {
+  const client::RowLabels no_labels;
+  ResultWriter writer(plan, labels ? *labels : no_labels, std::move(file));
+  KL_RETURN_IF_ERROR(writer.WriteHeader());
+  KL_RETURN_IF_ERROR(writer.Commit());
+  return CommandOutput{.json = {{"job_id", nullptr}, {"record_count", 0}},
+                       .text = "The input has no records, so no job was submitted.\n"};
 }
 
 CommandResult WriteResultFile(const Session& session, const client::JobResult& result,

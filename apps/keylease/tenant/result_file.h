@@ -17,6 +17,10 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OpenCommandOutput(const std::string&
 // Refuses an identifier column that has the name of an output column.
 absl::Status CheckIdColumnName(const v1::Plan& plan, const std::string& id_column);
 
+// Writes and commits the header alone, for a table without rows.
+CommandResult WriteEmptyResultFile(const v1::Plan& plan, const client::SharedLabels& labels,
+                                   std::unique_ptr<OutputFile> file);
+
 // Writes and commits the rows, and returns the summary that `run` and `job result` print. `labels`
 // are null, or have been verified against the job. With `checked_inputs`, it also evaluates the
 // circuit on them in the clear, and fails with VERIFICATION_FAILED if a value exceeds its bound.

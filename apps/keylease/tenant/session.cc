@@ -56,7 +56,7 @@ absl::StatusOr<Session> Session::Open(const SessionOptions& options) {
   Session session;
   KL_ASSIGN_OR_RETURN(session.client, client::Client::Open(home, client_options));
   DeferInterruption(std::chrono::seconds(3));
-  session.progress = [bar = std::make_shared<ProgressBar>()](const client::Progress& progress) {
+  session.progress = [bar = session.bar](const client::Progress& progress) {
     bar->Update(GetPhaseLabel(progress.phase), progress.completed_count, progress.total_count);
     return CheckInterruption();
   };

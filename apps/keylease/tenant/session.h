@@ -24,6 +24,7 @@ struct Session {
   static absl::StatusOr<Session> Open(const SessionOptions& options);
 
   std::unique_ptr<client::Client> client;
+  std::shared_ptr<ProgressBar> bar = std::make_shared<ProgressBar>();
   // Draws the bar, and stops the operation after SIGINT or SIGTERM.
   client::ProgressCallback progress;
 };

@@ -6,6 +6,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/object_names.h"
+#include "runtime/combinators.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -179,6 +180,16 @@ Task<absl::StatusOr<v1::TenantResponse>> JobTable::List(const v1::TenantRecord& 
     page.emplace(job->first, SummarizeJob(*job->second));
   }
   KL_CO_ASSIGN_OR_RETURN(auto archived_jobs, co_await ListArchived(tenant, start_after_job_id));
+  std::vector<Task<void>> state_updates;
+  for (auto& [job_id, job] : page) {
+    if (job.state() != v1::JOB_STATE_QUEUED) continue;
+    state_updates.push_back(ForwardResult(context_.scheduler.GetJobProgress(job.header()),
+                                          [&job](const JobProgress& progress) {
+                                            if (progress.is_running)
+                                              job.set_state(v1::JOB_STATE_RUNNING);
+                                          }));
+  }
+  co_await WhenAll(context_.runtime, std::move(state_updates));
   co_return MergePages(std::move(page), std::move(archived_jobs));
 }
 

@@ -39,3 +39,11 @@ interleaved. The process spent 0.3 to 0.65 ms of CPU per job, so 5,000 jobs a se
 three cores. No job was lost, but latency was not flat: the added p99 was 0.3 to 4.1 s in the six
 least loaded runs, and 11 s with 80 KB jobs. These runs do not show how much of that came from the
 other load or from the stub.
+
+## A load balancer with one address
+
+A round-robin relay on loopback stood before two gateways, and the one behind the client's idle connection was
+paused. The next job took 3.6 to 3.8 s, against a target of 3: the probe's connection reached the healthy gateway,
+and the replacement connection, being the third, reached the paused one again. The replacement is now the probe's
+own connection, which has just responded. The job takes 1.6 s, as it does after a firewall has dropped the
+connection. Each figure is of three runs of `run` and three of a scorer.

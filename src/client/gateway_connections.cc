@@ -150,6 +150,7 @@ void GatewayConnections::ReplaceCredentials(TlsContext tls) {
   const absl::MutexLock lock(&mutex_);
   tls_ = std::move(tls);
   for (Gateway& gateway : gateways_) {
+    gateway.probe.DiscardConnections(Clock::now());
     for (std::shared_ptr<Connection>& connection : gateway.connections)
       RetireConnection(connection);
   }
@@ -226,6 +227,11 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
     connection->has_stalled = health == Health::kStalledConnection;
     std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
     RetireConnection(connection);
+    // A load balancer could route a new connection to the same unresponsive gateway.
+    if (health == Health::kStalledConnection) {
+      connection->stub = gateway.probe.TakeResponsiveStub(Clock::now());
+      connection->progress_time = now;
+    }
   }
 }
 

@@ -33,8 +33,9 @@ struct GatewayRoute {
 // another are probed on separate connections:
 //
 //   Only the other responds   The gateway has failed. Its calls are cancelled, within 2 s.
-//   The gateway responds      The connection is slow or was dropped. It is replaced after a timeout
-//                             that grows with the bytes ahead of the ping and with each expiry.
+//   The gateway responds      The connection is slow or was dropped. The probe's replaces it after
+//                             a timeout that grows with the bytes ahead of the ping and with each
+//                             expiry.
 //   Neither responds          The calls are cancelled after 10 s.
 //
 // Calls also leave a gateway whose ping reports that it cannot serve, if another can.

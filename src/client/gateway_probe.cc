@@ -41,15 +41,24 @@ void GatewayProbe::Update(Clock::time_point now) {
       is_serving_ = ping.IsServing();
       response_time_ = std::max(response_time_, ping.GetStartTime() + latency_);
       unresponsive_since_.reset();
-      idle_stub_ = ping.GetStub();
+      responsive_stub_ = ping.GetStub();
+      responsive_start_time_ = ping.GetStartTime();
+      is_responsive_stub_idle_ = true;
     }
     return true;
   });
   if (now - last_start_time_ < kProbeInterval) return;
   last_start_time_ = now;
   if (!unresponsive_since_) unresponsive_since_ = now;
-  pings_.emplace_back(idle_stub_ ? std::exchange(idle_stub_, nullptr) : create_stub_(),
-                      kProbeTimeout);
+  const bool reuses_stub =
+      std::exchange(is_responsive_stub_idle_, false) && responsive_start_time_ > discard_time_;
+  pings_.emplace_back(reuses_stub ? responsive_stub_ : create_stub_(), kProbeTimeout);
+}
+
+GatewayStub GatewayProbe::TakeResponsiveStub(Clock::time_point now) {
+  if (responsive_start_time_ <= discard_time_) return nullptr;
+  DiscardConnections(now);
+  return std::move(responsive_stub_);
 }
 
 }  // namespace keylease::client

@@ -61,6 +61,11 @@ class GatewayProbe {
   // outstanding, the next takes a new connection, which a load balancer may route elsewhere.
   void Update(Clock::time_point now);
 
+  // Gives away the connection of the last response, or null if it was discarded.
+  GatewayStub TakeResponsiveStub(Clock::time_point now);
+  // Makes later pings use new connections.
+  void DiscardConnections(Clock::time_point now) { discard_time_ = now; }
+
   bool HasRespondedSince(Clock::time_point time) const { return response_time_ >= time; }
   bool IsServingSince(Clock::time_point time) const {
     return is_serving_ && HasRespondedSince(time);
@@ -74,8 +79,12 @@ class GatewayProbe {
 
  private:
   StubFactory create_stub_;
-  // The stub of the last response, unless a ping is using it.
-  GatewayStub idle_stub_;
+  // That of the last response. It is discarded unless that ping started after `discard_time_`.
+  GatewayStub responsive_stub_;
+  Clock::time_point responsive_start_time_;
+  Clock::time_point discard_time_;
+  // Whether no ping is using it.
+  bool is_responsive_stub_idle_ = false;
   std::list<Ping> pings_;
   Clock::time_point last_start_time_;
   Clock::time_point response_time_;

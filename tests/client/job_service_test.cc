@@ -12,6 +12,7 @@
 #include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"
 #include "tests/support/test_authority.h"
+#include "tests/support/wait_until.h"
 
 namespace keylease::client {
 namespace {
@@ -305,6 +306,23 @@ TEST_F(JobServiceTest, ReplacesAStreamThatAFirewallHasDropped) {
   ASSERT_THAT(RunAsync(jobs, batch_), IsOk());
   firewall.DropConnections();
   EXPECT_THAT(RunAsync(jobs, batch_), IsOk());
+}
+
+TEST_F(JobServiceTest, AProbeGivesAwayOnlyAConnectionThatHasResponded) {
+  const TlsContext tls = authority_.IssueContext(Role::kTenant, "tenant");
+  GatewayProbe probe([&] {
+    return v1::Gateway::NewStub(tls.CreateChannel({first_.GetAddress(), Role::kGateway, ""}));
+  });
+  const auto now = GatewayProbe::Clock::now;
+  EXPECT_EQ(probe.TakeResponsiveStub(now()), nullptr);
+  GatewayStub stubs[2];
+  for (GatewayStub& stub : stubs) {
+    ASSERT_TRUE(test::WaitUntil([&] {
+      probe.Update(now());
+      return (stub = probe.TakeResponsiveStub(now())) != nullptr;
+    }));
+  }
+  EXPECT_NE(stubs[0], stubs[1]);
 }
 
 TEST_F(JobServiceTest, GivesFewCallsToASlowGateway) {

@@ -33,9 +33,9 @@ deletions.
 | Follow the circuit's name | Queued records were validated against one version's columns and ranges |
 | Four active jobs | Better for four callers, and worse for 64: see below |
 
-## Measurements
+## Measurements of the first design
 
-`bench/measure_scorer.py`: a 30-feature risk score at `auto`, Python threads in a closed loop, and a
+[client-throughput](client-throughput.md) has the later changes. A 30-feature risk score at `auto`, Python threads in a closed loop, and a
 local cluster of four workers. `run` and the scorer alternate three times for 4 s (1.5 s with one or
 four callers). The 32-core machine had a load average near 30 from other work, which also ran on the
 three cores, so only ratios count. Figures are medians, with the range in parentheses.

@@ -102,7 +102,7 @@ TEST_F(HospitalCommandTest, InvalidInputWritesNothingAndSubmitsNothing) {
   const std::string command = "run score --output out.csv --input ";
   ExpectFailure(command + "x=range.csv", "INPUT_OUT_OF_RANGE", "row 3, column \"b\"");
   ExpectFailure(command + "x=text.csv", "INVALID_INPUT", "row 2, column \"b\"");
-  ExpectFailure(command + "x=empty.csv", "INVALID_INPUT");
+  ExpectFailure("encrypt score --output out.csv --input empty.csv", "INVALID_INPUT");
   ExpectFailure(command + "x=absent.csv", "NOT_FOUND", "absent.csv");
   ExpectFailure(command + "z=in.csv", "INVALID_ARGUMENT", "--input x=FILE");
   ExpectFailure(command + "x=in.csv --id-column name", "INVALID_INPUT", "--id-column");

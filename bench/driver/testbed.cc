@@ -130,9 +130,9 @@ absl::StatusOr<BenchTenants> Testbed::CreateTenants() const {
     ++completed_count;
     return absl::OkStatus();
   };
-  // Each tenant generates keys on several threads.
+  // Most of the set-up of a tenant waits for the gateways.
   KL_RETURN_IF_ERROR(
-      client::RunInParallel(tenants.size(), client::GetAvailableCpuCount() / 3 + 2, create_tenant));
+      client::RunInParallel(tenants.size(), 2 * client::GetAvailableCpuCount(), create_tenant));
   return tenants;
 }
 

@@ -15,19 +15,14 @@ def draw_patients(x: keylease.Input, count: int = 200) -> pd.DataFrame:
     return pd.DataFrame((np.round(values / steps) * steps).round(6), columns=x.columns)
 
 
-def run_and_check(
-    hospital: keylease.Client, circuit: keylease.Circuit, records: Any, expected: Any
-) -> keylease.Result:
-    """Run `circuit` under new keys, and compare its result with the cleartext model's."""
-    hospital.register_circuit(circuit)
-    hospital.generate_keys()
-    result = hospital.run(circuit, records)
+def run_on_local_cluster(circuit: keylease.Circuit, records: Any, expected: Any) -> keylease.Result:
+    """Run `circuit` on encrypted `records`, and compare its result with the cleartext model's."""
+    with keylease.LocalCluster(worker_count=1) as cluster:
+        hospital = cluster.create_tenant("hospital")
+        hospital.register_circuit(circuit)
+        hospital.generate_keys()
+        result = hospital.run(circuit, records)
     error = np.abs(result.values - np.reshape(expected, result.values.shape)).max()
     print(f"{circuit.name}: largest error {error:.2g}, stated bound {result.error_bound:.2g}")
     assert error <= result.error_bound
     return result
-
-
-def run_on_local_cluster(circuit: keylease.Circuit, records: Any, expected: Any) -> None:
-    with keylease.LocalCluster(worker_count=2) as cluster:
-        run_and_check(cluster.create_tenant("hospital"), circuit, records, expected)

@@ -6,8 +6,6 @@ from pathlib import Path
 
 import pytest
 
-import keylease
-
 ROOT = Path(__file__).parents[2]
 MODEL_DIRECTORY = ROOT / "examples/models"
 MODEL_NAMES = sorted(
@@ -15,19 +13,12 @@ MODEL_NAMES = sorted(
 )
 
 
-@pytest.fixture(scope="module")
-def model_cluster():
-    with keylease.LocalCluster(worker_count=2) as cluster:
-        yield cluster
-
-
 @pytest.mark.parametrize("name", MODEL_NAMES)
-def test_model_runs_within_its_bound(name, model_cluster, monkeypatch):
+def test_model_runs_within_its_bound(name, monkeypatch):
     monkeypatch.syspath_prepend(MODEL_DIRECTORY)
     example = runpy.run_path(str(MODEL_DIRECTORY / f"{name}.py"))
-    run_and_check = runpy.run_path(str(MODEL_DIRECTORY / "harness.py"))["run_and_check"]
-    hospital = model_cluster.create_tenant(name)
-    result = run_and_check(hospital, example["circuit"], example["records"], example["expected"])
+    run_on_local_cluster = example["run_on_local_cluster"]
+    result = run_on_local_cluster(example["circuit"], example["records"], example["expected"])
     if name in ("meld", "news2"):
         assert result.values[:, 0].tolist() == list(example["expected"])
 

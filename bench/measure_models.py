@@ -68,7 +68,7 @@ def measure_example(cluster, name, record_counts, repeat_count):
         print(
             f"  {record_count:>6} records: first {first[0]:.2f} s, then {wall_s:.2f} s; servers "
             f"{server_s:.2f} core-s (worst {np.max(others, axis=0)[1]:.2f}), client {client_s:.2f} "
-            f"core-s; {record_count / server_s:.0f} records per core-second of the servers",
+            f"core-s; {record_count / server_s:.1f} records per core-second of the servers",
             flush=True,
         )
 

@@ -67,6 +67,38 @@ The margin stays 0.25. Over 300 splits of three data sets it admitted 98.5 to 99
 network 0.5 and 1 cost 2 and 3 more levels. `on_invalid="skip"` scores the rest. Ranks and categories need no range at all.
 A margin stops short of a logarithm's pole, at a power of two, so that the range does not give the least sample.
 
+## Cost of the examples
+
+`bench/measure_models.py`, on a local cluster with two workers. Each figure is the CPU time of all servers for one job, the
+median of three after a first job, with the worst in parentheses. The 32 cores were shared, at a load average of about 120,
+and the times are 2 to 5 times the compiler's estimates. Every result was within its bound.
+
+| Example | 1 record, core-s | 10,000 records, core-s | Records per core-second | Target |
+|---|---|---|---|---|
+| Framingham | 0.80 (1.22) | 0.90 (0.93) | 11,100 | 10,000 |
+| NEWS2 | 0.99 (1.18) | 1.06 (1.10) | 9,400 | 5,000 |
+| Forest, 20 trees of depth 3 | 0.51 (0.54) | 2.49 (3.30) | 4,000 | 3,000 |
+| ASCVD | 1.99 (2.20) | 1.43 (1.83) | 7,000 | |
+| CKD-EPI | 1.54 (1.58) | 1.89 (2.09) | 5,300 | |
+| MELD | 1.76 (2.00) | 2.06 (2.55) | 4,900 | |
+| Boosting, 30 trees | 1.31 (2.57) | 6.01 (6.13) | 1,660 | |
+| ReLU network (8, 4) on 4 features | 3.92 (4.61) | 10.1 (11.1) | 990 | |
+| Convolutional network, one job each | 1.59 | 273 | 37 | |
+
+The worst gap to the design's calculation was boosting. It missed the column layout, so 10,000 records took 79 chunks and an
+estimated 42 core-s, against 2.2 calculated. In columns the estimate is 2.3. Boosting with 100 trees still misses that
+layout. The convolutional network is the slowest, but its estimate, 121 core-s, is the calculated cost of 144 ReLUs of high degree.
+
+A ReLU network (24, 12) on all 30 features also ran within its bound, but takes 5.3 GB of keys, so the example is smaller.
+
+Concrete ML 1.9.0 ran the same forest configuration on the same four cores, at its default 6 bits, some 45 minutes earlier. One
+record took 17 to 26 s, and a batch of four 111 s and 291 core-s, which is 0.036 records a second. It changed 2 of 143 held-out
+labels, and probabilities by up to 0.21. Here one record took 0.53 s and 10,000 took 2.1 s, client included, which is 4,700 a
+second, within 0.01. Concrete ML was not run on a larger batch: its time per record did not fall from one record to four.
+
+By calculation, these need bootstrapping at `max_error` 0.01: three hidden ReLU layers (42 levels), two without regularization,
+two convolutional ReLU layers, and an encrypted softmax of ten classes after a network.
+
 ## Refused
 
 Isotonic calibration is a staircase with near-vertical steps on a continuous score, so no gap separates them. Bins and

@@ -40,3 +40,7 @@ ends them.
 
 On a local cluster of 12 nodes, with a job every half second, a whole rotation took 30 s and a revocation 19 s, each with its
 test's set-up and in one run. No job failed.
+
+Those tests missed that both commands refused a directory for several hosts, because they opened it as a local cluster. A run by
+the manual found it: 15 nodes on three loopback addresses, with copied files. After the fix, 101 of 101 jobs succeeded through
+a rotation and the revocation of a worker, which then could not attach.

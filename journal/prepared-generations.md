@@ -31,7 +31,7 @@ only for a batch that is older than the host's newest generation.
 
 Reservations of published outputs that are newer than the backup are lost. A ledger in each home would miss the other hosts'
 jobs. So the restore exhausts every secret that the backup names, also those without a reservation in it. It cannot name a
-target that was added later.
+target that was added later. The test was written with these two changes, and was not run without them.
 
 ## At rest
 

@@ -61,16 +61,17 @@ absl::Status RestartMetadataNodes(const LocalCluster& cluster, std::chrono::seco
 // Writes the authorities and the revocation list for every node, and returns the pending nodes.
 absl::StatusOr<Names> ApplyNodeFiles(const std::filesystem::path& path,
                                      const LaunchOptions& launch) {
-  KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, launch));
-  const ClusterDirectory& directory = cluster->GetDirectory();
+  KL_ASSIGN_OR_RETURN(const auto client, ClusterClient::Open(path));
+  const ClusterDirectory& directory = client->GetDirectory();
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     KL_RETURN_IF_ERROR(directory.GetAuthority().WriteTrust(directory.GetNodeTlsFiles(node.name())));
   }
-  if (!directory.IsLocal()) return ListPendingNodes(cluster->GetClient());
+  if (!directory.IsLocal()) return ListPendingNodes(*client);
+  KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, launch));
   KL_RETURN_IF_ERROR(RestartMetadataNodes(*cluster, launch.timeout));
   const auto deadline = std::chrono::steady_clock::now() + launch.timeout;
   while (true) {
-    Names names = ListPendingNodes(cluster->GetClient());
+    Names names = ListPendingNodes(*client);
     if (names.empty() || std::chrono::steady_clock::now() > deadline) return names;
     std::this_thread::sleep_for(kPollInterval);
   }

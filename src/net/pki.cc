@@ -282,8 +282,8 @@ absl::StatusOr<std::vector<uint64_t>> ParseRevocationList(const std::string& pem
 
 uint64_t ParseSerial(std::string_view serial) {
   uint64_t number = 0;
-  const char* const end = serial.data() + serial.size();
-  return std::from_chars(serial.data(), end, number, 16).ptr == end ? number : 0;
+  const auto result = std::from_chars(serial.data(), serial.data() + serial.size(), number, 16);
+  return result.ptr == std::to_address(serial.end()) ? number : 0;
 }
 
 std::vector<CertificateInfo> ListCertificates(const std::string& pem) {

@@ -15,6 +15,7 @@ namespace keylease::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::Not;
@@ -124,6 +125,21 @@ TEST_F(CertificateCommandTest, AProtectedAuthorityRotatesWhileJobsRun) {
   EXPECT_THAT(ReadFile(cluster_.GetDirectory().GetPath() / "authority/identity.pem").value(),
               Not(HasSubstr("PRIVATE")));
   RunJob();
+}
+
+TEST_F(CertificateCommandTest, OnSeveralHostsTheCommandsNameThePendingNodes) {
+  // A data_root marks a cluster whose processes the commands do not control.
+  v1::Topology topology = cluster_.GetDirectory().GetTopology();
+  topology.set_data_root(GetPath("data"));
+  test::ThrowIfError(WriteFileAtomically(cluster_.GetDirectory().GetPath() / "topology.json",
+                                         FormatProtoJson(topology)));
+  for (const std::string& command :
+       {"rotate-authority" + directory_, "rotate-authority" + directory_,
+        "revoke-node" + directory_ + "worker-0"}) {
+    EXPECT_THAT(RunJson("cluster " + command)["pending_nodes"], Contains("metadata-0"));
+    EXPECT_EQ(cluster_.GetDirectory().GetAuthority().GetRotationStage(),
+              deployment::RotationStage::kTrusting);
+  }
 }
 
 TEST_F(CertificateCommandTest, TheCertificatesOfARevokedNodeAreRefusedWhileJobsRun) {

@@ -8,13 +8,13 @@
 #include "base/byte_size.h"
 #include "base/machine.h"
 #include "base/status.h"
+#include "plan/task_memory.h"
 
 namespace keylease::worker {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMinDefaultWorkspaceBytes = 64 * kMebibyte;
-constexpr uint64_t kMaxOversizedTaskBytes = 4096 * kMebibyte;
 constexpr uint64_t kMaxTransferBytes = 64 * kMebibyte;
 constexpr uint64_t kMaxIdleBlockBytes = 512 * kMebibyte;
 constexpr uint64_t kMinManifestBudgetBytes = 8 * kMebibyte;
@@ -82,7 +82,7 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.plan_budget_bytes = take_share(16, kMinPlanBudgetBytes);
   options.table_budget_bytes = take_share(16, kMinTableBudgetBytes);
   options.max_task_workspace_bytes =
-      std::max(options.task_workspace_bytes, is_default ? kMaxOversizedTaskBytes : 0);
+      std::max(options.task_workspace_bytes, is_default ? plan::kMaxOversizedTaskBytes : 0);
 
   for (const auto& [name, value] : config.settings().tuning()) {
     if (name.starts_with("worker.")) KL_RETURN_IF_ERROR(ApplyTuning(name, value, options));

@@ -5,7 +5,7 @@ BUILD_DIRECTORY ?= build
 JOBS ?= $(shell scripts/count_build_jobs.sh)
 CMAKE_OPTIONS ?=
 
-.PHONY: all demo test build-tests fault-check broken-builds lint sanitize package wheel clean
+.PHONY: all demo test build-tests fault-check broken-builds lint sanitize thread-check package wheel clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -40,6 +40,12 @@ sanitize:
 	scripts/install_dependencies.sh test
 	JOBS=$(JOBS) scripts/sanitize.sh address $(BUILD_DIRECTORY)-address
 	JOBS=$(JOBS) scripts/sanitize.sh thread $(BUILD_DIRECTORY)-thread
+
+# The runtime, and a job's path through every role with a takeover.
+thread-check:
+	scripts/install_dependencies.sh test
+	JOBS=$(JOBS) TARGETS="keyleased runtime_test cluster_test" scripts/sanitize.sh thread \
+	  $(BUILD_DIRECTORY)-thread -R '^runtime\.|^cluster\..*(AnAcceptedJobFinishesUnder|AnOldBatchIsRefusedAnd)'
 
 package: all
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist

@@ -75,3 +75,33 @@ stores and the coordinator serve in order of arrival.
 `gateway_queue_wait_seconds` shows the waits. Deletions and status calls are limited only by the call rate.
 A gateway that has reached no store group for 5 s reports it in `/health`, and refuses inputs with `UNAVAILABLE`.
 Its `Ping` fails about a second after the coordinator or any store group has stopped responding, so clients move to another gateway.
+
+## A smaller bound for a tenant with a backlog
+
+A job's trace now has the gateway's phases, and they showed where the neighbours of a noisy tenant wait: 1 to 2 ms in this queue, but 77 to 95 ms for
+the input's write and 45 to 55 ms for the result's, against 23 to 30 ms in 0.3.0. The full capacity of 192 was a queue in the stores.
+
+While a tenant with nothing else in progress has started an operation in the last second, a tenant whose operations wait now runs at most 24, or as many as all
+tenants without waiting operations together. A slow commit raises that sum, so the bound does not repeat the fault of the latency window. It is per tenant:
+a bound on all backlogs together could keep a whole cluster at a low rate after one stall.
+
+The command above with `--no-pinning`, alternating, at a load average of 85 to 150. Cells are the others' p99 in seconds, and thousands of jobs a minute.
+
+| Seed | 0.3.0 | Without the bound | With it | `noisy-pair` without, in earlier runs | With it |
+|---|---|---|---|---|---|
+| 11 | 0.41; 25.8 | 0.69; 33.6 | 0.69; 25.1 | 1.68; 16.9 | 0.77; 14.8 |
+| 12 | 0.38; 29.8 | 0.72; 33.0 | 0.55; 29.2 | 2.40; 20.6 | 0.59; 22.6 |
+| 13 | 0.39; 35.6 | 0.48; 41.3 | 0.54; 34.3 | | 0.55; 27.5 |
+
+The gain is clear beside two noisy tenants and not beside one, where it costs the noisy tenant the throughput that it had gained over 0.3.0. The
+others' p99 stays above that of 0.3.0. A saturated host gives one event loop a smaller share than many threads, which may explain part of that.
+
+## Overload
+
+`overload` with 4 workers and 10 tenants, offering 170,000 jobs a minute for 15 s, completed 54,400 a minute. `scarce` just before it completed 41,500 of 45,000, so throughput
+holds as far as this machine can show. The remaining tenant's p99 was 2.3 s, **which misses the limit of 0.6 s**. The driver itself was 1.2 s late at p99, but the
+simulator, which has no driver or gateway, also gives 1.0 s, under `least-loaded-holder` too. The likely cause is the scheduler's burst allowance: when the overload
+starts, every tenant gets 0.1 s of the whole pool in order of arrival, which is 0.9 s for nine. Scaling it by the pool's backlog was not tried, because
+[misses](miss-batching.md) use the same ranks to recognize a backlog.
+
+`regenerate` at 5,000 a minute, with 245 jobs in flight at the change, failed no job.

@@ -77,3 +77,9 @@ They assume that the other roles keep up.
 |---|---|---|---|
 | `scarce` | 78 | 76 | 65 |
 | `starved-seeded` | 56 | 44 | 24 |
+
+## The fit to `auto`
+
+With the default costs, a job of `full-size` takes 25.6 core-ms of a simulated worker. On [separate machines](cluster-throughput.md) it took 27.8 to 28.5, so
+`keylease capacity` uses a compute factor of 1.67 instead of 1.5. For 130,000 jobs a minute it then gives a minimum of 16 workers, 96% busy, and recommends 21. The
+real 20 met the limit, and were 89 to 97% busy with a network that ran on their cores. That is the run which it was fitted to, so it is no independent check.

@@ -2,6 +2,7 @@
 # Builds everything with sanitizers and runs the C++ suites. A report from any process, such as a
 # node of a live cluster, fails the run even if every test passes.
 # Usage: sanitize.sh address|thread [BUILD_DIRECTORY [CTEST_ARGUMENT...]]
+# TARGETS may list the CMake targets to build instead of all.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -14,10 +15,12 @@ case ${1:-} in
     ;;
 esac
 build_directory=${2:-build-$1}
+read -ra targets <<< "${TARGETS:-all}"
 
 cmake -S . -B "$build_directory" -G Ninja -DKEYLEASE_BUILD_TESTS=ON \
   -DKEYLEASE_SANITIZER="$sanitizers"
-cmake --build "$build_directory" --parallel "${JOBS:-$(scripts/count_build_jobs.sh)}"
+cmake --build "$build_directory" --parallel "${JOBS:-$(scripts/count_build_jobs.sh)}" \
+  --target "${targets[@]}"
 
 report_directory=$(realpath "$build_directory")/sanitizer-reports
 rm -rf "$report_directory"

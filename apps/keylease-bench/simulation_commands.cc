@@ -19,6 +19,8 @@ namespace {
 constexpr double kMinCapacityJobCount = 5000;
 // Spare workers, for failures and for what the simulator does not model.
 constexpr double kCapacityMargin = 0.3;
+// Of loaded workers at `auto`, whose keys do not fit the caches. See journal/simulator.md.
+constexpr double kCapacityComputeFactor = 1.67;
 
 struct SimulationOptions {
   std::string scenario;
@@ -114,15 +116,15 @@ CommandResult EstimateCapacity(const SimulationOptions& options) {
   report["recommended_worker_count"] = recommended_count;
   return CommandOutput{
       .json = report,
-      .text =
-          fmt::format("Load:        {:.0f} jobs a minute from {} tenants at {}, p99 at most {}\n"
-                      "Worker:      {} cores, key budget {}\n"
-                      "Minimum:     {} workers\n"
-                      "Recommended: {} workers, with a margin for failures\n\n{}",
-                      scenario.jobs_per_minute(), scenario.tenant_count(), scenario.parameters(),
-                      FormatDuration(scenario.p99_limit_s()), scenario.worker_core_count(),
-                      FormatByteSize(report["key_budget_bytes"]), worker_count, recommended_count,
-                      FormatReportTable({report}))};
+      .text = fmt::format(
+          "Load:        {:.0f} jobs a minute from {} tenants at {}, p99 at most {}\n"
+          "Worker:      {} cores, key budget {}\n"
+          "Minimum:     {} worker{}\n"
+          "Recommended: {} workers, with a margin for failures\n\n{}",
+          scenario.jobs_per_minute(), scenario.tenant_count(), scenario.parameters(),
+          FormatDuration(scenario.p99_limit_s()), scenario.worker_core_count(),
+          FormatByteSize(report["key_budget_bytes"]), worker_count, worker_count == 1 ? "" : "s",
+          recommended_count, FormatReportTable({report}))};
 }
 
 void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
@@ -166,6 +168,7 @@ void AddCapacityCommand(CommandRegistry& registry) {
   auto [app, options] = registry.AddCommand(
       "", "capacity", "Estimate with the simulator how many workers a load needs",
       EstimateCapacity);
+  options.costs.compute_factor = kCapacityComputeFactor;
   AddSimulationOptions(app, options, "full-size");
   app.get_option("--rate")->required();
   app.add_option("--policy", options.policies, "Default schedule")->type_name("NAME")->expected(1);

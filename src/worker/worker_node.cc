@@ -35,14 +35,14 @@ void ConfigureAllocators(const WorkerOptions& options) {
 class WorkerNode final : public HostedNode {
  public:
   WorkerNode(Runtime& runtime, const v1::NodeConfig& config, const WorkerOptions& options,
-             std::unique_ptr<store::ObjectStore> stores, std::unique_ptr<Listener> listener)
+             std::unique_ptr<store::ObjectStore> stores,
+             std::unique_ptr<KeyDiskCache> key_disk_cache, std::unique_ptr<Listener> listener)
       : HostedNode(config.node()),
         runtime_(runtime),
         description_(config.node()),
         options_(options),
         stores_(std::move(stores)),
-        key_disk_cache_(runtime, std::filesystem::path(config.data_directory()) / "cached-keys",
-                        options.disk_cache_bytes),
+        key_disk_cache_(std::move(key_disk_cache)),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         link_(runtime, GetCoordinatorEndpoints(config, config.node().cell()),
               {.on_attach = std::bind_front(&WorkerNode::SendHello, this),
@@ -93,10 +93,12 @@ class WorkerNode final : public HostedNode {
     hello.set_max_shared_chunk_count(options_.max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     caches_.keys.ListResidentKeys(hello);
-    for (std::string& digest : key_disk_cache_.ListKeyDigests())
+    for (std::string& digest : key_disk_cache_->ListKeyDigests())
       hello.add_disk_key_digests(std::move(digest));
     *hello.mutable_usage() = GetUsage();
-    LogEvent(LogLevel::kInfo, "worker_attached", {{"resident_key_count", hello.keys_size()}});
+    LogEvent(LogLevel::kInfo, "worker_attached",
+             {{"resident_key_count", hello.keys_size()},
+              {"disk_key_count", hello.disk_key_digests_size()}});
   }
 
   void HandleDetach() {
@@ -190,9 +192,9 @@ class WorkerNode final : public HostedNode {
   const uint64_t incarnation_ = runtime_.GenerateRandom();
   const std::unique_ptr<store::ObjectStore> stores_;
   PeerClient peers_{runtime_};
-  KeyDiskCache key_disk_cache_;
+  const std::unique_ptr<KeyDiskCache> key_disk_cache_;
   ReportBuffer reports_{runtime_};
-  const Environment environment_{runtime_, options_, *stores_, peers_, key_disk_cache_, reports_};
+  const Environment environment_{runtime_, options_, *stores_, peers_, *key_disk_cache_, reports_};
   Caches caches_;
   TaskRunner tasks_{environment_, caches_, description_.name()};
   Prefetcher prefetcher_{environment_, caches_};
@@ -223,8 +225,12 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateWorker(
   // The port is bound first, so that a second process never touches the data directory.
   KL_CO_ASSIGN_OR_RETURN(auto listener,
                          runtime.Listen(GetBindAddress(config, config.node().address())));
+  auto key_disk_cache = std::make_unique<KeyDiskCache>(
+      runtime, std::filesystem::path(config.data_directory()) / "cached-keys",
+      options.disk_cache_bytes);
+  co_await key_disk_cache->Open();
   co_return std::make_unique<WorkerNode>(runtime, config, options, std::move(stores),
-                                         std::move(listener));
+                                         std::move(key_disk_cache), std::move(listener));
 }
 
 }  // namespace keylease::worker

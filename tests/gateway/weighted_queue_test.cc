@@ -64,6 +64,33 @@ TEST_F(WeightedQueueTest, IdleTenantPassesTwoNoisyOnesWithinTheReserve) {
   EXPECT_EQ(max_waits_.at("late"), seconds(2));
 }
 
+TEST_F(WeightedQueueTest, ABacklogLeavesTheServersLessWorkWhileAnotherTenantIsActive) {
+  WeightedQueue queue(runtime_, {"test", 12, 2, seconds(5), /*backlog_capacity=*/3});
+  int running_count = 0;
+  const auto run_operation = [&](std::string tenant, Duration duration) -> Task<void> {
+    const auto permit = co_await queue.Acquire({std::move(tenant)});
+    ++running_count;
+    co_await runtime_.Sleep(duration);
+    --running_count;
+  };
+  TaskGroup operations;
+  for (int index = 0; index < 1000; ++index)
+    operations.Spawn(run_operation("noisy", milliseconds(100)));
+  simulator_.RunFor(milliseconds(250));
+  EXPECT_EQ(running_count, 12);
+  operations.Spawn(run_operation("quiet", milliseconds(1)));
+  simulator_.RunFor(milliseconds(500));
+  EXPECT_EQ(running_count, 3);
+
+  // Slow servers keep more of the other tenants' operations running.
+  for (const char* tenant : {"a", "b", "c", "d", "e"})
+    operations.Spawn(run_operation(tenant, milliseconds(600)));
+  simulator_.RunFor(milliseconds(500));
+  EXPECT_EQ(running_count, 10);
+  simulator_.RunFor(seconds(1));
+  EXPECT_EQ(running_count, 12);
+}
+
 TEST_F(WeightedQueueTest, ResultsOvertakeTheInputsOfTheirTenant) {
   StartOperations(100, {"north"}, seconds(1));
   simulator_.RunTask(queue_.Acquire({.tenant = "north", .priority = Priority::kFinishesWork}))

@@ -12,6 +12,7 @@ constexpr uint64_t kCallMemoryBytes = uint64_t{2} << 30;
 constexpr uint64_t kBytesPerCost = uint64_t{1} << 20;
 constexpr uint64_t kTransferCapacity = 192;
 constexpr uint64_t kTransferReserve = 64;
+constexpr uint64_t kTransferBacklogCapacity = 24;
 constexpr std::chrono::seconds kTransferTimeout{5};
 constexpr std::chrono::seconds kCompilationTimeout{20};
 
@@ -22,7 +23,8 @@ uint64_t GetTransferCost(uint64_t byte_count) { return 1 + byte_count / kBytesPe
 TenantLimits::TenantLimits(Runtime& runtime)
     : runtime_(runtime),
       memory_quota_(kCallMemoryBytes),
-      transfers_(runtime, {"transfer", kTransferCapacity, kTransferReserve, kTransferTimeout}),
+      transfers_(runtime, {"transfer", kTransferCapacity, kTransferReserve, kTransferTimeout,
+                           kTransferBacklogCapacity}),
       compilations_(runtime, {"compilation", kMaxCompilationCount - 1, 1, kCompilationTimeout}) {}
 
 void TenantLimits::Update(const v1::CoordinatorToGateway& message) {

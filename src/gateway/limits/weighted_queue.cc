@@ -9,6 +9,9 @@
 namespace keylease::gateway {
 namespace {
 
+// For this long after starting its only operation, a tenant counts as active.
+constexpr std::chrono::seconds kActivityDuration{1};
+
 absl::Status MakeDelayError(std::string_view queue_name, const std::string& tenant,
                             Duration delay) {
   return MakeError(ErrorCode::kOverloaded,
@@ -40,7 +43,8 @@ struct WeightedQueue::State : std::enable_shared_from_this<State> {
     std::map<WaiterKey, Waiter> waiters;
   };
 
-  explicit State(Options queue_options) : options(std::move(queue_options)) {}
+  State(const Runtime& clock, Options queue_options)
+      : runtime(clock), options(std::move(queue_options)) {}
 
   bool CanStart(const Tenant& tenant, uint64_t cost) const {
     return running_cost + cost <=
@@ -48,6 +52,10 @@ struct WeightedQueue::State : std::enable_shared_from_this<State> {
   }
 
   Permit StartOperation(Tenant& tenant, uint64_t cost) {
+    if (tenant.running_cost == 0) {
+      light_tenant = &tenant;
+      light_tenant_expiry_time = runtime.GetTime() + kActivityDuration;
+    }
     running_cost += cost;
     tenant.running_cost += cost;
     tenant.last_start_number = ++sequence_number;
@@ -58,23 +66,43 @@ struct WeightedQueue::State : std::enable_shared_from_this<State> {
             }};
   }
 
+  // Returns the waiting tenant of the lowest rank that is within its backlog capacity, or null.
+  Tenant* ChooseWaitingTenant() const {
+    uint64_t other_cost = running_cost;
+    for (const Tenant* tenant : waiting_tenants) other_cost -= tenant->running_cost;
+    const bool has_light_tenant = runtime.GetTime() < light_tenant_expiry_time;
+    Tenant* next = nullptr;
+    for (Tenant* tenant : waiting_tenants) {
+      const bool is_limited =
+          has_light_tenant && tenant != light_tenant && tenant->running_cost >= other_cost &&
+          tenant->GetRank().first >= static_cast<double>(options.backlog_capacity);
+      if (!is_limited && (next == nullptr || tenant->GetRank() < next->GetRank())) next = tenant;
+    }
+    return next;
+  }
+
   void StartWaitingOperations() {
     std::erase_if(waiting_tenants, [](const Tenant* tenant) { return tenant->waiters.empty(); });
     while (!waiting_tenants.empty()) {
-      const auto next = std::ranges::min_element(waiting_tenants, {}, &Tenant::GetRank);
-      Tenant& tenant = **next;
+      Tenant* const next = ChooseWaitingTenant();
+      if (next == nullptr) return;
+      Tenant& tenant = *next;
       if (!CanStart(tenant, tenant.waiters.begin()->second.cost)) return;
       const auto waiter = tenant.waiters.extract(tenant.waiters.begin());
-      if (tenant.waiters.empty()) waiting_tenants.erase(next);
+      if (tenant.waiters.empty()) std::erase(waiting_tenants, next);
       waiter.mapped().promise.SetValue(StartOperation(tenant, waiter.mapped().cost));
     }
   }
 
+  const Runtime& runtime;
   const Options options;
   uint64_t running_cost = 0;
   uint64_t sequence_number = 0;
   std::map<std::string, Tenant> tenants;
   std::vector<Tenant*> waiting_tenants;
+  // The last to start an operation while it had none running.
+  const Tenant* light_tenant = nullptr;
+  TimePoint light_tenant_expiry_time;
 };
 
 WeightedQueue::WeightedQueue(Runtime& runtime, Options options)
@@ -82,7 +110,7 @@ WeightedQueue::WeightedQueue(Runtime& runtime, Options options)
       wait_seconds_(GetDurationHistogram("gateway_queue_wait_seconds",
                                          "Time that an operation waited for its tenant's turn",
                                          {{"queue", options.name}})),
-      state_(std::make_shared<State>(std::move(options))) {}
+      state_(std::make_shared<State>(runtime, std::move(options))) {}
 
 Task<absl::StatusOr<WeightedQueue::Permit>> WeightedQueue::Acquire(Operation operation) {
   State::Tenant& tenant = state_->tenants[operation.tenant];

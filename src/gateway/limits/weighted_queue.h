@@ -1,6 +1,7 @@
 // Bounds the operations that a gateway has in progress, and shares that bound among tenants.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
@@ -12,8 +13,8 @@ namespace keylease::gateway {
 
 // Stores and the coordinator serve in order of arrival, so a backlog there delays every tenant. The
 // queue keeps the backlog in the gateway instead. The next operation to start is that of the tenant
-// with the least running cost per unit of weight. No capacity stays unused while an operation
-// waits, so one tenant may use all of it. Not thread-safe.
+// with the least running cost per unit of weight. One tenant may use all of the capacity,
+// but see Options::backlog_capacity. Not thread-safe.
 class WeightedQueue {
   struct State;
 
@@ -28,6 +29,10 @@ class WeightedQueue {
     uint64_t reserve = 0;
     // An operation that has waited this long fails.
     Duration timeout{};
+    // While tenants with little to do are active, one whose operations have to wait runs at most
+    // this cost per unit of weight, or as much as the tenants without waiting operations together.
+    // So slow servers, which raise every tenant's running cost, raise this bound too.
+    uint64_t backlog_capacity = UINT64_MAX;
   };
 
   // Among one tenant's operations, those that finish work start before those that add work.

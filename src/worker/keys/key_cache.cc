@@ -255,8 +255,6 @@ void KeyCache::NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t
 // Copies one key at a time from memory, so that a slow disk delays no transfer and holds no buffer.
 Task<void> KeyCache::CopyKeysToDisk() {
   KeyDiskCache& disk_cache = environment_.key_disk_cache;
-  co_await disk_cache.Open();
-  disk_cache.RemoveRetired(std::bind_front(&KeyCache::IsRetired, this));
   while (true) {
     while (uncopied_digests_.empty()) co_await key_loaded_.Wait();
     const auto digest = uncopied_digests_.extract(uncopied_digests_.begin());

@@ -102,7 +102,6 @@ Task<void> KeyDiskCache::Open() {
     used_bytes_ += byte_count;
   }
   EvictFiles(budget_bytes_);
-  resume_time_ = TimePoint::min();
 }
 
 bool KeyDiskCache::Contains(const plan::KeyRequirement& slice) const {

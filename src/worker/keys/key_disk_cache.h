@@ -23,6 +23,8 @@ class KeyDiskCache {
  public:
   // With a budget of 0 it holds nothing, and removes the files of an earlier process.
   KeyDiskCache(Runtime& runtime, std::filesystem::path directory, uint64_t budget_bytes);
+  // Reads the directory. Call it before any other method.
+  Task<void> Open();
 
   // Whether a file has all of `slice`, and the disk has not failed recently.
   bool CanRead(const plan::KeyRequirement& slice) const;
@@ -39,9 +41,6 @@ class KeyDiskCache {
   void Remove(const plan::KeyDescriptor& key);
   // Removes the keys for whose tenant and generation `is_retired` holds.
   void RemoveRetired(absl::FunctionRef<bool(const v1::GenerationIdentity&)> is_retired);
-
-  // Reads the directory. The cache is empty and takes no writes until this has finished.
-  Task<void> Open();
 
  private:
   struct File {
@@ -63,7 +62,7 @@ class KeyDiskCache {
   std::map<std::string, File> files_;
   uint64_t used_bytes_ = 0;
   uint64_t use_count_ = 0;
-  TimePoint resume_time_ = TimePoint::max();
+  TimePoint resume_time_ = TimePoint::min();
   // Keeps writes and removals in order.
   Semaphore change_lock_{runtime_, 1};
   TaskGroup removals_;

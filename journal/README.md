@@ -84,6 +84,9 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [metadata-checksums](metadata-checksums.md): detecting a corrupt etcd database
 - [backup](backup.md): backup and restore, the dashboard and installation
 - [metadata-restore](metadata-restore.md): recovery from old metadata
+- [audit-log](audit-log.md): events and usage that a crash cannot lose
+- [tenant-deletion](tenant-deletion.md): roles, and deleting tenants, circuits and targets
+- [model-catalog](model-catalog.md): running a model without receiving its weights
 
 ## Stores
 

@@ -1,4 +1,4 @@
-// `keylease keys generate|activate|extend|add-target|status`.
+// `keylease keys generate|activate|extend|add-target|delete-target|status`.
 #include <fmt/format.h>
 
 #include <set>
@@ -30,6 +30,7 @@ struct KeyOptions : SessionOptions {
   bool prepare = false;
   bool discard_prepared = false;
   std::string target;
+  bool is_confirmed = false;
 };
 
 // Parses a list such as "1,-2,8..15".
@@ -153,6 +154,23 @@ CommandResult RunAddTarget(const KeyOptions& options) {
                           options.target)};
 }
 
+CommandResult RunDeleteTarget(const KeyOptions& options) {
+  if (!options.is_confirmed) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "this host can then never decrypt the target's results, and a generation with a "
+        "key to the target is replaced; confirm it with --yes");
+  }
+  KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
+  KL_ASSIGN_OR_RETURN(const bool is_regenerated, session.client->GetKeyService().DeleteTarget(
+                                                     options.target, session.progress));
+  return CommandOutput{
+      {{"target", options.target}, {"deleted", true}, {"regenerated", is_regenerated}},
+      fmt::format(
+          "Deleted target {}.{}\n", options.target,
+          is_regenerated ? " A new generation has replaced the one that switched to it." : "")};
+}
+
 std::string DescribeHost(const client::KeyStatus& status) {
   std::string text = fmt::format(
       "This host {} encrypt and {} decrypt{}{}.\n", status.can_encrypt ? "can" : "cannot",
@@ -235,6 +253,13 @@ void RegisterKeyCommands(CommandRegistry& registry) {
     auto [app, options] = registry.AddCommand("keys", "add-target",
                                               "Create a named secret for switch_key", RunAddTarget);
     app.add_option("NAME", options.target, "The name that circuits give as `target`")->required();
+    AddSessionOptions(app, options);
+  }
+  {
+    auto [app, options] = registry.AddCommand(
+        "keys", "delete-target", "Delete a target's secret and its switch keys", RunDeleteTarget);
+    app.add_option("NAME", options.target, "The target's name")->required();
+    app.add_flag("--yes", options.is_confirmed, "Confirm that this cannot be undone");
     AddSessionOptions(app, options);
   }
   auto [app, options] = registry.AddCommand(

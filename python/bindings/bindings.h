@@ -77,6 +77,7 @@ std::shared_ptr<Object> LeakInForkedChild(std::unique_ptr<Object> object) {
 }
 
 void BindBatches(nb::module_& module);
+void BindCatalog(nb::module_& module);
 void BindCircuits(nb::module_& module);
 void BindClient(nb::module_& module);
 void BindCluster(nb::module_& module);

@@ -145,6 +145,10 @@ void BindKeys(nb::module_& module, nb::class_<Client>& client_class) {
           "add_target",
           [](Client& self, Text name) { Unwrap(self.GetKeyService().AddTarget(name)); },
           ReleaseGil())
+      .def(
+          "delete_target",
+          [](Client& self, Text name) { return Unwrap(self.GetKeyService().DeleteTarget(name)); },
+          ReleaseGil())
       .def("list_seal_steps", ListSealSteps, ReleaseGil())
       .def("import_seal_keys", ImportSealKeys)
       .def("activate_keys", ActivateKeys, ReleaseGil())

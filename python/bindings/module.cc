@@ -34,6 +34,7 @@ NB_MODULE(_core, module) {
   keylease::python::BindCircuits(module);
   keylease::python::BindBatches(module);
   keylease::python::BindClient(module);
+  keylease::python::BindCatalog(module);
   keylease::python::BindCluster(module);
   keylease::python::BindScorer(module);
   keylease::python::BindSignals(module);

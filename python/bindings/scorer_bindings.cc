@@ -53,8 +53,8 @@ void BindScorer(nb::module_& module) {
   nb::class_<Scorer>(module, "Scorer")
       .def_static(
           "create",
-          [](Client& client, std::string_view json) {
-            return Unwrap(Scorer::Create(client, json));
+          [](Client& connection, const client::BoundPlan& plan) {
+            return Unwrap(Scorer::Create(connection, plan));
           },
           ReleaseGil())
       .def("get_initial_plan", [](const Scorer& self) { return self.GetInitialPlan(); })

@@ -1,16 +1,19 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
 from keylease._core import (
+    CatalogModel,
     Certificate,
     JobStatus,
     KeyReport,
     KeyStatus,
     Parameters,
     Plan,
+    Publication,
     __version__,
 )
 from keylease.async_client import AsyncClient, AsyncJob, AsyncScorer
 from keylease.batch import EncryptedBatch
+from keylease.catalog import Catalog
 from keylease.circuit import Circuit
 from keylease.client import Client
 from keylease.cluster import LocalCluster
@@ -56,6 +59,8 @@ __all__ = [
     "AsyncJob",
     "AsyncScorer",
     "CancelledError",
+    "Catalog",
+    "CatalogModel",
     "Certificate",
     "Circuit",
     "Client",
@@ -87,6 +92,7 @@ __all__ = [
     "PermissionDeniedError",
     "Plan",
     "PlanMismatchError",
+    "Publication",
     "Result",
     "Scorer",
     "SealSecret",

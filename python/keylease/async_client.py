@@ -71,6 +71,9 @@ class AsyncClient:
 
     register_circuit = _make_coroutine(Client.register_circuit)
     get_circuit = _make_coroutine(Client.get_circuit)
+    delete_circuit = _make_coroutine(Client.delete_circuit)
+    list_catalog = _make_coroutine(Client.list_catalog)
+    subscribe_circuit = _make_coroutine(Client.subscribe_circuit)
     get_plan = _make_coroutine(Client.get_plan)
     generate_keys = _make_coroutine(Client.generate_keys)
     activate_keys = _make_coroutine(Client.activate_keys)
@@ -78,6 +81,7 @@ class AsyncClient:
     create_ward = _make_coroutine(Client.create_ward)
     extend_keys = _make_coroutine(Client.extend_keys)
     add_target = _make_coroutine(Client.add_target)
+    delete_target = _make_coroutine(Client.delete_target)
     list_seal_steps = _make_coroutine(Client.list_seal_steps)
     import_seal_keys = _make_coroutine(Client.import_seal_keys)
     encrypt = _make_coroutine(Client.encrypt)

@@ -9,13 +9,14 @@ from pathlib import Path
 from typing import Self, TypeAlias
 
 from keylease import _core
-from keylease._core import JobStatus, KeyReport, KeyStatus, Parameters, Plan
+from keylease._core import CatalogModel, JobStatus, KeyReport, KeyStatus, Parameters, Plan
 from keylease._deadline import Deadline, limit_time
 from keylease._pipeline import BatchKeys, Pipeline
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
 from keylease._row_labels import LabelTexts, encode_index, is_row_numbering
 from keylease._tables import RowIndex
 from keylease.batch import EncryptedBatch
+from keylease.catalog import encode_version
 from keylease.circuit import Circuit, resolve_parameters
 from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError
 from keylease.job import Job
@@ -96,6 +97,23 @@ class Client:
         with limit_time(timeout):
             return Circuit(self._connection.get_circuit(name))
 
+    def delete_circuit(self, name: str, *, timeout: float | None = None) -> None:
+        """Delete a name and its versions. Accepted jobs finish, and results stay readable."""
+        with limit_time(timeout):
+            _core.delete_circuit(self._connection, name)
+
+    def list_catalog(self, *, timeout: float | None = None) -> list[CatalogModel]:
+        """Return the versions of the models that the operator offers."""
+        with limit_time(timeout):
+            return _core.list_offered_models(self._connection)
+
+    def subscribe_circuit(
+        self, name: str, version: int | None = None, *, timeout: float | None = None
+    ) -> CatalogModel:
+        """Register `version` of a catalog model under its name; by default, the newest."""
+        with limit_time(timeout):
+            return _core.subscribe_circuit(self._connection, name, encode_version(version))
+
     def get_plan(self, circuit: Circuit | str, *, timeout: float | None = None) -> Plan:
         """Return the plan that a job would run with the current keys."""
         with limit_time(timeout):
@@ -174,6 +192,11 @@ class Client:
     def add_target(self, name: str) -> None:
         """Create a named secret for `switch_key` outputs."""
         self._connection.add_target(name)
+
+    def delete_target(self, name: str, *, timeout: float | None = None) -> bool:
+        """Delete a target's secret. Return whether a generation with a key to it was replaced."""
+        with limit_time(timeout):
+            return self._connection.delete_target(name)
 
     def list_seal_steps(
         self, parameters: str | Parameters, *, extend: bool = False, timeout: float | None = None
@@ -306,9 +329,7 @@ class Client:
         It keeps the version that a name means now. Circuits with `sum_records` are refused.
         """
         with limit_time(timeout):
-            if isinstance(circuit, str):
-                return Scorer(self, self._connection.get_circuit(circuit))
-            return Scorer(self, circuit.json_text)
+            return Scorer(self, self.get_plan(circuit))
 
     def submit(
         self,

@@ -15,10 +15,10 @@ if TYPE_CHECKING:
 class Scorer:
     """Runs one version of a circuit on one record per call. Share it between threads."""
 
-    def __init__(self, client: "Client", circuit_json: str) -> None:
+    def __init__(self, client: "Client", plan: _core.Plan) -> None:
         """Use `Client.create_scorer`."""
         self._client = client
-        self._scorer = _core.Scorer.create(client._connection, circuit_json)
+        self._scorer = _core.Scorer.create(client._connection, plan)
         self._input_layouts = self._scorer.get_initial_plan().inputs
 
     def score(self, record: Inputs, *, timeout: float | None = None) -> Result:

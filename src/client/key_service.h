@@ -99,6 +99,11 @@ class KeyService {
   absl::StatusOr<KeyReport> Extend(const KeyOptions& options = {}) const;
   // Creates a named secret for switch_key outputs. Sends nothing.
   absl::Status AddTarget(std::string_view name) const { return keyring_.AddTarget(name).status(); }
+  // Removes the secret of a target to which no registered circuit switches. Its holder can recover
+  // a generation that has a switch key to it, so such a one is replaced first. Returns whether it
+  // was.
+  absl::StatusOr<bool> DeleteTarget(const std::string& name,
+                                    const ProgressCallback& progress = {}) const;
 
   // Lets the home directory `ward_home` encrypt for the circuits that allow a public key. Creates
   // the signing key and the public keys if they are missing. A new home gets this one's gateway

@@ -151,6 +151,13 @@ absl::StatusOr<SecretSeed> Keyring::LoadTarget(std::string_view name) const {
   return secret->seed;
 }
 
+absl::Status Keyring::RemoveTarget(std::string_view name) const {
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetTargetPath(name));
+  if (std::remove(path.c_str()) != 0) return MakeFileError("remove", path, errno);
+  // A copy of the file that returns from a backup must get no new switch key.
+  return WriteFileAtomically(GetWithdrawalPath(name), "", kPrivateFileMode);
+}
+
 absl::Status Keyring::WithdrawTargets(std::vector<std::string> names) const {
   KL_RETURN_IF_ERROR(CreateDirectories(directory_, kSecretDirectoryMode));
   for (const std::string& stem : ListStems(directory_, ".key")) {

@@ -27,8 +27,8 @@ struct PendingSecret {
   FileLock lock{nullptr, &fclose};
 };
 
-// Each secret is one private file, synchronized before any method returns it, never removed, and
-// changed only by SetPassphrase. Safe for concurrent threads and processes.
+// Each secret is one private file, synchronized before any method returns it, removed only by
+// RemoveTarget, and changed only by SetPassphrase. Safe for concurrent threads and processes.
 class Keyring {
  public:
   explicit Keyring(const std::filesystem::path& home_directory)
@@ -53,6 +53,8 @@ class Keyring {
   absl::StatusOr<SecretSeed> AddTarget(std::string_view name) const;
   // Fails with MISSING_KEY if there is no target of that name.
   absl::StatusOr<SecretSeed> LoadTarget(std::string_view name) const;
+  // Fails with NOT_FOUND if there is no target of that name.
+  absl::Status RemoveTarget(std::string_view name) const;
   // Records that no further key may switch to any present target, or to those in `names`. The
   // targets still decrypt their results. AddTarget ends this for a name whose file is gone.
   absl::Status WithdrawTargets(std::vector<std::string> names) const;

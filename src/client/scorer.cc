@@ -88,11 +88,15 @@ absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client,
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(circuit_json));
   KL_ASSIGN_OR_RETURN(BoundPlan plan,
                       client.GetPlan(CircuitVersion{circuit.name, circuit.digest, circuit_json}));
+  return Create(client, std::move(plan));
+}
+
+absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client, BoundPlan plan) {
   if (plan.plan->is_per_batch()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("circuit {} has per-batch outputs (sum_records), which would "
                                  "combine the records of different calls; run it as its own job",
-                                 QuoteText(circuit.name)));
+                                 QuoteText(plan.plan->circuit_name())));
   }
   return std::shared_ptr<Scorer>(new Scorer(client, std::move(plan)));
 }

@@ -69,6 +69,8 @@ class Scorer : public std::enable_shared_from_this<Scorer> {
   // INVALID_ARGUMENT if the outputs are per batch. `client` must outlive all calls.
   static absl::StatusOr<std::shared_ptr<Scorer>> Create(Client& client,
                                                         std::string_view circuit_json);
+  // The same for the version of `plan`, which may be a model of the catalog.
+  static absl::StatusOr<std::shared_ptr<Scorer>> Create(Client& client, BoundPlan plan);
 
   // The plan at creation. Later plans have the same input and output columns.
   const BoundPlan& GetInitialPlan() const { return initial_plan_; }

@@ -111,6 +111,23 @@ TEST_F(AuditCommandsTest, ADeletedCircuitKeepsItsResultsAndCanBeRegisteredAgain)
   RunJob();
 }
 
+TEST_F(AuditCommandsTest, DeletingATargetReplacesTheGenerationThatSwitchesToIt) {
+  WriteText("share.json", R"({"name": "share", "max_error": 0.001,
+    "inputs": [{"name": "x", "length": 1, "min": 0, "max": 9}],
+    "nodes": [{"name": "y", "op": "switch_key", "inputs": ["x"], "target": "partner"}],
+    "outputs": ["y"]})");
+  RunJson("keys add-target partner");
+  RunJson("circuit register share.json");
+  const int key_count = RunJson("keys extend")["key_count"];
+  ExpectFailure("keys delete-target partner --yes", "FAILED_PRECONDITION", "share");
+  RunJson("circuit delete share");
+  ExpectFailure("keys delete-target partner", "INVALID_ARGUMENT", "--yes");
+  EXPECT_EQ(RunJson("keys delete-target partner --yes")["regenerated"], true);
+  EXPECT_LT(RunJson("keys status")["key_count"], key_count);
+  ExpectFailure("keys delete-target partner --yes", "NOT_FOUND");
+  RunJob();
+}
+
 TEST_F(AuditCommandsTest, ANewTenantInheritsNothingFromADeletedOneOfItsName) {
   const std::string job_id = RunJob();
   ExpectFailure("tenant delete north" + GetClusterOption(), "INVALID_ARGUMENT", "--yes");

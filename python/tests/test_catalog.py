@@ -1,0 +1,59 @@
+"""Models of the catalog run without their weights."""
+
+import numpy as np
+import pytest
+
+import keylease
+from keylease import Circuit, Input
+
+RECORDS = np.random.default_rng(1).integers(1, 4, size=(300, 4)).astype(float)
+WEIGHTS = np.array(
+    [[0.3, -0.2, 0.1, 0.4], [-0.1, 0.2, 0.3, -0.3], [0.2, 0.2, -0.4, 0.1], [0.1, 0, 0.2, -0.2]]
+)
+
+# The compiler rewrites each of these in another way, and replaces its known answers afterwards.
+MODELS = {
+    "logistic": lambda x: keylease.sigmoid(x @ WEIGHTS[0]),
+    "matrix": lambda x: x @ WEIGHTS,
+    "threshold": lambda x: x[0] > 2,
+    "classes": lambda x: keylease.softmax(x @ WEIGHTS),
+    "cohort": lambda x: (x @ WEIGHTS[0]).mean_records(),
+}
+
+
+def make_model(name, function):
+    output = function(Input("x", 4, minimum=1, maximum=3, resolution=1))
+    return Circuit.from_outputs(name, output, max_error=0.01, max_records=1000)
+
+
+def test_a_subscriber_gets_the_results_of_every_kind_of_model(cluster, client):
+    catalog = keylease.Catalog(cluster.directory)
+    circuits = [make_model(name, function) for name, function in MODELS.items()]
+    for circuit in circuits:
+        catalog.publish(circuit)
+        assert client.subscribe_circuit(circuit.name).circuit_digest == circuit.digest
+    client.generate_keys()
+    for circuit in circuits:
+        for records in (RECORDS[:1], RECORDS):
+            result = client.run(circuit.name, records)
+            expected = circuit.evaluate(records)["output"]
+            np.testing.assert_allclose(result["output"], expected, rtol=0, atol=result.error_bound)
+    score = client.create_scorer("logistic").score(RECORDS[0])["output"]
+    np.testing.assert_allclose(score, circuits[0].evaluate(RECORDS[0])["output"], atol=0.01)
+    with pytest.raises(keylease.PermissionDeniedError):
+        client.get_circuit("logistic")
+
+
+def test_a_withdrawn_model_is_no_longer_offered(cluster, client):
+    catalog = keylease.Catalog(cluster.directory)
+    publication = catalog.publish(make_model("withdrawn", MODELS["matrix"]))
+    assert publication.model.version == 1
+    assert any("crafted batch" in sentence for sentence in publication.disclosures)
+    assert "withdrawn" in [model.name for model in client.list_catalog()]
+    client.subscribe_circuit("withdrawn", version=1)
+    assert [model.is_withdrawn for model in catalog.withdraw("withdrawn")] == [True]
+    assert "withdrawn" not in [model.name for model in client.list_catalog()]
+    assert "withdrawn" in [model.name for model in catalog.list_models()]
+    client.delete_circuit("withdrawn")
+    with pytest.raises(keylease.NotFoundError):
+        client.subscribe_circuit("withdrawn")

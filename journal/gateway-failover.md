@@ -47,3 +47,12 @@ paused. The next job took 3.6 to 3.8 s, against a target of 3: the probe's conne
 and the replacement connection, being the third, reached the paused one again. The replacement is now the probe's
 own connection, which has just responded. The job takes 1.6 s, as it does after a firewall has dropped the
 connection. Each figure is of three runs of `run` and three of a scorer.
+
+## Probes of many clients in one process
+
+On separate machines, three of six drivers with 400 clients each spent all their cores in gRPC's connection setup and
+never recovered, while the 8 gateways were 30% busy. By reading the code: a late response starts probes of up to all
+gateways, and each unanswered probe opened another connection every second, so up to 3,200 handshakes a second could
+keep the process slow. The probes of a process now open at most 100 connections a second, and each outstanding ping
+lengthens a probe's interval by a second. A limit on outstanding probes was rejected, because those of one paused
+gateway would use it up. The collapse was not reproduced on one machine.

@@ -1,6 +1,7 @@
 #include "client/gateway_probe.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "net/grpc/rpc.h"
@@ -11,6 +12,21 @@ namespace {
 constexpr std::chrono::seconds kProbeInterval{1};
 // Enough for a TLS handshake through a queue of two seconds.
 constexpr std::chrono::seconds kProbeTimeout{10};
+// A handshake costs milliseconds of CPU time. Without a limit for the whole process, the probes of
+// many clients in a briefly slow process would keep it slow.
+constexpr std::chrono::milliseconds kConnectionInterval{10};
+constexpr int kMaxConnectionBurst = 200;
+
+// Returns whether a probe of this process may open a connection now.
+bool TakeConnectionPermit(Ping::Clock::time_point now) {
+  static std::mutex mutex;
+  static Ping::Clock::time_point next_permit_time = Ping::Clock::time_point::min();
+  const std::lock_guard lock(mutex);
+  if (now < next_permit_time) return false;
+  next_permit_time = std::max(next_permit_time, now - kMaxConnectionBurst * kConnectionInterval) +
+                     kConnectionInterval;
+  return true;
+}
 
 }  // namespace
 
@@ -33,7 +49,7 @@ Ping::~Ping() {
 
 void GatewayProbe::Update(Clock::time_point now) {
   // Pings of an earlier series tell nothing about the present.
-  if (now - last_start_time_ > 2 * kProbeInterval) unresponsive_since_.reset();
+  if (now - std::exchange(last_update_time_, now) > 2 * kProbeInterval) unresponsive_since_.reset();
   pings_.remove_if([&](const Ping& ping) {
     if (!ping.IsFinished()) return false;
     if (ping.HasResponse()) {
@@ -47,11 +63,13 @@ void GatewayProbe::Update(Clock::time_point now) {
     }
     return true;
   });
-  if (now - last_start_time_ < kProbeInterval) return;
+  // Each further outstanding ping delays the next by another interval.
+  if (now - last_start_time_ < std::max<int64_t>(1, pings_.size()) * kProbeInterval) return;
+  const bool reuses_stub = is_responsive_stub_idle_ && responsive_start_time_ > discard_time_;
+  if (!reuses_stub && !TakeConnectionPermit(now)) return;
+  is_responsive_stub_idle_ = false;
   last_start_time_ = now;
   if (!unresponsive_since_) unresponsive_since_ = now;
-  const bool reuses_stub =
-      std::exchange(is_responsive_stub_idle_, false) && responsive_start_time_ > discard_time_;
   pings_.emplace_back(reuses_stub ? responsive_stub_ : create_stub_(), kProbeTimeout);
 }
 

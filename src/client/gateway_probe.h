@@ -59,6 +59,7 @@ class GatewayProbe {
 
   // Collects the finished pings, and starts another if none has started for a second. While one is
   // outstanding, the next takes a new connection, which a load balancer may route elsewhere.
+  // All probes of a process together open at most 100 connections a second, after a burst of 200.
   void Update(Clock::time_point now);
 
   // Gives away the connection of the last response, or null if it was discarded.
@@ -87,6 +88,7 @@ class GatewayProbe {
   bool is_responsive_stub_idle_ = false;
   std::list<Ping> pings_;
   Clock::time_point last_start_time_;
+  Clock::time_point last_update_time_;
   Clock::time_point response_time_;
   bool is_serving_ = false;
   Clock::duration latency_{};

@@ -110,7 +110,7 @@ absl::StatusOr<ScoredRecord> Scorer::Score(Record record, const StepOptions& opt
                         is_notified = true;
                         notified.notify_one();
                       }));
-  const CallContext context = GetCallContext();
+  const CallContext& context = GetCallContext();
   while (!call->IsCompleted()) {
     KL_RETURN_IF_ERROR(context.Check());
     KL_RETURN_IF_ERROR(call->RunStep(options));
@@ -142,7 +142,8 @@ absl::StatusOr<std::unique_ptr<Scorer::Call>> Scorer::StartCall(Record record,
   } else {
     call->job_ = queued_jobs_.emplace_back(std::make_shared<SharedJob>());
   }
-  if (expected_call_count_ > 0 && --expected_call_count_ == 0) expected_calls_arrived_.notify_all();
+  if (expected_call_count_ == 1) expected_calls_arrived_.notify_all();
+  if (expected_call_count_ > 0) --expected_call_count_;
   call->job_->calls.push_back(call.get());
   ++call_count_;
   ActivateQueuedJobs();

@@ -325,6 +325,21 @@ TEST_F(JobServiceTest, AProbeGivesAwayOnlyAConnectionThatHasResponded) {
   EXPECT_NE(stubs[0], stubs[1]);
 }
 
+TEST_F(JobServiceTest, TheProbesOfAProcessOpenFewConnections) {
+  const GatewayStub stub = v1::Gateway::NewStub(
+      gateway_tls_.CreateChannel({test::PickLoopbackAddress(), Role::kGateway, ""}));
+  size_t connection_count = 0;
+  const auto now = GatewayProbe::Clock::now();
+  for (int index = 0; index < 1000; ++index) {
+    GatewayProbe([&] {
+      ++connection_count;
+      return GatewayStub(stub);
+    }).Update(now);
+  }
+  EXPECT_GT(connection_count, 0);
+  EXPECT_LE(connection_count, 201);
+}
+
 TEST_F(JobServiceTest, GivesFewCallsToASlowGateway) {
   GatewayConnections connections(authority_.IssueContext(Role::kTenant, "tenant"),
                                  {{first_.GetAddress()}, {second_.GetAddress()}});

@@ -86,6 +86,12 @@ REGRESSORS = [
 ]
 
 
+@pytest.fixture(autouse=True)
+def seed_estimators():
+    """An estimator without `random_state` draws from NumPy's global generator."""
+    np.random.seed(0)
+
+
 def assert_agrees(model, training, held_out, **options):
     circuit = keylease.convert_sklearn(model, "model", samples=training, **options)
     ((name, actual),) = circuit.evaluate(held_out).items()

@@ -38,6 +38,9 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [python-interface](python-interface.md): what is in Python and what in C++
 - [model-conversion](model-conversion.md): preprocessing, exact trees, and the cost of clinical models
 - [scorer](scorer.md): shared jobs for single records
+- [client-throughput](client-throughput.md): 64 callers and a million patients
+- [job-stream](job-stream.md): many jobs over one stream
+- [idempotency-keys](idempotency-keys.md): matching a job to its request, resumed uploads, asyncio
 - [gateway-failover](gateway-failover.md): detecting a paused gateway
 - [slow-links](slow-links.md): telling a slow link from a failure
 

@@ -82,13 +82,19 @@ JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
 }
 
 absl::Status JobTracker::Connect() {
-  return client::RunInParallel(tenants_.size(), kConcurrentCallCount, [&](size_t index) {
+  for (size_t index = 0; index < tenants_.size(); ++index) {
     client::ClientOptions options;
     // Retries would multiply the load that a noisy tenant offers.
     if (index < target_.first_tenant_index) options.retry.overloaded_timeout = {};
     KL_ASSIGN_OR_RETURN(
         submitters_[index],
         client::Client::Open(tenants_[index]->GetClient().GetHomeDirectory(), options));
+  }
+  return RefreshConnections();
+}
+
+absl::Status JobTracker::RefreshConnections() {
+  return client::RunInParallel(submitters_.size(), kConcurrentCallCount, [this](size_t index) {
     return submitters_[index]->GetTenant().status();
   });
 }

@@ -28,6 +28,8 @@ class JobTracker {
 
   // Opens one connection per tenant. Call it once, before Submit.
   absl::Status Connect();
+  // Makes a call on each of those connections, which a gateway closes after a minute without one.
+  absl::Status RefreshConnections();
 
   // Starts the job, whose latency counts from `event.time_s`. Blocks only while the open jobs hold
   // more than 4 GiB. So that a noisy tenant cannot block the others, its jobs are dropped above 2

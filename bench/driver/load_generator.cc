@@ -18,6 +18,7 @@ namespace {
 constexpr double kDispatchIntervalSeconds = 0.002;
 constexpr double kSupervisionIntervalSeconds = 0.1;
 constexpr double kFirstSampleLeadSeconds = 5;
+constexpr double kConnectionRefreshSeconds = 20;
 constexpr double kIdleTimeoutSeconds = 30;
 constexpr double kMinStallTimeoutSeconds = 60;
 
@@ -62,7 +63,12 @@ class LoadRun {
     // Connecting to 1,000 nodes takes longer than the first sample's lead.
     if (options_.start_unix_s > 0 && options_.shard.index == 0)
       cluster_.GetClient().GetNodeReports();
-    while (clock_.GetSeconds() < -kFirstSampleLeadSeconds) {
+    for (RunClock idle_clock; clock_.GetSeconds() < -kFirstSampleLeadSeconds;) {
+      // Otherwise all tenants would connect again at the start.
+      if (idle_clock.GetSeconds() > kConnectionRefreshSeconds) {
+        KL_RETURN_IF_ERROR(tracker_.RefreshConnections());
+        idle_clock = RunClock();
+      }
       KL_RETURN_IF_ERROR(options_.progress("Waiting for the start time", 0, 0));
       RunClock().SleepUntil(kSupervisionIntervalSeconds);
     }

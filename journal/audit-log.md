@@ -43,3 +43,22 @@ events is rewritten with the next ones, under a greater name, and one range dele
 The 1,000 simulated histories follow the log during their faults and moves. At the end, it must equal what was read
 earlier, with exactly one event per acceptance, deletion and generation and at least one per result received, and the
 usage must count exactly the accepted jobs.
+
+## Cost
+
+Two builds differed only in a job's events and usage. Each ran `bench run --scenario scarce --parameters model-256
+--tenants 40 --workers 4 --key-budget 1GB --rate 20000 --warmup 5 --duration 20 --no-pinning`, on 32 cores that other
+work loaded two to four times over. Every result was verified. The figures are core-ms per job.
+
+| Seed | Order | All servers, with | Without | Coordinator, with | Without |
+|---|---|---|---|---|---|
+| 1 | Alternating | 10.04 | 9.79 | 1.04 | 1.01 |
+| 2 | Alternating | 9.46 | 9.00 | 0.99 | 0.92 |
+| 3 | Alternating; the other load halved in between | 9.22 | 14.00 | 0.97 | 1.56 |
+| 4 | Alternating | 12.84 | 13.09 | 1.42 | 1.39 |
+| 6 | At the same time | 12.23 | 12.34 | 1.31 | 1.31 |
+| 7 | At the same time | 10.09 | 9.85 | 1.06 | 1.00 |
+
+The driver refused seed 5, whose expected outputs vary too little. A less loaded machine commits more often, which moves
+the totals far more than the log does. The worst pair differs by 0.46 core-ms, which is 1.3% of the main job's 36, and
+the coordinator's share is at most 0.07. The run at 130,000 jobs a minute was not repeated for this comparison.

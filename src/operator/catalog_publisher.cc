@@ -16,23 +16,27 @@ using Calls = client::GatewayPool::Calls;
 std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
   int column_count = 0;
   for (const v1::PlanInput& input : interface.inputs()) column_count += input.minimum_size();
-  return {fmt::format(
-              "The layout of the inputs: the names, ranges and preprocessing of their {} columns.",
-              column_count),
+  return {
+      fmt::format(
+          "The layout of the inputs: the names, ranges and preprocessing of their {} columns.",
+          column_count),
+      std::string(
           "The name, range and scale of each output. A range follows from the weights, and its "
           "center is "
-          "a linear model's result for the centers of the inputs' ranges.",
-          fmt::format("The error bound, {:.3g}, and the noise of each output, which grow with the "
-                      "weights' magnitude.",
-                      interface.error_bound()),
-          fmt::format("The ring and the {} evaluation keys, which show the model's depth and may "
-                      "show which diagonals of a matrix are zero.",
-                      plan::GetRequiredKeys(interface).size()),
+          "a linear model's result for the centers of the inputs' ranges."),
+      fmt::format("The error bound, {:.3g}, and the noise of each output, which grow with the "
+                  "weights' magnitude.",
+                  interface.error_bound()),
+      fmt::format("The ring and the {} evaluation keys, which show the model's depth and may "
+                  "show which diagonals of a matrix are zero.",
+                  plan::GetRequiredKeys(interface).size()),
+      std::string(
           "At most two known answers: records that are chosen without regard to the weights, and "
-          "their exact results.",
+          "their exact results."),
+      std::string(
           "The result of every record that the subscriber submits. One crafted batch reveals a "
           "linear or "
-          "logistic model, and enough batches approximate any other."};
+          "logistic model, and enough batches approximate any other.")};
 }
 
 }  // namespace

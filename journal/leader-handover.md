@@ -38,5 +38,11 @@ the gateways and the workers, and 4.2 s while the disk of etcd's leader took 400
 | The standby waited 1.2 s, in case the connections came from peers that had just started | Such a peer connects once. One that has kept connecting for 0.3 s counts at once | 3.6 s; under 3 s |
 | etcd's leader responds only after its own disk has the write | Each supervisor times a small synchronization. A leader above 150 ms and 8 times a peer's hands over | Not simulated |
 
+One live run afterwards, on a machine with a load of 100 on 32 cores, had p99 2.9 s (etcd), 3.2 s (gateways), 3.0 s
+(workers) and 1.0 s (slow disk). Its interval without a fault had 5.5 s, so these are upper bounds at best.
+
+**Not solved:** a leader whose link carries 2 Mbit/s still gives 7.1 s. It keeps committing, and whatever it publishes
+or is told crosses the same queue. A standby could act on a slow sequence alone, but an overloaded leader looks the same.
+
 A leader that stops its heartbeats while a commit stalls would also release its peers, but during an etcd election it
 would make 1,000 workers probe the standby for nothing. Probing earlier or more often has the same cost.

@@ -30,6 +30,9 @@ the four simplifications that the models refute. All were detected.
 | The random histories of a store group, and of the roster | The spare store without a copy, and the spare metadata node without a vacancy |
 | Directed tests on the simulator | 12, such as a drain of over two minutes or a flipped bit in a worker's memory |
 
+The first test for the skipped digests passed with its patch too: it read a result as a worker, which the stores refuse
+anyway. It now also reads an intact object.
+
 ## The models' time
 
 The quick search of `spare_store.pml` took 109 s, and that of `spare_member.pml` 146 s on a loaded machine. CI now lets

@@ -13,18 +13,19 @@ TEST(CorruptPayloadTest, AReaderGetsAnErrorInsteadOfOtherContent) {
   Simulator simulator(1);
   store::SimulatedGroup group(simulator, 0);
   ASSERT_TRUE(group.RunUntilServing());
-  const auto stores = store::CreateQuorumStore(simulator.AddNode("worker-0", Role::kWorker));
-  stores->SetGroups({group.GetDescription()});
+  const auto writer = store::CreateQuorumStore(simulator.AddNode("worker-0", Role::kWorker));
+  const auto reader = store::CreateQuorumStore(simulator.AddNode("gateway-0", Role::kGateway));
+  writer->SetGroups({group.GetDescription()});
+  reader->SetGroups({group.GetDescription()});
   const std::string content(50'000, 'a');
-  std::string corrupt_content = content;
-  corrupt_content[7] ^= 1;
   // A store keeps the digest that it is given.
-  const v1::ObjectReference object =
-      simulator
-          .RunTask(stores->PutInAnyGroup(GetResultPrefix("north", "job") + "0",
-                                         Buffer(corrupt_content), ComputeDigest(content)))
-          .value();
-  EXPECT_FALSE(simulator.RunTask(stores->Get(object)).ok());
+  const auto write_and_read = [&](const std::string& job_id, const std::string& stored) {
+    const auto object = simulator.RunTask(writer->PutInAnyGroup(
+        GetResultPrefix("north", job_id) + "0", Buffer(stored), ComputeDigest(content)));
+    return simulator.RunTask(reader->Get(object.value())).status();
+  };
+  EXPECT_EQ(write_and_read("intact", content), absl::OkStatus());
+  EXPECT_NE(write_and_read("corrupt", "b" + content.substr(1)), absl::OkStatus());
 }
 
 }  // namespace

@@ -30,5 +30,9 @@ The first three are for progress, and are in the model.
   voter instead, which needs all three nodes and would undo an operator's override.
 - The override raises the names' epoch by 1,000, so that no node brings back names that it has lost.
 
+A repeated live test hung once. The spare had stored its own name, and still showed its last status as a spare, so for
+0.4 s it passed for a serving member. The test then killed one of the only two voters, as an operator's rolling restart
+would have. A node that holds a slot now serves only while its etcd has a quorum.
+
 The model has no uncommitted Raft entries. The simulator runs the roster's real code against a model of etcd's
 membership; the supervisor around it runs only in the live tests.

@@ -55,15 +55,14 @@ Task<Snapshot> CellSession::ReadSnapshot() {
   absl::StatusOr<StoredCell> cell = co_await RetryUntil(
       runtime_, runtime_.GetTime() + options_.commit_timeout, {},
       [&] { return storage_.ReadCellSince(record_.session_id(), min_sequence); });
-  absl::StatusOr<Snapshot> snapshot;
-  if (cell.ok()) {
-    snapshot = co_await RunOnPool(runtime_, Pool::kHashing,
-                                  [cell = *std::move(cell), epoch = GetEpoch()]() mutable {
-                                    return CommitLog(epoch, {}).Recover(std::move(cell), {});
-                                  });
-    if (snapshot.ok()) co_return *std::move(snapshot);
-  }
-  Close(cell.ok() ? snapshot.status() : cell.status());
+  absl::StatusOr<Snapshot> snapshot = co_await RunOnPool(
+      runtime_, Pool::kHashing,
+      [cell = std::move(cell), epoch = GetEpoch()]() mutable -> absl::StatusOr<Snapshot> {
+        KL_RETURN_IF_ERROR(cell.status());
+        return CommitLog(epoch, {}).Recover(*std::move(cell), {});
+      });
+  if (snapshot.ok()) co_return *std::move(snapshot);
+  Close(snapshot.status());
   co_await WaitUntilCancelled();
   co_return Snapshot();
 }

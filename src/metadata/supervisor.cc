@@ -116,7 +116,12 @@ Task<v1::MemberState> Supervisor::ReadStateWithLog() {
 }
 
 void Supervisor::FillStatus(v1::NodeStatus& status) const {
-  if (!status_.ok()) ReportProblem(status, std::string(status_.message()));
+  if (!status_.ok()) {
+    ReportProblem(status, std::string(status_.message()));
+  } else if (!peers_.IsSpare() && !state_.has_quorum()) {
+    // `status_` is still that of a spare while the node takes a slot.
+    ReportProblem(status, "etcd has no quorum");
+  }
   if (run_) status.set_cpu_seconds(status.cpu_seconds() + run_->process->GetCpuSeconds());
   status.set_leader(state_.has_quorum() && state_.is_leader());
   status.set_is_spare(peers_.IsSpare());

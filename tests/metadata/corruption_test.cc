@@ -1,6 +1,7 @@
 // Flipped bits in the database of one member, and etcd's alarms.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "base/file_io.h"
@@ -105,6 +106,12 @@ TEST_F(CorruptionTest, TwoMembersWithEqualDamageDoNotOutvoteTheIntactOne) {
 }
 
 TEST_F(CorruptionTest, DamageOnEveryMemberIsReported) {
+  // A supervisor could repair the first member before the last is damaged. Its etcd keeps running.
+  for (const deployment::NodeReport& report :
+       cluster_.GetClient().GetNodeReports(cluster_.GetDirectory().GetNodes(Role::kMetadata))) {
+    ASSERT_NE(report.status.pid(), 0);
+    ASSERT_EQ(kill(static_cast<pid_t>(report.status.pid()), SIGSTOP), 0);
+  }
   for (const std::string& name : members_) DamageRunningMember(name, kValue);
   EXPECT_THAT(RunCampaign(MakeConfig("coordinator-0")).status().ToString(),
               HasSubstr("damaged on every metadata node"));

@@ -21,6 +21,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [rotation-schedules](rotation-schedules.md): trading compute for key bytes
 - [fitted-plans](fitted-plans.md): a ring, primes and keys for each circuit
 - [layouts](layouts.md): the bytes that a job carries
+- [long-vectors](long-vectors.md): vectors beyond one ciphertext, and statistics of a batch
+- [position-tags](position-tags.md): detecting a misplaced ciphertext that has no known answer
 - [functions](functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
 - [decrypted-values](decrypted-values.md): noise on results, and the verifier
 
@@ -48,6 +50,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 
 - [placement-policy](placement-policy.md): the first policy
 - [scarce-keys](scarce-keys.md): placement when the keys do not fit
+- [miss-batching](miss-batching.md): tenants take turns to load their keys
 - [tail-latency](tail-latency.md): noisy tenants, idle pools and new generations
 - [generation-prefetch](generation-prefetch.md): loading a generation's keys before its commit
 - [slow-workers](slow-workers.md): routing around slow workers
@@ -60,12 +63,15 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [worker-memory](worker-memory.md): enforcing the budgets
 - [task-memory](task-memory.md): one estimate of a task's workspace
 - [automatic-key-storage](automatic-key-storage.md): seeded keys with cached expansions
+- [key-disk-cache](key-disk-cache.md): copies of keys on a worker's disk
 - [worker-corruption](worker-corruption.md): detecting bit flips in caches
 
 ## Runtime and gateway
 
 - [runtime](runtime.md): one runtime for every server role
 - [data-path](data-path.md): the cost of moving bytes
+- [fixed-cost](fixed-cost.md): a job's CPU time outside arithmetic
+- [input-forwarding](input-forwarding.md): sending an input once, through a store
 - [small-job-latency](small-job-latency.md): where a small job's time goes
 - [noisy-tenant](noisy-tenant.md): fair shares when the stores saturate first
 - [gateway-queue](gateway-queue.md): the weighted queue that replaced that design
@@ -107,6 +113,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [first-end-to-end](first-end-to-end.md): the first working version, as a baseline
 - [policy-results-0.2.0](policy-results-0.2.0.md): the policies in release 0.2.0, with [raw rows](results-0.2.0)
 - [policy-results-0.3.0](policy-results-0.3.0.md): the policies with automatic key storage, and the figures of that release on [one](results-0.3.0/one-machine.md) and [many](results-0.3.0/many-machines.md) machines
+- [cost-by-circuit](cost-by-circuit.md): time and bytes by circuit and batch size, beside 0.3.0
 - [cluster-throughput](cluster-throughput.md): the main job on 20 workers, and its limits
 
 ## Checks and reviews

@@ -71,3 +71,19 @@ A series of the whole mix with AVX2 was stopped after one round of 6 s + 8 s, in
 
 Loading a key already expanded while half of the budget is free would remove the transient, and give up the
 cheaper cold start. It was not built.
+
+## The resident forms
+
+Half of a key is uniform and can be expanded from a seed. `worker.key_storage` selects the resident form.
+
+| Value | Form | Relative size |
+|---|---|---|
+| `auto`, the default | `seeded`, with expansions cached in spare memory | 0.5 to 1 |
+| `seeded` | The uniform half is expanded at each use, for 1.1 to 1.2 times the time | 0.5 |
+| `packed` | Both halves bit-packed | 1 |
+| `words` | 64 bits per residue. Faster without AVX-512 | 1.4 |
+
+Under `auto`, the **expansion** of a key is cached after four leases, in the part of the key budget that other keys
+do not need. Expansions count as resident key bytes, and are evicted before any key. A key without a seed, such as one
+from SEAL, is always held whole. The tenant's commands print `packed` sizes; job traces and `cluster top` print
+resident sizes without expansions.

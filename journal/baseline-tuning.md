@@ -89,3 +89,26 @@ pool's least by a multiple of the transfer time. Highest simulated rate in thous
 **Against this baseline `schedule` gains nothing in `scarce` and 1.27 times in `starved-seeded`**, where it is 2.4 times
 `bounded-hash-slices`. Most of the earlier ratios came from seeing resident keys and leasing slices, not from the cost
 model. With the workers 90% busy in `scarce`, no policy could be much higher. Neither figure is confirmed on a cluster.
+
+## The policies in 0.4.0
+
+| `--policy` | Placement | Leases |
+|---|---|---|
+| `schedule` (default) | As above | Slices |
+| `bounded-hash` | Rendezvous hashing by tenant, bounded at 2.5 times the mean compute backlog | Whole keys |
+| `bounded-hash-slices` | The same, at 1.25 times | Slices |
+| `pinned` | Three times a tenant's share of the workers, fixed | Whole keys |
+| `least-loaded` | Shortest backlog | Whole keyset |
+| `least-loaded-holder` | Shortest backlog among the workers that hold the keys. Another worker loads them once that exceeds the pool's shortest by twice the transfer time | Slices |
+
+All but `schedule` are baselines, of which `least-loaded-holder` is the strongest. All share fair queueing, hedging,
+peer transfers and the key storage. A lease that exceeds every budget falls back to slices,
+then to streaming.
+
+| Policies that lease | Plans | Each tenant uploads |
+|---|---|---|
+| Slices | Key-aware | The hybrid keys that its plans read. Under a fixed set, two tenants upload whole keysets instead |
+| Whole keys; only under a fixed set | Those with the least compute | Whole chain keys: relinearization and 60 rotations |
+
+Hybrid keys are smaller and faster than chain keys, so a ratio between the two rows, as on `model-N`, is not
+the gain of placement alone. For that, compare `schedule` with `least-loaded-holder` or `bounded-hash-slices`.

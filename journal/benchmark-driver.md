@@ -124,3 +124,60 @@ In a report, `resubmitted_count` counts resubmissions after a new generation, an
 for clusters of up to 100 nodes.
 
 A run stops early if a probe can no longer pass, no job ends for a minute, or `--drain-timeout` expires.
+
+## Scenarios and tools in 0.4.0
+
+Record counts are fixed by the circuit and the scenario, not by the plan. The four batches have one
+record, a full batch, and two uniform draws between those. A full batch is the slot count of the scenario's
+parameters (`full` for `auto`) over the circuit's longest value, padded to a power of two: 64 to 512 records
+at `full`.
+
+A worker's key budget is 84 whole chain keys at 64 bits per residue, which is 12 GB at `full` and `auto`.
+
+| Name | Setting |
+|---|---|
+| `scarce` | 40 tenants, 16 one-core workers, `model-2048`, p99 within 0.6 s; 10 s of warm-up and 65 s measured |
+| `starved` | The pool holds two thirds of the packed slices that the key-aware plans read |
+| `scarce-seeded`, `starved-seeded` | Budgets for seeded keys: 84 whole ones per worker, or two thirds of the slices in the pool |
+| `cold-start` | No warm-up, and every tenant submits 10 jobs at time zero |
+| `oversized` | 4 tenants, and a worker holds 30% of the deep network's packed slices, or 60% of the seeded ones |
+| `noisy-tenant` | At half of the highest rate, the hottest tenant offers ten times its share. Its refused jobs are not repeated, and the driver drops them above 2 GiB of open inputs. The latency is that of the others |
+| `noisy-pair` | The same with two such tenants |
+| `overload` | All tenants but the coldest offer five times the highest rate for 30 s, and then half of it. They are treated as noisy tenants, and the latency is that of the coldest |
+| `regenerate` | The hottest tenant submits 360 extra deep jobs, and activates a new generation once they are accepted |
+| `failure` | At 70% of the highest rate, one node of each role in turn is killed, and then one of each is paused |
+| `severn` | A 40-hospital exchange: 200 workers, `model-1024` |
+| `full-size` | 20 workers of 4 cores, `auto`, p99 within 10 s. `--parameters full` has keys of 143 MB |
+| `crowded` | `full-size` with 160 tenants, whose seeded keys are three times the pool's budget |
+| `secure` | `full-size` for one machine: 10 tenants and 4 workers of 4 cores |
+| `long-tail` | 400 tenants, 100 workers, `model-512` |
+| `thousand` | 400 tenants, 1,000 workers, 8 shards, `model-512`, 200,000 jobs a minute, p99 within 1 s |
+| `soak` | `scarce` for 30 minutes, with a new generation every two and a submission window of 2 minutes. Give 70% of the highest rate as `--rate` |
+
+Without `--rate`, the other scenarios run at 2,000 jobs a minute. `--scenario` also takes a file like those in
+[bench/scenarios](../bench/scenarios), whose fields [scenario.proto](../proto/keylease/v1/scenario.proto)
+describes; an absent field has its value in `scarce`. Options such as `--tenants`, `--workers` and
+`--duration` override a scenario. With `--parameters`, the limit defaults to 10 s at `auto` and `full`, and
+shrinks with N, to no less than 0.6 s. `--seed` selects circuits, records and arrivals.
+
+A record has the times of every job, so the merged report is exact. Shard 0 samples the cluster, injects the
+faults and rotates keys; copy DIR from it again after such a run. `--event-at` adds the p99 of the 10 s after
+faults that you injected.
+
+[measure_faults.py](../bench/measure_faults.py) gives each node a network namespace. Under load, it slows the link
+of each role and the disks of a store and of etcd, and cuts the leader from one role at a time, each for 10 s.
+
+```sh
+PYTHONPATH=tests/faults python3 bench/measure_faults.py --programs build/bin -- --tenants 10 --rate 10000
+```
+
+A suite runs a list of scenarios and policies for each seed, and writes every report and one CSV row per run.
+`Step` in [run_suite.py](../bench/run_suite.py) describes the steps of a [suite file](../bench/suites).
+
+```sh
+python3 bench/run_suite.py bench/suites/quarter.json --seeds 401 402 403 --output-directory out \
+    --program current=build/bin/keylease
+python3 bench/summarize_suite.py out/results.csv    # a table; --plot FILE.png needs matplotlib
+```
+
+A seed takes hours. `--group NAME` runs one group of steps, so groups can run on separate machines.

@@ -154,3 +154,29 @@ Seventy further files, written without reading the reader, found three summary r
 also refused if it alone has another form of label and holds the sums or means of the rows above. The
 values alone are not enough: the records 1, 2 and 3 of a small test would be refused. A last line `""`,
 which is how pandas writes a missing value of one column, was skipped and is now refused.
+
+## What is accepted, refused and ambiguous
+
+If the circuit names `columns`, they are matched by header, in any order, and other columns are
+ignored. An exact name takes precedence. Otherwise letter case is ignored, space, `_`, `-` and `.` are
+alike, and R's dotted names match. Without `columns`, the values are read by position, under an
+optional header, and the row index of pandas or R is ignored.
+
+| Accepted | Refused, with the row and the cause |
+|---|---|
+| UTF-8 with or without a byte-order mark; LF, CRLF or CR | UTF-16, workbooks, Parquet and gzip; a file that changes while it is read |
+| Commas, semicolons, tabs, `\|` or single spaces; quoted cells; R's `write.table` | A misplaced quote; a row with more or fewer cells than the others; a second header; a row over both 4 MiB and 64 bytes per column |
+| Titles above the header | A row there that could be a record under any delimiter |
+| Blank lines, and empty rows below the table | Without `--id-column`: a row of empty cells above a record, which in a table of one column includes a blank line |
+| Decimal points or commas; exponents; `1,234.5`; `True` and `False` | Invalid records: an empty identifier, a value outside the declared range or resolution, and without preprocessing an empty cell, `NA` or other text |
+
+Titles and empty rows are reported in `skipped_row_count`, and the first 20 in `skipped_rows`.
+
+Where a file can be read in two ways, the message names both, and an option decides:
+
+| Ambiguity | Option |
+|---|---|
+| The delimiter, which is inferred from the first 1,000 rows | `--delimiter` |
+| `1.250` or `1,250`. A value such as `1.5` settles the decimal separator. Without one it is a comma in a file with semicolons and a point otherwise, unless another column contradicts that or, outside a comma-separated table, the same column has plain integers | `--decimal-separator` |
+| By position: a first row of integers that count up from 0 or 1, a header such as `day_1,day_3,day_2`, or a column named like `patient_id` | `--header`, `--no-header`, `--id-column` |
+| A row labelled `Total`, `Average`, `Max` or the like; a last row that alone has an empty first cell, or another form of label with the sums or means of the others | `--no-summary-rows` |

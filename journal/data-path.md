@@ -65,7 +65,7 @@ Our guess had been that bytes dominate. At these rates events do. One 16 KiB rou
 threads costs 500 core-µs on this machine, against 12 for a small call in a burst, and a job's store
 operations cost 9 to 14 core-ms at 100 jobs/s but 2.5 to 3.9 at 1,000. The profile at the low rate is
 flat: `fdatasync` 25%, and the rest scheduling, interrupts and cold caches. So the 15 ms target is
-missed here by a wide margin (docs/data-path.md), and this machine cannot say what a quiet one at a
+missed here by a wide margin (see the figures below), and this machine cannot say what a quiet one at a
 high rate would do. By bytes alone we estimate 14 to 17 ms.
 
 ## Considered and not built
@@ -163,7 +163,7 @@ twice. The replica now holds the read until the write arrives. Not timed alone.
 ### Where that leaves the goal
 
 The roles that move payloads fell from 30 to 21 or 22 core-ms per job on one machine, against a floor
-of 6.3 (docs/data-path.md). On separate machines the servers other than workers fell from 35 to 37 to
+of 6.3. On separate machines the servers other than workers fell from 35 to 37 to
 23.9 at 20,000 jobs a minute, and to 19.2 at 30,000. The goal of 15 is missed. The profile is now flat,
 and each remaining idea is small. The gains below are estimates from the profile; none was built.
 
@@ -306,3 +306,37 @@ more, into an aligned buffer for the disk. A receiver sleeps until most of a lar
 | Unsent responses of one connection | 1 MiB, with the same effect |
 | A call without a response | 5 s, plus 1 s per 4 MiB outstanding. Its connection then fails |
 | A link to the coordinator without a message | 10 s. Each end sends a heartbeat every 0.4 s |
+
+## Frames, work per byte and flow control
+
+A frame is a call identifier, a protobuf header of at most 64 MiB and a raw payload of at most
+512 MiB. A node serves both protocols on its one port, and tells them apart by the first byte. The
+certificates and checks are the same: a node verifies the name of the node that it meant to reach, and no call
+or connection outlasts a certificate.
+
+Under OpenSSL 3.0, on a processor with VAES and AVX-512, `keylease` and `keyleased` run the AES-GCM of TLS 1.3 on
+Intel's ipsec-mb library. FIPS mode and the Python package use OpenSSL's own code.
+
+| Bytes | Links crossed | Hashed by | Disk writes |
+|---|---|---|---|
+| Input | To the gateway, two stores and the worker | Gateway, worker | 2, direct |
+| Result | To three stores, the gateway and the hospital | Worker, gateway | 3, direct |
+| Key upload | To the gateway and three stores | Gateway, twice | 3, buffered |
+| Key fetch | From a peer or a store | Worker | 0 |
+
+The first read of an input or a result normally comes from a store's memory, and the reader verifies its
+digest either way. While fewer than 256 jobs are open, an input or result of up to 32 KiB also travels with
+its task or report, which saves a read.
+
+With the tuning entry `gateway.forward_inputs=on`, a gateway sends an input of 128 KiB or more to one store, which
+forwards it to the second. Use it where the gateways' links are the limit.
+
+A job has four durable steps: input, acceptance, result and outcome.
+
+Frames that are queued in one iteration of the event loop, or during a write, share TLS records and a system
+call. Nothing waits for a timer, so batching costs an idle job no time.
+
+A server stops reading a connection that has 64 MiB of unfinished requests or 1 MiB of unsent responses. A call without
+a response fails its connection after 5 s, plus 1 s per 4 MiB outstanding.
+
+`store_benchmark frames --size BYTES --concurrency N` measures a link, and needs a build with tests.

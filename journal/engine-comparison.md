@@ -307,3 +307,38 @@ Compare times only within a row.
 | Rotation key | 6.6 (6.5–6.6) | 7.1 (5.9–8.1) | 9.0 (8.6–9.6) |
 
 `build/tests/bin/measure_compiler key-forms` times the benchmark's compiled circuits.
+
+## The comparison for 0.4.0
+
+```sh
+keylease bench engine --parameters full
+GLIBC_TUNABLES=glibc.malloc.hugetlb=1 build/bin/keylease_compare_engines full    # needs over 8 GB
+```
+
+The first measures each operation's CPU time on one thread, and decrypts its result. The second interleaves the
+libraries, and is built if CMake finds SEAL or OpenFHE through `CMAKE_PREFIX_PATH`.
+
+The peers are SEAL 4.7.3 and OpenFHE 1.6.1, with HEXL 1.2.6, Clang 19 and `-march=native`. Each figure is the median
+of three runs of five rounds, on a 32-vCPU AMD EPYC (Zen 5) guest at a load of 80 to 100. Load seems to favor
+Keylease, so compare only within a row. The last three columns are the faster peer's time over that with hybrid keys,
+as the median of the runs' ratios, with the range at `full`.
+
+| ms at `full` | Hybrid keys | Chain keys | Hybrid, AVX2 | SEAL | OpenFHE | Ratio at `full` | `medium` | `small` |
+|---|---|---|---|---|---|---|---|---|
+| Rotation, top level | 18.8 | 27.2 | 43.9 | 83.3 | 59.6 | 3.2 (2.4–3.9) | 3.4 | 4.1 |
+| Rotation, 3 limbs | 2.07 | 2.20 | 5.33 | 7.14 | 8.95 | 3.4 (3.4–3.5) | 4.2 | 3.8 |
+| Product, top level | 17.5 | 31.1 | 38.9 | 90.9 | 64.0 | 3.5 (3.0–4.0) | 3.7 | 6.3 |
+| Product, 3 limbs | 2.13 | 2.30 | 4.97 | 9.24 | 9.52 | 4.3 (4.3–4.5) | 5.6 | 5.4 |
+| 64 × 64 matrix, top level | 149 | 250 | 281 | 1,205 | 781 | 4.5 (4.5–5.3) | 3.6 | 3.3 |
+| 64 × 64 matrix, 3 limbs | 26.0 | 23.9 | 36.5 | 86.2 | 98.7 | 4.0 (3.2–4.1) | 3.7 | 3.7 |
+| Rolling sum | 3.41 | 3.07 | 7.32 | 13.0 | 20.4 | 4.3 (3.6–4.4) | 5.3 | 4.8 |
+| Risk score | 10.8 | 10.8 | 20.4 | 31.6 | 42.6 | 3.1 (2.9–3.2) | 3.7 | 3.9 |
+| Network layer | 31.9 | 32.9 | 50.0 | 123 | 124 | 3.9 (3.8–5.4) | 4.3 | 3.4 |
+| Encoding, top level | 1.07 | 1.07 | 2.06 | 4.33 | 3.09 | 3.2 (2.9–3.5) | 2.9 | 1.8 |
+| Encryption, top level | 2.99 | 3.05 | 5.24 | 30.6 | 37.3 | 10.2 (7.4–10.8) | 12.0 | 10.4 |
+| Decryption, 1 limb | 0.245 | 0.233 | 0.360 | 0.858 | 6.94 | 3.5 (3.4–3.5) | 2.6 | 2.4 |
+| Rotation key | 23.8 | 50.3 | 54.9 | 424 | 157 | 6.6 (6.5–6.6) | 7.1 | 9.0 |
+
+- All libraries have the same ring degree and data primes. Hybrid keys also get the special primes that the
+  security limit leaves, three at `full`. OpenFHE has the faster of one digit per prime and four digits.
+- A product includes relinearization and rescaling, and encryption includes encoding.

@@ -84,3 +84,14 @@ The final run took 8,000 seeds: 6,539 circuits verified, 4,053 with random keyse
 shortened one at a time, and no violation. The other 1,461 were refused, 934 of them for an
 approximation on too wide a range or at too fine a tolerance. Ten minutes of libFuzzer per target
 were clean: 1.0 million circuits, 1.3 million keys and 5.5 million ciphertexts.
+
+## Random circuits
+
+`measure_compiler random --seed S --count N` runs random circuits, keysets and stage cuts under encryption, with
+inputs at the ranges' corners. Every output must be within its bound, and no key may be read outside a stage's
+requirements. `make test` runs 270 seeds, and compares the measured noise with the stated deviation.
+
+Of 28,170 circuits drawn, the compiler accepted 22,762, and none exceeded its bound. Most used small rings
+with the primes of `full`; 1,650 ran under `auto` or a secure fixed set. [The
+journal](fitted-plans.md) has the seeds and kernels. With `--functions`, 3,211 of 4,720 were accepted,
+and none exceeded its bound.

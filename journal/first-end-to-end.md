@@ -28,4 +28,4 @@ later version. Each rate ran for 8 s, which has no hot-set shift. Every result w
 | One run | 50,000 |
 | Two runs | 58,000, the highest rate tried |
 
-Key traffic at those rates was 21 to 48 kB per job. docs/placement.md compares later versions with it.
+Key traffic at those rates was 21 to 48 kB per job. [policy-results-0.2.0](policy-results-0.2.0.md) compares later versions with it.

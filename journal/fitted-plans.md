@@ -134,3 +134,52 @@ refused the rest as too deep, too precise or too wide in range. None exceeded it
 | `avx512-ifma` | 14,982 of 18,500 | 691 of 800 | 393 of 700 | 150 of 200 | 101 of 120 |
 | `avx2` | 4,052 of 5,000 | 315 of 350 | | | |
 | `portable` | 2,078 of 2,500 | | | | |
+
+## Forms and passes
+
+Under `auto`, a plan takes the smallest pool of the catalog that fits, from N = 4096 to 65536. Batch sizes are
+rounded up to a power of two from 16 to 8,192, and all larger batches share one class. Each class gets the
+plan with the least estimated time of all servers, transfers included, among those that the tenant's keys
+serve. Every plan accepts any batch.
+
+| Form | Applies to | Saves | Under a fixed set |
+|---|---|---|---|
+| Fitted scales | Every node | Limbs: each level has the fewest primes that its noise allows | On prefixes of the chain |
+| Hybrid keys | Every key switch | NTTs and key bytes: unused primes become special primes | Yes |
+| Hoisted sums | Sums over a vector | Half of the decompositions, at four terms each | Yes |
+| One rescale per cubic | `polynomial` of degree 3 | A limb and a division | With the relinearization key applied twice |
+| Pairs | Inputs that only narrowing matrices read | Half of the slots, at two elements each | No |
+| Folded inputs | Other real inputs | Half of their bytes, for a conjugation | No |
+| Lanes | An output's polynomial of degree 5 to 64 | Half of the relinearizations | If slots are idle anyway |
+
+With lanes, each idle copy of the argument is squared k times, with constants of its own. Decoding takes a
+weighted sum of the copies, which is a polynomial of degree 2^k.
+
+A generation whose keys are all chain keys, as from `--steps`, gets none of these forms.
+
+| Pass | Decides |
+|---|---|
+| 1. Folding | Merges rotations and consecutive linear operations; equalizes the magnitudes of input elements |
+| 2. Lowering | Diagonals, rotation sums and polynomials of least depth, with a range for every position |
+| 3. Noise allocation | The noise that each node may add, by its gain to the outputs |
+| 4. Chain fitting, scale assignment | The primes of each level, from the outputs backward, and exact scales |
+| 5. Key and rotation scheduling | Each key's digits and special primes; baby and giant steps |
+| 6. Emission | Instructions. A sum of products is relinearized and rescaled once |
+| 7. Verifier | Recomputes scales, overflow, the error bound and the noise's variance from the instructions |
+| 8. Staging | Stages and their requirements; inputs, outputs and batch limits |
+
+`slot_planner.cc` repeats passes 2 to 7, from the cheapest chain on, until the verifier accepts a program.
+If no fitted chain works, it takes one prime per rescale. `circuit_compiler.cc` chooses among rings and
+layouts.
+
+A matrix product splits each diagonal's offset into a baby step and a giant step. The compiler takes
+the split and the keys with the least estimated time plus a charge per key byte.
+The conventional objective, used by the whole-key policies, drops that charge and takes chain keys.
+
+`SelectKeys` chooses one keyset for all of a tenant's circuits. With given keys, the compiler composes a
+missing step from the others and counts the added noise. Under `auto` it fits the levels to the keys at hand, so
+a retrained model usually needs no new key. Under a fixed set it finally packs fewer records per ciphertext, which
+shrinks all steps. Otherwise it returns `MISSING_KEY`.
+
+No stage reads more key bytes than the plan's largest key, or the two of a cubic, so any budget that
+holds those can run the plan. Stages that run together share their hoisted decomposition.

@@ -116,3 +116,16 @@ The generator drew 18 invalid ones before it was fixed. Most refusals were of a 
 
 It found that a multiple of the resolution can lie just outside the declared range. Reading the code found that a complex softmax would have reached the client
 with its imaginary columns; its test was written with the fix.
+
+## The steps of the rewrite
+
+`src/compiler/functions` first rewrites a circuit's functions into Chebyshev series. A sigmoid, tanh or exp of an affine
+value needs no rewrite, up to degree 511.
+
+| Step | Method |
+|---|---|
+| Fusion | One function per subexpression of one variable. Functions of one argument share their basis |
+| Ranges | Intervals and affine forms per element, and the lattice of its values |
+| Gaps | From the lattice, or by enumerating up to 2^40 combinations of values |
+| Depth | Greedy, by error removed per cost, until the outputs are within 80% of `max_error` |
+| Approximation | Minimax; a table on up to 2,500 values; composed signs for finer thresholds and kinks. Interval arithmetic certifies each |

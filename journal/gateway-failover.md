@@ -56,3 +56,18 @@ gateways, and each unanswered probe opened another connection every second, so u
 keep the process slow. The probes of a process now open at most 100 connections a second, and each outstanding ping
 lengthens a probe's interval by a second. A limit on outstanding probes was rejected, because those of one paused
 gateway would use it up. The collapse was not reproduced on one machine.
+
+## The client's responses
+
+Every request can be repeated without effect, and a job keeps its identifier, so a retry never makes
+a second job. A call takes the responsive gateway with the fewest outstanding bytes and calls.
+
+| Event | Response |
+|---|---|
+| `OVERLOADED` | Waits for the service's hint, and retries for 5 minutes |
+| `UNAVAILABLE`, or no connection | Tries the next gateway, with backoff, for 30 s |
+| A gateway is unresponsive for 0.8 s, or cannot reach the coordinator or the stores | Moves its calls, if another gateway responds |
+| The gateway responds, but one connection does not | Replaces the connection |
+| A slow link | Uploads one key at a time |
+| `PERMISSION_DENIED` after `identity.pem` was renewed | Repeats the call with the new certificate |
+| Upload tokens expired | Uploads the parts again, up to 5 times |

@@ -61,7 +61,7 @@ The tests of the queue, of cancellation and of the compilation bound run on the 
 
 ## All rules and constants
 
-The scheduler shares [workers](../docs/placement.md) by weight. Gateways share the rest of a job's path, because
+The scheduler shares [workers](../docs/architecture.md#scheduling) by weight. Gateways share the rest of a job's path, because
 stores and the coordinator serve in order of arrival.
 
 | Mechanism | Rule |

@@ -69,3 +69,14 @@ the system: a busy pool committed a generation with cold keys. With the case and
 | Old jobs finish or reach their own timeouts. With `--immediate` they fail with `STALE_GENERATION` | Their outcomes |
 | Workers drop the old keys and tasks; unresponsive ones get 1 s | |
 | Acknowledgment | `retiring` is cleared and its keys become collectable |
+
+## The steps of a generation change
+
+1. The client uploads keys, and the gateway validates them. A prepared generation waits here.
+2. Workers load the new keys, for at most 15 s. `--immediate` skips this.
+3. The commit admits the new generation and refuses the old one.
+4. Old jobs finish or reach their own timeouts. With `--immediate` they fail with `STALE_GENERATION`.
+5. Workers drop the old keys and tasks; unresponsive ones get 1 s. The generation is now acknowledged.
+
+A new leader resumes from the record in etcd. Of two uploads for one generation, the first commit wins
+and the other gets `GENERATION_CONFLICT`, as does a secret that was ever retired or abandoned.

@@ -94,5 +94,24 @@ With d digits D_j on n primes in all, `operation_figures.h` derives these, and t
 |---|---|
 | NTTs of a key switch and its division | (d + 2) n |
 | Key | 2 d n packed limbs; half of them on the wire |
-| Variance of a key switch, per coefficient | 10.5 N / 12 · Σ (D_j / P)². Outside the catalog each term is multiplied by its digit's prime count, which allows for [keys from SEAL](../docs/seal.md) |
+| Variance of a key switch, per coefficient | 10.5 N / 12 · Σ (D_j / P)². Outside the catalog each term is multiplied by its digit's prime count, which allows for [keys from SEAL](../docs/keys.md#keeping-the-secret-in-seal) |
 | Variance of a division, per coefficient | (1 + 2N / 3) / 12 |
+
+## The evaluator's interface
+
+A value's **basis** is its data primes, with product Q, and its special primes, with product P. A
+key's **shape** cuts its data primes into digits and names its special primes.
+
+| Kind of key | Digits | Special primes | Segments | Serves |
+|---|---|---|---|---|
+| Hybrid | Any | Any others of the pool, or none | One | Any subset of its data primes |
+| Chain | One per data prime, as in SEAL | The chain's | One per limb count | The same. Two primes may act as one digit, for half the NTTs and about one prime more noise |
+
+- A key switch returns its result modulo QP, which can be added, multiplied by plaintexts and rotated again.
+  `DivideInPlace` then keeps any primes, with one rounding. Dividing by P and rescaling are its special cases.
+- `SumRotations` computes sums of plaintexts times rotations of one ciphertext from one decomposition.
+- The evaluator accepts only a `BoundKey`, whose tenant, generation, secret, parameters, digest, role,
+  Galois element, target and shape have been checked.
+
+With d digits on n primes in all, a key switch and its division take (d + 2) n NTTs, and the key has 2 d n limbs,
+half of them on the wire. `operation_figures.h` derives the noise, time and workspace.

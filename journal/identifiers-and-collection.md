@@ -45,3 +45,21 @@ miss a cut-off worker that writes later; a range tombstone refuses that write.
 
 A tenant's admission numbers increase, so one range deletion every 2 s covers most inputs. The results of losing
 attempts go by deleting the ranges around the winning results.
+
+## When each object is deleted
+
+An object is deleted only after etcd has made a reference to it impossible. Deletions are
+tombstones that also refuse late writes.
+
+| Objects | Deleted when |
+|---|---|
+| Inputs, also of abandoned uploads | Their job has an outcome, or their admission has ended |
+| Results of losing attempts | The outcome is durable |
+| Results and the job record | The tenant's deletion, or the end of its retention period, is durable |
+| Keys | The generation is retired, or the upload lost or is 7 days old and not prepared |
+
+A retention period must pass both on the wall clock and in **cell time**, which the active
+coordinator advances with its monotonic clock and commits every 10 s. A wrong clock, or time without
+a coordinator, therefore only delays a deletion.
+
+Plans are kept until their tenant is deleted, because old results need them.

@@ -146,3 +146,76 @@ then fit columns: 5.2 instead of 142 estimated core-seconds per 10,000 records. 
 
 `measure_compiler random --parameters auto` draws a quarter of its circuits affine, starts a quarter with
 dot products, and plans a quarter for a million records. It counts the circuits that ran in each layout.
+
+## Rules of each layout
+
+### Interleaved slots
+
+With B records per ciphertext, slot s holds element s / B of record s mod B, so a rotation by a multiple
+of B never crosses records. Each vector is padded to a power of two and repeated over the slots. B is the
+slot count divided by the longest padded vector.
+
+Unused record indices hold a **known-answer record**, which lies within the declared ranges where the outputs
+change fastest. The client checks its result. A plan for a batch of several ciphertexts reserves one index
+in each, if it has at least 8. Where a result may have no known answer, the worker verifies all its constants before it reports.
+
+### Compact results
+
+A result on one prime travels as coefficients that are rounded to the fewest bits that still meet
+`max_error` and a safe output count of 2^30. The stated bound and deviation include this rounding.
+If the result repeats over the slots, under `auto` on any primes, c0 has only the coefficients of one repetition. The client
+refuses a ciphertext with other coefficients than its plan selects, and never decodes the omitted ones.
+At least 32 coefficients travel, and the root mean square of all slots must be below half of the modulus.
+That rejects a wrong key even for an output of one number.
+
+A plan for a fixed parameter set and an unknown batch size keeps whole results.
+
+### Shorter inputs
+
+Under `auto`, a real input may be **folded**: it sends half of c0, and the worker adds the ciphertext to its conjugate.
+An input that only dot products read may be repeated over the slots that a small batch
+leaves empty. Its c0 then has only the coefficients of one repetition, and the dot product's sum over
+all repetitions cancels the others.
+
+### Coefficients
+
+With a stride of R, coefficient rR + e holds column e of record r, less the center of its range.
+Weights are integers, and the plan has one prime. A chunk sends and receives only the coefficients of
+c0 that its records use; inputs are rounded too.
+
+| Map | R | Computation |
+|---|---|---|
+| Rolling sums, convolutions, single dot products | The input's length | One product with a polynomial |
+| Any matrix | A power of two, smaller for larger batches | Per R outputs, R - 1 key switches with one key |
+| Any matrix, for thousands of records | 1 | Scalar multiples |
+
+A circuit whose `max_error` needs more than the prime's 50 bits takes slots. The stride and the size
+of a part are chosen so that a task fits the minimum workspace of a worker.
+
+A **checksum record** follows each chunk's last record. With it, the sum of the records, each with a
+pseudorandom sign, is a known answer modulo the prime. The signs and the answer depend on the chunk's
+index. The client checks the same sum of every output column, within the bound plus 13 deviations of
+the sum's noise. That rejects a wrong key, a misplaced ciphertext and a change in any one record.
+A change in c1 can cancel in a few such sums. So if an output's ciphertext has fewer than 49 columns, **guard
+records** of zeros follow the checksum record, and the client checks at least 26 of their coefficients.
+
+### Columns and segments
+
+Both are rewrites of the circuit into shorter nodes. In columns these have length 1, so every slot
+is a record. An input that at most four matrix rows read has two elements in each complex slot. A
+circuit of more than about 4,000 weights keeps interleaved slots. Segments fill the slots, less what a window reads
+of the next segment, which takes one more limb. The products of a matrix's pieces share one sum of rotations.
+
+### Measurements
+
+From `build/tests/bin/measure_compiler batch-sizes`, on the benchmark's circuits. Each cell has the kB
+of input and result. The last column is for a full chunk of the plan for a million records.
+
+| Circuit | 1 record | 60 records | 250 records | Bytes per record |
+|---|---|---|---|---|
+| Risk score, 26 features | 147 + 105 | 147 + 105 | 293 + 126 | 930 + 17 |
+| Matrix product | 2 + 16 | 46 + 40 | 164 + 110 | 623 + 249 |
+| Rolling sum | 2 + 18 | 60 + 115 | 250 + 486 | 936 + 1,655 |
+| Deep network | 1,127 + 254 | 1,127 + 254 | 4,506 + 1,016 | 17,900 + 4,000 |
+
+The compiler charges 12 ms per MB of input and result when it compares layouts.

@@ -53,3 +53,20 @@ round kills members five times, during rejoins too, and rolls back or empties on
 lost, the writer kept its session, and no round needed the override.
 
 Not tested: real power loss, and recovery from etcd's `CORRUPT` and `NOSPACE` alarms.
+
+## The response to each failure
+
+| Failure | Effect | Action |
+|---|---|---|
+| Gateway, worker | Clients use another gateway; tasks run elsewhere | Start it |
+| Active coordinator | A standby takes over after 1.5 s without progress | Start it |
+| The active coordinator is cut off from all gateways, most workers or a store group | It gives way within 5 s if a standby reaches them. Otherwise it reports what it lacks | Repair the network |
+| One store of a group, also with an old or empty disk | None | Start it |
+| A store is `degraded`: its disk is full, or it lacks objects | Inputs, keys and results go to other groups, if there are any | Delete results or add a group. Do not erase another store of its group meanwhile |
+| One metadata node, also with an old, empty or damaged disk | Writes pause during an election if it led etcd. It discards its data and copies the others' | Start it |
+| Two or three metadata nodes, or the whole cluster | No job is accepted or acknowledged | Start **all three**. They compare logs and resume from the most recent |
+| One metadata node is down and another restarts | The same: the restarted node cannot exclude that its disk is old | Start the third, unless a spare has replaced it. If its machine is lost, start it elsewhere with an empty disk, or use the override |
+| Two metadata disks are lost | The nodes wait: `only 1 of 3 voters have a usable log` | Use the override |
+| Three metadata disks are lost | The nodes wait; they never create a cluster by themselves | Restore one data directory and use the override, or restore all three. Without a backup, remove `DIR/initialized` and run `cluster init DIR` |
+| Flipped bits in a metadata node's database | None. Coordinators read an intact copy. The node logs `member_damaged` and copies the others' data | None. Replace the disk if it recurs |
+| etcd raises an alarm, as for its quota | Writes pause until the nodes have freed space | None |

@@ -45,3 +45,8 @@ dead leader, where it waits out its timeout. The timeout grows so that a slow et
 
 A lone commit takes twice the 2.4 ms of our earlier measurement. The cause was not isolated; the
 machine was busier this time.
+
+## Peers of the leader
+
+Gateways and workers hold one stream to the leader. The leader detaches a peer after 2 s without a message, or 10 s
+if many stop at once. A detached worker cancels its tasks, keeps its cache and reports it to the next leader.

@@ -82,3 +82,40 @@ Placement has little left to gain: it moves under 3 kB of keys per job and is wi
 ceiling, on AVX2 kernels. The baseline improved more than I expected. An early version had p99 1.08 s
 at 2,000 jobs a minute; after its bound was measured in time and the worker's transfers became
 cheaper, it passed nine times that rate. I did not separate those causes.
+
+## The rules in 0.4.0
+
+1. **Groups.** A plan's stages are merged into groups, and a group's key slices are its *working set*. A plan
+   that takes more than about a quarter of a worker's key budget is split, if the tasks on both sides fit the
+   workspace.
+2. **Late binding.** A ready group waits in its working set's queue until a worker that holds the keys is
+   about to need work. The task includes the later groups whose keys that worker holds too.
+3. **Loading.** If no worker holds the keys, the one with the lowest cost fetches them: transfer time,
+   backlog, utilization, and the later misses that its evictions cause. A load waits rather than evict keys
+   that an earlier task needs. The scheduler names the victims, and names an idle peer as the source if there
+   is one. A worker loads for one miss at a time, and first serves the tasks that wait for its resident keys. So
+   when keys are scarce, cold tenants take turns, and one transfer serves all that a tenant has queued.
+4. **Copies.** While tasks wait and other workers idle, the wasted core time accumulates. When it exceeds
+   twice the cost of a copy, one is added. A copy that is no
+   longer needed is evicted first.
+5. **Order.** Tasks are served by weighted fair queueing. Ordinary bursts are served in order of arrival, and
+   a short task overtakes a long one. A task also overtakes another tenant's backlog on a worker, at the next
+   stage boundary. A tenant's jobs queue by size class, so a small one neither waits for a huge one nor is
+   refused beside it.
+6. **Generations.** The working sets that a tenant is using are loaded under its new keys before the
+   generation goes live, on idle workers and on at most a quarter of the pool at a time.
+
+Compute, transfer and message times are learned from the workers' reports, and so is each worker's speed: a task
+prefers a fast worker, and a slow one gets less work in advance.
+
+| Event | Response |
+|---|---|
+| A worker or an intermediate value is lost | The affected parts run again |
+| A worker makes no progress for 0.25 s plus three times its estimated work | Its tasks also run elsewhere; the first result wins |
+| A worker computes or transfers five times slower than the pool | The same, and it gets no work for 3 to 24 s. At most an eighth of the pool is treated so |
+| A store or peer is unavailable | Retries with backoff, until the deadline or 1,000 attempts |
+| Every store group is full | Four attempts in 14 s, then `DISK_FULL` |
+| A part is present at four worker crashes | `ATTEMPTS_EXHAUSTED`; after two it runs apart from other suspects. An orderly stop is no crash |
+| Open work exceeds 30 s of the pool, or half the limit of 8,192 + 128 jobs per core | `OVERLOADED` for the tenants above their weighted share |
+| No worker has room for both one stage's keys and the workspace of the job's largest part | The job is refused with `EXCEEDS_BUDGET` |
+| The workers that are large enough for an accepted job are drained or gone | Smaller workers stream its keys if they can. Otherwise it waits, and fails with `EXCEEDS_BUDGET` once they have been gone for 2 minutes |

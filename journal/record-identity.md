@@ -89,3 +89,18 @@ C++ tests of labels use new interfaces, so they were not seen to fail.
 
 Listing jobs checks every
 file, and saving labels checks a random 16.
+
+## Where row labels are kept
+
+| Where | What | Checked by |
+|---|---|---|
+| The batch | HMAC-SHA-256 of the labels, under the generation's secret. A SEAL generation uses the random `home.seed` | A merge |
+| The service | SHA-256 of the job identifier and that HMAC, so jobs cannot be linked | A result, before it takes labels; a repeated submission |
+| `TENANT_DIR/identifiers/JOB` | The labels and their HMAC, with a checksum and mode 0600; at most 1 GiB | Every read |
+
+Saved labels are removed when the client deletes their job or finds it deleted, and when their batch
+was never accepted and is past the submission window or its generation.
+
+The client checks every record's range before it encrypts any. A batch file holds a format version, the
+job's header and identifier, the HMAC of its row labels and the encrypted parts, under chained SHA-256
+checksums. A merged batch's identifier has the earliest creation time of its inputs and a hash of their identifiers.

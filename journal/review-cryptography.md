@@ -13,7 +13,7 @@ corrupt results.
 |---|---|---|
 | 1 | **A coefficient result with few columns can be corrupt and still pass.** It fills its prime, so the range check rejects almost nothing, and one checksum per column remains (`UnpackCoefficients`). A flipped bit of c1 adds a multiple of a secret coefficient to each record, and the signed sum of those ternary values is often zero | Append zero records, so that each ciphertext has 26 known coefficients, and check each one. A changed coefficient of c1 then passes with probability 3^-26, or 2^-41 |
 | 2 | **A complex `sum_records` of length 1 can pass under a wrong key.** It has no imaginary part to check and no known answer, so one range check on one slot remains. A compact result fills the prime and has few coefficients, which brings noise near that range | Keep such results whole, which lowers the rate. A negligible rate needs known slots or unused modulus |
-| 3 | `Parameters::IsSecure` applies SEAL's limits to custom sets. At those limits the estimator gives 125.1 to 126.3 bits, but messages and docs/seal.md say 128 | Name the 2018 standard there. Lower limits would refuse SEAL's default sets |
+| 3 | `Parameters::IsSecure` applies SEAL's limits to custom sets. At those limits the estimator gives 125.1 to 126.3 bits, but messages and the manual say 128 | Name the 2018 standard there. Lower limits would refuse SEAL's default sets |
 | 4 | Three pools have 0.2 to 0.4 bit of margin, and spending the whole safe output count costs up to 0.7 bit ([decrypted-values.md](decrypted-values.md)) | None. It agrees with the stated loss of under one bit |
 
 Findings 1 and 2 were measured through `DecryptResultPart`, on constructed results without a cluster. For a flipped bit, a

@@ -57,7 +57,7 @@ went from 6.0e-6 to 5.3e-5. The compiler keeps each within `max_error`.
 | SEAL's keys were tested with at most 4 limbs | None | `test_seal_keys_serve_several_digits_of_two_primes` |
 | The changelog said to register a circuit again, and omitted the larger bounds | A gateway compiles it again by itself | |
 | `docs/compiler.md` had the bounds and times of 0.1.0 | The times are removed, because the machine was too loaded to measure them | |
-| `Scheduler`'s contract had lost its last line, and `docs/worker.md` did not mention tasks that start early | | |
+| `Scheduler`'s contract had lost its last line, and the manual did not mention tasks that start early | | |
 
 The review made one mistake of its own. It removed `DecayingSum::GetRate` as unused while another change
 began to use it, and broke the build until the next commit restored it.

@@ -110,3 +110,12 @@ became a condition variable.
 
 The `cluster.` suite then gave no report. Five of its 93 tests failed on a worker's resident set, because they recognized
 sanitizers by GCC's macros. The other suites and the fault check have not run under ThreadSanitizer since the move.
+
+## What the sanitizers do not see
+
+- The uninstrumented libraries, etcd and the Python module.
+- A race whose accesses an unrelated lock happens to order in that run.
+- An overflow of a polynomial within the memory pool, which marks only freed blocks as invalid.
+- Leaks in a killed node, leaked pool blocks, and reads of uninitialized memory.
+
+Checks of process memory are skipped, because shadow memory is part of the resident set.

@@ -55,3 +55,12 @@ scorer is bound by latency, and more cores add little. The first round had a p99
 Four active jobs against two, in two rounds of 2 s under a rising load: four callers get 45 calls a
 second instead of 40; 64 callers get 371 and 459 instead of 420 and 635, and on 3 cores 249 and 505
 instead of 291 and 629. Two were kept, since a scorer is for many callers.
+
+## Rules
+
+`Scorer::Create(client, circuit_json)` serves any number of threads that each `Score` one record. Up to
+four calls get a job each. With more, one job is active, and calls that arrive meanwhile share the next. That waits
+at most 30 ms for the last shared job's callers to call again. A record is validated before it joins a job, and each call ends at
+its own deadline. A job is deleted once it is read, and cancelled and deleted when its last
+caller leaves. `Client::Close` waits up to 2 s for these deletions, and leaves active jobs running.
+Circuits with per-batch outputs are refused with `INVALID_ARGUMENT`.

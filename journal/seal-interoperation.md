@@ -43,3 +43,22 @@ cannot make it allocate much, and unused Galois keys cost no seed expansion.
 
 The tests use the SEAL builds in `tenseal` (Zstandard, both seed types) and `seal-python`
 (uncompressed). Neither writes zlib, which is tested on objects that the tests compress.
+
+## Checks and formats
+
+All checks run on the hospital's machine, through its own encryptor and decryptor.
+
+| When | Check | Error |
+|---|---|---|
+| Import | A saved `SecretKey` among the keys is refused before any key is sent | `INVALID_ARGUMENT` |
+| Import | Each key is applied to a test ciphertext, and must give the rotation, conjugate or square that its label promises | `KEY_MISMATCH` |
+| Each use | A fresh ciphertext has the noise of symmetric encryption. Public-key encryption has more, and is refused | `KEY_MISMATCH` |
+| Each use | The decryptor holds the generation's secret. `TENANT_DIR/seal/` has a ciphertext of public values for this; copy it to each machine that runs jobs | `KEY_MISMATCH` |
+| Each result | As for any result | `VERIFICATION_FAILED` |
+
+| | Supported |
+|---|---|
+| Objects | CKKS `Ciphertext`, `RelinKeys` and `GaloisKeys` of SEAL 4 |
+| Seeds | None, BLAKE2Xb and SHAKE256 |
+| Compression | None, zlib and Zstandard. The bit-packing of SEAL 4.6 is refused |
+| Exported ciphertexts | Uncompressed, with the version of your encryptor's ciphertexts |

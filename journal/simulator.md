@@ -83,3 +83,18 @@ They assume that the other roles keep up.
 With the default costs, a job of `full-size` takes 25.6 core-ms of a simulated worker. On [separate machines](cluster-throughput.md) it took 27.8 to 28.5, so
 `keylease capacity` uses a compute factor of 1.67 instead of 1.5. For 130,000 jobs a minute it then gives a minimum of 16 workers, 96% busy, and recommends 21. The
 real 20 met the limit, and were 89 to 97% busy with a network that ran on their cores. That is the run which it was fitted to, so it is no independent check.
+
+## What the simulator omits
+
+`capacity` prints the fewest workers that meet the p99 limit in the simulator, and that number plus
+30%. Without `--circuit` it uses the benchmark's mix. `--parameters` does not change the limit, so give
+`--p99-limit` with it. The default costs are those of AMD EPYC cores with AVX-512; without it, use
+`--compute-factor 3`.
+
+A pool needs memory for the seeded slices, which are half of what `keylease circuit compile` reports. Without
+AVX-512, workers that lack room for the other half compute about 10% longer; the simulator omits that time.
+
+The simulator treats gateways, stores and etcd as fixed delays, so
+it overstates a pool whose other roles are short of cores. It also omits the first use of memory, which makes a cold
+start several times slower. The costs of `capacity` are [fitted](simulator.md#the-fit-to-auto) to `auto` on one
+type of machine, so confirm an estimate with `keylease bench run`.

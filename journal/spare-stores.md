@@ -51,3 +51,16 @@ moves any slot, and a directed test covers the restore.
 | Copy | Both other stores have stored that epoch | The candidate copies everything from both |
 | Promote | It lacks nothing | It holds the slot, and catches up like a restarted store |
 | Or cancel | The old store responds, or the candidate is down or full for `spare_timeout_s` | The slot is unchanged |
+
+## Timeouts and epochs
+
+Once both other stores have not reached the third for `spare_timeout_s` (60), its slot stops counting toward quorums.
+The spare copies everything from both, and then takes the slot. The change is cancelled if the old store
+responds first, or if the spare is down or full for `spare_timeout_s`.
+
+The lost disk counts as the group's one bad disk until the spare serves. If another store restarts before then, it waits
+for the lost one. A replaced store that returns counts as bad until it is marked as the group's spare, which
+`cluster status` shows. It keeps its old files until it is needed.
+
+Two responses count together only if their epochs are equal. Stores keep the membership on their disks, so
+a restore of old metadata does not undo a replacement.

@@ -77,3 +77,25 @@ the misdirected address were written with their fixes, and not run before them.
 
 If another program takes the free-space reserve too, the store removes its `reserve` file and reopens its index, so
 deletions still commit. `startup-reserve` goes if the index cannot be opened otherwise.
+
+## The response to each failure
+
+The guarantees assume at most one lost, old or corrupt disk per group.
+
+| Event | What happens |
+|---|---|
+| One store is down, paused or cut off | The other two serve |
+| A store restarts, with its own, an old or an empty disk | It copies what it lacks from **both** peers. Until then it is `recovering`, and counts toward no quorum |
+| A store restarts while another is down | Writes and reads by name are `UNAVAILABLE` until the other is back, or is replaced by an empty store. Reads by reference still succeed from any copy. |
+| The whole group starts | All three catch up with each other |
+| Content is corrupt, on the disk or in memory | Every reader verifies the digest and turns to another replica. A read or the scrubber makes the store fetch the object from a peer. The scrubber reads 8 MiB/s |
+| A segment file is removed or replaced, even while open | No write to it is acknowledged. The store notices a missing file by itself and fetches its objects |
+| The index is corrupt, or one of its files is removed | The store moves it to `damaged/`, builds a new one from its intact rows, and compares every name with both peers. Only then does it remove the old index and the content that no name refers to |
+| Meanwhile a peer has an empty or damaged index too | The old index moves to `quarantine/` instead, and the store says so. Content without a name is kept until you remove that directory |
+| An object is lost on this store and cannot be fetched yet | The state is `degraded`, and `cluster replace-store` refuses to erase another store of the group |
+| The disk fills | The state is `degraded`. Inputs, keys and results are refused while less than 1 GiB, or an eighth of a smaller disk, is free; other objects below 256 MiB or a sixteenth. Reads, deletions and restarts continue: a full store catches up with names alone, and fetches their content once space is free |
+| The disk stops responding | After 5 s the state is `recovering`, with that reason |
+| The directory has another group or format version | The store refuses to start |
+
+Each start of a store has a random incarnation number. A client counts two acknowledgments only if they agree
+on these, so one from a process that has since lost its disk does not count.

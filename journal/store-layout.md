@@ -63,3 +63,22 @@ jobs/s with 128 KiB inputs, which the first version did not sustain; 1,500 with 
 | List | 1,000 objects per call, with the content of those up to 16 KiB |
 | Change log | What a peer has not yet applied, plus up to 48 MiB; 512 MiB in all. A peer that is further behind compares every name |
 | The index | A 32 MiB cache, 80 MiB of write buffers, 256 open files and 128 MiB of write-ahead log |
+
+## The data directory
+
+| Path in the data directory | Content |
+|---|---|
+| `replica.json` | Format version, group and their checksum. Rewritten if corrupt |
+| `membership` | The group's latest membership with a checksum, once it has changed |
+| `index/` | RocksDB, compressed: names, tombstones, content of at most 2 KiB, the change log and the position in each peer's log |
+| `segments/` | Larger content, appended to files of 64 MiB. An object of 8 MiB or more has its own file |
+| `reserve`, `startup-reserve` | Up to 32 MiB each, freed if another program fills the disk, so that deletions and restarts still work |
+| `probe` | Written every 2 s to test the disk |
+
+Content is written once and never moved. The writes that arrive during one commit share the next:
+one `fdatasync` per segment, then one for the index. About 1.5 s after a deletion its space is
+returned, by removing the segment file or punching a hole in it. On a file system without holes,
+space returns only with whole files.
+
+An object has at most 512 MiB, which a store holds in memory while receiving it. The change log has at most 512 MiB;
+a peer that is further behind compares every name.

@@ -74,3 +74,29 @@ that clients read first keeps each in memory until its first read, for at most 1
 total. The scrubber also reads with direct I/O, so the page cache is left to keys.
 
 A store has one event loop, up to 8 threads for the disk, 2 for hashing, and RocksDB's.
+
+## Quorums and permissions
+
+| Operation | Needs | Notes |
+|---|---|---|
+| Write | 2 of 3 fsync | Repeatable with equal content. Inputs, keys and results skip a group that is full or has no quorum. Inputs and results also skip one that has far more of the writer's unfinished writes than another |
+| Read by reference | Any copy that verifies | May return a deleted object from a replica that has not seen the deletion |
+| Read by name, list | 2 caught-up replicas | A tombstone on either wins |
+| Delete a name or range | 2 of 3 fsync | Permanent |
+
+Without a quorum the error is `UNAVAILABLE`, after 10 s plus 1 s per 4 MiB. Such a write may still take effect.
+
+Writes go to all three replicas, except that inputs go to two, because they are deleted within seconds, and a replica
+with 16 MiB of pending requests is skipped. Anti-entropy makes the third copy about 5 s later. A client turns to another
+replica when one fails or is slow.
+
+A store checks each request's certificate, group and slot, and a client checks the store's name, so one store never
+counts twice toward a quorum.
+
+| Role | Writes | Reads | Deletes |
+|---|---|---|---|
+| Gateway | Inputs, keys, manifests, circuits, plans | Results, manifests, circuits, plans | No |
+| Worker | Results | Inputs, keys, manifests, plans | No |
+| Coordinator | Job records and its other records | All but inputs, results and keys; lists all | Yes |
+| A store of the same group; the operator | No | All | No |
+| `cluster restore` | All | Lists all | Yes |

@@ -75,3 +75,18 @@ one, so a crash between the override and the write cannot skip it.
 
 Jobs that finished under release 0.1.0 are not counted. A new
 coordinator counts the inputs of open jobs, but not earlier repeated or abandoned uploads.
+
+## The quotas in 0.4.0
+
+| Option | Default | What counts | Refusal |
+|---|---|---|---|
+| `--quota JOBS` | 10,000 | Admitted and unfinished jobs | `OVERLOADED` |
+| `--call-rate CALLS` | 20,000 | Calls per second on each gateway, in bursts of one second. Each deleted job is one call. Calls with a revoked certificate do not count | `OVERLOADED` |
+| `--input-quota SIZE` | 1 TB | The inputs of unfinished jobs; one of several parts reserves them all at its admission. Repeated and abandoned uploads count until they are collected | `OVERLOADED`; `LIMIT_EXCEEDED` if one job exceeds it |
+| `--result-quota SIZE` | 10 TB | The results of undeleted jobs, plus 1 kB per job | `LIMIT_EXCEEDED` for new jobs |
+| `--key-quota SIZE` | 64 GB | The stored keys of one generation or upload. A tenant has at most 8 uploads; a ninth replaces the oldest | `LIMIT_EXCEEDED` |
+| `--circuit-quota SIZE` | 16 GB | All circuits, replaced ones too, and their plans, each as at least 1 MB | `LIMIT_EXCEEDED` |
+
+Work that has passed the check can exceed a storage quota: admitted jobs finish, and concurrent
+uploads do not count each other. With default quotas, a tenant's jobs get `DISK_FULL` once it
+stores more than the stores have left.

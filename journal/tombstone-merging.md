@@ -107,3 +107,12 @@ search's overloaded probes, and a slow rise below those peaks would not show.
 One store's resident set stepped from 282 to 459 MB within six minutes and then stayed. Our guess is the
 cache of unread payloads, which fills while readers prefer another replica, together with an allocator that
 keeps freed memory. We took no heap profile.
+
+## Rules of the watermark
+
+Behind the watermark, a group holds at most two tombstones per job that is kept. A batch from there returns its job
+if that exists, and otherwise `DELETED`.
+
+The watermark never passes the tenant's newest deleted job, so a tenant that deletes nothing has none.
+It never moves back, also when the window is raised. A window of 0 stops it. A wrong clock on the
+coordinator or the client can get a batch refused early, and has no other effect.

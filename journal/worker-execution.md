@@ -123,3 +123,22 @@ and sockets on the compute threads.
 **The target of 2.4 is missed.** No key scrub fell into these windows; at a 30 s interval (now 45 s) it took about 2% of
 the worker's CPU. What remains, in core-ms: kernel sockets and wake-ups 0.8, SHA-256 of the inputs 0.7, TLS 0.55,
 libc 0.4, the worker's own code 0.4.
+
+## The phases of a task
+
+| Phase | What happens |
+|---|---|
+| Load | The plan and manifest come from a cache or the stores, and the task is checked against both |
+| Reserve | Keys and workspace are charged together or not at all, in order of the scheduler's rank |
+| Fetch | The input, intermediate values and missing keys arrive while other tasks compute |
+| Compute | A step starts as soon as its own keys are resident |
+| Store | The keys are released, and the result goes to 2 of 3 stores |
+
+A **step** is a run of stages of about a millisecond or more. Before each step, a compute thread takes the task of
+the lowest rank, so a short job waits for one step of a deep job, not for all of it. Two chunks at the same step of
+one plan run together and read each key from memory once. On large rings a step also uses idle threads.
+
+Cancellation ends a task at its next operation. When the stream to the coordinator ends, the worker
+ends all tasks, drops their intermediate values and keeps its keys and constants.
+
+A worker has one event loop, its compute threads, two threads for hashing and one for files.

@@ -148,3 +148,37 @@ The process stays within the two budgets plus an overhead that grows neither wit
 | Plans | 32 MiB, or 1/16 of the workspace budget |
 | Tables of custom parameter sets | 64 MiB, or 1/16 of the workspace budget. A set's keys are evicted with its tables |
 | Transfers | One key segment in each direction, if that is larger than the transfer buffers |
+
+## Segments, streaming and the workspace
+
+A **lease** pins the segments of a key that a task reads. A chain key has one segment per limb, and a hybrid key is
+one segment. Unleased segments stay until their memory is needed: the scheduler names the victims, and otherwise
+the least recently used go first. Missing segments come from a peer that the scheduler names, and from the stores
+if that peer fails or is slow.
+
+A key's header must match the manifest's digest and entry, and each segment its digest in the header. If no
+source passes, the task fails with `KEY_MISMATCH` or `DATA_LOSS`. Each operation checks the
+key again when it binds it.
+
+If a task's keys exceed the budget, the worker **streams** them: it leases each step's keys in order,
+as far ahead as the budget allows, and runs the step on as many chunks as the workspace holds. Only a
+slice that is larger than the whole budget gives `EXCEEDS_BUDGET`.
+
+The workspace budget is a third of the key budget by default, and at least 64 MiB. It holds inputs, ciphertexts,
+results and encoded constants. Up to a quarter is for transfer buffers and freed limbs.
+
+Stages with equal constants share one encoded copy, across tenants too. A task that does not fit falls back to
+slower forms that need less memory. If it still does not fit, it fails with `EXCEEDS_BUDGET` under an explicit
+`--workspace-budget`. Under the default it runs alone and may take up to 4 GiB. If the topology gives every worker
+an explicit budget, gateways choose layouts and part sizes that fit the largest.
+
+Intermediate values stay in the workspace until the scheduler releases them. When a task needs their
+memory they move to `DATA_DIRECTORY/spilled-values`, so they never block their consumer. A consumer
+checks each value's digest, job, part, plan and generation, and that a sum over the batch has every
+part exactly once. A value that is lost or fails a check is computed again.
+
+The process stays within the two budgets, plus an overhead that grows neither with the load nor with the tenants: the
+program, the built-in parameter sets' tables (18 MB at `full`), and about 100 MiB of cached manifests, plans and custom
+tables. Larger caches are charged to the workspace. A transfer may add one key segment in each direction.
+
+Evicted keys' pages are kept for their successors, so the resident set does not shrink below its peak.

@@ -27,7 +27,7 @@ cores per node, and five drivers. The p99 limit is 10 s. No job failed. The prog
 - Over the 10 s after the kills, p99 was 5.0 s (worker), 2.0 s (store) and 4.7 s (coordinator).
 - Over the 10 s after the new generation it was 10.3 s, which is the time that the 360 jobs took.
 - The slowest job of the cold start took 15.9 s.
-- Peak key bytes were 77% of a budget. [The data path](../../docs/data-path.md) has the CPU time by role.
+- Peak key bytes were 77% of a budget. [The data path](../data-path.md#the-figures-of-030) has the CPU time by role.
 
 ## `thousand` and `long-tail`
 
@@ -107,7 +107,7 @@ Disk use, etcd's database and the coordinator are flat. The descriptors of gatew
 load: three minutes after the run a gateway had 17. These figures are not flat:
 
 - **Disk use under the default submission window.** The scenario sets 2 minutes. With the default, a
-  store grows by [about 50 bytes per deleted job](../../docs/storage.md) for 7 days before it levels off.
+  store grows by [about 50 bytes per deleted job](../../docs/architecture.md#deleted-jobs) for 7 days before it levels off.
 - **Workers' memory** rises as their caches fill, and stays within their budgets. The mean of their resident
   keys went from 609 to 725 MB of 749 MB.
 - **Workers' descriptors** rise as they first fetch from each peer. A worker keeps connections to at most

@@ -1,6 +1,6 @@
 keylease_add_library(compiler_support keylease_client keylease_compiler keylease_workload)
 
-# Produces the tables of docs/compiler.md and the journal. It is not a test.
+# Produces the tables of the journal. It is not a test.
 add_executable(measure_compiler main.cc)
 keylease_set_target_options(measure_compiler)
 target_link_libraries(measure_compiler PRIVATE keylease_compiler_support)

@@ -7,8 +7,11 @@
 #include <span>
 
 #include "base/interruptible_sleep.h"
+#include "base/object_names.h"
 #include "client/parallel.h"
+#include "deployment/store_connection.h"
 #include "deployment/tenants.h"
+#include "runtime/blocking.h"
 
 namespace keylease::faults {
 namespace {
@@ -145,8 +148,9 @@ void Load::CreateTenants() {
     Definition& definition = definitions[index];
     const auto home_directory = options_.output_directory / "homes" / definition.name;
     Json event = History::BeginEvent("create_tenant", definition.name);
-    RequireValue(
+    event["certificate"] = RequireValue(
         deployment::CreateTenant(*cluster_, definition.name, home_directory, definition.settings));
+    History::EndEvent(event, absl::OkStatus());
     event["submission_window_s"] = definition.settings.submission_window_s();
     event["result_quota_bytes"] = definition.settings.result_quota_bytes();
     event["input_quota_bytes"] = definition.settings.input_quota_bytes();
@@ -371,15 +375,58 @@ void Load::AuditJobs() {
   });
   light_traffic_->SubmitRetainedBatches();
   Random random = MakeRandom();
-  for (const auto& entry : tenants_) {
-    RecordedTenant& tenant = *entry.second;
-    tenant.RefreshPlans();
-    for (const Circuit& circuit : tenant.GetCircuits()) {
-      tenant.Submit(tenant.Encrypt(circuit, random));
+  for (const auto& [name, tenant] : tenants_) {
+    AuditTenant(*tenant, random);
+    tenant->ListJobs();
+  }
+  RecordTenantStorage();
+}
+
+void Load::AuditRestoredJobs() {
+  Random random = MakeRandom();
+  for (const auto& [name, tenant] : tenants_) {
+    tenant->GenerateKeys(/*immediate=*/false);
+    AuditTenant(*tenant, random);
+  }
+  RecordTenantStorage();
+}
+
+void Load::AuditTenant(RecordedTenant& tenant, Random& random) {
+  tenant.RefreshPlans();
+  for (const Circuit& circuit : tenant.GetCircuits())
+    tenant.Submit(tenant.Encrypt(circuit, random));
+  const auto jobs = tenant.GetJobs();
+  VisitIndexes(jobs.size(), [&](size_t index) { tenant.WaitForOutcome(*jobs[index], "audit"); });
+}
+
+void Load::RecordTenantStorage() {
+  const v1::GetCellResponse cell = RequireValue(cluster_->GetCell());
+  const auto& groups = cell.cell().store_groups();
+  const auto connection = RequireValue(deployment::StoreConnection::Open(
+      cluster_->GetDirectory().GetOperatorTlsFiles(), {groups.begin(), groups.end()}));
+  for (const auto* tenants : {&cell.tenants(), &cell.inactive_tenants()}) {
+    for (const v1::TenantRecord& tenant : *tenants) {
+      Json event = History::BeginEvent("tenant_storage", tenant.name());
+      event["object_names"] = event["workers"] = Json::array();
+      for (const v1::StoreGroup& group : groups) {
+        for (const std::string& prefix :
+             {GetTenantPrefix(tenant.name()), GetTenantInputPrefix(tenant.name())}) {
+          const store::ListRequest request{.prefix = prefix, .start_after = "", .limit = 1};
+          for (const store::Object& object :
+               RequireValue(RunOnLoop(connection->GetRuntime(),
+                                      connection->GetStores().List(group.index(), request)))) {
+            event["object_names"].push_back(object.reference.name());
+          }
+        }
+      }
+      for (const v1::WorkerSnapshot& worker : cell.pool().workers()) {
+        for (const v1::TenantResidency& residency : worker.tenants()) {
+          if (residency.tenant() == tenant.name()) event["workers"].push_back(worker.name());
+        }
+      }
+      History::EndEvent(event, absl::OkStatus());
+      history_.AppendEvent(event);
     }
-    const auto jobs = tenant.GetJobs();
-    VisitIndexes(jobs.size(), [&](size_t index) { tenant.WaitForOutcome(*jobs[index], "audit"); });
-    tenant.ListJobs();
   }
 }
 

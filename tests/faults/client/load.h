@@ -64,6 +64,8 @@ class Load {
   // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
   // and lists every job, and runs one new job of every circuit.
   void AuditJobs();
+  // After AuditJobs and a restore: generates keys, reads every job, and runs each circuit again.
+  void AuditRestoredJobs();
 
  private:
   void CreateTenants();
@@ -82,6 +84,10 @@ class Load {
                         const std::function<RecordedTenant&(Random&)>& draw_tenant,
                         double mean_interval_s);
   void WaitUntilArchived();
+  // Submits one new job of every circuit, and reads all jobs of the tenant.
+  void AuditTenant(RecordedTenant& tenant, Random& random);
+  // Records what the stores and the workers hold of each tenant, deleted or not.
+  void RecordTenantStorage();
 
   const LoadOptions options_;
   const std::unique_ptr<deployment::ClusterClient> cluster_;

@@ -6,6 +6,7 @@
 #include "absl/debugging/failure_signal_handler.h"
 #include "absl/debugging/symbolize.h"
 #include "absl/strings/escaping.h"
+#include "client/parallel.h"
 #include "tests/faults/client/key_patterns.h"
 #include "tests/faults/client/load.h"
 
@@ -61,6 +62,10 @@ Json ExecuteStep(Load& load, const Json& request) {
                                                                 {"light", TrafficLevel::kLight},
                                                                 {"full", TrafficLevel::kFull}};
     load.SetTrafficLevel(kLevels.at(request.at("level")));
+  } else if (step == "audit_jobs") {
+    load.AuditJobs();
+  } else if (step == "audit_restored_jobs") {
+    load.AuditRestoredJobs();
   } else if (step == "get_accepted_count") {
     return load.GetAcceptedCount();
   } else {
@@ -82,21 +87,19 @@ void ServeSteps(Load& load) {
   }
 }
 
-void RunLoad(const LoadOptions& options, uint32_t duration_s, uint32_t light_duration_s) {
+void RunLoad(const LoadOptions& options) {
   std::filesystem::create_directories(options.output_directory / "homes");
   Load load(options);
-  if (duration_s == 0) ServeSteps(load);
-  std::this_thread::sleep_for(std::chrono::seconds(duration_s));
-  load.SetTrafficLevel(TrafficLevel::kLight);
-  std::this_thread::sleep_for(std::chrono::seconds(light_duration_s));
-  load.AuditJobs();
+  ServeSteps(load);
 }
 
-// A location is a path, or "pid:NUMBER". Prints one line for each.
+// A location is a path, or "pid:NUMBER". Prints one line for each, in any order.
 void SearchLocations(std::vector<Pattern> patterns, const std::vector<std::string>& locations) {
   constexpr std::string_view kProcessPrefix = "pid:";
+  constexpr size_t kSearchThreadCount = 4;
   const ByteSearch search(std::move(patterns));
-  for (const std::string& location : locations) {
+  RequireOk(client::RunInParallel(locations.size(), kSearchThreadCount, [&](size_t index) {
+    const std::string& location = locations[index];
     const SearchReport report =
         location.starts_with(kProcessPrefix)
             ? search.SearchProcess(std::stoi(location.substr(kProcessPrefix.size())))
@@ -104,7 +107,8 @@ void SearchLocations(std::vector<Pattern> patterns, const std::vector<std::strin
     PrintLine({{"location", location},
                {"searched_bytes", report.searched_bytes},
                {"matches", report.match_counts_by_label}});
-  }
+    return absl::OkStatus();
+  }));
 }
 
 int RunProgram(int argument_count, char** arguments) {
@@ -112,17 +116,13 @@ int RunProgram(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   LoadOptions options;
-  uint32_t duration_s = 0;
-  uint32_t light_duration_s = 0;
-  CLI::App* load = app.add_subcommand("load", "Run the load and the audit, and write the history");
+  CLI::App* load = app.add_subcommand("load", "Run the load and the steps on standard input");
   load->add_option("--cluster", options.cluster_directory)->required();
   load->add_option("--output", options.output_directory)->required();
   load->add_option("--seed", options.seed);
   load->add_option("--rate", options.jobs_per_second, "Jobs per second")
       ->check(CLI::PositiveNumber);
-  load->add_option("--duration", duration_s, "Seconds; by default, until standard input ends");
-  load->add_option("--light-duration", light_duration_s, "Further seconds of light traffic only");
-  load->callback([&] { RunLoad(options, duration_s, light_duration_s); });
+  load->callback([&] { RunLoad(options); });
 
   std::vector<std::string> locations;
   std::filesystem::path homes_directory;

@@ -263,6 +263,7 @@ Json RecordedTenant::BeginSubmitEvent(const Submission& submission) const {
   const Job& job = *submission.job;
   Json event = BeginJobEvent("submit", job);
   event["circuit"] = job.circuit->name;
+  event["record_count"] = job.header.record_count();
   event["part_count"] = submission.batch.GetPartCount();
   size_t input_bytes = 0;
   for (const std::string& part : submission.batch.GetParts()) input_bytes += part.size();

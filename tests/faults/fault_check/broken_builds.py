@@ -56,7 +56,7 @@ def find_undetected_patches(output_directory: Path, seed: int, pattern: str) -> 
         run_command(*patch_command, "--forward")
         profile = Profile(case_names=list_case_names(patch))
         programs = build_programs(tree)
-        if promise not in run_profile(profile, programs, output_directory / patch.stem, seed):
+        if promise not in run_profile({seed: profile}, programs, output_directory / patch.stem):
             undetected_names.append(patch.name)
         run_command(*patch_command, "--reverse")
     return undetected_names

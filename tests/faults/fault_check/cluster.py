@@ -26,15 +26,19 @@ METRICS_PORTS = {
     "store": 7431,
     "metadata": 7441,
 }
-# Has a host and a disk from the start, but joins the topology only with add_spare_store.
+# These have a host and a disk from the start, but join the topology only with add_spare_node.
 SPARE_STORE = "store-3"
+SPARE_METADATA = "metadata-3"
 SPARE_TIMEOUT_S = 5
+# The further nodes of a cluster with three shards, or with two store groups.
+SHARD_INDEXES_BY_NODE = {f"coordinator-{index}": index // 2 for index in range(2, 6)}
+SECOND_STORE_GROUP = ["store-4", "store-5", "store-6"]
 KEY_BUDGET_BYTES = 24 << 20
 WORKSPACE_BUDGET_BYTES = 64 << 20
 
 
 def list_nodes(*roles: str) -> list[str]:
-    """Returns the names of the nodes of `roles`, or of all nodes."""
+    """Returns those nodes of `roles`, or of all roles, that every cluster has."""
     return [f"{role}-{i}" for role in roles or NODE_COUNTS for i in range(NODE_COUNTS[role])]
 
 
@@ -44,17 +48,16 @@ def get_role(name: str) -> str:
 
 class Cluster:
     def __init__(
-        self, programs: Path, output_directory: Path, log: EventLog, shard_count: int
+        self, programs: Path, output_directory: Path, log: EventLog, further_nodes: list[str]
     ) -> None:
         self.programs = programs
         self.directory = output_directory / "cluster"
         self.log_directory = output_directory / "logs"
         self.log = log
-        host_names = [*list_nodes(), SPARE_STORE]
+        self.node_names = list_nodes() + further_nodes
+        host_names = [*list_nodes(), SPARE_STORE, SPARE_METADATA, *further_nodes]
         self.network = Network(host_names)
         self.disks = {name: Disk(output_directory / "data" / name) for name in host_names}
-        self.node_names = list_nodes()
-        self._shard_count = shard_count
         # A node may exit by itself only while its disk is full or damaged.
         self.nodes_with_bad_disks: set[str] = set()
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -66,7 +69,7 @@ class Cluster:
 
         self.log_directory.mkdir()
         self._configure_nodes()
-        for name in list_nodes():
+        for name in self.node_names:
             self.start_node(name)
         self.run_operator_command("init")
         idle_bytes = max(self._read_peak_resident_bytes(name) for name in list_nodes("worker"))
@@ -80,8 +83,13 @@ class Cluster:
             name: {"name": name, "role": get_role(name), "host": self.network.addresses[name]}
             for name in self.node_names
         }
-        if SPARE_STORE in nodes:
-            nodes[SPARE_STORE]["spare"] = True
+        for name, node in nodes.items():
+            if name in (SPARE_STORE, SPARE_METADATA):
+                node["spare"] = True
+            if name in SECOND_STORE_GROUP:
+                node["store_group"] = 1
+            if name in SHARD_INDEXES_BY_NODE:
+                node["shard"] = SHARD_INDEXES_BY_NODE[name]
         for name, budget_bytes in self._key_budgets.items():
             nodes[name]["resources"] = {
                 "key_budget": str(budget_bytes),
@@ -93,7 +101,6 @@ class Cluster:
             "data_root": str(self._output_directory / "data"),
             "settings": {
                 "allow_insecure_parameters": True,
-                "shard_count": self._shard_count,
                 "spare_timeout_s": SPARE_TIMEOUT_S,
             },
             "nodes": list(nodes.values()),
@@ -109,12 +116,26 @@ class Cluster:
             self._configure_nodes()
         self.wait_until_serving()
 
-    def add_spare_store(self) -> None:
-        self.node_names.append(SPARE_STORE)
+    def select_nodes(self, role: str) -> list[str]:
+        """Unlike list_nodes, includes further shards and store groups."""
+        return [name for name in self.node_names if get_role(name) == role]
+
+    def get_shard_count(self) -> int:
+        return 1 + max(SHARD_INDEXES_BY_NODE.get(name, 0) for name in self.node_names)
+
+    def add_spare_node(self, spare_name: str) -> None:
+        self.node_names.append(spare_name)
         self._configure_nodes()
-        self.start_node(SPARE_STORE)
-        self.restart_nodes(list_nodes("coordinator"))
+        self.start_node(spare_name)
+        self.restart_nodes(self.select_nodes("coordinator"))
+        for name in list_nodes("metadata") if spare_name == SPARE_METADATA else []:
+            self.restart_nodes([name])
+            wait_until(lambda: self.list_unready_nodes().keys() <= {spare_name}, f"{name} to serve")
         self.wait_until_serving()
+
+    def has_spare_taken_over(self, spare_name: str) -> bool:
+        report = next(r for r in self.get_node_reports() if r["name"] == spare_name)
+        return report["state"] == "serving" and not report.get("spare")
 
     def run_operator_command(self, command: str, *arguments: object) -> str:
         program = self.programs / "keylease"
@@ -239,12 +260,17 @@ class Cluster:
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {self.list_unready_nodes()}") from error
 
-    def find_leader(self, role: str) -> str:
+    def find_leader(self, role: str, shard_index: int = 0) -> str:
         leaders: list[str] = []
 
         def has_one_leader() -> bool:
-            reports = self.get_node_reports()
-            leaders[:] = [r["name"] for r in reports if r["role"] == role and r.get("leader")]
+            leaders[:] = [
+                report["name"]
+                for report in self.get_node_reports()
+                if report["role"] == role
+                and report.get("leader")
+                and SHARD_INDEXES_BY_NODE.get(report["name"], 0) == shard_index
+            ]
             return len(leaders) == 1
 
         wait_until(has_one_leader, f"one {role} leader")

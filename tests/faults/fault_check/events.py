@@ -11,6 +11,7 @@ Event = dict[str, Any]
 
 CLIENT_HISTORY_NAME = "history.jsonl"
 INJECTOR_LOG_NAME = "injector.jsonl"
+COMMAND_LOG_NAME = "commands.jsonl"
 # The longest time for which the cluster may make no progress once all faults are undone.
 RECOVERY_TIMEOUT_S = 150
 # The longest time in which the healthy nodes must take over from a faulty one, while it is faulty.

@@ -6,7 +6,13 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
-from fault_check.events import CLIENT_HISTORY_NAME, INJECTOR_LOG_NAME, Event, read_events
+from fault_check.events import (
+    CLIENT_HISTORY_NAME,
+    COMMAND_LOG_NAME,
+    INJECTOR_LOG_NAME,
+    Event,
+    read_events,
+)
 
 OUTCOMES = ("succeeded", "failed", "cancelled")
 # After one of these answers a request may or may not have taken effect.
@@ -70,13 +76,14 @@ def get_first_end(calls: list[Event]) -> float:
 
 
 class History:
-    def __init__(self, directory: Path) -> None:
-        injector_events = read_events(directory / INJECTOR_LOG_NAME)
+    def __init__(self, events: list[Event], *, has_injector_log: bool) -> None:
         # False if the faults were injected from outside.
-        self.has_injector_log = bool(injector_events)
+        self.has_injector_log = has_injector_log
+        # The calls after a restore, which returns to an older state.
+        self.restored: History | None = None
         self._events: dict[str, list[Event]] = defaultdict(list)
         jobs: dict[str, Job] = {}
-        for event in read_events(directory / CLIENT_HISTORY_NAME) + injector_events:
+        for event in events:
             if job_id := event.get("job_id"):
                 job = jobs.setdefault(job_id, Job(job_id, event["tenant"], event["generation"]))
                 job.calls.append(event)
@@ -124,3 +131,15 @@ class History:
                 key = (event["tenant"], generation)
                 times[key] = min(times[key], event["end"])
         return times
+
+
+def read_history(directory: Path) -> History:
+    injector_events = read_events(directory / INJECTOR_LOG_NAME)
+    calls = read_events(directory / CLIENT_HISTORY_NAME) + read_events(directory / COMMAND_LOG_NAME)
+    restore_time = get_first_end([e for e in injector_events if e["operation"] == "empty_cluster"])
+    earlier_calls = [call for call in calls if call["end"] < restore_time]
+    history = History(earlier_calls + injector_events, has_injector_log=bool(injector_events))
+    if restore_time < math.inf:
+        later_calls = [call for call in calls if call["end"] >= restore_time]
+        history.restored = History(later_calls, has_injector_log=False)
+    return history

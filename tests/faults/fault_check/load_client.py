@@ -10,7 +10,6 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
-from fault_check.cluster import Cluster
 from fault_check.events import CLIENT_HISTORY_NAME, RECOVERY_TIMEOUT_S, Event, wait_until
 from fault_check.network import run_command
 
@@ -19,14 +18,16 @@ AUDIT_TIMEOUT_S = 900
 
 
 class LoadClient:
-    def __init__(self, cluster: Cluster, output_directory: Path, seed: int, rate: int) -> None:
-        self._program = cluster.programs / "keylease_fault_client"
-        self._cluster_directory = cluster.directory
+    def __init__(
+        self, programs: Path, cluster_directory: Path, output_directory: Path, seed: int, rate: int
+    ) -> None:
+        self._program = programs / "keylease_fault_client"
+        self._cluster_directory = cluster_directory
         self._homes_directory = output_directory / "homes"
         self._history_path = output_directory / CLIENT_HISTORY_NAME
         self._indexes = itertools.count()
         self._futures: dict[int, Future[Any]] = {}
-        options = {"cluster": cluster.directory, "output": output_directory, "seed": seed}
+        options = {"cluster": cluster_directory, "output": output_directory, "seed": seed}
         self._process = subprocess.Popen(
             [self._program, "load", f"--rate={rate}", *(f"--{k}={v}" for k, v in options.items())],
             stdin=subprocess.PIPE,
@@ -110,9 +111,16 @@ class LoadClient:
         wait_until(lambda: self.get_accepted_count() >= expected_count, f"{job_count} more jobs")
 
     def audit_jobs(self) -> None:
+        """Ends the background traffic."""
+        self.start_step("audit_jobs").result(AUDIT_TIMEOUT_S)
+
+    def audit_restored_jobs(self) -> None:
+        self.start_step("audit_restored_jobs").result(AUDIT_TIMEOUT_S)
+
+    def close(self) -> None:
         assert self._process.stdin
         self._process.stdin.close()
-        if (status := self._process.wait(AUDIT_TIMEOUT_S)) != 0:
+        if (status := self._process.wait(STEP_TIMEOUT_S)) != 0:
             raise RuntimeError(f"the load generator exited with status {status}")
 
     def _run_search(self, *arguments: object) -> list[Event]:

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from fault_check import administration_promises, restore_promises
 from fault_check.cluster import KEY_BUDGET_BYTES
 from fault_check.events import MEMORY_REPAIR_TIMEOUT_S, Event
 from fault_check.history import INDEFINITE_CODES, OUTCOMES, History, Job, get_first_end
@@ -498,6 +499,21 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
         check_run_is_complete,
     ],
     "G8": [check_result_quotas, check_input_quotas, check_published_outputs],
+    "G9": [
+        administration_promises.check_job_events,
+        administration_promises.check_tenant_events,
+        administration_promises.check_command_events,
+        administration_promises.check_audit_log_only_grows,
+        administration_promises.check_audit_log_has_no_patient_data,
+        administration_promises.check_usage,
+    ],
+    "G10": [administration_promises.check_deleted_tenants_leave_nothing],
+    "G11": [
+        restore_promises.check_jobs_are_restored,
+        restore_promises.check_generations_advance,
+        restore_promises.check_audit_log_is_restored,
+        restore_promises.check_removals_are_restored,
+    ],
 }
 
 
@@ -510,5 +526,6 @@ def find_violations(history: History, *, is_sanitized: bool = False) -> dict[str
             if not (is_sanitized and check is check_resident_sets)
             for violation in check(history)
         ]
+        + list(administration_promises.find_command_violations(history, promise))
         for promise, checks in CHECKS_BY_PROMISE.items()
     }

@@ -1,6 +1,6 @@
 """Rounds of up to three concurrent faults, drawn from a seed.
 
-The faults stay within the documented assumptions: at most one disk of the store group and one of
+The faults stay within the documented assumptions: at most one disk of the stores and one of
 the metadata nodes is old, empty or damaged at a time.
 """
 
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from fault_check.cluster import NODE_COUNTS, Cluster, get_role, list_nodes
+from fault_check.cluster import NODE_COUNTS, SHARD_INDEXES_BY_NODE, Cluster, get_role
 from fault_check.network import CLIENT
 
 CLOCK_SKEWS_S = (-600, -45, 45, 600, 7200)
@@ -32,7 +32,7 @@ def kill_node(fault: Fault) -> None:
 
 
 def kill_role(fault: Fault) -> None:
-    with fault.cluster.kill_nodes(list_nodes(get_role(fault.node))):
+    with fault.cluster.kill_nodes(fault.cluster.select_nodes(get_role(fault.node))):
         time.sleep(fault.duration_s / 4)
 
 
@@ -43,7 +43,7 @@ def pause_node(fault: Fault) -> None:
 
 def draw_sides(fault: Fault) -> tuple[list[str], list[str]]:
     """Separates the node from all others or from half of them, or splits the cluster in two."""
-    others = [name for name in [*list_nodes(), CLIENT] if name != fault.node]
+    others = [name for name in [*fault.cluster.node_names, CLIENT] if name != fault.node]
     fault.generator.shuffle(others)
     half = len(others) // 2
     return fault.generator.choice(
@@ -69,7 +69,7 @@ def partition_one_way(fault: Fault) -> None:
 def misdirect_address(fault: Fault) -> None:
     """Restarts the node meanwhile, so that its peers connect again."""
     cluster = fault.cluster
-    others = [name for name in list_nodes(get_role(fault.node)) if name != fault.node]
+    others = [name for name in cluster.select_nodes(get_role(fault.node)) if name != fault.node]
     with cluster.network.misdirect_address(fault.node, fault.generator.choice(others)):
         cluster.restart_nodes([fault.node])
         time.sleep(fault.duration_s)
@@ -84,7 +84,13 @@ def skew_clock(fault: Fault) -> None:
     """Restarts the node with a skewed clock. A skewed coordinator is made the leader."""
     cluster = fault.cluster
     is_coordinator = get_role(fault.node) == "coordinator"
-    rivals = [name for name in list_nodes("coordinator") if is_coordinator and name != fault.node]
+    rivals = [
+        name
+        for name in cluster.select_nodes("coordinator")
+        if is_coordinator
+        and name != fault.node
+        and SHARD_INDEXES_BY_NODE.get(name) == SHARD_INDEXES_BY_NODE.get(fault.node)
+    ]
     cluster.kill_node(fault.node)
     cluster.start_node(fault.node, fault.generator.choice(CLOCK_SKEWS_S))
     with cluster.kill_nodes(rivals):
@@ -175,13 +181,13 @@ class FaultSchedule:
         return injectors
 
     def _list_damaged_stores(self) -> list[str]:
-        return [name for name in list_nodes("store") if name in self._cluster.nodes_with_bad_disks]
+        return sorted(self._cluster.nodes_with_bad_disks & set(self._cluster.select_nodes("store")))
 
     def _draw_fault(self, role: str, injector: Injector) -> Fault:
         generator = random.Random(self._generator.getrandbits(64))
-        node = generator.choice(list_nodes(role))
+        node = generator.choice(self._cluster.select_nodes(role))
         if role in ("coordinator", "metadata") and generator.random() < 0.6:
-            node = self._cluster.find_leader(role)
+            node = self._cluster.find_leader(role, SHARD_INDEXES_BY_NODE.get(node, 0))
         if role == "store" and injector in DESTRUCTIVE_INJECTORS:
             # Corruption can stay undetected, so that disk counts as damaged until it is emptied.
             node = next(iter(self._list_damaged_stores()), node)

@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-from fault_check.history import History
+from fault_check.administration_promises import list_audit_events
+from fault_check.history import History, read_history
 from fault_check.promises import CHECKS_BY_PROMISE, find_violations
 
 MAX_PRINTED_VIOLATION_COUNT = 3
@@ -61,6 +62,12 @@ def print_coverage(histories: list[History]) -> None:
         "decryptions": format_counts(result["code"] for result in results),
         "largest error / bound": f"{max(ratios, default=0):.3f}",
         "key generations": format_counts(collect_values("generate_keys", "code")),
+        "administrative commands": format_counts(collect_values("command", "code")),
+        "tenant moves": collect_values("command", "name").count("tenant move"),
+        "audit events": format_counts(e["action"] for h in histories for e in list_audit_events(h)),
+        "jobs read after a restore": sum(
+            len(history.restored.accepted_jobs) for history in histories if history.restored
+        ),
         "faults": format_counts(collect_values("fault", "kind")),
         "service probes": format_longest("service_probe", "situation"),
         "awaited repairs and reports": format_longest("expectation", "description"),
@@ -77,7 +84,7 @@ def print_coverage(histories: list[History]) -> None:
 
 def check_runs(directories: list[Path], *, is_sanitized: bool = False) -> set[str]:
     """Prints the report and returns the violated promises."""
-    histories = [History(directory) for directory in directories]
+    histories = [read_history(directory) for directory in directories]
     print_coverage(histories)
     violations: dict[str, list[str]] = {promise: [] for promise in CHECKS_BY_PROMISE}
     for directory, history in zip(directories, histories, strict=True):

@@ -8,9 +8,13 @@ import traceback
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from fault_check.cases import CASES, FINAL_CASES, Case
+from fault_check.administration import Administration
+from fault_check.cases import CASES, FINAL_CASES
+from fault_check.cases.backups import restore_backup
 from fault_check.cases.keys import search_secrets
+from fault_check.cases.shards import move_tenants
 from fault_check.cluster import Cluster
+from fault_check.commands import CommandRunner
 from fault_check.events import INJECTOR_LOG_NAME, EventLog
 from fault_check.load_client import LoadClient
 from fault_check.network import ISOLATION_COMMAND
@@ -22,9 +26,8 @@ MISMATCHES = ["step", "tenant", "generation"]
 
 @dataclass(frozen=True)
 class Profile:
-    """The counts are minimums for each cluster. Directed cases add to the random faults."""
+    """One cluster. The counts are minimums, and directed cases add to the random faults."""
 
-    cluster_count: int = 1
     job_count: int = 0
     random_fault_count: int = 0
     # Further random faults, under the light traffic alone.
@@ -32,13 +35,9 @@ class Profile:
     jobs_per_second: int = 60
     # The accepted jobs between two faults.
     progress_job_count: int = 40
-    # Every cluster runs `case_names`. Each of `divided_case_names` runs on one cluster.
     case_names: list[str] = field(default_factory=list)
-    divided_case_names: list[str] = field(default_factory=list)
-    # These run after the random faults, because they change which nodes hold the data.
-    final_case_names: list[str] = field(default_factory=list)
-    # The clusters take these in turn.
-    shard_counts: list[int] = field(default_factory=lambda: [1])
+    # The coordinators of further shards, and the stores of a second group.
+    further_nodes: list[str] = field(default_factory=list)
     is_sanitized: bool = False
 
 
@@ -47,10 +46,10 @@ def build_command(profile: Profile, programs: Path, output_directory: Path, seed
     return [*ISOLATION_COMMAND, sys.executable, "-m", __name__, *arguments]
 
 
-def run_cases(cases: dict[str, Case], profile: Profile, testbed: Testbed) -> None:
-    for name, run_case in cases.items():
+def run_cases(names: list[str], profile: Profile, testbed: Testbed) -> None:
+    for name in names:
         testbed.cluster.log.append_event("case", name=name)
-        run_case(testbed)
+        CASES[name](testbed)
         testbed.cluster.wait_until_serving()
         testbed.load.wait_for_progress(profile.progress_job_count)
 
@@ -61,44 +60,51 @@ def inject_faults(profile: Profile, testbed: Testbed, generator: random.Random) 
     # Later cases need archived jobs of these tenants.
     load.run_jobs("probe", "risk_score", PROBE_JOB_COUNT)
     load.run_jobs("retained", "element_product", PROBE_JOB_COUNT)
-    run_cases({name: CASES[name] for name in profile.case_names}, profile, testbed)
+    run_cases([name for name in profile.case_names if name not in FINAL_CASES], profile, testbed)
     cluster.log.append_event("case", name="random_faults")
     schedule = FaultSchedule(cluster, generator)
-    while (
-        schedule.fault_count < profile.random_fault_count
-        or load.get_accepted_count() < profile.job_count
-    ):
-        schedule.run_round()
-        load.wait_for_progress(profile.progress_job_count)
+    with testbed.administration.run_lifecycles(), move_tenants(testbed):
+        while (
+            schedule.fault_count < profile.random_fault_count
+            or load.get_accepted_count() < profile.job_count
+        ):
+            schedule.run_round()
+            load.wait_for_progress(profile.progress_job_count)
     final_fault_count = schedule.fault_count + profile.light_fault_count
     with load.reduce_traffic("light"):
         while schedule.fault_count < final_fault_count:
             schedule.run_round()
             load.wait_for_progress(LIGHT_PROGRESS_JOB_COUNT)
-    run_cases({name: FINAL_CASES[name] for name in profile.final_case_names}, profile, testbed)
+    run_cases([name for name in profile.case_names if name in FINAL_CASES], profile, testbed)
 
 
 def run_cluster(profile: Profile, programs: Path, output_directory: Path, seed: int) -> None:
     log = EventLog(output_directory / INJECTOR_LOG_NAME)
     generator = random.Random(seed)
     try:
-        cluster = Cluster(
-            programs,
-            output_directory,
-            log,
-            profile.shard_counts[(seed - 1) % len(profile.shard_counts)],
+        cluster = Cluster(programs, output_directory, log, profile.further_nodes)
+        load = LoadClient(
+            programs, cluster.directory, output_directory, seed, profile.jobs_per_second
         )
-        load = LoadClient(cluster, output_directory, seed, profile.jobs_per_second)
+        commands = CommandRunner(programs, cluster.directory, output_directory)
+        administration = Administration(commands, output_directory, seed)
         # Consecutive seeds cover all mismatches.
         mismatch = MISMATCHES[seed % len(MISMATCHES)]
         testbed = Testbed(
-            cluster, load, random.Random(seed), mismatch, searches_memory=not profile.is_sanitized
+            cluster,
+            load,
+            administration,
+            random.Random(seed),
+            mismatch,
+            searches_memory=not profile.is_sanitized,
         )
         inject_faults(profile, testbed, generator)
         log.append_event("audit")
-        load.audit_jobs()
+        administration.audit_cluster(load.audit_jobs)
         cluster.wait_until_serving()
         search_secrets(testbed)
+        restore_backup(testbed)
+        load.close()
         log.append_event("completion")
     except Exception:
         log.append_event("abort", reason=traceback.format_exc())

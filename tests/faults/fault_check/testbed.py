@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
+from fault_check.administration import Administration
 from fault_check.cluster import Cluster, list_nodes
 from fault_check.events import RECOVERY_TIMEOUT_S, SERVICE_TIMEOUT_S, Event, wait_until
 from fault_check.load_client import LoadClient
@@ -26,6 +27,7 @@ BACKGROUND_TENANTS = [f"tenant-{index}" for index in range(8)] + ["auto-0", "aut
 class Testbed:
     cluster: Cluster
     load: LoadClient
+    administration: Administration
     # Chooses the targets of directed cases. The random faults have a generator of their own.
     generator: random.Random
     # What is wrong with substituted keys: "step", "tenant" or "generation".

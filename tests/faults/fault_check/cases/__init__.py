@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from fault_check.cases import (
+    backups,
     bit_flips,
     durability,
     exhaustion,
@@ -11,6 +12,7 @@ from fault_check.cases import (
     limits,
     outages,
     partitions,
+    shards,
 )
 from fault_check.testbed import Testbed
 
@@ -21,7 +23,7 @@ def index_by_name(*cases: Case) -> dict[str, Case]:
     return {case.__name__: case for case in cases}
 
 
-# Every cluster of every profile runs these.
+# The short profile runs these.
 SHORT_CASES = index_by_name(
     limits.exceed_key_budgets,
     keys.regenerate_and_search,
@@ -48,7 +50,7 @@ SHORT_CASES = index_by_name(
     bit_flips.flip_metadata_before_restart,
     exhaustion.fill_store_group,
 )
-# The full profile assigns these to its four clusters in turn. The order balances their durations.
+# A profile assigns these to its clusters in turn. The order balances their durations on four.
 LONG_CASES = index_by_name(
     outages.lose_one_node_of_each_role,
     outages.drain_during_long_outage,
@@ -71,5 +73,12 @@ LONG_CASES = index_by_name(
     outages.advance_coordinator_clocks,
     outages.restart_nodes_in_turn,
 )
-CASES = SHORT_CASES | LONG_CASES
-FINAL_CASES = index_by_name(durability.replace_store_by_spare)
+# These need three shards and two store groups.
+SHARDED_CASES = index_by_name(shards.interrupt_moves, shards.lose_one_store_of_each_group)
+# These run after the random faults, because they change which nodes or directories hold the data.
+FINAL_CASES = index_by_name(
+    durability.replace_store_by_spare,
+    durability.replace_metadata_by_spare,
+    backups.interrupt_backup,
+)
+CASES = SHORT_CASES | LONG_CASES | SHARDED_CASES | FINAL_CASES

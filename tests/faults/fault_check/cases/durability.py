@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from fault_check.cluster import SPARE_STORE, SPARE_TIMEOUT_S, list_nodes
+from fault_check.cluster import SPARE_METADATA, SPARE_STORE, SPARE_TIMEOUT_S, list_nodes
 from fault_check.events import wait_until
 from fault_check.load_client import STEP_TIMEOUT_S
 from fault_check.testbed import (
@@ -143,7 +143,7 @@ def replace_leader_across_checkpoints(testbed: Testbed) -> None:
 
 def kill_cluster(testbed: Testbed) -> None:
     testbed.record_fault("kill_cluster", "all")
-    testbed.cluster.restart_nodes(list_nodes())
+    testbed.cluster.restart_nodes(testbed.cluster.node_names)
 
 
 def replace_store_by_spare(testbed: Testbed) -> None:
@@ -152,19 +152,38 @@ def replace_store_by_spare(testbed: Testbed) -> None:
     lost_store = list_replaceable_stores(cluster)[0]
     emptied_store, paused_store = (name for name in STORES if name != lost_store)
 
-    def has_spare_taken_slot() -> bool:
-        report = next(r for r in cluster.get_node_reports() if r["name"] == SPARE_STORE)
-        return report["state"] == "serving" and not report.get("spare")
-
-    cluster.add_spare_store()
+    cluster.add_spare_node(SPARE_STORE)
     testbed.record_fault("lose_store", lost_store)
     with cluster.kill_nodes([lost_store]):
         time.sleep(SPARE_TIMEOUT_S + testbed.generator.uniform(0, 3))
         replace_leader(testbed, "kill_during_replacement")
-        wait_until(has_spare_taken_slot, f"{SPARE_STORE} to replace {lost_store}")
+        wait_until(
+            lambda: cluster.has_spare_taken_over(SPARE_STORE),
+            f"{SPARE_STORE} to replace {lost_store}",
+        )
         testbed.record_fault("empty_disk", emptied_store)
         with cluster.kill_nodes([emptied_store]):
             cluster.disks[emptied_store].delete_files()
         wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_store}, "the others to serve")
         with cluster.pause_nodes([paused_store]):
             testbed.probe_service("only the spare and an emptied store have the data")
+
+
+def replace_metadata_by_spare(testbed: Testbed) -> None:
+    """Loses etcd's leader. Once the spare has replaced it, another member loses its disk."""
+    cluster = testbed.cluster
+    cluster.add_spare_node(SPARE_METADATA)
+    lost_node = cluster.find_leader("metadata")
+    emptied_node, paused_node = (name for name in list_nodes("metadata") if name != lost_node)
+    testbed.record_fault("lose_metadata", lost_node)
+    with cluster.kill_nodes([lost_node]):
+        wait_until(
+            lambda: cluster.has_spare_taken_over(SPARE_METADATA),
+            f"{SPARE_METADATA} to replace {lost_node}",
+        )
+        testbed.record_fault("empty_disk", emptied_node)
+        with cluster.kill_nodes([emptied_node]):
+            cluster.disks[emptied_node].delete_files()
+        wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_node}, "the others to serve")
+        with cluster.pause_nodes([paused_node]):
+            testbed.probe_service("only the spare and an emptied member have the metadata")

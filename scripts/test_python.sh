@@ -16,7 +16,11 @@ pip=("$environment/bin/pip" --quiet)
 "${pip[@]}" install --force-reinstall --no-deps "$scratch"/keylease-*.whl
 
 cd "$scratch"
-"$environment/bin/pytest" --rootdir "$root" "$root/python/tests" "$@"
+# Each test process runs a cluster, so it gets the cores and memory of four compiler processes.
+process_count=$((($("$root/scripts/count_build_jobs.sh") + 3) / 4))
+# Otherwise the numerical libraries of each process start one thread per core.
+OMP_NUM_THREADS=1 "$environment/bin/pytest" --numprocesses "$process_count" --dist worksteal \
+  --rootdir "$root" "$root/python/tests" "$@"
 
 if (($# == 0)) && git -C "$root" rev-parse --verify --quiet HEAD >/dev/null; then
   python3 -m venv git-environment

@@ -10,7 +10,7 @@ CMAKE_OPTIONS ?=
 all:
 	scripts/install_dependencies.sh build
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja $(CMAKE_OPTIONS)
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target keylease keyleased
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target keylease keyleased keylease_api
 
 demo: all
 	scripts/demo.sh

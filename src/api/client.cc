@@ -1,0 +1,149 @@
+// The installed interface: converts arguments, results and errors for src/client.
+#include "keylease/client.h"
+
+#include <span>
+#include <utility>
+
+#include "base/status.h"
+#include "client/deadline.h"
+#include "client/preprocessing.h"
+#include "client/scorer.h"
+#include "client/submission.h"
+#include "client/table_conversion.h"
+
+namespace keylease {
+inline namespace api {
+namespace {
+
+void ThrowIfError(const absl::Status& status) {
+  if (status.ok()) return;
+  throw Error(std::string(GetErrorCodeName(GetErrorCode(status))), std::string(status.message()),
+              IsRetryable(status), GetRetryAfter(status));
+}
+
+template <typename Value>
+Value Unwrap(absl::StatusOr<Value> value) {
+  ThrowIfError(value.status());
+  return *std::move(value);
+}
+
+template <typename Options>
+client::ScopedCallContext EnterCallContext(const Options& options) {
+  return client::ScopedCallContext({options.deadline, options.stop_token});
+}
+
+// `values` is row-major.
+Result MakeResult(const v1::JobRecord& job, const v1::Plan& plan, std::span<const double> values) {
+  Result result{.job_id = job.header().job_id(),
+                .generation = job.header().identity().generation()};
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    result.columns.insert(result.columns.end(), output.columns().begin(), output.columns().end());
+    result.error_bounds.resize(result.columns.size(), output.error_bound());
+  }
+  for (size_t offset = 0; offset < values.size(); offset += result.columns.size()) {
+    const std::span<const double> row = values.subspan(offset, result.columns.size());
+    result.rows.emplace_back(row.begin(), row.end());
+  }
+  return result;
+}
+
+template <typename Tables>
+Result RunTables(client::Client& connection, const std::string& circuit_name, const Tables& tables,
+                 const RunOptions& options) {
+  const auto context = EnterCallContext(options);
+  client::JobRequest request{.plan = Unwrap(connection.GetPlan(circuit_name)),
+                             .idempotency_key = options.idempotency_key};
+  const v1::Plan& plan = *request.plan.plan;
+  const client::InputMatrices matrices = Unwrap(client::ConvertTables(plan, tables));
+  for (const v1::PlanInput& input : plan.inputs()) {
+    request.sources[input.name()] = client::MakeInputSource(
+        plan, input.name(), matrices.at(input.name()), client::GetRecordColumnCount(input));
+  }
+  const client::JobResult encrypted =
+      Unwrap(client::Submission(connection, std::move(request)).SubmitAndWait());
+  const client::BoundPlan job_plan = Unwrap(connection.GetJobPlan(encrypted.job.header()));
+  client::ResultRows rows;
+  ThrowIfError(connection.Decrypt(encrypted, client::MakeCollectingSink(rows)));
+  return MakeResult(encrypted.job, *job_plan.plan, rows.values);
+}
+
+template <typename Values>
+Result ScoreRecord(client::Scorer& scorer, const Values& record, const CallOptions& options) {
+  const auto context = EnterCallContext(options);
+  const client::ScoredRecord scored =
+      Unwrap(scorer.Score(Unwrap(client::ConvertRecord(*scorer.GetInitialPlan().plan, record))));
+  return MakeResult(*scored.job, *scored.plan.plan, scored.values);
+}
+
+}  // namespace
+
+struct Client::State {
+  std::unique_ptr<client::Client> connection;
+};
+
+struct Scorer::State {
+  // Must outlive `scorer`.
+  Client owner;
+  std::shared_ptr<client::Scorer> scorer;
+};
+
+Scorer::Scorer(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+Result Scorer::Score(const Record& record, const CallOptions& options) const {
+  return ScoreRecord(*state_->scorer, record, options);
+}
+
+Result Scorer::Score(const InputTables& tables, const CallOptions& options) const {
+  return ScoreRecord(*state_->scorer, tables, options);
+}
+
+Client::Client(const std::filesystem::path& home_directory, const ClientOptions& options)
+    : state_(std::make_shared<State>(
+          Unwrap(client::Client::Open(home_directory, {.thread_count = options.thread_count})))) {}
+
+std::string Client::RegisterCircuit(std::string_view circuit_json,
+                                    const CallOptions& options) const {
+  const auto context = EnterCallContext(options);
+  return Unwrap(state_->connection->RegisterCircuit(circuit_json));
+}
+
+std::uint64_t Client::GenerateKeys(const std::optional<std::string>& parameters,
+                                   const CallOptions& options) const {
+  const auto context = EnterCallContext(options);
+  const client::KeyService& keys = state_->connection->GetKeyService();
+  const ckks::ParameterChoice choice = Unwrap(
+      parameters ? ckks::ParameterChoice::FromName(*parameters) : keys.GetDefaultParameters());
+  return Unwrap(keys.Generate(choice)).manifest.identity().generation();
+}
+
+void Client::ExtendKeys(const CallOptions& options) const {
+  const auto context = EnterCallContext(options);
+  ThrowIfError(state_->connection->GetKeyService().Extend().status());
+}
+
+Result Client::Run(const std::string& circuit_name, const Table& table,
+                   const RunOptions& options) const {
+  return RunTables(*state_->connection, circuit_name, table, options);
+}
+
+Result Client::Run(const std::string& circuit_name, const InputTables& tables,
+                   const RunOptions& options) const {
+  return RunTables(*state_->connection, circuit_name, tables, options);
+}
+
+void Client::DeleteJobs(const std::vector<std::string>& job_ids, const CallOptions& options) const {
+  const auto context = EnterCallContext(options);
+  ThrowIfError(state_->connection->GetJobService().Delete(job_ids));
+}
+
+Scorer Client::CreateScorer(const std::string& circuit_name, const CallOptions& options) const {
+  const auto context = EnterCallContext(options);
+  client::Client& connection = *state_->connection;
+  return Scorer(std::make_shared<Scorer::State>(
+      *this, Unwrap(client::Scorer::Create(connection, Unwrap(connection.GetPlan(circuit_name))))));
+}
+
+void Client::Close() const { state_->connection->Close(); }
+
+}  // namespace api
+}  // namespace keylease

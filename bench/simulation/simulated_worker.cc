@@ -77,6 +77,11 @@ void SimulatedWorker::SetPaused(bool is_paused) {
   SendReport();
 }
 
+bool SimulatedWorker::IsPrefetching() const {
+  return std::ranges::any_of(operations_,
+                             [](const auto& entry) { return entry.second->is_prefetch; });
+}
+
 SimulatedWorker::OperationPointer SimulatedWorker::AddOperation(v1::Task task) {
   const SimulatedProgram& program =
       environment_.programs.at(task.plan().digest() + task.manifest().digest());

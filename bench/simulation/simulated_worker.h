@@ -72,6 +72,7 @@ class SimulatedWorker {
   const LeaseCache& GetKeyCache() const { return key_cache_; }
   // Tasks and prefetches in progress, and finished tasks whose values are kept.
   size_t CountOperations() const { return operations_.size() + kept_values_.size(); }
+  bool IsPrefetching() const;
 
  private:
   struct KeyState {

@@ -79,6 +79,10 @@ class Simulation {
       clock_.RunUntil(clock_.GetTime() + std::chrono::seconds(1));
     }
     if (GetSeconds() >= options_.warmup_s) AddTotals(1);
+    // A prefetch belongs to no job, so on a slow worker it may outlast all of them.
+    while (IsAnyWorkerPrefetching() && clock_.GetSeconds() < end_s) {
+      clock_.RunUntil(clock_.GetTime() + std::chrono::seconds(1));
+    }
     for (const auto& worker : environment_.workers) {
       result_.remaining_operation_count += worker.second->CountOperations();
     }
@@ -100,6 +104,11 @@ class Simulation {
   };
 
   double GetSeconds() const { return clock_.GetSeconds() - kStartSeconds; }
+
+  bool IsAnyWorkerPrefetching() const {
+    return std::ranges::any_of(environment_.workers,
+                               [](const auto& worker) { return worker.second->IsPrefetching(); });
+  }
 
   static std::string GetPlanDigest(const SimulatedTenant& tenant, size_t plan_index) {
     return fmt::format("{}/p{}", tenant.name, plan_index);

@@ -316,6 +316,8 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
                                           {.policy = ListPolicyNames()[GenerateBelow(9) % 6]});
   options.thread_count = GenerateBelow(2) + 1;
   options.drain_s = 600;
+  // One worker with slow cores would reach the default limit, and jobs would be refused.
+  options.scheduler.tuning["max_backlog_s"] = "3600";
   if (GenerateBelow(2) == 0) {
     options.scheduler.tuning["worker.key_storage"] = "auto";
     options.key_budget_bytes /= 2;

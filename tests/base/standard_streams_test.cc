@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <cstdlib>
 
 #include "base/encrypted_spool.h"
 #include "base/status.h"
@@ -21,6 +24,19 @@ TEST(StandardStreamsTest, DescriptorIsAppendedToOnlyAtCommit) {
   EXPECT_EQ(ReadFile(path).value(), "earlier,");
   ASSERT_EQ(file->Commit(), absl::OkStatus());
   EXPECT_TRUE(ReadFile(path).value() == "earlier," + content);
+}
+
+TEST(StandardStreamsTest, ACopyOfAnInputIsInTmpdirAndHasNoName) {
+  const test::TemporaryDirectory directory;
+  const auto check_copy = [&] {
+    setenv("TMPDIR", directory.GetPath().c_str(), 1);
+    const FileDescriptor copy = CopyToTemporaryFile("/dev/null").value();
+    const std::filesystem::path path =
+        std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(copy.Get()));
+    return equivalent(path.parent_path(), directory.GetPath()) && is_empty(directory.GetPath());
+  };
+  // A child process keeps the variable from other tests.
+  EXPECT_EXIT(_exit(check_copy() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(EncryptedSpoolTest, FileHasNoCleartextAndIsAuthenticated) {

@@ -79,6 +79,8 @@ TEST_F(HospitalCommandTest, BatchIsOneJobAndBelongsToItsGeneration) {
   const nlohmann::json summary = RunJson("job result --output out.csv " + job_id);
   EXPECT_EQ(summary["generation"], 1);
   ExpectScores(summary);
+  EXPECT_THAT(RunText("keys generate --steps 1,2"),
+              HasSubstr("faster after `keylease keys extend`"));
 }
 
 TEST_F(HospitalCommandTest, CircuitThatDoesNotCompileBlocksNoOtherKeys) {

@@ -87,6 +87,22 @@ TEST_F(TenantQuotaTest, TheCallRateQuotaRefusesOnlyItsTenantAndOutlastsAGatewayR
   EXPECT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
 }
 
+TEST_F(TenantQuotaTest, APingDoesNotUseTheCallRateQuota) {
+  settings_.set_call_rate_quota(1);
+  UpdateSettings(settings_);
+  // Restarted gateways have the quota before they serve.
+  ThrowIfError(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kGateway)));
+  ThrowIfError(cluster_.GetProcesses().StartAllNodes());
+  const auto client = client::Client::Open(tenant_.GetClient().GetHomeDirectory(),
+                                           {.retry = {.overloaded_timeout = {}}})
+                          .value();
+  client::GatewayPool& gateways = client->GetGatewayPool();
+  for (int call_index = 0; call_index < 20; ++call_index) {
+    ASSERT_EQ(gateways.Call(&client::GatewayPool::Calls::Ping, v1::PingRequest()).status(),
+              absl::OkStatus());
+  }
+}
+
 TEST_F(TenantQuotaTest, ARevokedCertificateDoesNotUseTheCallRateQuota) {
   ThrowIfError(deployment::RevokeTenantCertificates(cluster_.GetClient(), "north", {}).status());
   settings_.set_call_rate_quota(1);

@@ -175,6 +175,20 @@ TEST_F(RecoveryTest, ATaskThatIsFarSlowerThanItsEstimateStillFinishes) {
   EXPECT_LT(Simulate({tenant}, {SimulatedEvent()}, options).value().latencies_s[0], 60);
 }
 
+TEST_F(RecoveryTest, TheHedgeDelayFollowsTheWorkersSharedChunkCount) {
+  const SimulatedTenant tenant = MakeTestTenant("large", {MakeTestPlan({{.cost_s = 1}})});
+  for (const uint32_t chunk_count : {1, 4}) {
+    CreateScheduler({.tuning = {{"late_binding", "off"}}});
+    max_shared_chunk_count_ = chunk_count;
+    AttachWorker("a", 100, tenant, 0, 1);
+    AddJob(tenant, "job", 4);
+    ASSERT_THAT(AdvanceBy(0.1), SizeIs(4));
+    AttachWorker("b", 100, tenant, 0, 1);
+    // The delay is about three times the duration of a shared pass.
+    EXPECT_EQ(AdvanceBy(6).empty(), chunk_count == 4) << chunk_count;
+  }
+}
+
 TEST_F(RecoveryTest, DoesNotHedgeWhenSwitchedOff) {
   CreateScheduler({.tuning = {{"hedging", "off"}}});
   StartSmallJob();

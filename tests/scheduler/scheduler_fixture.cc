@@ -16,6 +16,7 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
   hello.set_key_budget_bytes(GetWholeKeyBytes(budget_key_count));
   hello.set_task_workspace_bytes(task_workspace_bytes_);
   hello.set_max_task_workspace_bytes(std::max(task_workspace_bytes_, max_task_workspace_bytes_));
+  hello.set_max_shared_chunk_count(max_shared_chunk_count_);
   hello.set_thread_count(1);
   const v1::Manifest manifest = MakeSimulatedManifest(tenant, 1);
   for (int index = first_key; index < end_key; ++index) {

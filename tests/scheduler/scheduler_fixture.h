@@ -51,6 +51,7 @@ class SchedulerFixture : public ::testing::Test {
   uint64_t task_workspace_bytes_ = uint64_t{1} << 30;
   // Zero for `task_workspace_bytes_`.
   uint64_t max_task_workspace_bytes_ = 0;
+  uint32_t max_shared_chunk_count_ = 1;
   // Everything so far. The commands are merged by worker.
   std::map<std::string, v1::WorkerCommand> commands_;
   std::vector<JobCompletion> completions_;

@@ -236,6 +236,8 @@ TEST_F(SimulatedGroupTest, OutdatedAndInvalidGroupsAreIgnored) {
   v1::StoreGroup outdated = first_.GetDescription();
   outdated.set_addresses(0, "none:1");
   outdated.set_addresses(1, "none:2");
+  outdated.set_node_names(0, "former-0");
+  outdated.set_node_names(1, "former-1");
   v1::StoreGroup repeated_name = first_.GetDescription();
   repeated_name.set_index(1);
   repeated_name.set_node_names(1, repeated_name.node_names(0));

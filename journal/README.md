@@ -121,6 +121,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 The reviews were done by models.
 
 - [fault-check](fault-check.md): testing the promises under injected faults
+- [regression-tests](regression-tests.md): whether each known fault's test detects it
 - [sanitizers](sanitizers.md): sanitizers with uninstrumented libraries
 - [new-user-check](new-user-check.md): the manual, run from a fresh clone
 - [review-servers](review-servers.md): the server roles

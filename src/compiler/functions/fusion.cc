@@ -310,8 +310,8 @@ class Fusion {
     bool has_lattices = true;
     for (const ScalarId id : fused_.graph.GetElements(difference)) {
       const double threshold = node.constants.empty() ? 0 : node.constants[gaps.size()];
-      const std::optional<Gap> gap = FindThresholdGap(fused_, id, GetTieTolerance(threshold, 0),
-                                                      node.operation == kGreaterEqual);
+      const std::optional<Gap> gap =
+          FindThresholdGap(fused_, id, threshold, node.operation == kGreaterEqual);
       if (!gap) {
         return MakeCircuitError(
             "its operands may be arbitrarily close, so their comparison cannot be exact; declare "

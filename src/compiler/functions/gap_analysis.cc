@@ -25,12 +25,13 @@ struct ValueList {
 struct Neighbors {
   double below = -INFINITY;
   double above = INFINITY;
-  bool has_tie = false;
+  // The largest magnitude of a point that counts as zero.
+  std::optional<double> tie_magnitude;
   double deviation = 0;
 
   void AddPoint(double point, double tie_tolerance) {
     if (std::abs(point) <= tie_tolerance + deviation) {
-      has_tie = true;
+      tie_magnitude = std::max(tie_magnitude.value_or(0), std::abs(point));
     } else {
       (point < 0 ? below : above) = point < 0 ? std::max(below, point) : std::min(above, point);
     }
@@ -196,14 +197,15 @@ class ValueEnumerator {
   const std::vector<Scalar>& scalars_;
 };
 
-// By the lattice if that is small or the enumeration fails.
+// By the lattice if the enumeration fails, or if it is small and `offsets` is one point. With more,
+// their common lattice has points that no value takes.
 std::optional<Neighbors> FindNeighbors(const FusedCircuit& fused, ScalarId id,
                                        const Lattice& offsets, double tie_tolerance) {
   const ValueSet& values = fused.graph.GetScalars()[id].values;
   const std::optional<Lattice> sums =
       values.lattice ? AddLattices(*values.lattice, offsets) : std::nullopt;
   std::optional<Neighbors> neighbors;
-  if (!sums || !values.IsTabulable()) {
+  if (!sums || !values.IsTabulable() || offsets.step_count > 0) {
     neighbors = ValueEnumerator(fused).FindNeighbors(id, offsets, tie_tolerance);
   }
   if (neighbors || !sums) return neighbors;
@@ -212,8 +214,9 @@ std::optional<Neighbors> FindNeighbors(const FusedCircuit& fused, ScalarId id,
 
 }  // namespace
 
-std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, double tie_tolerance,
+std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, double threshold,
                                     bool is_tie_above) {
+  const double tie_tolerance = GetTieTolerance(threshold, 0);
   const ValueSet& values = fused.graph.GetScalars()[id].values;
   const Interval& range = values.range;
   const bool has_steps = values.IsTabulable() && values.lattice->step_count > 0;
@@ -224,8 +227,10 @@ std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, doub
     neighbors->AddPoint(range.minimum > 0 ? range.minimum : range.maximum, tie_tolerance);
   }
   if (!neighbors) return std::nullopt;
-  auto [below, above, has_tie, deviation] = *neighbors;
-  if (has_tie) {
+  auto [below, above, tie_magnitude, deviation] = *neighbors;
+  if (tie_magnitude) {
+    const Interval difference = Interval::FromPoint(*tie_magnitude).Widen(deviation);
+    if (!IsRoundingTie(difference, std::abs(threshold))) return std::nullopt;
     (is_tie_above ? above : below) = 0;
     deviation += tie_tolerance + deviation;
   }
@@ -247,7 +252,7 @@ std::optional<double> FindRoundingGap(const FusedCircuit& fused, ScalarId id, do
   const Lattice offsets{-(last + 0.5) * resolution, resolution, last - first + 1,
                         kRelativeRoundingError * (std::abs(last) + 1) * resolution};
   const std::optional<Neighbors> neighbors = FindNeighbors(fused, id, offsets, 0);
-  if (neighbors && !neighbors->has_tie) {
+  if (neighbors && !neighbors->tie_magnitude) {
     gap = std::max(gap, std::min(-neighbors->below, neighbors->above) - neighbors->deviation);
   }
   return gap > 0 ? std::optional(gap) : std::nullopt;

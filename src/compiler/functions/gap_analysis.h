@@ -14,10 +14,10 @@ struct Gap {
   double deviation = 0;
 };
 
-// Returns a gap that has the scalar's positive values above it and the negative ones below. Values
-// within `tie_tolerance` of zero are above it if `is_tie_above`. For a scalar with a small lattice,
-// the gap is between two of its points.
-std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, double tie_tolerance,
+// Returns a gap that has the scalar's positive values above it and the negative ones below. The
+// scalar is an operand less `threshold`, and ties are above the gap if `is_tie_above`. For a scalar
+// with a small lattice, the gap is between two of its points.
+std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, double threshold,
                                     bool is_tie_above);
 
 // Returns a positive lower bound on the scalar's distance from the odd multiples of `resolution`

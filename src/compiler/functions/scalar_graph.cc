@@ -1,6 +1,7 @@
 #include "compiler/functions/scalar_graph.h"
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "compiler/functions/approximator.h"
 #include "compiler/passes/linear_map.h"
@@ -218,6 +219,13 @@ std::vector<ScalarId> ScalarGraph::AddWindowSums(const std::vector<ScalarId>& el
 ScalarId ScalarGraph::AddElement(const Circuit& circuit, size_t element) {
   const CircuitNode& node = circuit.nodes.back();
   if (node.operation == Operation::kInput) return AddInput(node, element);
+  if (node.operation == Operation::kConvolve) {
+    std::vector<WeightedScalar> taps(node.coefficients.size());
+    for (size_t tap = 0; tap < taps.size(); ++tap) {
+      taps[tap] = {nodes_[node.operands[0]][element + tap * node.dilation], node.coefficients[tap]};
+    }
+    return AddSum(std::move(taps));
+  }
   const ScalarId left = nodes_[node.operands.front()][element];
   const ScalarId right = nodes_[node.operands.back()][element];
   switch (node.operation) {
@@ -239,6 +247,9 @@ ScalarId ScalarGraph::AddElement(const Circuit& circuit, size_t element) {
       return scalars_[left].is_real ? left : AddOpaque(left, {1, 1});
     default:
       break;
+  }
+  if (GetTraits(node.operation).shape != OperationShape::kBatch) {
+    throw std::logic_error("the range analysis has no rule for the operation of node " + node.name);
   }
   if (circuit.nodes[node.operands[0]].is_per_batch) return left;
   if (node.operation == Operation::kMeanRecords) return AddOpaque(left, {1, 1});

@@ -12,6 +12,8 @@ constexpr int kCellCount = 32;
 constexpr uint64_t kWorkPerStep = 40;
 // A difference whose enclosure is at most this many tie tolerances wide counts as one number.
 constexpr double kMaxTieWidth = 1000;
+// A tie's enclosure may miss zero by this many radii, because decimal constants are rounded too.
+constexpr double kMaxTieRadiusCount = 16;
 
 Interval Add(const Interval& left, const Interval& right) { return RoundOutward(left + right); }
 
@@ -91,7 +93,10 @@ Enclosure EncloseComparison(const Interval& left, const Interval& right, double 
   const double tolerance = GetTieTolerance(left.GetMagnitude(), right.GetMagnitude());
   if (difference.minimum > tolerance) return {{1, 1}};
   if (difference.maximum < -tolerance) return {};
-  if (difference.GetRadius() <= kMaxTieWidth * tolerance) return {Interval::FromPoint(tie_result)};
+  if (difference.GetRadius() <= kMaxTieWidth * tolerance &&
+      IsRoundingTie(difference, std::max(left.GetMagnitude(), right.GetMagnitude()))) {
+    return {Interval::FromPoint(tie_result)};
+  }
   return {{0, 1}, kUnbounded};
 }
 
@@ -158,6 +163,11 @@ Enclosure EnclosePartition(const UnivariateFunction& function, const Interval& a
 Interval RoundOutward(const Interval& interval) {
   return {interval.minimum * (1 - std::copysign(kRelativeRoundingError, interval.minimum)),
           interval.maximum * (1 + std::copysign(kRelativeRoundingError, interval.maximum))};
+}
+
+bool IsRoundingTie(const Interval& difference, double magnitude) {
+  return std::abs(difference.GetCenter()) <=
+         GetTieTolerance(1, 0) * magnitude + kMaxTieRadiusCount * difference.GetRadius();
 }
 
 Enclosure UnivariateFunction::Enclose(const Interval& argument) const {

@@ -13,6 +13,10 @@ namespace keylease::compiler {
 // Covers the error of an arithmetic operation, and 4 units in the last place of a libm function.
 Interval RoundOutward(const Interval& interval);
 
+// Whether operands of up to `magnitude`, whose difference is within their tie tolerance, may count
+// as equal. That tolerance has an absolute floor, which also covers small operands that differ.
+bool IsRoundingTie(const Interval& difference, double magnitude);
+
 // Encloses a function's values and its derivatives, one-sided ones included. The slope is infinite
 // at a jump, and both are infinite where the function may be undefined.
 struct Enclosure {

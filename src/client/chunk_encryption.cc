@@ -40,8 +40,9 @@ absl::StatusOr<ckks::Ciphertext> ParseResult(const ckks::Context& context,
                      "has other coefficients or bit counts than the plan");
   }
   if (header.tag.Contradicts(expected.tag)) {
-    return MakeError(ErrorCode::kVerificationFailed,
-                     "was computed from other chunks or columns than its position names");
+    return MakeError(
+        ErrorCode::kVerificationFailed,
+        "is corrupt, or was computed from other chunks or columns than its position names");
   }
   return ciphertext;
 }
@@ -137,7 +138,8 @@ absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context
                                    const v1::Plan& plan, const v1::PlanOutput& block,
                                    const ChunkRange& chunk, std::string_view ciphertext) {
   ckks::CiphertextHeader expected = plan::GetWireHeader(plan, block, chunk.record_count);
-  expected.tag = plan::GetBlockTag(block, chunk.index, chunk.summed_count);
+  expected.tag = plan::AddResultChecksum(plan::GetBlockTag(block, chunk.index, chunk.summed_count),
+                                         ciphertext);
   KL_ASSIGN_OR_RETURN(const ckks::Ciphertext parsed, ParseResult(context, expected, ciphertext));
   if (plan.has_coefficient_layout()) return DecryptCoefficients(cipher, plan, block, chunk, parsed);
   KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(cipher, context, parsed,

@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
+#include "plan/position_tag.h"
 
 namespace keylease::plan {
 namespace {
@@ -56,12 +57,16 @@ absl::StatusOr<std::string> SerializeResult(const ckks::Evaluator& evaluator, co
                                             const ckks::Ciphertext& value) {
   const ckks::Context& context = evaluator.GetContext();
   const std::optional<ckks::Compaction> compaction = GetCompaction(plan, block, record_count);
-  if (!compaction) return ckks::SerializeCiphertext(context, value);
+  const auto add_checksum = [&](std::string bytes) {
+    ckks::SetTag(AddResultChecksum(value.tag, bytes), bytes);
+    return bytes;
+  };
+  if (!compaction) return add_checksum(ckks::SerializeCiphertext(context, value));
   KL_RETURN_IF_ERROR(
       ckks::ValidateCompaction(context.GetParameters(), value.GetBasis().data, *compaction));
   ckks::Ciphertext multiple = value.Clone();
   KL_RETURN_IF_ERROR(evaluator.MultiplyScalarInPlace(multiple, 1, GetMultiplier(block)));
-  return ckks::SerializeCompactCiphertext(context, multiple, *compaction);
+  return add_checksum(ckks::SerializeCompactCiphertext(context, multiple, *compaction));
 }
 
 }  // namespace keylease::plan

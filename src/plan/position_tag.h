@@ -5,7 +5,10 @@
 // that lacks or repeats a chunk, even if the ciphertext has no room for a known answer.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <string_view>
 
 #include "ckks/evaluator/tag.h"
 #include "keylease/v1/plan.pb.h"
@@ -28,6 +31,20 @@ inline uint32_t GetTagOffset(const v1::Plan& plan, uint32_t value_index) {
 template <typename Port>
 ckks::Tag GetBlockTag(const Port& block, uint64_t first_chunk_index, uint64_t chunk_count = 1) {
   return GetChunkTag(first_chunk_index, chunk_count).Shift(block.value_index());
+}
+
+// The tag of a serialized result, which also covers its bytes after the tag itself. A flipped bit
+// changes their sum by a power of two, which the tags' modulus does not divide.
+inline ckks::Tag AddResultChecksum(ckks::Tag tag, std::string_view bytes) {
+  constexpr size_t kTagEndOffset = 8;
+  uint64_t sum = 0;
+  size_t offset = kTagEndOffset;
+  for (uint32_t word = 0; offset + sizeof(word) <= bytes.size(); offset += sizeof(word)) {
+    std::memcpy(&word, &bytes[offset], sizeof(word));
+    sum += word;
+  }
+  for (; offset < bytes.size(); ++offset) sum += static_cast<uint8_t>(bytes[offset]);
+  return tag.Shift(static_cast<int64_t>(sum % ckks::Tag::kModulus));
 }
 
 }  // namespace keylease::plan

@@ -210,6 +210,26 @@ TEST_F(ResultDecryptorTest, SwappedCiphertextsWithoutRoomForAKnownAnswerAreRejec
   }
 }
 
+// Coefficient 0 of c0 changes no imaginary part, and a complex output has none to check.
+TEST_F(ResultDecryptorTest, EveryFlippedBitOfTheFirstCoefficientsOfAFullCiphertextIsRejected) {
+  for (const std::string_view type : {"real", "complex"}) {
+    CompilePlan(fmt::format(R"({}, "type": "{}")", kUnitInput, type), kHalving, 64);
+    ASSERT_EQ(bound_.plan->records_per_chunk(), 64);
+    const std::string result = Serialize(RunChunk(0, 0.5));
+    ASSERT_THAT(Decrypt({result}), IsOk());
+    size_t wrong_count = 0;
+    for (size_t bit_index = 0; bit_index < size_t{8} * 200; ++bit_index) {
+      std::string corrupt = result;
+      corrupt[bit_index / 8] = static_cast<char>(corrupt[bit_index / 8] ^ (1 << (bit_index % 8)));
+      const absl::StatusOr<ResultRows> rows = Decrypt({corrupt});
+      wrong_count += rows.ok() && std::ranges::any_of(rows->values, [](double value) {
+                       return std::abs(value - 0.25) > 0.001;
+                     });
+    }
+    EXPECT_EQ(wrong_count, 0) << type;
+  }
+}
+
 TEST_F(ResultDecryptorTest, AnotherValueInPlaceOfAFullCiphertextIsRejected) {
   CompilePlan(kUnitInput, kHalving, 64);
   ASSERT_EQ(bound_.plan->records_per_chunk(), 64);

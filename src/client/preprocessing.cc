@@ -49,7 +49,8 @@ double SnapElement(const v1::PlanInput& input, int index, double value) {
   const double tolerance = compiler::kResolutionTolerance * resolution;
   const bool is_valid = std::abs(value - multiple) <= tolerance &&
                         multiple >= minimum - tolerance && multiple <= maximum + tolerance;
-  return is_valid ? multiple : NAN;
+  // The product may exceed a limit by its rounding error, as 3 * 0.1 exceeds 0.3.
+  return is_valid ? std::clamp(multiple, minimum, maximum) : NAN;
 }
 
 std::string FormatCategories(const v1::PlanInput& input, const Element& element) {

@@ -18,7 +18,8 @@ std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
   for (const v1::PlanInput& input : interface.inputs()) column_count += input.minimum_size();
   return {
       fmt::format(
-          "The layout of the inputs: the names, ranges and preprocessing of their {} columns.",
+          "The layout of the inputs: the names, ranges and preprocessing of their {} columns, and "
+          "their scale, which depends on the weights' magnitude.",
           column_count),
       std::string(
           "The name, range and scale of each output. A range follows from the weights, and its "

@@ -73,8 +73,8 @@ TEST(PreprocessingTest, ValuesAreSnappedToTheirResolution) {
   input.add_minimum(0.1);
   input.add_maximum(0.3);
   input.add_resolution(0.1);
-  EXPECT_THAT(Preprocess(input, {0.1 + 0.2, 0.20000001, 0.09999999}),
-              ElementsAre(3 * 0.1, 0.2, 0.1));
+  // 3 * 0.1 exceeds the maximum, so packing would refuse it.
+  EXPECT_THAT(Preprocess(input, {0.1 + 0.2, 0.20000001, 0.09999999}), ElementsAre(0.3, 0.2, 0.1));
   EXPECT_THAT(GetError(input, {0.2000002}), HasSubstr("not a multiple of the resolution 0.1"));
   EXPECT_THAT(GetError(input, {0.4}), HasSubstr("outside the range"));
 }

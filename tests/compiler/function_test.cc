@@ -186,6 +186,24 @@ TEST(Thresholds, WithoutAGapAreRefusedWithTheRemedy) {
   VerifyCircuit(ParseChain(input, R"([{"op": "greater", "constant": 6}])"));
 }
 
+TEST(Thresholds, OfDistinctValuesWithinTheTieToleranceAreRefused) {
+  ExpectRefusal(ParseChain(R"({"min": -50, "max": 0, "resolution": 1})",
+                           R"([{"op": "exp"}, {"op": "greater", "constant": 1e-15}])"),
+                {"node \"n1\""});
+  ExpectRefusal(ParseChain(R"({"length": 2, "min": -40, "max": -35, "resolution": 1})",
+                           R"([{"op": "exp"}, {"op": "greater", "constant": [1e-16, 2e-16]}])"),
+                {"arbitrarily close"});
+  // In doubles, 0.1 + 0.2 - 0.3 is not zero.
+  ListDegrees(ParseChain(R"({"length": 3, "min": 0, "max": 1, "resolution": 1})", R"([
+      {"op": "affine", "weights": [[0.1, 0.2, -0.3]]}, {"op": "greater", "constant": 0}])"));
+}
+
+// The common lattice of the values and the half-way points has a tie, but no value does.
+TEST(Rounding, OfFewValuesWithAnInexactWeightIsProved) {
+  VerifyCircuit(ParseChain(R"({"min": 0, "max": 9, "resolution": 1})", R"([
+      {"op": "multiply", "constant": 0.3333}, {"op": "round", "resolution": 0.5}])"));
+}
+
 TEST(Rounding, IsProvedByEnumerationAndSpendsNoNoiseBudget) {
   const VerifiedPlan result =
       VerifyCircuit(ParseChain(R"({"length": 2, "min": 0.5, "max": 4, "resolution": 0.1})",
@@ -205,6 +223,12 @@ TEST(Ranges, ACenteredProductDoesNotCountUnusedPositions) {
   EXPECT_LE(VerifyCircuit(circuit).GetInputLimbCount(), 7);
 }
 
+// It has more than kMaxWeightCount entries, and so no matrix.
+TEST(Ranges, OfALongConvolutionFollowItsKernel) {
+  const Json convolution = {{"op", "convolve"}, {"kernel", std::vector(600, -0.01)}};
+  ExpectRefusal(MakeChain(8000, 1, 2, {convolution, MakeNode("sqrt")}), {"spans [-12, -6]"});
+}
+
 // Intervals would give the difference the range [-6, 6].
 TEST(Ranges, KeepWhatTheTermsOfASumHaveInCommon) {
   const Circuit circuit = ParseChain(R"({"length": 2, "min": -1, "max": 1})", R"([
@@ -213,6 +237,23 @@ TEST(Ranges, KeepWhatTheTermsOfASumHaveInCommon) {
                                      0.05);
   ListDegrees(circuit);
   VerifyCircuit(circuit);
+}
+
+TEST(Concatenation, ThatWouldExpandToGigabytesIsRefusedByTheParser) {
+  const Json concatenation = MakeNode("concatenate", std::vector<std::string>(1000, "x"));
+  const Json matrix = {{"op", "affine"}, {"row_count", 1'000'000}, {"entries", Json::array()}};
+  ExpectError(ParseCircuit(MakeChainJson(1024, 0, 1, {concatenation})).status(),
+              ErrorCode::kInvalidCircuit, {"expand to 1024000000 elements"});
+  ExpectError(ParseCircuit(MakeChainJson(1, 0, 1, {concatenation, matrix})).status(),
+              ErrorCode::kInvalidCircuit, {"node \"n1\"", "expand to"});
+}
+
+TEST(Resolutions, OfARepeatedInputStayOnePerElement) {
+  const Circuit circuit = ParseChain(R"({"length": 6, "min": 0, "max": 1, "resolution": 0.5})", R"([
+      {"op": "affine", "weights": [[0.3, -0.7, 0.1, 0.5, 0.2, -0.4]]}, {"op": "sigmoid"}])");
+  const v1::Plan plan = VerifyCircuit(circuit, {}, {.record_count = 7}).plan;
+  ASSERT_GT(plan.inputs(0).compact_format().repetition_count(), 1);
+  EXPECT_EQ(plan::ParsePlan(plan.SerializeAsString()).status(), absl::OkStatus());
 }
 
 // A small forest on ranks. Its last sum has products with unrelated weights.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <set>
 
 #include "compiler/compiler.h"
@@ -66,6 +67,17 @@ TEST(PrivateWeightsTest, NoInterfaceHasAWeightOrMoreThanTheSameTwoKnownAnswers) 
   CheckInterfaces(
       R"({"name": "y", "op": "polynomial", "inputs": ["hidden-node"], "coefficients": [0, 1.7724, 0.1, 0.02]})");
   CheckInterfaces(R"({"name": "y", "op": "sum_records", "inputs": ["hidden-node"]})");
+}
+
+TEST(PrivateWeightsTest, TheKnownAnswerOfARoundedOutputIsTheValueBeforeRounding) {
+  Circuit circuit = ParseCircuit(R"({"name": "model", "outputs": ["y"],
+      "inputs": [{"name": "x", "length": 1, "min": 2, "max": 3, "resolution": 1}],
+      "nodes": [{"name": "z", "op": "sqrt", "inputs": ["x"]},
+                {"name": "y", "op": "round", "inputs": ["z"]}]})")
+                        .value();
+  circuit.has_private_weights = true;
+  const v1::Plan plan = Compile(circuit, {}).value();
+  EXPECT_NEAR(plan.outputs(0).known_answer(0), std::sqrt(plan.inputs(0).known_answer(0)), 1e-9);
 }
 
 TEST(PrivateWeightsTest, AnOrdinaryPlanIsNotPrivate) {

@@ -16,6 +16,8 @@ namespace {
 constexpr double kDefaultMaxError = 0.001;
 // The sum of all nodes' lengths.
 constexpr size_t kMaxElementCount = size_t{1} << 23;
+// A concatenation, and a matrix on one, compile into one node of the result's length per operand.
+constexpr size_t kMaxConcatenatedElementCount = size_t{1} << 24;
 // Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
 constexpr double kMaxMultiple = 1e9;
 
@@ -341,7 +343,21 @@ class CircuitParser {
     return fields.CheckNoUnknownField();
   }
 
+  absl::Status CheckConcatenatedSize(const CircuitNode& node) {
+    const bool is_matrix =
+        node.operation == Operation::kAffine || node.operation == Operation::kCumulativeSum;
+    const CircuitNode& source = is_matrix ? circuit_.nodes[node.operands[0]] : node;
+    if (source.operation != Operation::kConcatenate) return absl::OkStatus();
+    concatenated_element_count_ += source.operands.size() * node.length;
+    if (concatenated_element_count_ <= kMaxConcatenatedElementCount) return absl::OkStatus();
+    return MakeCircuitError(
+        "the concatenations up to here expand to {} elements, but the limit is {}; each counts its "
+        "inputs times its length, and times the length of an affine or cumulative_sum of it",
+        concatenated_element_count_, kMaxConcatenatedElementCount);
+  }
+
   absl::Status CheckTotalSize(const CircuitNode& node) {
+    KL_RETURN_IF_ERROR(CheckConcatenatedSize(node));
     element_count_ += node.length;
     weight_count_ += node.entries.size();
     if (node.operation == Operation::kConvolve) weight_count_ += node.coefficients.size();
@@ -431,6 +447,7 @@ class CircuitParser {
   Circuit circuit_;
   std::map<std::string, size_t> indices_;
   size_t element_count_ = 0;
+  size_t concatenated_element_count_ = 0;
   size_t weight_count_ = 0;
 };
 

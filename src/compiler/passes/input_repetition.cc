@@ -42,6 +42,7 @@ void RepeatInput(const CircuitNode& input, size_t input_index, size_t record_per
   CircuitNode& longer = repeated.nodes[input_index];
   longer.length = 2 * record_period;
   longer.columns.clear();
+  longer.resolution.clear();
   longer.minimum.assign(longer.length, 0);
   longer.maximum.assign(longer.length, 0);
   for (size_t repetition = 0; repetition < count; ++repetition) {

@@ -164,7 +164,14 @@ absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan) {
   plan.set_format_version(kPlanVersion);
   for (v1::PlanInput& input : *plan.mutable_inputs()) input.clear_known_answer();
   for (v1::PlanOutput& output : *plan.mutable_outputs()) output.clear_known_answer();
-  KL_RETURN_IF_ERROR(AddKnownAnswers(circuit, plan));
+  // The client checks a known answer before it rounds.
+  Circuit unrounded = circuit;
+  for (CircuitNode& node : unrounded.nodes) {
+    if (node.operation != Operation::kRound) continue;
+    node.operation = Operation::kMultiply;
+    node.constants.assign(node.length, 1);
+  }
+  KL_RETURN_IF_ERROR(AddKnownAnswers(unrounded, plan));
   for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
   for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
   return absl::OkStatus();

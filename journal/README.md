@@ -126,6 +126,7 @@ The reviews were done by models.
 - [new-user-check](new-user-check.md): the manual, run from a fresh clone
 - [review-servers](review-servers.md): the server roles
 - [review-cryptography](review-cryptography.md): parameters, randomness and the noise analysis
+- [review-functions-and-public-keys](review-functions-and-public-keys.md): thresholds, ranges, wards, result checks and the catalog
 - [review-compiler-and-client](review-compiler-and-client.md): the compiler, the client and the commands
 - [review-data-path-and-limits](review-data-path-and-limits.md): the data path and the limits
 - [review-engine-and-placement](review-engine-and-placement.md): the evaluator and placement

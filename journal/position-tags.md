@@ -25,10 +25,9 @@ gateway, worker and client compare it with the position. A ciphertext without a 
 
 ## Limits
 
-- The tag follows the header, not the residues. It finds misplaced ciphertexts, not changed ones.
+- An input's tag follows the header, not the residues. A result's tag also has a checksum of its bytes, since one flipped bit
+  could otherwise pass ([review](review-functions-and-public-keys.md)).
 - Two unrelated positions have equal tags with probability 1 in 65,521. Chunks of one block within a part never do.
-- Without a known answer, a change of coefficient 0 of c0 alone shifts all slots by one real number, and passes if they stay in range.
-  It would have to happen in a worker's memory between the last inverse transform and the result's digest.
 
 The regression tests were written with the fix, and were not run against the earlier code. The existing tests of known answers now run
 without tags, so that they still test the known answers.

@@ -246,6 +246,10 @@ TEST(Concatenation, ThatWouldExpandToGigabytesIsRefusedByTheParser) {
               ErrorCode::kInvalidCircuit, {"expand to 1024000000 elements"});
   ExpectError(ParseCircuit(MakeChainJson(1, 0, 1, {concatenation, matrix})).status(),
               ErrorCode::kInvalidCircuit, {"node \"n1\"", "expand to"});
+  std::vector<Json> sums(1000, MakeNode("sum", {"n0"}));
+  sums[0] = MakeNode("concatenate", {"x", "x"});
+  ExpectError(ParseCircuit(MakeChainJson(500'000, 0, 1, sums)).status(), ErrorCode::kInvalidCircuit,
+              {"expand to"});
 }
 
 TEST(Resolutions, OfARepeatedInputStayOnePerElement) {

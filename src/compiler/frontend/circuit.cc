@@ -17,6 +17,7 @@ constexpr double kDefaultMaxError = 0.001;
 // The sum of all nodes' lengths.
 constexpr size_t kMaxElementCount = size_t{1} << 23;
 // A concatenation, and a matrix on one, compile into one node of the result's length per operand.
+// A sum of one gets a weight per element.
 constexpr size_t kMaxConcatenatedElementCount = size_t{1} << 24;
 // Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
 constexpr double kMaxMultiple = 1e9;
@@ -344,15 +345,16 @@ class CircuitParser {
   }
 
   absl::Status CheckConcatenatedSize(const CircuitNode& node) {
-    const bool is_matrix =
-        node.operation == Operation::kAffine || node.operation == Operation::kCumulativeSum;
+    const bool is_sum = node.operation == Operation::kSum;
+    const bool is_matrix = is_sum || node.operation == Operation::kAffine ||
+                           node.operation == Operation::kCumulativeSum;
     const CircuitNode& source = is_matrix ? circuit_.nodes[node.operands[0]] : node;
     if (source.operation != Operation::kConcatenate) return absl::OkStatus();
-    concatenated_element_count_ += source.operands.size() * node.length;
+    concatenated_element_count_ += is_sum ? source.length : source.operands.size() * node.length;
     if (concatenated_element_count_ <= kMaxConcatenatedElementCount) return absl::OkStatus();
     return MakeCircuitError(
         "the concatenations up to here expand to {} elements, but the limit is {}; each counts its "
-        "inputs times its length, and times the length of an affine or cumulative_sum of it",
+        "inputs times its length, and again for each affine, sum or cumulative_sum of it",
         concatenated_element_count_, kMaxConcatenatedElementCount);
   }
 

@@ -48,7 +48,7 @@ Python tests are named without `test_`.
 | An in-place update is lost | `in_place_operators_agree_with_numpy_or_are_refused` | 0.3.0 |
 | A `poly1d` is reversed | `polynomial_objects_keep_their_meaning` | 0.3.0 |
 | An unsigned shift overflows | `numpy_integers_do_not_overflow` | 0.3.0 |
-| Masked values are used | `unmatched_or_unlisted_operand_is_refused` | 0.3.0 for constants. `masked_and_null_values_are_missing`, for records, fails there only on a changed interface |
+| Masked values are used | `unmatched_or_unlisted_operand_is_refused`, `masked_and_null_values_are_missing` | 0.3.0. The second now uses the public interface |
 | Durations and complex objects are cast | `records_of_an_unlisted_type_are_refused`, `listed_scalar_types_keep_their_value` | 0.3.0 |
 | `t` and `T` are read from one column | `NeverReadsTwoNamesFromOneColumn` | Undone |
 | Output columns share a name | `OutputColumnsHaveDistinctNames` | 0.3.0 |
@@ -169,17 +169,18 @@ Those that are above are omitted, and so are stated limits and remarks on the be
 | Result bytes drift over changes of coordinator | Fixed. See committing usage in [coordinator-runtime](coordinator-runtime.md) |
 | One tenant's long job keeps every tenant's uploads | Fixed. `AHeldAdmissionDelaysNoOtherTenantsInputs` was not seen to fail |
 | A tenant runs 128 compilations | Fixed, with the compilations' memory above |
-| 256 idle connections take all handshake slots | The slots no longer exist. No test |
+| 256 idle connections take all handshake slots | The slots no longer exist. `IdleConnectionsDelayNoOtherClient` (new) fails if accepting pauses for 10 s after 256 connections |
 | `ListJobs` scans the whole cell | It reads one page of one tenant. No test |
 | The search for secrets skips compressed segments | Fixed in the fault check |
 | A tenant that fills a gateway's receive buffers gets other tenants' calls cancelled | **Not fixed.** Clients repeat the call, and `docs/guarantees.md` states it |
 | A tenant's connections are not limited | **Not fixed** |
 | About 43,000 metadata recoveries exhaust the epochs | **Not fixed.** Each still adds 100,000 |
-| An invalid payload counts toward the input quota; a coordinator aborts at the thread limit; a worker's report is never split | Not examined |
+| An invalid payload counts toward its tenant's input quota | **Not fixed**, by reading: the admission still precedes the validation |
+| A coordinator aborts at the thread limit; a worker's report is never split | Not examined |
 
 ## What the check found
 
-No fix of a known fault was found missing. Four faults had no test, and one test passed without its fix: its outdated store group had
+No fix of a known fault was found missing. Five faults had no test, and one test passed without its fix: its outdated store group had
 the current node names, and a client replaces a channel only when the name changes.
 
 Wrong guesses: three more tests passed at first because the wrong code had been switched off. A batch sum carries its known

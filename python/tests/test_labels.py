@@ -215,8 +215,7 @@ def test_records_of_an_unlisted_type_are_refused(records, message):
     ],
 )
 def test_masked_and_null_values_are_missing(records):
-    layouts = Circuit.from_outputs("test", declare_input(columns=["a", "b"]))._parsed.inputs
-    matrix = keylease._records.convert_inputs(records, layouts).matrices["x"]
+    matrix = evaluate(declare_input(columns=["a", "b"]), records)
     np.testing.assert_array_equal(matrix, [[67, np.nan]])
 
 

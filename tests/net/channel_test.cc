@@ -36,6 +36,15 @@ TEST_F(ChannelTest, MatchesConcurrentResponsesOfEverySize) {
   EXPECT_EQ(simulator_.RunTask(EchoEverySize(runtime_, channel_)), absl::OkStatus());
 }
 
+TEST_F(ChannelTest, IdleConnectionsDelayNoOtherClient) {
+  std::vector<std::unique_ptr<Stream>> idle_streams(1000);
+  for (auto& stream : idle_streams)
+    stream = simulator_.RunTask(runtime_.Connect("store-0")).value();
+  const TimePoint start_time = runtime_.GetTime();
+  EXPECT_EQ(Call("request").status(), absl::OkStatus());
+  EXPECT_LT(runtime_.GetTime() - start_time, seconds(1));
+}
+
 TEST_F(ChannelTest, SendsNothingToAnotherNodeOfTheRole) {
   StartServer("store-1");
   simulator_.RedirectAddress("store-0", "store-1");

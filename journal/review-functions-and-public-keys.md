@@ -42,6 +42,9 @@ thresholds, several roundings of one value, the client's softmax, cohorts with s
 means, vectors of 70,000 elements, three catalog models and five circuits that a ward encrypted. Apart from the findings, the
 largest error was 0.96 of its bound.
 
+After the fixes, 110 random formulas on discrete inputs, with ties as thresholds, took the same path against a rational reference.
+92 ran at two batch sizes each, and none was wrong. 17 were refused for a half-way value in `round`, and one needed N = 65536 and was skipped.
+
 By reading only:
 
 - **Public keys.** The variance and the tail factor were rederived and agree. The rounding errors and the ternary mask are

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <chrono>
+
 #include "apps/keyleased/http_endpoint.h"
 #include "apps/keyleased/log_rotation.h"
 #include "apps/keyleased/process_setup.h"
@@ -94,7 +96,7 @@ absl::Status RunNode(const DaemonOptions& options) {
   report_start();
 
   while (!WaitForShutdown(options.watched_pid)) {
-    credential_monitor.Poll();
+    credential_monitor.Poll(std::chrono::steady_clock::now());
     if (options.log_path.empty()) continue;
     if (const absl::Status status = RotateLogIfFull(options.log_path); !status.ok()) {
       LogEvent(LogLevel::kWarning, "log_rotation_failed", {{"error", status}});

@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
-#include <mutex>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "absl/base/thread_annotations.h"
 #include "absl/container/flat_hash_set.h"
+#include "absl/synchronization/mutex.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
@@ -22,15 +23,20 @@
 namespace keylease {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // TlsCredentials and gRPC each read the files again after 5 s.
 constexpr std::chrono::seconds kReloadDelay{6};
-constexpr std::chrono::days kTenantCertificateRetention{1};
+constexpr uint64_t kMinuteMs = 60 * 1000;
+constexpr uint64_t kTenantCertificateRetentionMs = 24 * 60 * kMinuteMs;
 
 struct AppliedStatus {
-  std::mutex mutex;
-  v1::CredentialStatus status;
+  absl::Mutex mutex;
+  v1::CredentialStatus status ABSL_GUARDED_BY(mutex);
+};
+
+struct TenantCertificateUses {
+  absl::Mutex mutex;
+  // By tenant and expiry.
+  std::map<std::string, std::map<uint64_t, uint64_t>> last_use_unix_ms ABSL_GUARDED_BY(mutex);
 };
 
 AppliedStatus& GetApplied() {
@@ -41,8 +47,9 @@ AppliedStatus& GetApplied() {
 void SetAppliedStatus(const v1::CredentialStatus& status) {
   GetGauge("authority_expiry_unix_seconds", "When the newest certificate authority expires.")
       .Set(static_cast<double>(status.authority_expiry_unix_s()));
-  const std::lock_guard lock(GetApplied().mutex);
-  GetApplied().status = status;
+  AppliedStatus& applied = GetApplied();
+  const absl::MutexLock lock(&applied.mutex);
+  applied.status = status;
 }
 
 }  // namespace
@@ -84,24 +91,21 @@ v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files) {
   return status;
 }
 
-void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms) {
+void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms,
+                             uint64_t now_unix_ms) {
   // This runs for each call, so a thread takes the lock once a minute for each certificate.
   thread_local absl::flat_hash_set<std::string> recent_serials;
-  thread_local Clock::time_point period_end;
-  const Clock::time_point now = Clock::now();
-  if (now >= period_end) {
-    recent_serials.clear();
-    period_end = now + std::chrono::minutes(1);
-  }
+  thread_local uint64_t recent_minute = 0;
+  const uint64_t minute = now_unix_ms / kMinuteMs;
+  if (std::exchange(recent_minute, minute) != minute) recent_serials.clear();
   if (!recent_serials.insert(tenant.serial).second) return;
-  static auto& mutex = *new std::mutex;
-  // By tenant and expiry.
-  static auto& last_uses = *new std::map<std::string, std::map<uint64_t, Clock::time_point>>;
-  const std::lock_guard lock(mutex);
-  std::map<uint64_t, Clock::time_point>& uses = last_uses[tenant.name];
-  uses[expiry_unix_ms] = now;
-  std::erase_if(uses,
-                [&](const auto& use) { return now - use.second > kTenantCertificateRetention; });
+  static auto& all_uses = *new TenantCertificateUses;
+  const absl::MutexLock lock(&all_uses.mutex);
+  std::map<uint64_t, uint64_t>& uses = all_uses.last_use_unix_ms[tenant.name];
+  uses[expiry_unix_ms] = now_unix_ms;
+  std::erase_if(uses, [&](const auto& use) {
+    return use.second + kTenantCertificateRetentionMs < now_unix_ms;
+  });
   GetGauge("tenant_certificate_expiry_unix_seconds",
            "The earliest expiry of the certificates that a tenant used in the last day.",
            {{"tenant", tenant.name}})
@@ -113,20 +117,21 @@ CredentialMonitor::CredentialMonitor(v1::TlsFiles files, Role role)
   SetAppliedStatus(latest_);
 }
 
-void CredentialMonitor::Poll() {
+void CredentialMonitor::Poll(std::chrono::steady_clock::time_point now) {
   v1::CredentialStatus status = ReadCredentialStatus(files_);
   // The operator sees an invalid list as a trust_digest that the node does not confirm.
   if (!LoadRevocationList(files_).ok()) return;
   // etcd reads whom to trust only at its start.
   if (role_ == Role::kMetadata) status.set_trust_digest(latest_.trust_digest());
-  if (status.SerializeAsString() != latest_.SerializeAsString()) change_time_ = Clock::now();
+  if (status.SerializeAsString() != latest_.SerializeAsString()) change_time_ = now;
   latest_ = status;
-  if (Clock::now() >= change_time_ + kReloadDelay) SetAppliedStatus(latest_);
+  if (now >= change_time_ + kReloadDelay) SetAppliedStatus(latest_);
 }
 
 v1::CredentialStatus CredentialMonitor::GetAppliedStatus() {
-  const std::lock_guard lock(GetApplied().mutex);
-  return GetApplied().status;
+  AppliedStatus& applied = GetApplied();
+  const absl::MutexLock lock(&applied.mutex);
+  return applied.status;
 }
 
 }  // namespace keylease

@@ -23,7 +23,7 @@ v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files);
 
 // Updates the metric of the earliest expiry among the certificates that `tenant` used in the last
 // day.
-void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms);
+void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms, uint64_t now_unix_ms);
 
 // Follows a node's files. One may exist at a time. Not thread-safe, except for GetAppliedStatus.
 class CredentialMonitor {
@@ -32,7 +32,7 @@ class CredentialMonitor {
   CredentialMonitor(v1::TlsFiles files, Role role);
 
   // Reads the files, so it must not run on an event loop. Call it about once a second.
-  void Poll();
+  void Poll(std::chrono::steady_clock::time_point now);
 
   // The files that every new connection of this process uses. Empty without a monitor.
   static v1::CredentialStatus GetAppliedStatus();

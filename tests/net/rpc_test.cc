@@ -118,10 +118,14 @@ TEST_F(RpcTest, AClientRefusesARevokedServer) {
 }
 
 TEST_F(RpcTest, ReportsTheEarliestExpiryOfATenantsCertificates) {
-  RecordTenantCertificate({Role::kTenant, "north", "1a"}, 5000);
-  RecordTenantCertificate({Role::kTenant, "north", "1b"}, 9000);
-  EXPECT_EQ(GetGauge("tenant_certificate_expiry_unix_seconds", "", {{"tenant", "north"}}).Value(),
-            5);
+  constexpr uint64_t kTwoDaysMs = 2 * 24 * 60 * 60 * 1000;
+  const auto& expiry =
+      GetGauge("tenant_certificate_expiry_unix_seconds", "", {{"tenant", "north"}});
+  RecordTenantCertificate({Role::kTenant, "north", "1a"}, 5000, /*now_unix_ms=*/0);
+  RecordTenantCertificate({Role::kTenant, "north", "1b"}, 9000, /*now_unix_ms=*/0);
+  EXPECT_EQ(expiry.Value(), 5);
+  RecordTenantCertificate({Role::kTenant, "north", "1b"}, 9000, /*now_unix_ms=*/kTwoDaysMs);
+  EXPECT_EQ(expiry.Value(), 9);
 }
 
 TEST_F(RpcTest, NamesAnInvalidTlsFile) {

@@ -223,9 +223,10 @@ absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
         allowed_roles.end()) {
       KL_ASSIGN_OR_RETURN(const uint64_t expiry_unix_ms,
                           GetPeerExpiryUnixMilliseconds(*context.auth_context()));
-      KL_RETURN_IF_ERROR(CheckNotExpired(*identity, expiry_unix_ms, GetUnixMilliseconds()));
+      const uint64_t now_unix_ms = GetUnixMilliseconds();
+      KL_RETURN_IF_ERROR(CheckNotExpired(*identity, expiry_unix_ms, now_unix_ms));
       if (identity->role == Role::kTenant) {
-        RecordTenantCertificate(*identity, expiry_unix_ms);
+        RecordTenantCertificate(*identity, expiry_unix_ms, now_unix_ms);
       } else {
         KL_RETURN_IF_ERROR(CheckNodeIsNotRevoked(*identity));
       }

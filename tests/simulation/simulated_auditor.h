@@ -35,14 +35,15 @@ class SimulatedAuditor {
 
   template <typename Response, typename Request>
   Task<absl::StatusOr<GatewayResponse<Response>>> Call(
-      Identity caller, Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Request),
-      Request request) {
+      const Identity& caller, Task<absl::StatusOr<Response>> (*handle)(gateway::Call&, Request),
+      const Request& request) {
     return RetryUntil(runtime_, TimePoint::max(), {},
                       [=, this] { return cluster_.CallGatewayAs(caller, handle, request); });
   }
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallOperator(
-      Task<absl::StatusOr<Response>> (coordinator::Term::*method)(Request), Request request) {
+      Task<absl::StatusOr<Response>> (coordinator::Term::*method)(Request),
+      const Request& request) {
     return RetryUntil(runtime_, TimePoint::max(), {},
                       [=, this] { return cluster_.CallOperator(method, request); });
   }

@@ -25,6 +25,13 @@ class WeightedQueueTest : public testing::Test {
     co_await runtime_.Sleep(duration);
     ++finished_counts_[operation.tenant];
   }
+  Task<void> RunCountedOperation(WeightedQueue& queue, std::string tenant, Duration duration,
+                                 int& running_count) {
+    const auto permit = co_await queue.Acquire({std::move(tenant)});
+    ++running_count;
+    co_await runtime_.Sleep(duration);
+    --running_count;
+  }
   void StartOperations(int count, const WeightedQueue::Operation& operation, Duration duration) {
     for (int index = 0; index < count; ++index) tasks_.Spawn(RunOperation(operation, duration));
   }
@@ -67,11 +74,8 @@ TEST_F(WeightedQueueTest, IdleTenantPassesTwoNoisyOnesWithinTheReserve) {
 TEST_F(WeightedQueueTest, ABacklogLeavesTheServersLessWorkWhileAnotherTenantIsActive) {
   WeightedQueue queue(runtime_, {"test", 12, 2, seconds(5), /*backlog_capacity=*/3});
   int running_count = 0;
-  const auto run_operation = [&](std::string tenant, Duration duration) -> Task<void> {
-    const auto permit = co_await queue.Acquire({std::move(tenant)});
-    ++running_count;
-    co_await runtime_.Sleep(duration);
-    --running_count;
+  const auto run_operation = [&](std::string tenant, Duration duration) {
+    return RunCountedOperation(queue, std::move(tenant), duration, running_count);
   };
   TaskGroup operations;
   for (int index = 0; index < 1000; ++index)

@@ -19,7 +19,8 @@ scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
   scheduler::JobCompletion completion{.tenant = std::move(*message.mutable_tenant()),
                                       .job_id = std::move(*message.mutable_job_id()),
                                       .status = FromErrorProto(message.error()),
-                                      .has_losing_attempts = message.has_losing_attempts()};
+                                      .has_losing_attempts = message.has_losing_attempts(),
+                                      .compute_us = message.compute_us()};
   std::ranges::move(*message.mutable_results(), std::back_inserter(completion.results));
   std::ranges::move(*message.mutable_traces(), std::back_inserter(completion.traces));
   return completion;

@@ -12,6 +12,7 @@ void FormatCompletion(scheduler::JobCompletion completion, v1::JobCompletion& me
   for (v1::ObjectReference& result : completion.results) *message.add_results() = std::move(result);
   for (v1::TaskTrace& trace : completion.traces) *message.add_traces() = std::move(trace);
   message.set_has_losing_attempts(completion.has_losing_attempts);
+  message.set_compute_us(completion.compute_us);
 }
 
 template <typename Message>

@@ -40,7 +40,11 @@ TEST(ShardTest, EveryTenantKeepsItsJobsThroughMovesAndTakeovers) {
     ASSERT_EQ(tenant.GenerateKeys(), absl::OkStatus());
     EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(2)), absl::OkStatus());
   }
-  EXPECT_EQ(cluster.GetClient().GetCell().value().tenants_size(), tenants.size());
+  const v1::GetCellResponse cell = cluster.GetClient().GetCell().value();
+  EXPECT_EQ(cell.tenants_size(), tenants.size());
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    EXPECT_GT(tenant.usage().compute_us(), 0) << tenant.name();
+  }
 }
 
 }  // namespace

@@ -121,6 +121,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
 
 CommandResult RunInit(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
+  KL_RETURN_IF_ERROR(cluster->GetDirectory().CheckNoUnfinishedRestore());
   KL_RETURN_IF_ERROR(cluster->Initialize(std::chrono::seconds(options.timeout_s)));
   return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }

@@ -7,10 +7,12 @@
 #include <algorithm>
 #include <map>
 
+#include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "absl/time/clock.h"
 #include "base/digest.h"
 #include "base/format_version.h"
+#include "base/identifiers.h"
 #include "base/object_names.h"
 #include "base/status.h"
 #include "deployment/backup_directory.h"
@@ -226,10 +228,50 @@ absl::Status CheckSameLocations(const v1::GetCellResponse& first, const v1::GetC
   return absl::OkStatus();
 }
 
+// A scheduled backup of a cluster that has lost its data must not destroy the only copy of it.
+absl::Status CheckReplaceable(const BackupDirectory& directory, const ClusterDirectory& cluster,
+                              const v1::GetCellResponse& cell) {
+  const absl::StatusOr<v1::BackupIndex> previous = directory.ReadIndex();
+  if (HasErrorCode(previous.status(), ErrorCode::kDataLoss)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(previous.status());
+  KL_RETURN_IF_ERROR(CheckSameStores(cluster, *previous));
+  for (const std::string& tenant_id : previous->tenant_ids()) {
+    const auto has_id = [&](const v1::TenantRecord& tenant) { return tenant.name() == tenant_id; };
+    if (absl::c_any_of(cell.tenants(), has_id) || absl::c_any_of(cell.inactive_tenants(), has_id)) {
+      continue;
+    }
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("the backup has tenant {}, which the cluster has lost; restore it, "
+                    "or choose another directory",
+                    tenant_id));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index) {
+  const std::vector<v1::NodeDescription> stores = directory.GetNodes(Role::kStore);
+  for (const v1::StoreGroup& group : index.groups()) {
+    for (const std::string& address : group.addresses()) {
+      if (absl::c_none_of(stores, [&](const v1::NodeDescription& store) {
+            return store.address() == address && store.store_group() == group.index();
+          })) {
+        return MakeError(
+            ErrorCode::kFailedPrecondition,
+            fmt::format(
+                "the backup is of a cluster with a store of group {} at {}, which {} does not have",
+                group.index(), address, QuoteText(directory.GetPath().string())));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory) {
+  KL_RETURN_IF_ERROR(cluster.GetDirectory().CheckNoUnfinishedRestore());
   v1::BackupIndex index;
   index.set_format_version(kBackupVersion);
   index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
@@ -239,6 +281,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   NameRanges jobs;
   NameRanges results;
   for (const v1::TenantRecord& tenant : cell.tenants()) {
+    index.add_tenant_ids(tenant.name());
     jobs.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
     results.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
   }
@@ -249,6 +292,8 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   others.insert(others.end(), results.begin(), results.end());
 
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForWriting(output_directory));
+  KL_RETURN_IF_ERROR(AddContext(CheckReplaceable(directory, cluster.GetDirectory(), cell),
+                                "cannot replace " + QuoteText(output_directory.string())));
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
                                             {index.groups().begin(), index.groups().end()}));

@@ -10,8 +10,13 @@
 
 namespace keylease::deployment {
 
+// Fails unless the cluster has every store of the backup, because records name a store by its
+// address.
+absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index);
+
 // Copies a running cluster to `output_directory`, and replaces the backup that is there. Objects
-// that it already has are not transferred again.
+// that it already has are not transferred again. Refuses to replace the backup of another cluster,
+// or one with a tenant that this cluster has lost.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 

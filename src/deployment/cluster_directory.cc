@@ -17,6 +17,8 @@ namespace {
 constexpr char kTopologyFile[] = "topology.json";
 constexpr char kAuthorityDirectory[] = "authority";
 constexpr char kInitializedFile[] = "initialized";
+// Exists during a restore, and holds the backup's identifier.
+constexpr char kRestoreFile[] = "unfinished-restore";
 // Exists while the topology's last store groups are not registered, and holds the first one's
 // index.
 constexpr char kUnregisteredGroupFile[] = "first-unregistered-store-group";
@@ -24,6 +26,13 @@ constexpr char kUnregisteredGroupFile[] = "first-unregistered-store-group";
 bool FileExists(const std::filesystem::path& path) {
   std::error_code ignored;
   return std::filesystem::exists(path, ignored);
+}
+
+absl::Status RemoveDurably(const std::filesystem::path& path) {
+  std::error_code error;
+  const bool existed = std::filesystem::remove(path, error);
+  if (error) return MakeFileError("remove", path, error.value());
+  return existed ? SyncDirectory(path.parent_path()) : absl::OkStatus();
 }
 
 absl::Status WriteIfChanged(const std::filesystem::path& path, const std::string& content) {
@@ -275,11 +284,30 @@ absl::Status ClusterDirectory::MarkInitialized() const {
                              "While this file exists, no new metadata cluster is created.\n");
 }
 
+absl::Status ClusterDirectory::MarkRestoreStarted(const std::string& backup_id) const {
+  return WriteFileAtomically(path_ / kRestoreFile, backup_id);
+}
+
+absl::Status ClusterDirectory::MarkRestoreFinished() const {
+  return RemoveDurably(path_ / kRestoreFile);
+}
+
+bool ClusterDirectory::HasUnfinishedRestore(const std::string& backup_id) const {
+  return ReadFile(path_ / kRestoreFile).value_or("") == backup_id;
+}
+
+absl::Status ClusterDirectory::CheckNoUnfinishedRestore() const {
+  if (!FileExists(path_ / kRestoreFile)) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format("the cluster has an unfinished restore; stop {} and repeat `keylease "
+                  "cluster restore`. To abandon it, replace the data directories and "
+                  "remove {}",
+                  IsLocal() ? "it" : "the gateways", QuoteText((path_ / kRestoreFile).string())));
+}
+
 absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
-  std::error_code error;
-  const bool existed = std::filesystem::remove(path_ / kUnregisteredGroupFile, error);
-  if (error) return MakeFileError("remove", path_ / kUnregisteredGroupFile, error.value());
-  return existed ? SyncDirectory(path_) : absl::OkStatus();
+  return RemoveDurably(path_ / kUnregisteredGroupFile);
 }
 
 absl::Status ClusterDirectory::RenewNodeCertificate(const std::string& node_name,

@@ -53,6 +53,12 @@ class ClusterDirectory {
   // Whether the metadata cluster has been created. It is created only once.
   bool IsInitialized() const;
   absl::Status MarkInitialized() const;
+  // A restore is unfinished from its first write until it has reapplied every removal. Meanwhile
+  // the cluster must not serve tenants. `backup_id` identifies the backup.
+  absl::Status MarkRestoreStarted(const std::string& backup_id) const;
+  absl::Status MarkRestoreFinished() const;
+  bool HasUnfinishedRestore(const std::string& backup_id) const;
+  absl::Status CheckNoUnfinishedRestore() const;
   // Call it before the coordinator learns of added store groups. Until then they hold no data, and
   // Configure may change or remove them.
   absl::Status MarkStoreGroupsRegistered() const;

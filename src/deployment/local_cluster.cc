@@ -115,6 +115,9 @@ absl::Status LocalCluster::StartNodes(const std::vector<std::string>& names) con
   std::vector<v1::NodeDescription> nodes;
   for (const std::string& name : names) {
     KL_ASSIGN_OR_RETURN(v1::NodeDescription node, GetDirectory().FindNode(name));
+    if (node.role() == GetRoleName(Role::kGateway)) {
+      KL_RETURN_IF_ERROR(GetDirectory().CheckNoUnfinishedRestore());
+    }
     if (!IsRunning(GetDirectory(), name)) nodes.push_back(std::move(node));
   }
   return LaunchNodes(GetDirectory(), nodes, launch_);

@@ -6,6 +6,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
 #include "absl/hash/hash.h"
+#include "base/digest.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -55,21 +56,8 @@ absl::StatusOr<v1::BackupIndex> VerifyFiles(const BackupDirectory& directory) {
   return index;
 }
 
-// The restored records name each store by its address.
-absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index) {
-  const std::vector<v1::NodeDescription> stores = directory.GetNodes(Role::kStore);
-  for (const v1::StoreGroup& group : index.groups()) {
-    for (const std::string& address : group.addresses()) {
-      if (absl::c_none_of(stores, [&](const v1::NodeDescription& store) {
-            return store.address() == address && store.store_group() == group.index();
-          })) {
-        return MakeRefusal(fmt::format(
-            "the backup is of a cluster with a store of group {} at {}, which {} does not have",
-            group.index(), address, QuoteText(directory.GetPath().string())));
-      }
-    }
-  }
-  return absl::OkStatus();
+std::string GetBackupId(const v1::BackupIndex& index) {
+  return EncodeHex(ComputeDigest(index.SerializeAsString()));
 }
 
 // A gateway would accept certificates that were revoked after the backup.
@@ -160,6 +148,7 @@ absl::Status RefillStores(const ClusterClient& cluster, const BackupDirectory& d
   const absl::Cleanup remove_identity = [&] { unlink(identity_path.c_str()); };
   KL_ASSIGN_OR_RETURN(const auto connection, StoreConnection::Open(tls, groups));
   KL_RETURN_IF_ERROR(CheckNoOtherObjects(*connection, directory, index, groups));
+  KL_RETURN_IF_ERROR(cluster.GetDirectory().MarkRestoreStarted(GetBackupId(index)));
   return VisitPages(directory, index, [&](const v1::BackupPage& page) {
     return RunOnLoop(connection->GetRuntime(), RestorePage(*connection, directory, page));
   });
@@ -204,15 +193,22 @@ absl::Status ExhaustPublishedOutputs(const ClusterClient& cluster) {
 // Expects the metadata nodes, the coordinators and the stores to run.
 absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupDirectory& directory,
                                  const v1::BackupIndex& index, std::chrono::seconds timeout) {
-  KL_RETURN_IF_ERROR(cluster.CheckMetadataIsEmpty(timeout));
-  KL_RETURN_IF_ERROR(
-      cluster.WaitUntilServing(cluster.GetDirectory().GetNodes(Role::kStore), timeout));
-  KL_RETURN_IF_ERROR(RefillStores(cluster, directory, index));
+  const absl::Status emptiness = cluster.CheckMetadataIsEmpty(timeout);
+  // An earlier attempt has created the metadata only if it had refilled the stores.
+  const bool are_stores_refilled = HasErrorCode(emptiness, ErrorCode::kFailedPrecondition) &&
+                                   cluster.GetDirectory().HasUnfinishedRestore(GetBackupId(index));
+  if (!are_stores_refilled) {
+    KL_RETURN_IF_ERROR(emptiness);
+    KL_RETURN_IF_ERROR(
+        cluster.WaitUntilServing(cluster.GetDirectory().GetNodes(Role::kStore), timeout));
+    KL_RETURN_IF_ERROR(RefillStores(cluster, directory, index));
+  }
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(
       cluster.WaitUntilServing(cluster.GetDirectory().GetNodes(Role::kCoordinator), timeout));
   KL_RETURN_IF_ERROR(ReapplyTenantRemovals(cluster));
-  return ExhaustPublishedOutputs(cluster);
+  KL_RETURN_IF_ERROR(ExhaustPublishedOutputs(cluster));
+  return cluster.GetDirectory().MarkRestoreFinished();
 }
 
 std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directory) {

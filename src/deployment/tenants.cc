@@ -46,6 +46,13 @@ absl::StatusOr<bool> CheckHome(const ClusterDirectory& directory, const std::str
                                is_same_cluster ? "" : " of another cluster"));
 }
 
+// Fails with NOT_FOUND unless the cluster has an active tenant `tenant_id`.
+absl::Status CheckTenantExists(const ClusterClient& cluster, const std::string& tenant_id) {
+  v1::UpdateTenantRequest empty_update;
+  empty_update.set_name(tenant_id);
+  return cluster.UpdateTenant(empty_update).status();
+}
+
 // Adds a certificate to the cluster directory and to the audit log, before anyone can use it.
 absl::Status RecordIssuedCertificate(const ClusterClient& cluster, const std::string& tenant_id,
                                      const Credential& credential, TenantRole role) {
@@ -100,7 +107,9 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
   while (true) {
     KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(directory, name));
     KL_ASSIGN_OR_RETURN(const bool is_own_home, CheckHome(directory, tenant_id, home));
-    if (!is_own_home && !ListIssuedSerials(directory, tenant_id).empty()) {
+    // After a restore, the directory may have certificates of a tenant that the cluster lacks.
+    if (!is_own_home && !ListIssuedSerials(directory, tenant_id).empty() &&
+        !HasErrorCode(CheckTenantExists(cluster, tenant_id), ErrorCode::kNotFound)) {
       return MakeError(ErrorCode::kAlreadyExists,
                        fmt::format("tenant {} exists already; `keylease tenant issue-certificate` "
                                    "gives it another home directory",
@@ -131,10 +140,7 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& signing_request) {
   KL_ASSIGN_OR_RETURN(const std::string tenant_id, FindTenantId(cluster.GetDirectory(), name));
   KL_RETURN_IF_ERROR(CheckHome(cluster.GetDirectory(), tenant_id, home).status());
-  // An empty update fails if the tenant does not exist.
-  v1::UpdateTenantRequest request;
-  request.set_name(tenant_id);
-  KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  KL_RETURN_IF_ERROR(CheckTenantExists(cluster, tenant_id));
   return WriteHome(cluster, {Role::kTenant, tenant_id, {}, validity, role, signing_request}, home);
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/file_io.h"
 #include "deployment/tenant_removal.h"
+#include "deployment/tenants.h"
 #include "tests/cluster/test_tenant.h"
 #include "tests/support/wait_until.h"
 
@@ -88,6 +89,12 @@ TEST_F(BackupTest, ARestoreRevivesNoRetiredGenerationAndNoPublishedOutputs) {
   RunJob(sharer, 4);
   ThrowIfError(tenant_.GenerateKeys());
   LoseAllDisks();
+  // The deletion of an invalid name fails the restore after it has created the metadata.
+  ThrowIfError(deployment::RecordTenantDeletion(cluster_.GetDirectory(), "invalid name"));
+  ASSERT_THAT(Restore(), HasCode(ErrorCode::kInvalidArgument));
+  fs::remove_all(cluster_.GetDirectory().GetTenantDirectory("invalid name"));
+  ASSERT_THAT(cluster_.GetProcesses().StartAllNodes().message(), HasSubstr("unfinished restore"));
+  EXPECT_THAT(BackUp().message(), HasSubstr("unfinished restore"));
   ASSERT_EQ(Restore(), absl::OkStatus());
 
   EXPECT_THAT(tenant_.SubmitAndVerify(retired_batch), HasCode(ErrorCode::kStaleGeneration));
@@ -154,11 +161,33 @@ TEST_F(BackupTest, ARestoreReappliesLaterRevocationsAndDeletions) {
   ASSERT_EQ(deployment::RevokeTenantCertificates(cluster_.GetClient(), "north", {}).status(),
             absl::OkStatus());
   ASSERT_EQ(deployment::DeleteTenant(cluster_.GetClient(), "south"), absl::OkStatus());
+  const auto create_newer_tenant = [&](const std::string& home_name) {
+    const fs::path home = cluster_.GetScratchDirectory() / home_name;
+    return deployment::CreateTenant(cluster_.GetClient(), "east", home, {}).status();
+  };
+  ThrowIfError(create_newer_tenant("first"));
   LoseAllDisks();
   ASSERT_EQ(Restore(), absl::OkStatus());
   EXPECT_THAT(tenant_.VerifyResult(batch), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(deleted_tenant.VerifyResult(deleted_batch), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants_size(), 1);
+  EXPECT_EQ(create_newer_tenant("second"), absl::OkStatus());
+  EXPECT_THAT(create_newer_tenant("third"), HasCode(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(BackupTest, IsNotReplacedByThatOfAnotherOrAnEmptiedCluster) {
+  ASSERT_EQ(BackUp(), absl::OkStatus());
+  const std::vector<fs::path> files = ListBackupFiles();
+  const TestCluster other_cluster({.worker_count = 1});
+  other_cluster.CreateTenant("north");
+  EXPECT_THAT(deployment::BackUpCluster(other_cluster.GetClient(), backup_).status().message(),
+              HasSubstr("is of a cluster with a store"));
+
+  LoseAllDisks();
+  fs::remove(cluster_.GetDirectory().GetPath() / "initialized");
+  ThrowIfError(cluster_.GetProcesses().StartAllNodes());
+  EXPECT_THAT(BackUp().message(), HasSubstr("has tenant north"));
+  EXPECT_THAT(ListBackupFiles(), testing::UnorderedElementsAreArray(files));
 }
 
 TEST_F(BackupTest, ARestoreOverwritesNothing) {

@@ -72,6 +72,10 @@ CommandResult RunCircuit(const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const PreparedJob prepared, PrepareJob(session, options));
   const v1::Plan& plan = *prepared.request.plan.plan;
+  // The service refuses to send a catalog model, and must do so before the job has run.
+  if (options.check) {
+    KL_RETURN_IF_ERROR(AddContext(session.client->GetCircuit(plan).status(), "--check"));
+  }
   const client::SharedLabels& labels = prepared.inputs.labels;
   // A table whose records are all invalid is an error, and so is a total over none.
   if (prepared.inputs.record_count == 0 && !plan.is_per_batch() &&

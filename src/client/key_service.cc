@@ -9,10 +9,12 @@
 
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
+#include "client/certificates.h"
 #include "client/home_seed.h"
 #include "client/key_generator.h"
 #include "client/parallel.h"
 #include "client/upload_window.h"
+#include "net/identity.h"
 #include "plan/plan.h"
 
 namespace keylease::client {
@@ -83,6 +85,15 @@ absl::Status CheckPreparation(const v1::GetTenantResponse& tenant, const KeyOpti
                                DescribeGeneration(tenant.prepared().identity())));
 }
 
+// The service refuses the upload too, but only after the home has got a secret.
+absl::Status CheckAdminRole(const std::filesystem::path& home_directory) {
+  const absl::StatusOr<CertificateInfo> certificate = ReadCertificate(home_directory);
+  if (!certificate.ok()) return absl::OkStatus();
+  const std::optional<Identity> identity = ParseIdentityUri(certificate->identity_uri);
+  if (!identity || identity->tenant_role == TenantRole::kAdmin) return absl::OkStatus();
+  return MakeSubmitRoleError(identity->name, identity->serial);
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<v1::KeySlice>> ListStepKeys(const ckks::ParameterChoice& parameters,
@@ -95,6 +106,7 @@ absl::StatusOr<std::vector<v1::KeySlice>> ListStepKeys(const ckks::ParameterChoi
 
 absl::StatusOr<KeyReport> KeyService::Generate(const ckks::ParameterChoice& parameters,
                                                const KeyOptions& options) const {
+  KL_RETURN_IF_ERROR(CheckAdminRole(keyring_.GetHomeDirectory()));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse previous, GetTenant());
   if (const v1::GenerationIdentity& prepared = previous.prepared().identity();
       options.prepare && !options.immediate && !options.discard_prepared &&

@@ -103,6 +103,10 @@ absl::StatusOr<SecretSeed> Keyring::LoadGeneration(const v1::GenerationIdentity&
   const fs::path path = GetGenerationPath(identity.generation(), identity.secret_key_id());
   const absl::StatusOr<SecretFile> secret = ReadSecretFile(path);
   if (HasErrorCode(secret.status(), ErrorCode::kNotFound)) {
+    if (ReadWardConfig(home_directory_).ok()) {
+      return MakeError(ErrorCode::kMissingKey, fmt::format("{} is a ward, which has no secret key",
+                                                           QuoteText(home_directory_.string())));
+    }
     return MakeError(ErrorCode::kMissingKey,
                      fmt::format("the secret key of generation {} is not in {}; copy the file {} "
                                  "from the machine that generated the keys, or use SEAL if it "
@@ -153,7 +157,12 @@ absl::StatusOr<SecretSeed> Keyring::LoadTarget(std::string_view name) const {
 
 absl::Status Keyring::RemoveTarget(std::string_view name) const {
   KL_ASSIGN_OR_RETURN(const fs::path path, GetTargetPath(name));
-  if (std::remove(path.c_str()) != 0) return MakeFileError("remove", path, errno);
+  if (std::remove(path.c_str()) != 0) {
+    if (errno != ENOENT) return MakeFileError("remove", path, errno);
+    return MakeError(
+        ErrorCode::kNotFound,
+        fmt::format("{} has no target {}", QuoteText(directory_.string()), QuoteText(name)));
+  }
   // A copy of the file that returns from a backup must get no new switch key.
   return WriteFileAtomically(GetWithdrawalPath(name), "", kPrivateFileMode);
 }

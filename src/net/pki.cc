@@ -18,6 +18,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
+#include "runtime/asio/tls_session.h"
 
 namespace keylease {
 namespace {
@@ -301,7 +302,8 @@ std::vector<CertificateInfo> ListCertificates(const std::string& pem) {
       X509_NAME_print_ex(output, X509_get_issuer_name(certificate.get()), 0, XN_FLAG_RFC2253);
     });
     certificates.push_back({FormatCertificate(certificate.get()), fmt::format("{:x}", serial),
-                            timegm(&expiry), std::move(issuer)});
+                            timegm(&expiry), std::move(issuer),
+                            DescribeCertificate(certificate.get()).identity_uri});
   }
   // The end of the input is reported as an error, which a later TLS call would take for its own.
   ERR_clear_error();

@@ -49,6 +49,8 @@ struct CertificateInfo {
   int64_t expiry_unix_s = 0;
   // The name of the authority that signed it. Each authority has its own.
   std::string issuer;
+  // See ParseIdentityUri. Empty for an authority.
+  std::string identity_uri;
 };
 
 absl::StatusOr<Credential> CreateAuthority();

@@ -124,7 +124,7 @@ TEST_F(AuditCommandsTest, DeletingATargetReplacesTheGenerationThatSwitchesToIt) 
   ExpectFailure("keys delete-target partner", "INVALID_ARGUMENT", "--yes");
   EXPECT_EQ(RunJson("keys delete-target partner --yes")["regenerated"], true);
   EXPECT_LT(RunJson("keys status")["key_count"], key_count);
-  ExpectFailure("keys delete-target partner --yes", "NOT_FOUND");
+  ExpectFailure("keys delete-target partner --yes", "NOT_FOUND", "has no target");
   RunJob();
 }
 

@@ -91,6 +91,7 @@ TEST_F(CatalogCommandsTest, NoResponseHasTheWeightsAndSubscribersShareAPlan) {
   responses += job.dump() + RunText("circuit show risk") +
                RunText("job status " + job["job_id"].get<std::string>());
   responses += RunText("run risk --input in.csv --output out.csv --check --json", false);
+  EXPECT_EQ(RunJson("job list")["jobs"].size(), 1);
 
   // The library's calls, with what the commands do not print.
   const auto north = client::Client::Open(cluster_.CreateTenant("north")).value();

@@ -99,7 +99,7 @@ TEST_F(KeyCommandTest, AWardEncryptsUnderEveryGenerationAndTheKeyHolderReadsItsL
     EXPECT_EQ(job["generation"], generation);
     const std::string fetch =
         "job result " + job["job_id"].get<std::string>() + " --output out.csv";
-    ExpectFailure(fetch + " --home ward", "MISSING_KEY");
+    ExpectFailure(fetch + " --home ward", "MISSING_KEY", "is a ward");
     WriteText("swapped.csv", "id\nbob\nann\n");
     ExpectFailure(fetch + " --labels swapped.csv --id-column id", "INVALID_INPUT");
     RunJson(fetch + " --labels in.csv --id-column id");
@@ -109,6 +109,7 @@ TEST_F(KeyCommandTest, AWardEncryptsUnderEveryGenerationAndTheKeyHolderReadsItsL
   }
   ExpectFailure("encrypt score --input in.csv --output batch --home ward", "MISSING_KEY",
                 "public_key");
+  ExpectFailure("keys generate --immediate --home ward", "PERMISSION_DENIED", "role submit");
   EXPECT_FALSE(fs::exists(GetPath("ward/secrets")));
 }
 

@@ -101,7 +101,10 @@ absl::StatusOr<bool> TlsSession::ContinueHandshake() {
 }
 
 PeerCertificate TlsSession::GetPeerCertificate() const {
-  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  return DescribeCertificate(SSL_get0_peer_certificate(ssl_.get()));
+}
+
+PeerCertificate DescribeCertificate(const X509* certificate) {
   PeerCertificate peer;
   if (std::tm expiry{}; ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1) {
     peer.expiry_unix_ms = timegm(&expiry) * 1000;

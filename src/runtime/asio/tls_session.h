@@ -91,4 +91,6 @@ class TlsSession {
   int receive_low_watermark_ = 1;
 };
 
+PeerCertificate DescribeCertificate(const X509* certificate);
+
 }  // namespace keylease

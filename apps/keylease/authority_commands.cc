@@ -41,7 +41,8 @@ CommandResult RunRotateAuthority(const AuthorityOptions& options) {
   if (!report.pending_tenant_certificates.empty()) {
     output.text += fmt::format(
         "These tenant certificates are from the old authority: {}.\nReplace each with `keylease "
-        "tenant issue-certificate`, and `tenant revoke` it once its holder has the new files.\n",
+        "tenant issue-certificate`, in the --role that `tenant list` shows, and `tenant revoke` it "
+        "once its holder has the new files.\n",
         fmt::join(report.pending_tenant_certificates, ", "));
   }
   output.text += report.stage == deployment::RotationStage::kNone ? "The rotation is complete.\n"

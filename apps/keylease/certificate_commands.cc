@@ -57,8 +57,9 @@ std::string WarnOfExpiry(const std::string& subject, int64_t expiry_unix_s) {
       std::chrono::seconds(expiry_unix_s) - std::chrono::milliseconds(GetUnixMilliseconds());
   if (remaining > kExpiryWarningPeriod) return "";
   if (remaining.count() <= 0) return subject + " has expired.\n";
-  return fmt::format("{} expires within {} days.\n", subject,
-                     std::chrono::ceil<std::chrono::days>(remaining).count());
+  const auto day_count = std::chrono::ceil<std::chrono::days>(remaining).count();
+  return fmt::format("{} expires within {} day{}.\n", subject, day_count,
+                     day_count == 1 ? "" : "s");
 }
 
 void RegisterCertificateCommands(CommandRegistry& registry) {

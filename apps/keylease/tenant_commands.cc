@@ -54,9 +54,12 @@ absl::StatusOr<std::string> ReadSigningRequest(const TenantOptions& options) {
 Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant) {
   std::vector<std::string> serials;
   Json expiries = Json::object();
+  Json roles = Json::object();
   for (const CertificateInfo& certificate : ListValidCertificates(cluster.GetDirectory(), tenant)) {
     serials.push_back(certificate.serial);
     expiries[certificate.serial] = FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
+    const std::optional<Identity> identity = ParseIdentityUri(certificate.identity_uri);
+    roles[certificate.serial] = identity ? GetTenantRoleName(identity->tenant_role) : "unknown";
   }
   const v1::TenantSettings& settings = tenant.settings();
   return {
@@ -76,6 +79,7 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
       {"submission_window_s", settings.submission_window_s()},
       {"audit_retention_s", settings.audit_retention_s()},
       {"serials", serials},
+      {"certificate_roles", roles},
       {"certificates_expire_at", expiries}};
 }
 
@@ -92,7 +96,9 @@ std::string FormatTenants(const Json& tenants) {
                               FormatByteSize(tenant["result_quota_bytes"])));
     TableRow certificates;
     for (const auto& [serial, expiry] : tenant["certificates_expire_at"].items()) {
-      certificates.push_back(fmt::format("{} (until {:.10})", serial, expiry.get<std::string>()));
+      certificates.push_back(fmt::format("{} ({}, until {:.10})", serial,
+                                         tenant["certificate_roles"][serial].get<std::string>(),
+                                         expiry.get<std::string>()));
     }
     row.push_back(fmt::format("{}", fmt::join(certificates, " ")));
   }

@@ -87,6 +87,18 @@ def test_page_follows_keys_and_nodes_without_outside_assets(cluster, url, browse
     assert browser.get_log("browser") == []
 
 
+def test_bar_includes_cached_expansions(url, browser):
+    browser.get(url)
+    worker = {
+        "name": "worker-0",
+        "key_budget_bytes": 1000,
+        "resident_key_bytes": 300,
+        "tenants": [{"name": "north", "key_count": 1, "key_bytes": 200}],
+    }
+    script = "return [...createWorker(arguments[0]).querySelectorAll('span')]"
+    assert browser.execute_script(f"{script}.map((s) => s.style.width)", worker) == ["20%", "10%"]
+
+
 def test_markup_in_names_stays_text(cluster, url, browser):
     with pytest.raises(keylease.InvalidArgumentError):
         cluster.create_tenant(MARKUP)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "absl/strings/match.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 
@@ -21,6 +22,15 @@ constexpr size_t kBufferedStreamBytes = 8 << 20;
 constexpr int kMaxStallCount = 8;
 constexpr auto kInitialBackoff = 10ms;
 constexpr auto kMaxBackoff = 400ms;
+
+// OpenSSL's text is the only sign of this failure that gRPC passes on.
+absl::Status ExplainUntrustedGateway(const absl::Status& status) {
+  if (!absl::StrContains(status.message(), "certificate verify failed")) return status;
+  return AddContext(status,
+                    "the gateway's certificate has expired, or is not from the authority in "
+                    "tls/authority.pem; after a rotation of the authority, ask the operator for a "
+                    "new certificate");
+}
 
 // Returns a uniform value in [0, 1).
 double DrawFraction() {
@@ -261,9 +271,10 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   const Clock::time_point now = Clock::now();
   if (!since) since = now;
   if (now - *since >= timeout) {
-    return {AddContext(status, fmt::format("the service was {} for {:g} s",
-                                           is_overloaded ? "overloaded" : "unavailable",
-                                           std::chrono::duration<double>(timeout).count()))};
+    return {AddContext(
+        ExplainUntrustedGateway(status),
+        fmt::format("the service was {} for {:g} s", is_overloaded ? "overloaded" : "unavailable",
+                    std::chrono::duration<double>(timeout).count()))};
   }
   const auto backoff = std::min(kMaxBackoff, kInitialBackoff * (1 << retry.failure_count));
   if (backoff < kMaxBackoff) ++retry.failure_count;

@@ -9,6 +9,7 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "base/tenant_id.h"
 #include "deployment/local_cluster.h"
 #include "deployment/tenants.h"
 #include "net/credential_monitor.h"
@@ -86,7 +87,7 @@ absl::StatusOr<Names> ListOldTenantCertificates(const std::filesystem::path& pat
   for (const v1::TenantRecord& tenant : cell.tenants()) {
     for (const CertificateInfo& certificate : ListValidCertificates(directory, tenant)) {
       if (directory.GetAuthority().IsIssuedByNewest(certificate)) continue;
-      names.push_back(fmt::format("{}/{}", tenant.name(), certificate.serial));
+      names.push_back(fmt::format("{}/{}", GetNameOfTenant(tenant.name()), certificate.serial));
     }
   }
   return names;

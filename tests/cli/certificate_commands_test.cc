@@ -114,12 +114,27 @@ TEST_F(CertificateCommandTest, AProtectedAuthorityRotatesWhileJobsRun) {
     return nlohmann::json::parse(ReadText("out"));
   };
 
+  const std::string with_cluster = " --cluster" + directory_;
+  ASSERT_EQ(RunShell(fmt::format("export KEYLEASE_PASSPHRASE=secret; "
+                                 "keylease tenant create west --home first {0} && "
+                                 "keylease tenant delete west --yes {0} && "
+                                 "keylease tenant create west --home second {0}",
+                                 with_cluster)),
+            0);
+  const std::string west_serial = RunJson("certificate status --home second")["serial"];
+
   const std::jthread jobs = StartJobs();
-  EXPECT_THAT(rotate()["pending_tenant_certificates"], ElementsAre("hospital/" + old_serial));
+  EXPECT_THAT(rotate()["pending_tenant_certificates"],
+              testing::UnorderedElementsAre("hospital/" + old_serial, "west/" + west_serial));
+  RunJson("tenant revoke west --all" + with_cluster);
   EXPECT_TRUE(WaitUntilAccepted(old_files));
   ASSERT_EQ(RunShell(with_passphrase + issue_ + "--home \"$KEYLEASE_HOME\""), 0);
-  RunJson("tenant revoke hospital --serial " + old_serial + " --cluster" + directory_);
+  RunJson("tenant revoke hospital --serial " + old_serial + with_cluster);
   EXPECT_EQ(rotate()["stage"], "complete");
+  EXPECT_TRUE(test::WaitUntil([&] {
+    return RunText("job list --home second --retry-timeout 1 --json", false)
+               .find("after a rotation") != std::string::npos;
+  }));
   EXPECT_EQ(CountAcceptingServers(old_files), 0);
   EXPECT_TRUE(WaitUntilAccepted(CopyCoordinatorFiles("new.pem")));
   EXPECT_THAT(ReadFile(cluster_.GetDirectory().GetPath() / "authority/identity.pem").value(),

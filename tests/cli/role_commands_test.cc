@@ -19,6 +19,10 @@ TEST_F(RoleCommandsTest, ASubmitCertificateRunsJobsAndChangesNoCircuitOrKey) {
   RunJson(fmt::format("tenant issue-certificate north --role submit --home '{}' --cluster '{}'",
                       home.string(), cluster.GetDirectory().GetPath().string()));
 
+  EXPECT_THAT(
+      RunText(fmt::format("tenant list --cluster '{}'", cluster.GetDirectory().GetPath().string())),
+      testing::AllOf(testing::HasSubstr("(admin, until"), testing::HasSubstr("(submit, until")));
+
   for (const char* circuit : {"score", "score.json"}) {
     const std::string job_id =
         RunJson(fmt::format("run {} --input in.csv --output out.csv", circuit))["job_id"];

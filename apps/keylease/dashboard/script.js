@@ -86,6 +86,15 @@ function createWorker(worker) {
     segment.style.width = `${(100 * tenant.key_bytes) / worker.key_budget_bytes}%`;
     return segment;
   });
+  // A tenant's bytes exclude the expansions of its keys, which the worker caches in spare memory.
+  const expansionBytes =
+    worker.resident_key_bytes - worker.tenants.reduce((sum, tenant) => sum + tenant.key_bytes, 0);
+  if (expansionBytes > 0) {
+    const title = `Cached expansions: ${formatBytes(expansionBytes)}`;
+    const segment = createElement("span", { className: "expansions", title }, []);
+    segment.style.width = `${(100 * expansionBytes) / worker.key_budget_bytes}%`;
+    segments.push(segment);
+  }
   const load = worker.draining ? "draining" : `${formatPercent(worker.busy_fraction)} busy`;
   return createElement("div", { className: "worker" }, [
     worker.name,

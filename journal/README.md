@@ -92,6 +92,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [simulated-histories](simulated-histories.md): what the fault histories cover, and the broken builds that they catch
 - [metadata-checksums](metadata-checksums.md): detecting a corrupt etcd database
 - [backup](backup.md): backup and restore, the dashboard and installation
+- [operator-trial](operator-trial.md): what a new operator found by following the manual
 - [metadata-restore](metadata-restore.md): recovery from old metadata
 - [audit-log](audit-log.md): events and usage that a crash cannot lose
 - [tenant-deletion](tenant-deletion.md): roles, and deleting tenants, circuits and targets

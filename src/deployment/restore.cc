@@ -46,7 +46,7 @@ absl::StatusOr<std::string> ReadObject(const BackupDirectory& directory,
 }
 
 absl::StatusOr<v1::BackupIndex> VerifyFiles(const BackupDirectory& directory) {
-  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, directory.ReadIndex());
+  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex());
   KL_RETURN_IF_ERROR(VisitPages(directory, index, [&](const v1::BackupPage& page) {
     for (const v1::StoredObject& object : page.objects()) {
       KL_RETURN_IF_ERROR(ReadObject(directory, object).status());
@@ -231,7 +231,7 @@ absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
                                                const LaunchOptions& launch) {
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
-  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, VerifyFiles(directory));
+  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, VerifyFiles(directory));
   KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), index));
   if (!cluster.GetDirectory().IsLocal()) {
     KL_RETURN_IF_ERROR(RestoreRunningNodes(cluster, directory, index, launch.timeout));

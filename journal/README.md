@@ -38,6 +38,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [csv-input](csv-input.md): reading CSV files without guessing
 - [record-identity](record-identity.md): keeping each score with its patient
 - [python-interface](python-interface.md): what is in Python and what in C++
+- [installed-cpp-interface](installed-cpp-interface.md): the C++ headers and library that are installed
 - [model-conversion](model-conversion.md): preprocessing, exact trees, and the cost of clinical models
 - [scorer](scorer.md): shared jobs for single records
 - [client-throughput](client-throughput.md): 64 callers and a million patients

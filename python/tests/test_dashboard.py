@@ -69,9 +69,9 @@ def test_page_follows_keys_and_nodes_without_outside_assets(cluster, url, browse
     client.generate_keys("model-512")
     client.run("square", [[0.5, 0.5]])
     wait_for_text(browser, "tenants", "constructor")
-    assert browser.execute_script("return document.querySelector('.bar span').title").startswith(
-        "constructor: 1 keys"
-    )
+    # A sample can list the tenant before a worker has its key.
+    key_selector = '.bar span[title^="constructor: 1 keys"]'
+    WebDriverWait(browser, 120).until(lambda _: browser.find_elements("css selector", key_selector))
     latency_script = "return document.querySelectorAll('.value')[2].textContent.endsWith('s')"
     WebDriverWait(browser, 120).until(
         lambda _: (

@@ -22,6 +22,7 @@ Each one's test failed before its fix. Those of the last two rows were seen in t
 | `core_seconds` was 0 for every tenant outside shard 0 | The scheduler's message to a shard has the compute time |
 | A backup of another cluster, or of one that was initialized again after losing its disks, replaced the only good backup | The index lists its tenants. A cluster that lacks one, or has other stores, is refused |
 | After a failed restore, `cluster up` served without refusing published outputs | `DIR/unfinished-restore` makes `up`, `start` of a gateway, `init` and `backup` fail, and a repeated restore resumes |
+| A restore offered a model again that had been withdrawn after the backup | `DIR/withdrawn-models/` records withdrawals. `restore`, `up` and `init` reapply them once the gateways serve |
 | For a tenant that was newer than the backup, `tenant create` and `issue-certificate` each referred to the other | `create` asks the cluster, not only the directory |
 | `keys generate` with a `submit` certificate left a secret in a ward's home. A ward was told to copy the secret | The client checks its role first; a ward has its own message |
 | `run --check` of a catalog model ran the job before its refusal | It is refused first |

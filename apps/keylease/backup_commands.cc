@@ -8,6 +8,7 @@
 #include "base/byte_size.h"
 #include "base/status.h"
 #include "deployment/backup.h"
+#include "operator/catalog_publisher.h"
 
 namespace keylease::cli {
 namespace {
@@ -46,6 +47,7 @@ CommandResult RunRestore(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
                       deployment::RestoreCluster(*cluster, options.backup_directory, {}));
+  if (cluster->GetDirectory().IsLocal()) KL_RETURN_IF_ERROR(ReapplyWithdrawals(options.directory));
   CommandOutput output = DescribeBackup(index, "Restored");
   output.text += cluster->GetDirectory().IsLocal()
                      ? "The cluster is serving.\n"

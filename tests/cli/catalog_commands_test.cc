@@ -83,6 +83,18 @@ TEST_F(CatalogCommandsTest, ASubscriberKeepsItsVersionUntilItSubscribesAgainOrTh
   }
 }
 
+TEST_F(CatalogCommandsTest, AWithdrawalOutlastsARestore) {
+  const std::string directory = cluster_.GetDirectory().GetPath();
+  RunAsOperator("catalog publish v1.json");
+  RunAsOperator("catalog publish v2.json");
+  RunJson(fmt::format("cluster backup '{}' --output backup", directory));
+  RunAsOperator("catalog withdraw risk --version 2");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  std::filesystem::remove_all(directory + "/data");
+  RunJson(fmt::format("cluster restore '{}' --input backup", directory));
+  EXPECT_EQ(RunJson("circuit subscribe risk")["version"], 1);
+}
+
 TEST_F(CatalogCommandsTest, NoResponseHasTheWeightsAndSubscribersShareAPlan) {
   RunAsOperator("catalog publish v1.json");
   std::string responses = RunText("circuit subscribe risk");

@@ -341,3 +341,84 @@ a full store's report, and the rule for plans. A short run with them kept every 
 - Only the workers' resident sets have a limit. Gateways' and coordinators' memory is not measured.
 - Row labels, the noise budget's sum and a client with a wrong clock are not part of the load.
 - The new cases have not run under a sanitizer or on 2 cores.
+
+### Figures of that full run
+
+| | |
+|---|---|
+| Faults | 533 |
+| Accepted jobs | 397,441 |
+| Succeeded | 386,057 |
+| Cancelled, or deleted before an outcome was read | 9,718 |
+| Failed: generation retired with `--immediate`; keys overwritten on all stores; timeout | 1,639; 24; 3 |
+| Submissions with conflicting payloads; with upload tokens | 22,218; 3,326 |
+| Decryptions; rejected, all within 60 s of damage to a worker's memory | 795,586; 37,344 |
+| Largest error, as a fraction of its bound | 0.993 |
+| Probes; the longest | 76; 5.8 s |
+| Longest repair of a worker's key or constant | 45 s |
+| A worker's peak key bytes; budget | 25,165,824; 25,165,824. Raised: 268,418,240; 268,435,456 |
+| A worker's peak resident set | 158 MB. Raised budget: 368 MB |
+| Searched for secrets | 55 GB |
+
+## Roles, deletions, the audit log, shards and restores
+
+Model-checked: a model that wrote none of the servers' code or of the earlier check took the promises from the manuals. It
+read server source for the audit events' formats, the restore's steps and the broken builds.
+
+| Feature | Promise in the manuals | What checks it |
+|---|---|---|
+| Audit log | An event is committed with its change and before a result is sent; refused calls have none; no patient's data | Counts by job and action against the whole history; each command's events, and a command for each event; earlier reads are a prefix; every field matches a pattern, and no row label or idempotency key appears |
+| Usage | Each job counts once, at its outcome | Job, failure and record counts against the history |
+| Roles, revocation | `submit` changes no circuit and reads no audit log; a revoked certificate stops working | Lifecycles, and again at the end and after a restore |
+| Deletion | Objects and keys leave stores and workers; old certificates reach no later tenant; results outlive their circuit | Lifecycles; a listing of every store group, and the workers' reports |
+| Prepared generations, wards | Jobs continue until `activate`, which drains; a ward follows rotations | Lifecycles |
+| Idempotency keys | The same job under any generation; `ALREADY_EXISTS`; `DELETED` | Lifecycles |
+| Catalog | A withdrawal refuses new jobs, and results stay | Lifecycles |
+| Job stream | The same answers as single calls | The load, whose client uses it |
+| Shards, store groups | Every promise; a new leader resumes a move | A cluster of 20 nodes, with moves during the random faults |
+| Spare metadata node | It replaces a lost member | A directed case |
+| Backup | What was acknowledged before it started returns; later removals are applied again; P4 holds | A restore onto empty disks after the audit |
+
+### Decisions
+
+**The audit log is compared with the existing load,** instead of a load of its own. Every earlier case then tests it, for
+the time of one listing. A job that was deleted before any answer arrived gets a range of counts, and all others exact ones.
+Reads have only a lower limit, because the client repeats calls without a record.
+
+**Lifecycles use the `keylease` command,** because operators do, and each command states its expected answer. They run only
+beside the random faults and the backup: many directed cases need idle workers or an idle link.
+
+**The restore comes after the audit,** and its calls form a second history. Under the load's rules, the jobs that a restore
+loses by design would violate P2.
+
+**The search for secrets runs on four threads,** which pays for the short run's lifecycle.
+
+### Findings
+
+The check's `shard_count` setting had lost its effect when shards became a property of coordinators. The two clusters
+that claimed three shards had one, and no test failed. The product kept every promise in the runs below.
+
+In one run, at a load average of 170 on 32 cores, an emptied store needed 77 s to serve again, and key generations took 34
+to 51 s meanwhile. The limit is 150 s. The cause was not found; the earlier slow catch-up was also on an overloaded machine.
+
+### Runs
+
+All shared 32 cores with other builds and clusters, at load averages from 15 to 170.
+
+| Run | Accepted jobs | Faults | Result |
+|---|---|---|---|
+| Short, before the extension: 6.3 minutes | 17,342 | 53 | Every promise kept |
+| Short: 11.1 minutes, at the highest load | 26,195 | 53 | Every promise kept |
+| Part 6 of `divided`: 110 moves, and 14,123 jobs read after a restore | 19,854 | 67 | Every promise kept |
+| Part 7: 83 moves | 22,385 | 67 | Every promise kept |
+| `observe` on a local cluster with two shards | 1,783 | 0 | Every promise that it measures kept |
+| Both new broken builds in one program | | 9 | 1,992 violations of G9, and one of G10 |
+
+### Not covered
+
+- G11 and the roles have no broken build, and the earlier ones were only tested to apply.
+- A restore is not interrupted, and a backup is not repeated into the same directory after a success.
+- The kills during a move or a backup are timed at random, so a run need not hit each step.
+- Key calls with a `submit` certificate, the deletion of targets, the rotation of the authority and the revocation of nodes.
+- Usage in bytes and core seconds. Deleted objects are absent from a quorum's listing, but their bytes are not searched on disks.
+- The lifecycles' secrets are not part of the search.

@@ -369,7 +369,7 @@ read server source for the audit events' formats, the restore's steps and the br
 |---|---|---|
 | Audit log | An event is committed with its change and before a result is sent; refused calls have none; no patient's data | Counts by job and action against the whole history; each command's events, and a command for each event; earlier reads are a prefix; every field matches a pattern, and no row label or idempotency key appears |
 | Usage | Each job counts once, at its outcome | Job, failure and record counts against the history |
-| Roles, revocation | `submit` changes no circuit and reads no audit log; a revoked certificate stops working | Lifecycles, and again at the end and after a restore |
+| Roles, revocation | `submit` changes no circuit or key, and reads no audit log; a revoked certificate stops working | Lifecycles, and again at the end and after a restore |
 | Deletion | Objects and keys leave stores and workers; old certificates reach no later tenant; results outlive their circuit | Lifecycles; a listing of every store group, and the workers' reports |
 | Prepared generations, wards | Jobs continue until `activate`, which drains; a ward follows rotations | Lifecycles |
 | Idempotency keys | The same job under any generation; `ALREADY_EXISTS`; `DELETED` | Lifecycles |
@@ -409,6 +409,7 @@ All shared 32 cores with other builds and clusters, at load averages from 15 to 
 |---|---|---|---|
 | Short, before the extension: 6.3 minutes | 17,342 | 53 | Every promise kept |
 | Short: 11.1 minutes, at the highest load | 26,195 | 53 | Every promise kept |
+| Short: 6.0 minutes | 18,176 | 53 | Every promise kept |
 | Part 6 of `divided`: 110 moves, and 14,123 jobs read after a restore | 19,854 | 67 | Every promise kept |
 | Part 7: 83 moves | 22,385 | 67 | Every promise kept |
 | `observe` on a local cluster with two shards | 1,783 | 0 | Every promise that it measures kept |
@@ -419,6 +420,6 @@ All shared 32 cores with other builds and clusters, at load averages from 15 to 
 - G11 and the roles have no broken build, and the earlier ones were only tested to apply.
 - A restore is not interrupted, and a backup is not repeated into the same directory after a success.
 - The kills during a move or a backup are timed at random, so a run need not hit each step.
-- Key calls with a `submit` certificate, the deletion of targets, the rotation of the authority and the revocation of nodes.
+- The deletion of targets, the rotation of the authority and the revocation of nodes.
 - Usage in bytes and core seconds. Deleted objects are absent from a quorum's listing, but their bytes are not searched on disks.
 - The lifecycles' secrets are not part of the search.

@@ -3,6 +3,7 @@
 import csv
 import json
 import random
+import shutil
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -190,13 +191,17 @@ class Lifecycle:
             "tenant issue-certificate", "ward", "--role", "submit"
         )
 
-    def _exceed_submit_role(self, ward: Home) -> None:
+    def _exceed_submit_role(self, admin: Home) -> None:
+        """The home has the secrets, so that only the service can refuse."""
+        shutil.copytree(admin.directory, self._directory / "submitter")
+        home = self._issue_certificate("tenant issue-certificate", "submitter", "--role", "submit")
         for command in (
+            ("keys generate",),
             ("circuit register", self._write_circuit("forbidden")),
             ("circuit delete", CIRCUIT_NAME),
             ("audit list",),
         ):
-            self._run_as_tenant(ward, *command, promise="G5", expected_code="PERMISSION_DENIED")
+            self._run_as_tenant(home, *command, promise="G5", expected_code="PERMISSION_DENIED")
 
     def _rotate_keys(self, admin: Home, ward: Home) -> str:
         """Returns a job that the ward submitted while the next generation was prepared."""
@@ -261,7 +266,7 @@ class Lifecycle:
         """Leaves the tenant with two results, a deleted job and circuit, and a revoked ward."""
         admin, ward = self._create_tenant()
         deleted_id = self._run_job(admin, CIRCUIT_NAME, "first")["job_id"]
-        self._exceed_submit_role(ward)
+        self._exceed_submit_role(admin)
         kept_ids = [self._rotate_keys(admin, ward)]
         self._repeat_idempotent_job(admin, deleted_id)
         kept_ids.append(self._run_catalog_model(admin))

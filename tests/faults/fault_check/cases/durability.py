@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from fault_check.cluster import SPARE_METADATA, SPARE_STORE, SPARE_TIMEOUT_S, list_nodes
+from fault_check.cluster import SPARE_METADATA, SPARE_STORE, SPARE_TIMEOUT_S, get_role, list_nodes
 from fault_check.events import wait_until
 from fault_check.load_client import STEP_TIMEOUT_S
 from fault_check.testbed import (
@@ -146,44 +146,36 @@ def kill_cluster(testbed: Testbed) -> None:
     testbed.cluster.restart_nodes(testbed.cluster.node_names)
 
 
+def rely_on_spare(testbed: Testbed, spare_name: str, lost_node: str) -> None:
+    """Once the spare has replaced `lost_node`, one peer loses its disk and the other pauses."""
+    cluster = testbed.cluster
+    peers = [name for name in list_nodes(get_role(lost_node)) if name != lost_node]
+    emptied_node, paused_node = peers
+    wait_until(lambda: cluster.has_spare_taken_over(spare_name), f"{spare_name} to take over")
+    testbed.record_fault("empty_disk", emptied_node)
+    with cluster.kill_nodes([emptied_node]):
+        cluster.disks[emptied_node].delete_files()
+    wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_node}, "the others to serve")
+    with cluster.pause_nodes([paused_node]):
+        testbed.probe_service(f"only {spare_name} and the emptied {emptied_node} have the data")
+
+
 def replace_store_by_spare(testbed: Testbed) -> None:
-    """Loses a store, and the leader during its replacement. Then another store loses its disk."""
+    """Loses a store, and the leader during its replacement."""
     cluster = testbed.cluster
     lost_store = list_replaceable_stores(cluster)[0]
-    emptied_store, paused_store = (name for name in STORES if name != lost_store)
-
     cluster.add_spare_node(SPARE_STORE)
     testbed.record_fault("lose_store", lost_store)
     with cluster.kill_nodes([lost_store]):
         time.sleep(SPARE_TIMEOUT_S + testbed.generator.uniform(0, 3))
         replace_leader(testbed, "kill_during_replacement")
-        wait_until(
-            lambda: cluster.has_spare_taken_over(SPARE_STORE),
-            f"{SPARE_STORE} to replace {lost_store}",
-        )
-        testbed.record_fault("empty_disk", emptied_store)
-        with cluster.kill_nodes([emptied_store]):
-            cluster.disks[emptied_store].delete_files()
-        wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_store}, "the others to serve")
-        with cluster.pause_nodes([paused_store]):
-            testbed.probe_service("only the spare and an emptied store have the data")
+        rely_on_spare(testbed, SPARE_STORE, lost_store)
 
 
 def replace_metadata_by_spare(testbed: Testbed) -> None:
-    """Loses etcd's leader. Once the spare has replaced it, another member loses its disk."""
     cluster = testbed.cluster
     cluster.add_spare_node(SPARE_METADATA)
-    lost_node = cluster.find_leader("metadata")
-    emptied_node, paused_node = (name for name in list_nodes("metadata") if name != lost_node)
-    testbed.record_fault("lose_metadata", lost_node)
-    with cluster.kill_nodes([lost_node]):
-        wait_until(
-            lambda: cluster.has_spare_taken_over(SPARE_METADATA),
-            f"{SPARE_METADATA} to replace {lost_node}",
-        )
-        testbed.record_fault("empty_disk", emptied_node)
-        with cluster.kill_nodes([emptied_node]):
-            cluster.disks[emptied_node].delete_files()
-        wait_until(lambda: set(cluster.list_unready_nodes()) == {lost_node}, "the others to serve")
-        with cluster.pause_nodes([paused_node]):
-            testbed.probe_service("only the spare and an emptied member have the metadata")
+    leader = cluster.find_leader("metadata")
+    testbed.record_fault("lose_metadata", leader)
+    with cluster.kill_nodes([leader]):
+        rely_on_spare(testbed, SPARE_METADATA, leader)

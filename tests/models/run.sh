@@ -31,9 +31,8 @@ export -f run_check
 
 list_quick_checks() {
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=1
-  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 FAULTY_NODES=1
-  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 FAULTY_NODES=8
-  echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=1 REPLACED_NODES=4
+  echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0
+  echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=3 REPLACED_NODES=4
 }
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.

@@ -22,6 +22,10 @@ constexpr size_t kBufferedStreamBytes = 8 << 20;
 constexpr int kMaxStallCount = 8;
 constexpr auto kInitialBackoff = 10ms;
 constexpr auto kMaxBackoff = 400ms;
+// A retry hint ignores how many requests are waiting. So a refused request also waits for this
+// fraction of the time since its first refusal, up to the maximum.
+constexpr int kOverloadBackoffDivisor = 4;
+constexpr auto kMaxOverloadBackoff = 5s;
 
 // OpenSSL's text is the only sign of this failure that gRPC passes on.
 absl::Status ExplainUntrustedGateway(const absl::Status& status) {
@@ -279,8 +283,14 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   const auto backoff = std::min(kMaxBackoff, kInitialBackoff * (1 << retry.failure_count));
   if (backoff < kMaxBackoff) ++retry.failure_count;
   const auto hint = GetRetryAfter(status);
+  Clock::duration min_delay = hint > 0ms ? hint : backoff;
+  if (is_overloaded) {
+    min_delay = std::max(
+        min_delay,
+        std::min<Clock::duration>((now - *since) / kOverloadBackoffDivisor, kMaxOverloadBackoff));
+  }
   // The random extra keeps refused clients from returning together.
-  const auto delay = (hint > 0ms ? hint : backoff) * (1 + DrawFraction() / 2);
+  const auto delay = min_delay * (1 + DrawFraction() / 2);
   return {status, std::min(std::chrono::duration_cast<Clock::duration>(delay),
                            retry.context.deadline - now)};
 }

@@ -73,15 +73,23 @@ std::string IdempotentRequest::DeriveJobId(uint32_t attempt_index) const {
 
 absl::StatusOr<IdempotentRequest::Job> IdempotentRequest::FindJob(const JobService& jobs) const {
   const std::string description = "idempotency key " + QuoteText(key_);
+  // Set if the previous job was deleted. Only a further job proves that it did not succeed.
+  absl::Status deletion_error;
   for (uint32_t attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
     const std::string job_id = DeriveJobId(attempt_index);
     absl::StatusOr<v1::JobRecord> job = jobs.GetStatus(job_id);
-    if (HasErrorCode(job.status(), ErrorCode::kNotFound)) return Job{job_id};
-    if (HasErrorCode(job.status(), ErrorCode::kDeleted)) {
-      return MakeError(ErrorCode::kDeleted,
-                       fmt::format("job {} of {} was deleted; use a new key to run it again",
-                                   job_id, description));
+    if (HasErrorCode(job.status(), ErrorCode::kNotFound)) {
+      KL_RETURN_IF_ERROR(deletion_error);
+      return Job{job_id};
     }
+    if (HasErrorCode(job.status(), ErrorCode::kDeleted)) {
+      deletion_error =
+          MakeError(ErrorCode::kDeleted,
+                    fmt::format("job {} of {} was deleted; use a new key to run it again", job_id,
+                                description));
+      continue;
+    }
+    deletion_error = absl::OkStatus();
     KL_RETURN_IF_ERROR(job.status());
     if (job->header().request_hmac() != hmac_) {
       return MakeError(ErrorCode::kAlreadyExists,

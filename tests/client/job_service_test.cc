@@ -8,6 +8,7 @@
 #include <future>
 #include <stop_token>
 
+#include "client/idempotency.h"
 #include "tests/client/test_support.h"
 #include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"
@@ -37,6 +38,8 @@ struct Backend {
   // Whether it still responds to a ping, with UNAVAILABLE.
   bool paused_gateway_reports = false;
   v1::JobState final_state = v1::JOB_STATE_SUCCEEDED;
+  // Each GetJob returns the next of these, if there is one.
+  std::deque<absl::StatusOr<v1::JobRecord>> job_lookups;
 };
 
 absl::Status TakeNextStatus(std::deque<absl::Status>& errors) {
@@ -101,6 +104,12 @@ class ScriptedGateway final : public v1::Gateway::Service {
   grpc::Status GetJob(grpc::ServerContext* context, const v1::GetJobRequest* request,
                       v1::JobResponse* response) override {
     auto lock = Enter(*context);
+    if (!backend_.job_lookups.empty()) {
+      const absl::StatusOr<v1::JobRecord> lookup = backend_.job_lookups.front();
+      backend_.job_lookups.pop_front();
+      *response->mutable_job() = lookup.value_or(v1::JobRecord());
+      return ToGrpcStatus(lookup.status());
+    }
     if (backend_.final_state == v1::JOB_STATE_RUNNING) backend_.changed.wait_for(lock, 10ms);
     v1::JobRecord& job = *response->mutable_job();
     job.mutable_header()->set_job_id(request->job_id());
@@ -226,6 +235,36 @@ TEST_F(JobServiceTest, ReportsBackpressureAfterItsTimeout) {
   backend_.submission_errors.assign(1000, MakeError(ErrorCode::kOverloaded, "full", 5ms));
   EXPECT_THAT(Connect({.overloaded_timeout = 50ms}).Submit(batch_),
               FailsWith(ErrorCode::kOverloaded, "overloaded for 0.05 s: full"));
+}
+
+TEST_F(JobServiceTest, RetriesBecomeRarerDuringALongOverload) {
+  backend_.submission_errors.assign(2000, MakeError(ErrorCode::kOverloaded, "full", 1ms));
+  EXPECT_THAT(Connect({.overloaded_timeout = 1s}).Submit(batch_),
+              FailsWith(ErrorCode::kOverloaded, "full"));
+  // A delay of a quarter of the elapsed time permits 31 attempts. A slow machine makes fewer.
+  EXPECT_LE(backend_.submitted_job_ids.size(), 31);
+}
+
+TEST_F(JobServiceTest, AnIdempotencyKeyOutlivesTheDeletionOfItsFailedJob) {
+  const test::TemporaryDirectory home;
+  const auto request = IdempotentRequest::Create(home.GetPath(), "key", {}, {}, nullptr).value();
+  const auto make_job = [&](v1::JobState state) {
+    v1::JobRecord job;
+    job.mutable_header()->set_request_hmac(request.GetHmac());
+    job.set_state(state);
+    return job;
+  };
+  const absl::Status deleted = MakeError(ErrorCode::kDeleted, "deleted");
+  const absl::Status not_found = MakeError(ErrorCode::kNotFound, "unknown");
+  const JobService& jobs = Connect();
+
+  backend_.job_lookups = {deleted, make_job(v1::JOB_STATE_SUCCEEDED)};
+  EXPECT_TRUE(request.FindJob(jobs).value().record.has_value());
+  backend_.job_lookups = {deleted, make_job(v1::JOB_STATE_FAILED), not_found};
+  EXPECT_FALSE(request.FindJob(jobs).value().record.has_value());
+  // The last job may have succeeded, so no further one is created.
+  backend_.job_lookups = {deleted, deleted, not_found};
+  EXPECT_THAT(request.FindJob(jobs), FailsWith(ErrorCode::kDeleted, "use a new key"));
 }
 
 TEST_F(JobServiceTest, NamesTheJobAndAnUnreachableGatewayAfterItsTimeout) {

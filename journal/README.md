@@ -133,5 +133,6 @@ The reviews were done by models.
 - [review-data-path-and-limits](review-data-path-and-limits.md): the data path and the limits
 - [review-engine-and-placement](review-engine-and-placement.md): the evaluator and placement
 - [review-log-storage-and-fairness](review-log-storage-and-fairness.md): log segments, key storage and fair shares
+- [review-streams-and-shards](review-streams-and-shards.md): the job stream, idempotency keys, tenant moves and changed fault tests
 
 [prototypes/](prototypes) has experiments that are not part of the build.

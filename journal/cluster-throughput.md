@@ -99,3 +99,45 @@ sanitizer headers that the memory pool includes.
 
 The final code on these machines: the runs precede the guard records of coefficient plans. Also `crowded`, `thousand`, `overload`, `failure` and a cold start on separate machines, and a second seed.
 [results-0.3.0](results-0.3.0) has the last figures for those that existed then.
+
+## With shards of their own, streams and the audit log
+
+A second set of machines had the same layout, with coordinators of 8 cores, metadata nodes of 3, and four machines of 4 cores for the other shards. Each row is one run, in this order.
+None had a wrong result. The cost is that of a worker, a gateway and a store.
+
+| Code | Scenario | Offered | Completed | p50, s | p99, s | Core-ms | Note |
+|---|---|---|---|---|---|---|---|
+| 90209eb | `thousand` | 400,000 | | | | | Void. Three of six drivers spent all their cores in gRPC's connection handling, and two never ended |
+| | `full-size`, empty caches, 20 s | 2,000 | 2,200 | 0.09 | 1.84 | 121, 11, 52 | The drivers' own p99 ranged from 1.6 to 2.3 s |
+| | `crowded` | 50,000 | 41,900 | 0.33 | 19 | 46, 5.9, 12 | 2.6 MB of keys per job. Stores 92% busy, the coordinator's loop 79% |
+| | `crowded` | 30,000 | 28,200 | 0.32 | 5.0 | 51, 5.7, 16 | 5.1 MB of keys per job |
+| ceb794b | `full-size`, seed 3, one shard, empty caches | 130,000 | 45,000 | Failed | Failed | 32, 9.7, 7.2 | 1,099,379 `OVERLOADED`. The drivers fell 15 s behind |
+| | The same, 25 s | 110,000 | 90,200 | 0.78 | 9.9 | 28, 3.8, 4.6 | The loop was 80% busy and a worker 53% |
+| | Five shards, warm keys | 130,000 | 130,600 | 0.23 | 0.67 | 27.1, 3.4, 3.8 | The median machine was 93% busy, the busiest stores 97%, the scheduler's loop 34%. The drivers' p99 lag was 3 ms |
+| | The same with six power losses, 130 s | 91,000 | 91,300 | 0.16 | 2.3 | | No job failed |
+| | `thousand`, 30 s | 400,000 | 354,000 | 0.61 | 19 | 2.5, 1.1, 2.1 | Stores 93 to 96% busy, the scheduler's loop 60% |
+| | `thousand`, five of six drivers | 234,000 | All | 0.10 | 0.18 to 0.20 | | The sixth missed the start of a run at 280,000, so these are each driver's own figures |
+
+Four more attempts were void because the drivers' set-up took longer than expected, and one because it had been interrupted.
+
+**One shard.** I first forgot that `shard_count` no longer has an effect. The loop's profile is flat: `memcmp` 7%, `memmove` 6%, the allocator 13%, the kernel 13% and protobuf 7%.
+Beyond its capacity the cluster completed less than half of it, so the goal for overload is missed where the coordinator is the limit.
+
+**The drivers.** Each process has 400 clients with 8 gateways each. The likely cause of the void run is that the gateways had closed the idle connections, and that every
+stalled call then opened another. Probes are now bounded per process, and the driver keeps its connections open. It did not recur in two runs.
+
+**`crowded`** misses its goal of 50,000. The stores sent 2.0 to 2.4 GB/s in both runs, against the 4 GB/s that [the simulation](miss-batching.md) assumes. A round of all the tenants that are not resident moves up to 36 GB,
+which takes 16 s at that bandwidth, about the p99 at 50,000. More store groups, or the workers' [disk cache](key-disk-cache.md), should shorten it; neither was tried.
+
+**`thousand`** misses its goal of 1,000,000.
+
+| Resource | Per job | Capacity | Jobs a minute |
+|---|---|---|---|
+| Stores' cores | 2.1 core-ms, and about as much for the tunnel | 36 cores | About 400,000, as measured. The goal's six groups of 8-core machines would have four times the cores |
+| The scheduler's loop | About 100 µs at 60% busy | 1 core | 590,000, if its batches did not grow |
+| Workers' cores | 2.5 core-ms | 80 cores | 1,900,000 without the tunnel |
+
+So larger stores would move the limit to the scheduler, short of the goal.
+
+**A gateway's first plans.** Each gateway compiles a tenant's circuits again after a restart, although the plans are stored. The drivers' set-up of 160 tenants took about two minutes for that reason among others.
+An index from circuit and keys to the stored plan would save it, and is not built.

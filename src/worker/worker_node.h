@@ -1,4 +1,4 @@
-// The worker role: leases key slices, runs stages and stores results. See docs/worker.md.
+// The worker role: leases key slices, runs stages and stores results. See docs/architecture.md.
 #pragma once
 
 #include <memory>

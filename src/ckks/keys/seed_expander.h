@@ -10,7 +10,7 @@
 
 namespace keylease::ckks {
 
-// Each digit, prime and tile has an AES-128-CTR stream (see docs/evaluator.md). The start of the
+// Each digit, prime and tile has an AES-128-CTR stream (see docs/compiler.md). The start of the
 // stream is the tile in bit-packed form. In order of index, each value that is not below the prime
 // is then replaced by the first that is, among the low bits of the following 64-bit words. Not
 // thread-safe.

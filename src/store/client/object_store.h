@@ -54,7 +54,7 @@ using RangeVerifier = std::function<bool(std::string_view bytes)>;
 // tasks, and is not thread-safe.
 //
 // Transient failures are retried until a timeout. Every task may fail with UNAVAILABLE (no quorum
-// in time, or a group that SetGroups has not named yet), PERMISSION_DENIED (docs/storage.md) and
+// in time, or a group that SetGroups has not named yet), PERMISSION_DENIED (for this role) and
 // INVALID_ARGUMENT. A write or a deletion that failed or was cancelled may still take effect.
 class ObjectStore {
  public:

@@ -28,8 +28,10 @@ constexpr milliseconds kRequestTimeout{1500};
 // a start or a snapshot transfer is only slow.
 constexpr std::chrono::seconds kStallTimeout{12};
 constexpr int kMaxStallDoublings = 5;
-// A log on which etcd exits this many times in a row counts as a damaged disk.
+// A log on which etcd exits this many times in a row counts as a damaged disk, unless it is full.
 constexpr int kMaxCrashCount = 3;
+// etcd allocates its log in files of 64 MB, and exits when a write fails.
+constexpr uint64_t kMinFreeBytes = 128'000'000;
 constexpr size_t kStopTokenBytes = 16;
 constexpr std::chrono::seconds kNameStorageTimeout{5};
 // Exceeds the number of replacements that a forced recovery can have lost.
@@ -53,6 +55,11 @@ std::vector<std::string> GetStopTokens(const MemberStates& members) {
     if (!member.stop_token().empty()) tokens.push_back(member.stop_token());
   }
   return tokens;
+}
+
+bool HasFreeSpace(const std::string& directory) {
+  std::error_code error;
+  return std::filesystem::space(directory, error).available >= kMinFreeBytes;
 }
 
 // Makes the directory ready for a start in `mode`.
@@ -325,6 +332,8 @@ Task<absl::Status> Supervisor::FollowRoster(std::string stored_roster) {
 Task<absl::Status> Supervisor::SuperviseRunningMember() {
   if (run_->process->HasExited()) {
     if (!run_->check.GetStatus().ok() && run_->mode != EtcdStartMode::kJoin &&
+        co_await RunOnPool(runtime_, Pool::kDisk,
+                           std::bind_front(HasFreeSpace, config_.data_directory())) &&
         ++crash_count_ >= kMaxCrashCount) {
       is_disk_damaged_ = true;
     }

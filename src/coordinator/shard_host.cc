@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
@@ -222,7 +223,7 @@ Task<absl::Status> ShardHost::CopyToStores(v1::TenantRecord tenant) {
   co_await dependencies_.cell.WaitUntilCompared();
   absl::Status status = co_await WriteBackup(
       dependencies_.stores, GetTenantBackupPrefix(GetShardName(), tenant.name()),
-      session_.GetEpoch(), tenant.revision(), tenant.SerializeAsString());
+      session_.GetEpoch(), tenant.revision(), SerializeDeterministically(tenant));
   // A later copy has deleted this one's name.
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }

@@ -52,6 +52,12 @@ Task<absl::StatusOr<v1::ObjectReference>> FindCircuitVersion(Backend& backend,
                                                         QuoteText(name), EncodeHex(digest)));
 }
 
+// The iteration order of a protobuf map differs between processes.
+std::map<std::string, v1::ObjectReference> SortByName(
+    const google::protobuf::Map<std::string, v1::ObjectReference>& circuits) {
+  return {circuits.begin(), circuits.end()};
+}
+
 // Returns the names of the objects that hold a version of the circuit `name`. Only its JSON tells
 // to which name a version belongs that is not registered.
 Task<absl::StatusOr<std::vector<std::string>>> ListCircuitVersions(Call& call,
@@ -162,7 +168,7 @@ Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenan
   KL_CO_ASSIGN_OR_RETURN(const auto next_manifest, co_await backend.LoadManifest(next));
   KL_CO_ASSIGN_OR_RETURN(const auto current_manifest, co_await backend.LoadManifest(current));
   const bool may_lack_keys = !HasAllKeysOf(*next_manifest, *current_manifest);
-  for (const auto& [name, source] : tenant.circuits()) {
+  for (const auto& [name, source] : SortByName(tenant.circuits())) {
     if (const auto pending = tenant.pending_circuits().find(name);
         pending != tenant.pending_circuits().end()) {
       KL_CO_ASSIGN_OR_RETURN(const bool can_run,
@@ -196,12 +202,11 @@ Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call,
   if (tenant.has_prepared()) *response.mutable_prepared() = tenant.prepared();
   response.set_allow_insecure_parameters(call.backend.GetSettings().allow_insecure_parameters());
   response.set_submission_window_s(tenant.settings().submission_window_s());
-  for (const auto& [name, source] : tenant.circuits()) {
+  for (const auto& [name, source] : SortByName(tenant.circuits())) {
     response.add_circuit_names(name);
     if (IsCatalogObject(source.name())) response.add_subscription_names(name);
   }
-  std::sort(response.mutable_circuit_names()->begin(), response.mutable_circuit_names()->end());
-  for (const auto& [name, source] : tenant.pending_circuits()) {
+  for (const auto& [name, source] : SortByName(tenant.pending_circuits())) {
     (*response.mutable_pending_circuit_digests())[name] = source.digest();
     if (IsCatalogObject(source.name())) response.add_pending_subscription_names(name);
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "base/logging.h"
 #include "base/object_names.h"
@@ -97,7 +98,7 @@ Task<absl::Status> RecordBackup::CopyRecords(std::set<std::string> tenant_names)
 Task<absl::Status> RecordBackup::CopyTenant(v1::TenantRecord tenant) {
   KL_CO_RETURN_IF_ERROR(co_await WriteBackup(
       context_.stores, GetTenantBackupPrefix(context_.cell_name, tenant.name()),
-      context_.session.GetEpoch(), tenant.revision(), tenant.SerializeAsString()));
+      context_.session.GetEpoch(), tenant.revision(), SerializeDeterministically(tenant)));
   copied_revisions_[tenant.name()] = tenant.revision();
   copied_.NotifyAll();
   co_return absl::OkStatus();

@@ -1,6 +1,7 @@
 #include "coordinator/shard/records.h"
 
 #include "absl/strings/str_cat.h"
+#include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "base/object_names.h"
 
@@ -130,7 +131,7 @@ Mutation PutCell(const v1::CellRecord& cell) {
 }
 
 Mutation PutTenant(const v1::TenantRecord& tenant) {
-  return Mutation::Put(kTenantPrefix + tenant.name(), tenant.SerializeAsString());
+  return Mutation::Put(kTenantPrefix + tenant.name(), SerializeDeterministically(tenant));
 }
 
 Mutation PutTenantUsage(const v1::TenantRecord& tenant) {

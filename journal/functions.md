@@ -117,6 +117,19 @@ The generator drew 18 invalid ones before it was fixed. Most refusals were of a 
 It found that a multiple of the resolution can lie just outside the declared range. Reading the code found that a complex softmax would have reached the client
 with its imaginary columns; its test was written with the fix.
 
+## Plans that their own keys did not serve
+
+Of 31,360 random circuits, 13 violated the check. None had a wrong answer or exceeded a bound. Each compiled without `available_keys`, and then
+returned `MISSING_KEY` with exactly the keys of that plan, which `keys extend` could not have fixed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 11 on fixed sets, such as 1,021,259 | Only the rewrite fitted with hybrid keys, and it needed no key. An empty keyset counts as chain keys, with which the direct lowering fitted but lacked a key. Unless functions were nested, only a refusal led to the rewrite | A missing key leads to the rewrite too |
+| 1,005,234 and 1,005,378 under `auto` | The plan was the rewrite in columns. With the keys, the direct lowering in columns lacked a key in every ring, and exhausted its 2.5e9 work units first | After `MISSING_KEY`, the compiler repeats the search without keys, and takes that plan if the keys cover it |
+
+A larger budget would only have moved the second failure to larger circuits. The repeated search does not depend on the order of the alternatives, and costs
+one more compilation only when a key is missing. All 13 seeds failed before the change and now run within their bounds; the check is unchanged.
+
 ## The steps of the rewrite
 
 `src/compiler/functions` first rewrites a circuit's functions into Chebyshev series. A sigmoid, tanh or exp of an affine

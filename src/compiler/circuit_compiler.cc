@@ -262,8 +262,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
                  : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
                                           : CompileForFixedSet(*fixed, record_count);
   // The expansion has higher degrees than the lowering's own approximations, and tighter ranges.
-  const bool is_refused = !plan.ok() && !LacksKey(plan);
-  if (!(is_refused ? HasFunctions(circuit_) : HasNestedFunction(circuit_)) ||
+  // It may also need other keys, so it is tried after a missing key too.
+  if (!(plan.ok() ? HasNestedFunction(circuit_) : HasFunctions(circuit_)) ||
       prepared_.budget.IsExhausted()) {
     return plan;
   }
@@ -385,9 +385,8 @@ std::optional<double> CircuitCompiler::SuggestMaxError(uint64_t record_count) co
   return std::nullopt;
 }
 
-absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
+CircuitCompiler::Attempt CircuitCompiler::SearchPlans(uint64_t batch_class) {
   prepared_.budget.Reset();
-  const uint64_t batch_class = plan::GetBatchClass(record_count);
   Attempt plan = CompileForChoice(choice_, batch_class);
   // In columns each element has a function of its own, which may take less depth at any batch size.
   const bool suits_columns = batch_class >= kMinColumnRecordCount &&
@@ -395,6 +394,28 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   if (!choice_.GetFixed() && (suits_columns || NeedsExpansion(circuit_))) {
     if (auto columns = CompileColumns(batch_class))
       KeepBetter(*std::move(columns), batch_class, plan);
+  }
+  return plan;
+}
+
+std::optional<v1::Plan> CircuitCompiler::FindCoveredFreePlan(uint64_t batch_class) {
+  if (!free_compiler_) {
+    CompileOptions options = options_;
+    options.available_keys.reset();
+    free_compiler_ = std::make_unique<CircuitCompiler>(circuit_, choice_, options);
+  }
+  Attempt plan = free_compiler_->SearchPlans(batch_class);
+  if (!plan.ok() || !DescribeMissingKey(*plan, *options_.available_keys).ok()) return std::nullopt;
+  return *std::move(plan);
+}
+
+absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
+  const uint64_t batch_class = plan::GetBatchClass(record_count);
+  Attempt plan = SearchPlans(batch_class);
+  // A missing key prolongs the search, which may exhaust its budget before it reaches the plan that
+  // the keys were selected for.
+  if (options_.available_keys && LacksKey(plan)) {
+    if (auto free_plan = FindCoveredFreePlan(batch_class)) plan = *std::move(free_plan);
   }
   if (plan.ok()) {
     LimitPartWorkspace(options_.max_task_bytes, *plan);

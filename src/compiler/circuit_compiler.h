@@ -24,6 +24,10 @@ class CircuitCompiler {
  private:
   using Attempt = absl::StatusOr<v1::Plan>;
 
+  // The best plan within one budget of work, or a failure without suggestions.
+  Attempt SearchPlans(uint64_t batch_class);
+  // The plan that is chosen without `available_keys`, if those keys cover it.
+  std::optional<v1::Plan> FindCoveredFreePlan(uint64_t batch_class);
   bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
   const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
@@ -69,6 +73,8 @@ class CircuitCompiler {
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.
   std::unique_ptr<CircuitCompiler> columns_;
   std::map<size_t, std::unique_ptr<CircuitCompiler>> repetitions_;
+  // Of the same circuit without `available_keys`, once it is needed.
+  std::unique_ptr<CircuitCompiler> free_compiler_;
   // By parameter digest, and by whether the batch size is known.
   std::map<std::pair<std::string, bool>, Attempt> segment_attempts_;
   // Whether the circuit is from SplitIntoColumns or SplitIntoSegments.

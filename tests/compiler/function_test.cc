@@ -3,6 +3,7 @@
 #include "plan/noise_budget.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/expansion_check.h"
+#include "tests/compiler_support/random_circuit.h"
 
 namespace keylease::compiler::test {
 namespace {
@@ -273,6 +274,23 @@ TEST(Functions, ALargeBatchOfTreesTakesColumnsWithTheSelectedKeys) {
       {.available_keys = SelectKeys({&circuit, 1}, {}).value(), .record_count = 10000});
   EXPECT_EQ(result.plan.inputs(0).blocks_size(), 3);
   EXPECT_LE(result.plan.parameters().ring_degree(), 16384);
+}
+
+void ExpectRandomCircuitVerifies(uint64_t seed,
+                                 const std::optional<ckks::ParameterChoice>& choice = {}) {
+  const absl::StatusOr<RandomCircuitOutcome> outcome = CheckRandomCircuit(seed, choice);
+  ASSERT_TRUE(outcome.ok()) << "seed " << seed << ": " << outcome.status();
+  EXPECT_EQ(outcome->refusal, "") << "seed " << seed;
+}
+
+// The expansions of these circuits need no key, and their direct lowerings need chain keys.
+TEST(Functions, AreExpandedIfTheDirectLoweringLacksAKey) {
+  for (const uint64_t seed : {1021259, 1029057, 1014519}) ExpectRandomCircuitVerifies(seed);
+}
+
+// The search for columns with the available keys exhausts its budget before the expansion.
+TEST(Functions, CompileWithTheKeysOfTheirFreePlanAfterAnExhaustedSearch) {
+  ExpectRandomCircuitVerifies(1005378, ckks::ParameterChoice());
 }
 
 }  // namespace

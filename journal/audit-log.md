@@ -35,6 +35,11 @@ events is rewritten with the next ones, under a greater name, and one range dele
   a loss of metadata, a recovered block can lie inside a longer one, and the listing would skip that one's first events.
   Recovered events now get their own block, and a listing orders its next 32 blocks by their first event. No test
   reproduces either case.
+- About one simulated history in 11,000 failed a listing with `NOT_FOUND`. In seeds 115118, 120406 and 180090, the block's
+  write had never been acknowledged: a store listing returns an object that one replica has, and the read then found it
+  absent from the other two. No event was lost, because records leave etcd only after the acknowledgment. The listing now
+  returns `UNAVAILABLE`, until anti-entropy has copied the block or a scan omits it. Skipping the block would not need the
+  retry, but would hide a gap if that reasoning were wrong.
 - At 500,000 unstored events a tenant's calls get `UNAVAILABLE`, except deletions, which may free the space. No test
   reaches that limit.
 

@@ -33,6 +33,13 @@ the four simplifications that the models refute. All were detected.
 The first test for the skipped digests passed with its patch too: it read a result as a worker, which the stores refuse
 anyway. It now also reads an intact object.
 
+## Replay in another process
+
+Once histories registered a second circuit, 2 of 16 seeds had different digests in three processes, with equal event
+counts. A tenant's record has maps of circuits, whose serialized order depends on addresses and changes the size of a
+compressed log segment. The record is now serialized deterministically, and gateways visit circuits in name order.
+Seeds 0 to 199 then had equal digests in three processes, and seeds 0 to 999 in two.
+
 ## The models' time
 
 The quick search of `spare_store.pml` took 109 s, and that of `spare_member.pml` 146 s on a loaded machine. CI now lets

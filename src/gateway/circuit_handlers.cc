@@ -78,6 +78,11 @@ Task<absl::StatusOr<std::vector<std::string>>> ListCircuitVersions(Call& call,
                              call.backend.GetLimits().ChargeBytes(tenant.name(), object.size()));
       const absl::StatusOr<Buffer> json = co_await call.backend.GetStores().Get(object);
       if (HasErrorCode(json.status(), ErrorCode::kDeleted)) continue;
+      // Only one replica has the version, and anti-entropy will copy it to the others.
+      if (HasErrorCode(json.status(), ErrorCode::kNotFound)) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            fmt::format("object {} is not replicated yet", object.name()));
+      }
       KL_CO_RETURN_IF_ERROR(json.status());
       const absl::StatusOr<CircuitSummary> circuit = co_await SummarizeCircuit(call, *json);
       // A version that only an earlier release could parse must not block every deletion.

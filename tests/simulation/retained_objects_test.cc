@@ -2,8 +2,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/format_version.h"
 #include "base/object_names.h"
 #include "gateway/circuit_handlers.h"
+#include "metadata/compression.h"
+#include "store/client/quorum_store.h"
 #include "tests/simulation/simulated_auditor.h"
 
 namespace keylease::simulation {
@@ -65,6 +68,35 @@ TEST_F(RetainedObjectsTest, RareEventsShareOneBlockAndManyBlocksAreReadInPages) 
   }
   EXPECT_EQ(CountObjects(GetAuditPrefix("north")), 20);
   EXPECT_EQ(CountEvents(), initial_count + 10 + size_t{20} * 600);
+}
+
+// A former leader's unfinished write leaves such a block, which a listing may return although a
+// read finds it absent from a quorum.
+TEST_F(RetainedObjectsTest, ABlockOnOneReplicaDoesNotFailAListing) {
+  const size_t expected_count = CountEvents();
+  store::SimulatedGroup& stores = cluster_.GetStores();
+  const auto writer = store::CreateQuorumStore(simulator_.AddNode("writer", Role::kCoordinator));
+  writer->SetGroups({stores.GetDescription()});
+  v1::AuditBlock block;
+  block.set_format_version(kAuditBlockVersion);
+  const Buffer frame(metadata::CompressBytes("audit block", block.SerializeAsString()).value());
+  for (size_t slot = 1; slot < store::kReplicaCount; ++slot) {
+    simulator_.SetLink("writer", stores.GetName(slot), {.is_blocked = true});
+    simulator_.SetLink(stores.GetName(0), stores.GetName(slot), {.is_blocked = true});
+  }
+  // The name selects the order in which a read tries the replicas.
+  for (int sequence = 1; sequence <= 8; ++sequence) {
+    const std::string name =
+        fmt::format("{0}{1:016x}-{1:016x}-{1:016x}", GetAuditPrefix("north"), sequence);
+    ASSERT_FALSE(simulator_.RunTask(writer->Put(0, name, frame)).ok());
+  }
+  std::vector<v1::AuditEvent> events;
+  TaskGroup tasks;
+  tasks.Spawn(auditor_.ReadEvents("north", events));
+  simulator_.RunFor(seconds(5));
+  simulator_.RepairNetwork();
+  ASSERT_TRUE(simulator_.RunUntil([&] { return tasks.GetTaskCount() == 0; }));
+  EXPECT_EQ(events.size(), expected_count);
 }
 
 TEST_F(RetainedObjectsTest, EventsStayForTheirRetentionPeriodAndNoLonger) {

@@ -217,8 +217,10 @@ Task<absl::StatusOr<v1::TenantResponse>> AuditArchive::ListEvents(const v1::Tena
   blocks.resize(std::min(blocks.size(), kPageBlockCount));
   for (const store::Object& object : blocks) {
     const absl::StatusOr<Buffer> frame = co_await context_.stores.Get(object.reference);
-    // A late deletion has replaced the block, so another listing finds its events.
-    if (HasErrorCode(frame.status(), ErrorCode::kDeleted)) {
+    // DELETED: a later block has replaced this one. NOT_FOUND: its write reached no quorum, so its
+    // events were not removed from the registry. In both cases another listing finds them.
+    if (HasErrorCode(frame.status(), ErrorCode::kDeleted) ||
+        HasErrorCode(frame.status(), ErrorCode::kNotFound)) {
       co_return MakeError(ErrorCode::kUnavailable, "the audit log changed during the listing");
     }
     KL_CO_RETURN_IF_ERROR(frame.status());

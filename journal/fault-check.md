@@ -423,3 +423,19 @@ All shared 32 cores with other builds and clusters, at load averages from 15 to 
 - The deletion of targets, the rotation of the authority and the revocation of nodes.
 - Usage in bytes and core seconds. Deleted objects are absent from a quorum's listing, but their bytes are not searched on disks.
 - The lifecycles' secrets are not part of the search.
+
+## The full check, and power loss
+
+The eight parts of `divided` ran on eight otherwise idle machines of 8 cores, in 5 to 8 minutes each.
+
+| Code | Accepted jobs | Faults | Result |
+|---|---|---|---|
+| 6bb554c | 173,601 | 377 | Part 5 failed: the metadata cluster stayed down after `fill_metadata_disks` |
+| bd69645, part 5 with the same seed | 27,248 | 38 | Every promise kept |
+| 7e9c723 | 183,251 | 405 | Every promise kept in every part |
+
+**The failure** was an outage, not a loss. etcd exits when its disk is full, and a supervisor took three exits in a row for a damaged log. Two members then withheld their intact logs,
+also once space was free. An exit with less than 128 MB free no longer counts. The case had passed before, so it needs a quick series of restarts to fail, and has no deterministic test.
+
+**Power loss.** `observe` ran for 240 s at 6bb554c against 12 nodes on 10 machines, whose disks dropped their unsynchronized writes at each loss. There were 11 outages: single machines of every role, a store with a metadata
+node, all stores, all metadata nodes, and the whole cluster within 3 s. Of 42,539 accepted jobs, 41,287 succeeded, and the others were cancelled, deleted or of a replaced generation. Every promise that it measures was kept, which excludes P3 and P5.

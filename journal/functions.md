@@ -142,3 +142,14 @@ value needs no rewrite, up to degree 511.
 | Gaps | From the lattice, or by enumerating up to 2^40 combinations of values |
 | Depth | Greedy, by error removed per cost, until the outputs are within 80% of `max_error` |
 | Approximation | Minimax; a table on up to 2,500 values; composed signs for finer thresholds and kinks. Interval arithmetic certifies each |
+
+## The random check on the final compiler
+
+At ad435cc, on new seeds, 26,799 circuits ran under encryption, 4,497 were refused, and none exceeded its bound.
+
+| Parameters | Drawn | `auto` | `medium` | `small` | `full` |
+|---|---|---|---|---|---|
+| Circuits | 17,094 | 6,174 | 1,409 | 1,382 | 740 |
+
+Of these, 18,660 used AVX-512, 5,274 AVX2 and 2,865 the portable kernels. One more group of 64 seeds exhausted its machine's 16 GB, and verified 61 circuits on a larger one, with a peak of 19 GB.
+That is seed 2000298, whose memory ran out in the check's own execution of the plan, which has no budget, and not in the compiler.

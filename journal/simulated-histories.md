@@ -45,3 +45,13 @@ Seeds 0 to 199 then had equal digests in three processes, and seeds 0 to 999 in 
 The quick search of `spare_store.pml` took 109 s, and that of `spare_member.pml` 146 s on a loaded machine. CI now lets
 one node at a time be faulty, which leaves 68,000 to 200,000 states, and the four searches take 23 s together.
 `run.sh full` has the larger bounds.
+
+## Long searches
+
+| Code | Histories | Failures |
+|---|---|---|
+| 6bb554c | 99,450 | Three failed listings of the audit log, [since fixed](audit-log.md) |
+| 7e9c723 | 62,950, on other seeds | Seed 337097, which is **open** |
+
+The seeds ran in groups of 50. In seed 337097 a tenant's deletion does not finish within 120 s, while the history keeps moving that deleted tenant between shards. Each move probably restarts
+the erasure; that was not confirmed. No safety check failed.

@@ -437,5 +437,5 @@ The eight parts of `divided` ran on eight otherwise idle machines of 8 cores, in
 **The failure** was an outage, not a loss. etcd exits when its disk is full, and a supervisor took three exits in a row for a damaged log. Two members then withheld their intact logs,
 also once space was free. An exit with less than 128 MB free no longer counts. The case had passed before, so it needs a quick series of restarts to fail, and has no deterministic test.
 
-**Power loss.** `observe` ran for 240 s at 6bb554c against 12 nodes on 10 machines, whose disks dropped their unsynchronized writes at each loss. There were 11 outages: single machines of every role, a store with a metadata
+**Power loss.** `observe` ran for 240 s at 6bb554c against 12 nodes on 10 machines, whose disks dropped their unsynchronized writes at each loss. There were 10 outages: single machines of every role, a store with a metadata
 node, all stores, all metadata nodes, and the whole cluster within 3 s. Of 42,539 accepted jobs, 41,287 succeeded, and the others were cancelled, deleted or of a replaced generation. Every promise that it measures was kept, which excludes P3 and P5.

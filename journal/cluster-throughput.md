@@ -114,7 +114,7 @@ None had a wrong result. The cost is that of a worker, a gateway and a store.
 | ceb794b | `full-size`, seed 3, one shard, empty caches | 130,000 | 45,000 | Failed | Failed | 32, 9.7, 7.2 | 1,099,379 `OVERLOADED`. The drivers fell 15 s behind |
 | | The same, 25 s | 110,000 | 90,200 | 0.78 | 9.9 | 28, 3.8, 4.6 | The loop was 80% busy and a worker 53% |
 | | Five shards, warm keys | 130,000 | 130,600 | 0.23 | 0.67 | 27.1, 3.4, 3.8 | The median machine was 93% busy, the busiest stores 97%, the scheduler's loop 34%. The drivers' p99 lag was 3 ms |
-| | The same with six power losses, 130 s | 91,000 | 91,300 | 0.16 | 2.3 | | No job failed |
+| | The same with six crashes, 130 s | 91,000 | 91,300 | 0.16 | 2.3 | | No job failed. Connections were not closed, but the disks kept their unsynchronized writes |
 | | `thousand`, 30 s | 400,000 | 354,000 | 0.61 | 19 | 2.5, 1.1, 2.1 | Stores 93 to 96% busy, the scheduler's loop 60% |
 | | `thousand`, five of six drivers | 234,000 | All | 0.10 | 0.18 to 0.20 | | The sixth missed the start of a run at 280,000, so these are each driver's own figures |
 

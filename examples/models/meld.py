@@ -1,4 +1,4 @@
-"""The MELD score in the form of UNOS (after Kamath et al., 2001), exact, on synthetic patients."""
+"""MELD (after Kamath et al., 2001), exact, without the cap at 40 or dialysis. Synthetic data."""
 
 from typing import Any
 

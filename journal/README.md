@@ -279,7 +279,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Calls with a short timeout never got a plan](bug-short-timeouts-never-get-a-plan.md)
 - [A circuit near its error limit stopped every key rotation](bug-circuit-blocks-key-rotation.md)
 - [A slow passphrase command held every call beyond its timeout](bug-passphrase-command-ignores-timeout.md)
-- [A heading or a note in a CSV file was imputed and scored](bug-heading-scored-as-record.md) (**partly open**)
+- [A heading or a note in a CSV file was imputed and scored](bug-heading-scored-as-record.md)
 - [A second host could make a stolen signing key or a retired SEAL secret current again](bug-retired-key-returns.md)
 - [A second host replaced a SEAL generation without `--leave-seal`](bug-seal-replaced-without-leave-seal.md)
 - [A stop request waited for the retry delay](bug-stop-token-waits-for-retry.md)

@@ -1,8 +1,5 @@
 # A heading or a note in a CSV file was imputed and scored
 
-**It is still open beside a renamed row index,** which looks like a column of numeric identifiers. A filtered frame's index then hides
-a row of means too. `KnownIssueARenamedRowIndexHidesNoHeadingOrMeans` expects both failures.
-
 **Found by** an independent test of the clients (promises B1, CLI-22 and CLI-24).
 
 **How it showed.** pandas writes the row `patient_id,,` below the header of a pivoted frame. A model with an imputer returned four
@@ -52,3 +49,24 @@ is one word of letters and digits.
 `P3`. That cannot be told from a heading such as `Ward2b`, so the error names the row and `--no-summary-rows`.
 
 **Test.** Three more cases of `RefusesHeadingsAndNotesThatWouldBeImputed`, which fails without the fix.
+
+## A number made any row a record
+
+**Found by** the tests above, for a renamed row index, and by reading the code, for `Ward,7,,`.
+
+**How it showed.** `1,Ward A,,` was scored below the header `row,id,hba1c,ldl`. The index of a filtered frame also hid a
+[row of means](bug-subtotal-rows.md).
+
+**Cause.** A number in an unread column counted as proof of a record, unless its label was on a list. Three fixes had extended
+that list or added a test of the values, although a row index and a column of patients' numbers can have the same bytes.
+
+**Fix.** The first column, and the first after a labelled index, proves nothing unless `--id-column` names it. A number in another
+column does not excuse an unusual word to its left.
+
+**Rejected.** Distrusting only the values that an appended row usually gets, such as 0 or the maximum plus one. The latter is also the
+usual number of a last patient, and `frame.loc[999]` gives any other.
+
+**Cost.** Without `--id-column`, two more files are refused if the patients have plain numbers: one whose first or last patient has the
+mean in every column of numbers, and one with a patient who has no value and an unusual text.
+
+**Tests.** `ARenamedRowIndexHidesNoHeadingOrMeans` and two more cases of `RefusesHeadingsAndNotesThatWouldBeImputed` fail without the fix.

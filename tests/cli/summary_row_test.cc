@@ -133,9 +133,9 @@ TEST(SummaryRowTest, OtherColumnsTellAnImputedRecordFromMeans) {
   const std::string rows = "101,61,60\n102,48,51\n103,75,40\n104,39,30\n";
   const std::string header = "patient,age,dose\n";
   const std::string table = header + rows;
-  for (const char* row : {"105,83,45.25\n", "17,56,45.25\n"}) {
-    EXPECT_EQ(ReadTable(table + row, kDoseSchema).status(), absl::OkStatus()) << row;
-  }
+  EXPECT_EQ(ReadTable(table + "105,83,45.25\n", kDoseSchema).status(), absl::OkStatus());
+  EXPECT_EQ(ReadTable(table + "17,56,45.25\n", {1, {"dose"}, "patient"}).status(),
+            absl::OkStatus());
   EXPECT_EQ(ReadTable(header + "100,83,45.25\n" + rows, kDoseSchema).status(), absl::OkStatus());
   for (const char* row : {"102.5,55.75,45.25\n", "4,56,45.25\n", "410,,45.25\n"}) {
     ExpectRefusal(table + row, "row 6 has");
@@ -168,13 +168,24 @@ absl::StatusOr<size_t> CountRecords(std::string_view content, bool imputes_missi
   }
 }
 
-TEST(SummaryRowTest, KnownIssueARenamedRowIndexHidesNoHeadingOrMeans) {
-  const bool reads_heading =
-      CountRecords("row,id,hba1c,ldl\n0,P1,4.5,1.2\n1,Ward A,,\n2,P2,6,3\n").ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_heading), "reads_heading");
-  const bool reads_means =
-      ReadTable("row,dose\n13,60\n7,51\n22,40\n5,30\n0,45.25\n", kDoseSchema).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_means), "reads_means");
+TEST(SummaryRowTest, ARenamedRowIndexHidesNoHeadingOrMeans) {
+  for (const char* content : {"row,id,hba1c,ldl\n0,P1,4.5,1.2\n1,Ward A,,\n2,P2,6,3\n",
+                              "Nr,id,hba1c,ldl\n13,P1,4.5,1.2\n7,Ward A,,\n22,P2,6,3\n",
+                              ",row,id,hba1c,ldl\n0,4,P1,4.5,1.2\n1,5,Ward A,,\n2,6,P2,6,3\n"}) {
+    EXPECT_THAT(std::string(CountRecords(content).status().message()),
+                HasSubstr("row 3 has no value"))
+        << content;
+  }
+  for (const std::string index : {"0", "-1", "23", "999"}) {
+    ExpectRefusal("row,dose\n13,60\n7,51\n22,40\n5,30\n" + index + ",45.25\n", "row 6 has the");
+  }
+  ExpectRefusal(",row,dose\n0,13,60\n1,7,51\n2,22,40\n3,5,30\n4,23,45.25\n", "row 6 has the means");
+}
+
+TEST(SummaryRowTest, ANumberInTheIdentifierColumnMarksARecord) {
+  EXPECT_EQ(
+      ReadTable("id,dose\n13,60\n7,51\n22,40\n5,30\n23,45.25\n", {1, {"dose"}, "id"}).status(),
+      absl::OkStatus());
 }
 
 TEST(SummaryRowTest, RefusesHeadingsAndNotesThatWouldBeImputed) {
@@ -190,6 +201,8 @@ TEST(SummaryRowTest, RefusesHeadingsAndNotesThatWouldBeImputed) {
                               "id,born,hba1c,ldl\nP1,1950-01-02,4.5,1.2\nExported,2024-05-01,,\n",
                               "id,name,hba1c,ldl\nP1,Ann Lee,4.5,1.2\nPrinted by,Sam Hill,,\n",
                               "id,ward,hba1c,ldl\n17,Renal,4.5,1.2\nWard:,Stroke,,\n",
+                              "id,age,hba1c,ldl\nP1,61,4.5,1.2\nWard,7,,\nP2,48,6,3\n",
+                              "id,age,hba1c,ldl\n17,61,4.5,1.2\nPatients:,1,,\n",
                               "id,hba1c,ldl\n17,4.5,1.2\nExported 2024-05-01,,\n"}) {
     EXPECT_THAT(std::string(CountRecords(content).status().message()),
                 HasSubstr("row 3 has no value"))
@@ -209,6 +222,11 @@ TEST(SummaryRowTest, APatientWithoutValuesIsARecord) {
         ",id,hba1c,ldl\n1,P1,NA,NA\n2,P2,4.5,1.2\n3,NA,NA,NA\n",
         ",Results,\nid,hba1c,ldl\nP1,,\nP2,4.5,1.2\nP3,6,3\n",
         ",value,value\nid,hba1c,ldl\nP1,NA,NA\nP2,4.5,1.2\nP3,6,3\n",
+        "id,age,hba1c,ldl\nP1,61,4.5,1.2\nP2b,48,,\nP3,75,6,3\n",
+        "id,ward,hba1c,ldl\n17,Renal,4.5,1.2\n18,Stroke,,\n19,Renal,6,3\n",
+        "id,age,note,hba1c,ldl\n17,61,,4.5,1.2\n18,48,sample lost,,\n19,75,,6,3\n",
+        "name,age,id,hba1c,ldl\nSmith,61,P1,4.5,1.2\nDe Vries,48,P2,,\nJones,75,P3,6,3\n",
+        "name,age,note,hba1c,ldl\nSmith,61,,4.5,1.2\nBrown,48,sample lost,,\nJones,75,,6,3\n",
         "Results,,\nid,hba1c,ldl\nAnn,,\nBob,4.5,1.2\nCat,6,3\n",
         ",value,value\nid,hba1c,ldl\n0,,\n1,4.5,1.2\n2,6,3\n",
         "id,hba1c,ldl\n4fa7,4.5,1.2\nc09e,,\nbb31,6,3\n"}) {

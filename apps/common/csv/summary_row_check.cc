@@ -81,6 +81,21 @@ bool IsRowIndex(const TableLayout& layout, size_t index) {
   return std::ranges::count(kLabels, label) > 0 || label.starts_with("Unnamed: ");
 }
 
+// Whether the column's numbers may be a row index, which a summary or a heading has too. The first
+// column may be one under any label, also after the file has gained a second index.
+bool MayBeRowIndex(const TableLayout& layout, size_t index) {
+  if (index == layout.id_index) return false;
+  size_t first_index = 0;
+  while (IsRowIndex(layout, first_index)) ++first_index;
+  return index == first_index || IsRowIndex(layout, index);
+}
+
+// Whether `form` is that of one word of letters and digits, such as "P0017".
+bool IsCodeForm(const std::string& form) {
+  return absl::StrContains(form, 'a') && absl::StrContains(form, '0') &&
+         !absl::StrContains(form, ' ');
+}
+
 // As GetLabelForm, but "O'Brien" and "Lloyd-Jones" are one word.
 std::string GetWordForm(std::string_view label) {
   std::string form = GetLabelForm(label);
@@ -134,17 +149,24 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
   }
   RowForms forms;
   bool has_only_labels = true;
+  bool has_number = false;
   for (size_t index = 0; index < row.cells.size(); ++index) {
     const std::string& cell = row.cells[index];
     if (cell.empty()) continue;
     const bool is_number = has_value(index) && layout_.ParseCell(cell).has_value();
-    if (is_number && (index == layout_.id_index || !IsRowIndex(layout_, index))) {
-      return absl::OkStatus();
+    if (is_number && !MayBeRowIndex(layout_, index)) {
+      // After a word, the number may belong to a heading, as in "Ward,7".
+      if (index == layout_.id_index || forms.empty() || IsCodeForm(forms.begin()->second)) {
+        return absl::OkStatus();
+      }
+      has_number = true;
     }
     if (is_number || !has_value(index)) {
       has_only_labels = false;
     } else if (columns_.contains(index)) {
-      forms[index] = GetWordForm(cell);
+      std::string form = GetWordForm(cell);
+      if (!has_number || index == layout_.id_index || IsCodeForm(form))
+        forms[index] = std::move(form);
     }
   }
   if (forms.empty()) return absl::OkStatus();
@@ -165,10 +187,7 @@ bool HeadingRowCheck::ResemblesRecords(const RowForms& forms) const {
   for (const auto& [index, form] : forms) {
     const bool matches_form = columns_.at(index).MatchesForm(form);
     // A note may have a date or a name too, but no code of letters and digits.
-    const bool is_identifier = layout_.id_index
-                                   ? index == *layout_.id_index
-                                   : absl::StrContains(form, 'a') && absl::StrContains(form, '0') &&
-                                         !absl::StrContains(form, ' ');
+    const bool is_identifier = layout_.id_index ? index == *layout_.id_index : IsCodeForm(form);
     if (matches_form && is_identifier) return true;
     matches_every_form &= matches_form;
   }
@@ -319,7 +338,7 @@ void SummaryRowCheck::CreateMarkers(const CsvRow& first_record) {
     if (cell.empty()) continue;
     // A column that starts with 0 or 1 may number the rows, summaries included.
     if (unread_number_indexes_.size() < kMaxUnreadColumnCount && cell != "0" && cell != "1" &&
-        !IsRowIndex(layout_, index) && !layout_.text_columns.contains(index) &&
+        !MayBeRowIndex(layout_, index) && !layout_.text_columns.contains(index) &&
         layout_.ParseCell(cell)) {
       unread_number_indexes_.push_back(index);
     }

@@ -15,7 +15,8 @@ state of one peer looks like such a loss.
 **Rejected.** A random marker per loss. Two empty stores could choose different ones, and later backups would then depend
 on which stores respond first.
 
-**Limits.** One lost disk together with one old disk leaves no trace. Both cases exceed the assumption of one bad disk.
+**Limits.** One lost disk together with one old disk leaves no trace in the history, and needs
+[a marker](bug-backup-after-lost-and-old-disk.md). Both cases exceed the assumption of one bad disk.
 
 **Cost.** One field in the history. After such a loss, a real deletion is refused too, until a backup goes to an empty
 directory.

@@ -28,7 +28,7 @@ fail without the fix.
 the object nor had deleted it.
 
 **Fix.** A backup may drop a circuit to which the previous one does not refer, and a plan that no job of the new one needs,
-if the group's history is unbroken.
+if the group's history is unbroken and it has the previous backup's [marker](bug-backup-after-lost-and-old-disk.md).
 
 **Test.** `BackupReplacementTest.ARefusedCircuitOrPlanLeavesTheBackup`, which fails without the fix. It adds the objects to
 the backup directly.

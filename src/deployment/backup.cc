@@ -17,6 +17,7 @@
 #include "base/identifiers.h"
 #include "base/object_names.h"
 #include "base/status.h"
+#include "deployment/backup_markers.h"
 #include "deployment/backup_order.h"
 #include "deployment/backup_replacement.h"
 #include "deployment/generation_evidence.h"
@@ -386,7 +387,8 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   }
   const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
   const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
-  NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot))};
+  NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot)),
+                       GetPrefixRange(std::string(store::kBackupMarkerRoot))};
   others.insert(others.end(), jobs.begin(), jobs.end());
   others.insert(others.end(), results.begin(), results.end());
 
@@ -415,12 +417,17 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(CheckSameHistories(cluster.GetDirectory(), index, last_cell.cell()));
 
   index.MergeFrom(writer.GetIndex());
+  KL_RETURN_IF_ERROR(AddMarkersToIndex(*connection, index));
   KL_ASSIGN_OR_RETURN(const auto backup, BackupContents::Load(directory, index));
   absl::Status status = AddContext(
       CheckNothingIsLost(cluster.GetDirectory(), directory, backup, writer.GetUsedDigests()),
       context);
   if (status.ok()) status = CheckTenantsWereReported(backup, last_cell);
   if (status.ok()) status = CheckIsComplete(backup, cluster.GetDirectory());
+  if (status.ok()) {
+    status = WriteMarkers(*connection, {index.groups().begin(), index.groups().end()}, backup,
+                          MarkerSelection::kOwn);
+  }
   if (!status.ok()) {
     // Otherwise each refused backup would enlarge the directory.
     directory.RemoveContentExcept(previous_digests).IgnoreError();

@@ -49,6 +49,9 @@ class BackupContents {
   // The tombstones around the results of a job that the backup lacks would fail that job's batch.
   bool IsRestorable(const v1::NameRange& tombstone) const;
 
+  absl::StatusOr<v1::BackupPage> ReadPage(int page_index) const {
+    return directory_->ReadPage(index_.page_digests(page_index));
+  }
   // These two stop at the first error. The second visits only the restorable objects.
   absl::Status VisitPages(const std::function<absl::Status(v1::BackupPage)>& visit) const;
   absl::Status VisitObjects(const ObjectVisitor& visit) const;

@@ -5,6 +5,7 @@
 #include "absl/algorithm/container.h"
 #include "base/object_names.h"
 #include "base/status.h"
+#include "deployment/backup_markers.h"
 #include "deployment/backup_order.h"
 #include "deployment/group_histories.h"
 #include "deployment/restore_stores.h"
@@ -55,7 +56,9 @@ std::set<uint32_t> ListIntactGroups(const BackupContents& previous, const Backup
   std::set<uint32_t> groups;
   for (const v1::StoreGroup& group : previous.GetIndex().groups()) {
     const GroupHistories* histories = &previous.GetIndex().group_histories();
-    bool is_intact = true;
+    // Old disks have the group's history, but not the marker.
+    bool is_intact = previous.GetIndex().marker_id().empty() ||
+                     HasMarker(next.GetIndex(), group.index(), previous.GetIndex());
     for (const auto& [start_unix_ms, restore] : restores_by_time) {
       is_intact &= HasSameHistory(group.index(), *histories, restore->backup_group_histories());
       histories = &restore->group_histories();
@@ -78,6 +81,8 @@ bool IsDeletionProven(const BackupContents& next, const std::set<uint32_t>& inta
 // Whether `name` may be one store's copy of a refused circuit or plan, which disappears with that
 // store's disk. The caller's completeness check requires the plan of each job that is kept.
 bool MayBeRefusedWrite(const BackupContents& previous, const std::string& name) {
+  // Without a marker, an earlier version of a circuit that old disks lack would look the same.
+  if (previous.GetIndex().marker_id().empty()) return false;
   const store::ObjectKind kind = store::GetObjectKind(name);
   if (kind != store::ObjectKind::kCircuit) return kind == store::ObjectKind::kPlan;
   const auto is_circuit_source = [&](const auto& circuit) { return circuit.second.name() == name; };

@@ -14,6 +14,7 @@
 #include "base/object_names.h"
 #include "base/status.h"
 #include "base/stored_bytes.h"
+#include "deployment/backup_markers.h"
 #include "deployment/generation_evidence.h"
 #include "deployment/group_histories.h"
 #include "deployment/retention_record.h"
@@ -169,7 +170,8 @@ absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
         RunOnLoop(connection.GetRuntime(),
                   connection.GetStores().Scan(group, begin, end, store::kMaxListLimit)));
     for (const auto& [reference, content] : page.objects) {
-      // An interrupted RestoreFingerprints may have written it.
+      // An interrupted WriteMarkers or RestoreFingerprints may have written it.
+      if (store::IsBackupMarker(reference.name())) continue;
       const std::string tenant_id(GetTenantOfObject(reference.name()));
       if (reference.name().starts_with(GetFingerprintPrefix(tenant_id))) continue;
       const auto changed = changed_objects.find(reference.name());
@@ -344,6 +346,7 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
   }
   KL_RETURN_IF_ERROR(
       RestoreFingerprints(cluster.GetDirectory(), *connection, backup, restore, evidence, groups));
+  KL_RETURN_IF_ERROR(WriteMarkers(*connection, groups, backup, MarkerSelection::kOwnAndEarlier));
   return restore;
 }
 

@@ -1,6 +1,8 @@
-// A backup that follows the loss of one store disk while another disk of its group is old.
+// A backup that follows the return of a store group to old disks.
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
+#include "absl/time/clock.h"
 #include "base/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
@@ -9,43 +11,160 @@ namespace keylease::test {
 namespace {
 
 namespace fs = std::filesystem;
+using NodeNames = std::vector<std::string>;
+using ::testing::HasSubstr;
 
-using BackupAfterOldDiskTest = BackupFixture;
+class BackupAfterOldDiskTest : public BackupFixture {
+ protected:
+  BackupAfterOldDiskTest() {
+    // Stores the plans, whose loss would be noticed.
+    RunJob(tenant_);
+  }
 
-TEST_F(BackupAfterOldDiskTest, KnownIssueMergedTombstonesProveNoDeletion) {
-  const auto& processes = cluster_.GetProcesses();
-  const fs::path disk = cluster_.GetDirectory().GetDataDirectory("store-1");
-  const fs::path old_disk = cluster_.GetScratchDirectory() / "old-disk";
-  // Stores the plans, whose loss would be noticed.
-  RunJob(tenant_);
-  ThrowIfError(processes.StopNodes({"store-1"}));
-  fs::copy(disk, old_disk, fs::copy_options::recursive);
-  ThrowIfError(processes.StartAllNodes());
-  ThrowIfError(processes.StopNodes({"store-0"}));
-  RunJob(tenant_);
-  ThrowIfError(BackUpTo(backup_));
+  fs::path GetDisk(const std::string& name) const {
+    return cluster_.GetDirectory().GetDataDirectory(name);
+  }
+  fs::path GetSnapshot(const std::string& name) const {
+    return cluster_.GetScratchDirectory() / (name + "-snapshot");
+  }
+  void StopNodes(const NodeNames& names) const {
+    ThrowIfError(cluster_.GetProcesses().StopNodes(names));
+  }
+  void StartAllNodes() const { ThrowIfError(cluster_.GetProcesses().StartAllNodes()); }
 
-  ThrowIfError(processes.StopNodes({"store-1", "store-2"}));
-  fs::remove_all(cluster_.GetDirectory().GetDataDirectory("store-2"));
-  fs::remove_all(disk);
-  fs::rename(old_disk, disk);
-  ThrowIfError(processes.StartAllNodes());
-  ASSERT_THAT(BackUpTo(backup_), HasCode(ErrorCode::kFailedPrecondition));
+  void TakeSnapshots(const NodeNames& names) const {
+    ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+    for (const std::string& name : names) {
+      fs::copy(GetDisk(name), GetSnapshot(name), fs::copy_options::recursive);
+    }
+    StartAllNodes();
+  }
+
+  void ReplaceDisks(const NodeNames& reverted_names, const NodeNames& erased_names = {}) const {
+    ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+    for (const std::string& name : erased_names) fs::remove_all(GetDisk(name));
+    for (const std::string& name : reverted_names) {
+      fs::remove_all(GetDisk(name));
+      fs::rename(GetSnapshot(name), GetDisk(name));
+    }
+    StartAllNodes();
+  }
+
+  std::unique_ptr<BlockingStore> ConnectToStores() const {
+    v1::TlsFiles tls = cluster_.GetDirectory().GetOperatorTlsFiles();
+    tls.set_identity(cluster_.GetScratchDirectory() / "restore.pem");
+    cluster_.GetDirectory()
+        .IssueIdentity({Role::kRestore, "restore", {}, std::chrono::hours(1)}, tls)
+        .value();
+    auto stores = std::make_unique<BlockingStore>(tls);
+    stores->SetGroups(cluster_.GetClient().GetConfiguredStoreGroups());
+    return stores;
+  }
 
   // The tombstones that follow the deletion of a later job, and the expiry of audit events.
-  v1::TlsFiles tls = cluster_.GetDirectory().GetOperatorTlsFiles();
-  tls.set_identity(cluster_.GetScratchDirectory() / "restore.pem");
-  cluster_.GetDirectory()
-      .IssueIdentity({Role::kRestore, "restore", {}, std::chrono::hours(1)}, tls)
-      .value();
-  BlockingStore stores(tls);
-  stores.SetGroups(cluster_.GetClient().GetConfiguredStoreGroups());
-  for (const std::string& prefix :
-       {GetJobRecordPrefix("north"), GetTenantResultPrefix("north"), GetAuditPrefix("north")}) {
-    ThrowIfError(stores.DeleteRange(0, prefix, GetPrefixEnd(prefix)));
+  void MergeTombstones() const {
+    ThrowIfError(cluster_.GetClient().FlushToStores().status());
+    const auto stores = ConnectToStores();
+    for (const std::string& prefix :
+         {GetJobRecordPrefix("north"), GetTenantResultPrefix("north")}) {
+      ThrowIfError(stores->DeleteRange(0, prefix, GetPrefixEnd(prefix)));
+    }
+    // A block's name starts with the time of its last event.
+    const std::string prefix = GetAuditPrefix("north");
+    ThrowIfError(stores->DeleteRange(
+        0, prefix, fmt::format("{}{:016x}", prefix, absl::ToUnixMicros(absl::Now()))));
   }
+
+  void ExpectRefusal() const {
+    const std::set<fs::path> files = ListBackupFiles();
+    EXPECT_THAT(BackUpTo(backup_).message(), HasSubstr("neither has nor has deleted"));
+    EXPECT_TRUE(ListBackupFiles() == files);
+  }
+
+  const NodeNames store_names_ = ListNodeNames(cluster_, Role::kStore);
+};
+
+TEST_F(BackupAfterOldDiskTest, MergedTombstonesProveNoDeletion) {
+  TakeSnapshots({"store-1"});
+  StopNodes({"store-0"});
+  RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks({"store-1"}, {"store-2"});
+  ExpectRefusal();
+  MergeTombstones();
+  ExpectRefusal();
+}
+
+TEST_F(BackupAfterOldDiskTest, ASnapshotOfAllDisksKeepsTheBackup) {
+  NodeNames names = ListNodeNames(cluster_, Role::kMetadata);
+  names.insert(names.end(), store_names_.begin(), store_names_.end());
+  TakeSnapshots(names);
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks(names);
+  MergeTombstones();
+  ExpectRefusal();
+
+  // Neither a backup to another directory nor its restore hides the loss.
+  ThrowIfError(BackUpTo(other_backup_));
+  ExpectRefusal();
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  ExpectRefusal();
+
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+}
+
+TEST_F(BackupAfterOldDiskTest, KnownIssueANewerDiskThatReturnsAfterAMergeProvesNoDeletion) {
+  TakeSnapshots(store_names_);
+  RunJob(tenant_);
+  StopNodes({"store-0"});
+  ThrowIfError(BackUpTo(backup_));
+  StopNodes({"store-1"});
+  const fs::path newer_disk = cluster_.GetScratchDirectory() / "newer-disk";
+  fs::rename(GetDisk("store-1"), newer_disk);
+  ReplaceDisks(store_names_);
+  MergeTombstones();
+  fs::rename(newer_disk, GetSnapshot("store-1"));
+  ReplaceDisks({"store-1"});
   const bool is_replaced = BackUpTo(backup_).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_replaced), "is_replaced");
+}
+
+TEST_F(BackupAfterOldDiskTest, ALostCircuitVersionIsNoRefusedWrite) {
+  ThrowIfError(BackUpTo(backup_));
+  TakeSnapshots(store_names_);
+  // No record refers to an earlier version of a circuit.
+  const std::string name = GetCircuitName("north", ComputeDigest("circuit"));
+  ThrowIfError(ConnectToStores()->Put(0, name, "circuit").status());
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks(store_names_);
+  ExpectRefusal();
+}
+
+TEST_F(BackupAfterOldDiskTest, ADeletionCountsAfterOneBadDiskAtATime) {
+  TakeSnapshots({"store-1"});
+  StopNodes({"store-0"});
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks({"store-1"});
+  ReplaceDisks({}, {"store-2"});
+  ReplaceDisks({}, {"store-0"});
+  StopNodes({"store-1"});
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+TEST_F(BackupAfterOldDiskTest, ADeletionCountsAfterTheRestoreOfALaterBackup) {
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  ThrowIfError(BackUpTo(other_backup_));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ struct Permissions {
   bool may_read_log = false;
   bool may_send_membership = false;
   bool may_read_history = false;
+  bool may_write_backup_markers = false;
 };
 
 Permissions GetPermissions(Role role, bool is_forwarded) {
@@ -59,7 +60,10 @@ Permissions GetPermissions(Role role, bool is_forwarded) {
               .may_send_membership = true,
               .may_read_history = true};
     case Role::kOperator:
-      return {.readable = kAllKinds, .listable = kAllKinds, .may_read_history = true};
+      return {.readable = kAllKinds,
+              .listable = kAllKinds,
+              .may_read_history = true,
+              .may_write_backup_markers = true};
     case Role::kRestore:
       return {.listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
     default:
@@ -97,6 +101,7 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
   switch (request.operation_case()) {
     case v1::StoreRequest::kWrite:
       for (const v1::StoreChange& change : request.write().changes()) {
+        if (permissions.may_write_backup_markers && IsBackupMarker(change.put().name())) continue;
         KL_RETURN_IF_ERROR(
             change.has_put()
                 ? require_kind(permissions.writable, "write", change.put().name())

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/object_names.h"
+#include "store/client/object_kind.h"
 
 namespace keylease::store {
 namespace {
@@ -17,6 +18,7 @@ constexpr uint64_t kMinCopyCostBytes = uint64_t{32} << 10;
 struct PageDifference {
   std::vector<Change> tombstones;
   std::vector<v1::StoredObject> objects;
+  std::vector<v1::StoredObject> backup_markers;
   // These have other content here.
   std::vector<std::string> conflicting_names;
 };
@@ -35,7 +37,8 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
     if (local.entry && local.entry->digest() != object.digest()) {
       difference.conflicting_names.push_back(object.name());
     } else if (!local.entry && !local.is_deleted) {
-      difference.objects.push_back(object);
+      (IsBackupMarker(object.name()) ? difference.backup_markers : difference.objects)
+          .push_back(object);
     }
   }
   return difference;
@@ -182,10 +185,22 @@ Task<absl::Status> PeerFollower::CompareAllNames(v1::LogPosition head) {
   v1::StoreRequest request;
   request.mutable_scan()->set_limit(kMaxListLimit);
   v1::NameRange& range = *request.mutable_scan()->mutable_range();
-  range.set_end(GetPrefixEnd(""));
+  // Markers are read first and applied last, because a later one may follow an object that the scan
+  // has missed.
+  std::vector<v1::StorePage> marker_pages;
+  range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
   while (range.begin() < range.end()) {
     KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
     range.set_begin(page.end());
+    marker_pages.push_back(std::move(page));
+  }
+  range = MakeRange("", std::string(kBackupMarkerRoot));
+  while (range.begin() < range.end()) {
+    KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
+    range.set_begin(page.end());
+    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
+  }
+  for (v1::StorePage& page : marker_pages) {
     KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
   }
   co_return co_await SaveCursor(std::move(head));
@@ -213,10 +228,15 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   }
   for (const std::string& name : difference.conflicting_names)
     context_.repairer.RequestRepair(name);
+  KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.objects)));
+  co_return co_await CopyObjects(std::move(difference.backup_markers));
+}
+
+Task<absl::Status> PeerFollower::CopyObjects(std::vector<v1::StoredObject> objects) {
   CopyWindow window{Semaphore(context_.runtime, kMaxCopyBytes)};
   std::vector<Task<void>> copies;
-  copies.reserve(difference.objects.size());
-  for (v1::StoredObject& object : difference.objects) {
+  copies.reserve(objects.size());
+  for (v1::StoredObject& object : objects) {
     copies.push_back(CopyInWindow(std::move(object), window));
   }
   // No copy is cancelled, because it must report what it has committed.

@@ -93,6 +93,7 @@ class PeerFollower {
   Task<absl::Status> CompareAllNames(v1::LogPosition head);
   Task<absl::StatusOr<v1::StorePage>> RequestPage(v1::StoreRequest request);
   Task<absl::Status> ApplyPage(v1::StorePage page);
+  Task<absl::Status> CopyObjects(std::vector<v1::StoredObject> objects);
   Task<void> CopyInWindow(v1::StoredObject object, CopyWindow& window);
   Task<absl::Status> CopyObject(v1::StoredObject object);
   Task<absl::Status> SaveCursor(v1::LogPosition position);

@@ -112,7 +112,27 @@ CommandResult RunCreate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const std::string request, ReadSigningRequest(options));
   KL_ASSIGN_OR_RETURN(const std::string serial, CreateTenant(*cluster, options.name, options.home,
                                                              options.settings, request));
-  return DescribeHome(options, serial);
+  CommandOutput output = DescribeHome(options, serial);
+  // CreateTenant has recorded the periods that the tenant has now.
+  v1::TenantRecord tenant;
+  KL_ASSIGN_OR_RETURN(*tenant.mutable_name(), FindTenantId(cluster->GetDirectory(), options.name));
+  *tenant.mutable_settings() = options.settings;
+  KL_RETURN_IF_ERROR(ExtendRetention(cluster->GetDirectory(), tenant));
+  const auto report_period = [&](const char* name, uint64_t requested_s, uint64_t period_s) {
+    if (period_s == requested_s) return;
+    output.json[name] = period_s;
+    output.text += fmt::format(
+        "The tenant keeps {} {} instead of {}; only `keylease tenant update` shortens it.\n", name,
+        period_s, requested_s);
+  };
+  if (options.settings.has_retention_s()) {
+    report_period("retention_s", options.settings.retention_s(), tenant.settings().retention_s());
+  }
+  if (options.settings.has_audit_retention_s()) {
+    report_period("audit_retention_s", options.settings.audit_retention_s(),
+                  tenant.settings().audit_retention_s());
+  }
+  return output;
 }
 
 CommandResult RunIssueCertificate(const TenantOptions& options) {

@@ -39,16 +39,18 @@ absl::Status ExtendRetention(const ClusterDirectory& directory, v1::TenantRecord
   return absl::OkStatus();
 }
 
-absl::Status AddRecordedAuditRetention(const ClusterDirectory& directory,
-                                       v1::CreateTenantRequest& request) {
-  if (request.settings().has_audit_retention_s()) return absl::OkStatus();
+absl::Status AddRecordedRetention(const ClusterDirectory& directory,
+                                  v1::CreateTenantRequest& request) {
+  v1::TenantSettings& settings = *request.mutable_settings();
   v1::TenantRecord tenant;
   tenant.set_name(request.name());
   tenant.mutable_settings()->set_audit_retention_s(kDefaultAuditRetentionSeconds);
+  tenant.mutable_settings()->MergeFrom(settings);
   KL_RETURN_IF_ERROR(ExtendRetention(directory, tenant));
+  if (settings.has_retention_s()) settings.set_retention_s(tenant.settings().retention_s());
   const uint64_t period_s = tenant.settings().audit_retention_s();
-  if (period_s != kDefaultAuditRetentionSeconds) {
-    request.mutable_settings()->set_audit_retention_s(period_s);
+  if (settings.has_audit_retention_s() || period_s != kDefaultAuditRetentionSeconds) {
+    settings.set_audit_retention_s(period_s);
   }
   return absl::OkStatus();
 }

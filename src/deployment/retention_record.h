@@ -15,9 +15,9 @@ absl::Status RecordRetention(const ClusterDirectory& directory, const v1::Tenant
 // neither, because the directory may be the older of the two.
 absl::Status ExtendRetention(const ClusterDirectory& directory, v1::TenantRecord& tenant);
 
-// For the creation of a tenant that a restore may have lost. Unless `request` sets
-// `audit_retention_s`, it gets the longer of the default and the recorded period.
-absl::Status AddRecordedAuditRetention(const ClusterDirectory& directory,
-                                       v1::CreateTenantRequest& request);
+// For the creation of a tenant that a restore may have lost. Raises the periods of `request`, or
+// their defaults, to the recorded ones.
+absl::Status AddRecordedRetention(const ClusterDirectory& directory,
+                                  v1::CreateTenantRequest& request);
 
 }  // namespace keylease::deployment

@@ -13,6 +13,7 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
+#include "base/retention_period.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
 #include "deployment/credential_changes.h"
@@ -101,6 +102,19 @@ absl::Status ApplyCreationSettings(const ClusterClient& cluster, v1::TenantRecor
     KL_ASSIGN_OR_RETURN(tenant, cluster.UpdateTenant(request));
   }
   return RecordRetention(cluster.GetDirectory(), tenant);
+}
+
+// Returns `settings` without the retention periods that do not exceed those of `current`.
+v1::TenantSettings KeepLongerPeriods(v1::TenantSettings settings,
+                                     const v1::TenantSettings& current) {
+  if (GetLongerPeriod(settings.retention_s(), current.retention_s()) == current.retention_s()) {
+    settings.clear_retention_s();
+  }
+  if (GetLongerPeriod(settings.audit_retention_s(), current.audit_retention_s()) ==
+      current.audit_retention_s()) {
+    settings.clear_audit_retention_s();
+  }
+  return settings;
 }
 
 std::set<TenantRole> ListRoles(const std::string& tenant_id,
@@ -212,7 +226,7 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
     // An earlier attempt may have committed the record without issuing a certificate.
     v1::CreateTenantRequest request = MakeCreationRequest(directory, tenant_id);
     *request.mutable_settings() = settings;
-    KL_RETURN_IF_ERROR(AddRecordedAuditRetention(directory, request));
+    KL_RETURN_IF_ERROR(AddRecordedRetention(directory, request));
     KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, cluster.CreateTenant(request));
     if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
       if (!is_own_home && HasDeliveredCertificate(directory, tenant)) {
@@ -225,7 +239,7 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
         KL_ASSIGN_OR_RETURN(role, FindRenewedRole(directory, tenant, home, signing_request));
       }
       // No certificate may come into use under the settings of a failed creation. The settings of a
-      // tenant in use change last, because a shorter retention deletes its results at once.
+      // tenant in use change last, so that a failed command leaves them unchanged.
       const bool is_unused = IsUnused(directory, tenant);
       if (is_unused) {
         KL_RETURN_IF_ERROR(
@@ -238,8 +252,9 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
                                                          .signing_request = signing_request},
                                                         home));
       if (!is_unused) {
-        KL_RETURN_IF_ERROR(
-            ApplyCreationSettings(cluster, tenant, settings, /*resets_settings=*/false));
+        KL_RETURN_IF_ERROR(ApplyCreationSettings(cluster, tenant,
+                                                 KeepLongerPeriods(settings, tenant.settings()),
+                                                 /*resets_settings=*/false));
       }
       return serial;
     }

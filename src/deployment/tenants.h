@@ -17,8 +17,9 @@ namespace keylease::deployment {
 
 // Registers a tenant and writes `client.json` and its certificate to `home`. Returns the
 // certificate's serial number. A repetition with the same `home` applies the fields that
-// `settings` has, and keeps the certificate's role; for another `home`, an existing tenant gives
-// ALREADY_EXISTS. The settings of a call that issued no certificate do not remain. Thread-safe.
+// `settings` has, but shortens no retention period, and keeps the certificate's role; for another
+// `home`, an existing tenant gives ALREADY_EXISTS. The settings of a call that issued no
+// certificate do not remain. Thread-safe.
 absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
                                          const std::filesystem::path& home,
                                          const v1::TenantSettings& settings = {},

@@ -96,10 +96,11 @@ TEST_F(RestoreCommandsTest, ATenantThatARestoreHasLostKeepsAnExtendedAuditRetent
   std::filesystem::remove_all(GetPath("c/data"));
   RunJson("cluster restore c --input backup");
   create_tenant("north");
-  create_tenant("south", "--audit-retention 6000");
+  create_tenant("south", "--retention 10 --audit-retention 6000");
   const v1::GetCellResponse cell = cluster.GetClient().GetCell().value();
   EXPECT_EQ(cell.tenants(0).settings().audit_retention_s(), 0);
-  EXPECT_EQ(cell.tenants(1).settings().audit_retention_s(), 6000);
+  EXPECT_EQ(cell.tenants(1).settings().audit_retention_s(), 0);
+  EXPECT_EQ(cell.tenants(1).settings().retention_s(), 0);
 }
 
 TEST_F(RestoreCommandsTest, AWrongClockDoesNotReorderBackups) {

@@ -43,6 +43,19 @@ TEST_F(TenantCreationTest, ARepeatedCommandAppliesItsSettingsAndKeepsTheOthers) 
   EXPECT_EQ(ReadTenant()["open_job_quota"], 5);
 }
 
+TEST_F(TenantCreationTest, ARepeatedCommandShortensNoRetentionPeriod) {
+  const std::string create =
+      "tenant create north --cluster c --home h --retention 7 --audit-retention 8";
+  EXPECT_FALSE(RunJson(create).contains("retention_s"));
+  RunJson("tenant update north --cluster c --retention 0 --audit-retention 604800");
+  const nlohmann::json output = RunJson(create + " --quota 5");
+  for (const nlohmann::json& json : {ReadTenant(), output}) {
+    EXPECT_EQ(json.at("retention_s"), 0);
+    EXPECT_EQ(json.at("audit_retention_s"), 604800);
+  }
+  EXPECT_EQ(ReadTenant()["open_job_quota"], 5);
+}
+
 TEST_F(TenantCreationTest, AFailedRepetitionChangesNoSetting) {
   const std::string create = "tenant create north --cluster c --home h ";
   RunJson(create + "--retention 604800 --quota 5");

@@ -126,6 +126,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
   }
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory,
                       ClusterDirectory::Configure(options.directory, topology));
+  KL_RETURN_IF_ERROR(deployment::WriteNodeRevocationLists(directory));
   CommandOutput output = DescribeCluster(directory, "Cluster is configured");
   output.text +=
       "Copy each nodes/NAME to /etc/keylease/NAME on its host, start its systemd unit, and run "
@@ -137,7 +138,15 @@ CommandResult RunInit(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto lock, LockWithTimeout(options, deployment::LockMode::kShared));
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_RETURN_IF_ERROR(cluster->GetDirectory().CheckNoUnfinishedRestore());
-  KL_RETURN_IF_ERROR(cluster->Initialize(std::chrono::seconds(options.timeout_s)));
+  const absl::Status status = cluster->Initialize(std::chrono::seconds(options.timeout_s));
+  // A revoked certificate may be the reason why a node does not serve.
+  const absl::Status revocation_status =
+      deployment::RequireRevocationsOnHosts(cluster->GetDirectory());
+  if (!status.ok() && !revocation_status.ok()) {
+    return AddContext(status, fmt::format("{}; also", std::string(revocation_status.message())));
+  }
+  KL_RETURN_IF_ERROR(status);
+  KL_RETURN_IF_ERROR(revocation_status);
   return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }
 

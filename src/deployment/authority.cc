@@ -1,5 +1,6 @@
 #include "deployment/authority.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -7,9 +8,11 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/protected_file.h"
 #include "base/status.h"
+#include "deployment/directory_lock.h"
 #include "net/credential_monitor.h"
 
 namespace keylease::deployment {
@@ -23,6 +26,36 @@ constexpr char kStageFile[] = "rotation-stage";
 constexpr char kTrustedFile[] = "certificate.pem";
 constexpr char kRetiredFile[] = "retired.pem";
 constexpr char kIssuedDirectory[] = "issued";
+constexpr char kRevocationLockFile[] = "revoked.lock";
+
+// Issued certificates depend on this derivation, so it must not change.
+std::vector<std::string> DeriveSerialBlock(const CertificateInfo& authority,
+                                           const std::string& node_name, size_t block_index) {
+  const std::string digest =
+      ComputeDigest(fmt::format("{}/{}/{}", authority.serial, node_name, block_index));
+  std::vector<std::string> serials;
+  for (const char digit : std::string_view("0123456789abcdef")) {
+    serials.push_back(fmt::format("2{}{}", EncodeHex(digest.substr(0, 7)), digit));
+  }
+  return serials;
+}
+
+bool ContainsAny(const std::set<uint64_t>& serials, const std::vector<std::string>& block) {
+  return std::ranges::any_of(
+      block, [&](const std::string& serial) { return serials.contains(ParseSerial(serial)); });
+}
+
+// Returns the first serial number of `block` that is not in `used_serials`, or else the successor
+// of `current_serial`.
+std::string ChooseSerial(const std::vector<std::string>& block,
+                         const std::vector<std::string>& used_serials,
+                         const std::string& current_serial) {
+  for (const std::string& serial : block) {
+    if (std::ranges::count(used_serials, serial) == 0) return serial;
+  }
+  const size_t current_index = std::ranges::find(block, current_serial) - block.begin();
+  return block[(current_index + 1) % block.size()];
+}
 
 bool FileExists(const fs::path& path) {
   std::error_code ignored;
@@ -77,6 +110,25 @@ absl::StatusOr<Credential> Authority::IssueIdentity(const CertificateRequest& re
   return credential;
 }
 
+absl::Status Authority::IssueNodeIdentity(CertificateRequest request, const v1::TlsFiles& files,
+                                          const std::vector<std::string>& excluded_serials) const {
+  KL_ASSIGN_OR_RETURN(const std::string signer, LoadSigner(request.role));
+  KL_ASSIGN_OR_RETURN(std::set<uint64_t> revoked, ReadRevokedSerials());
+  for (const std::string& serial : excluded_serials) revoked.insert(ParseSerial(serial));
+  for (const CertificateInfo& authority : ListCertificates(signer)) {
+    size_t block_index = 0;
+    while (ContainsAny(revoked, DeriveSerialBlock(authority, request.name, block_index))) {
+      ++block_index;
+    }
+    request.serial =
+        ChooseSerial(DeriveSerialBlock(authority, request.name, block_index),
+                     ListNodeSerials(request.name), ReadCredentialStatus(files).serial());
+  }
+  KL_ASSIGN_OR_RETURN(const Credential credential, IssueCertificate(signer, request));
+  KL_RETURN_IF_ERROR(WriteTrust(files));
+  return WriteFileAtomically(files.identity(), credential.GetIdentityPem(), kPrivateFileMode);
+}
+
 absl::StatusOr<FileDescriptor> Authority::IssueTransientIdentity(
     const CertificateRequest& request) const {
   KL_ASSIGN_OR_RETURN(const std::string signer, LoadSigner(request.role));
@@ -90,8 +142,21 @@ absl::StatusOr<FileDescriptor> Authority::IssueTransientIdentity(
 
 absl::Status Authority::WriteTrust(const v1::TlsFiles& files) const {
   KL_RETURN_IF_ERROR(CopyIfChanged(directory_ / kTrustedFile, files.authority_certificate()));
+  return WriteRevocationList(files);
+}
+
+absl::StatusOr<FileDescriptor> Authority::LockRevocationLists() const {
+  const fs::path path = directory_ / kRevocationLockFile;
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSharedFileMode));
+  if (!file.IsOpen()) return MakeFileError("lock", path, errno);
+  KL_RETURN_IF_ERROR(WaitForLock(file, path, LockMode::kExclusive, std::nullopt));
+  return file;
+}
+
+absl::Status Authority::WriteRevocationList(const v1::TlsFiles& files) const {
   const fs::path list_path = GetRevocationListPath(GetOperatorTlsFiles());
   if (!FileExists(list_path)) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockRevocationLists());
   KL_ASSIGN_OR_RETURN(const std::string list, ReadFile(list_path));
   return InstallRevocationList(GetRevocationListPath(files), list);
 }
@@ -133,6 +198,33 @@ std::vector<std::string> Authority::ListNodeSerials(const std::string& node_name
   return serials;
 }
 
+absl::StatusOr<std::vector<std::string>> Authority::ListPossibleNodeSerials(
+    const std::string& node_name, const std::vector<std::string>& known_serials) const {
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> revoked, ReadRevokedSerials());
+  std::set<uint64_t> known;
+  for (const std::string& serial : known_serials) known.insert(ParseSerial(serial));
+  std::vector<std::string> serials = known_serials;
+  for (const CertificateInfo& authority : ListTrusted()) {
+    bool is_predecessor_revoked = true;
+    for (size_t block_index = 0;; ++block_index) {
+      const std::vector<std::string> block = DeriveSerialBlock(authority, node_name, block_index);
+      // An interrupted revocation has used the block that follows the first unrevoked one.
+      if (!is_predecessor_revoked && !ContainsAny(known, block)) break;
+      serials.insert(serials.end(), block.begin(), block.end());
+      is_predecessor_revoked = ContainsAny(revoked, block);
+    }
+  }
+  return serials;
+}
+
+absl::StatusOr<std::set<uint64_t>> Authority::ReadRevokedSerials() const {
+  const fs::path path = GetRevocationListPath(GetOperatorTlsFiles());
+  if (!FileExists(path)) return std::set<uint64_t>();
+  KL_ASSIGN_OR_RETURN(const std::string pem, ReadFile(path));
+  KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> serials, ParseRevocationList(pem));
+  return std::set<uint64_t>(serials.begin(), serials.end());
+}
+
 absl::Status Authority::MergeRevocationLists(const std::set<std::string>& lists) const {
   KL_ASSIGN_OR_RETURN(const std::string trusted, ReadFile(directory_ / kTrustedFile));
   const std::vector<uint64_t> own_serials =
@@ -151,19 +243,14 @@ absl::Status Authority::MergeRevocationLists(const std::set<std::string>& lists)
 }
 
 absl::Status Authority::RevokeSerials(const std::vector<std::string>& serials) const {
-  const fs::path path = GetRevocationListPath(GetOperatorTlsFiles());
-  std::vector<uint64_t> revoked;
-  if (FileExists(path)) {
-    KL_ASSIGN_OR_RETURN(const std::string pem, ReadFile(path));
-    KL_ASSIGN_OR_RETURN(revoked, ParseRevocationList(pem));
-  }
-  for (const std::string& serial : serials) {
-    if (std::ranges::count(revoked, ParseSerial(serial)) == 0)
-      revoked.push_back(ParseSerial(serial));
-  }
+  // A prompt for the passphrase must not hold the lock.
   KL_ASSIGN_OR_RETURN(const std::string signer, LoadSigner(Role::kOperator));
-  KL_ASSIGN_OR_RETURN(const std::string list, IssueRevocationList(signer, revoked));
-  return WriteFileAtomically(path, list);
+  KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockRevocationLists());
+  KL_ASSIGN_OR_RETURN(std::set<uint64_t> revoked, ReadRevokedSerials());
+  for (const std::string& serial : serials) revoked.insert(ParseSerial(serial));
+  KL_ASSIGN_OR_RETURN(const std::string list,
+                      IssueRevocationList(signer, std::vector(revoked.begin(), revoked.end())));
+  return WriteFileAtomically(GetRevocationListPath(GetOperatorTlsFiles()), list);
 }
 
 RotationStage Authority::GetRotationStage() const {

@@ -35,6 +35,11 @@ enum class RotationStage {
 //   retired.pem           the earlier authorities
 //   revoked.pem           the revoked node certificates
 //   issued/NODE/          a node's replaced and removed certificates, without their keys
+//   revoked.lock          serializes the writers of revocation lists
+//
+// A node's serial numbers form a sequence of blocks, which is derived from the names of the node
+// and the authority. Its certificates use the first unrevoked block, and a revocation lists all of
+// that block. An old copy of the directory can therefore revoke certificates that it does not have.
 //
 // Not thread-safe. Cheap to copy.
 class Authority {
@@ -48,10 +53,15 @@ class Authority {
   // Writes the trusted authorities, the revocation list and a new identity to the paths in `files`.
   absl::StatusOr<Credential> IssueIdentity(const CertificateRequest& request,
                                            const v1::TlsFiles& files) const;
+  // Like IssueIdentity, for a node. The serial number's block has no entry of the revocation list
+  // or of `excluded_serials`.
+  absl::Status IssueNodeIdentity(CertificateRequest request, const v1::TlsFiles& files,
+                                 const std::vector<std::string>& excluded_serials) const;
   // Returns a file in memory with a new identity, which does not outlive the process.
   absl::StatusOr<FileDescriptor> IssueTransientIdentity(const CertificateRequest& request) const;
   // Writes only the trusted authorities and the revocation list.
   absl::Status WriteTrust(const v1::TlsFiles& files) const;
+  absl::Status WriteRevocationList(const v1::TlsFiles& files) const;
   // Whether `pem` has the certificate of a present or earlier authority of this cluster.
   bool IsOwnAuthority(const std::string& pem) const;
   // Whether the authority that a rotation leads to, or else the only one, has signed `certificate`.
@@ -61,6 +71,11 @@ class Authority {
   absl::Status RecordNodeCertificate(const std::string& node_name, const v1::TlsFiles& files) const;
   // The serial numbers of the recorded certificates.
   std::vector<std::string> ListNodeSerials(const std::string& node_name) const;
+  // Returns `known_serials` and every serial number that another copy of the directory, with the
+  // same revocation list, may have given to the node.
+  absl::StatusOr<std::vector<std::string>> ListPossibleNodeSerials(
+      const std::string& node_name, const std::vector<std::string>& known_serials) const;
+  absl::StatusOr<std::set<uint64_t>> ReadRevokedSerials() const;
   // Adds to the revocation list.
   absl::Status RevokeSerials(const std::vector<std::string>& serials) const;
   // Adds the entries of those `lists` that a trusted authority has signed. It ignores the others,
@@ -76,6 +91,7 @@ class Authority {
 
  private:
   absl::StatusOr<std::string> LoadSigner(Role role) const;
+  absl::StatusOr<FileDescriptor> LockRevocationLists() const;
   absl::Status AddSuccessor() const;
   absl::Status RetirePredecessor() const;
   std::vector<CertificateInfo> ListTrusted() const;

@@ -368,8 +368,9 @@ absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
   return RemoveDurably(path_ / kUnregisteredGroupFile);
 }
 
-absl::Status ClusterDirectory::RenewNodeCertificate(const std::string& node_name,
-                                                    std::chrono::days validity) const {
+absl::Status ClusterDirectory::RenewNodeCertificate(
+    const std::string& node_name, std::chrono::days validity,
+    const std::vector<std::string>& excluded_serials) const {
   const auto node = std::ranges::find(topology_.nodes(), node_name, &v1::TopologyNode::name);
   if (node == topology_.nodes().end()) return FindNode(node_name).status();
   CertificateRequest request{*ParseRole(node->role()), node_name, {}, validity};
@@ -380,7 +381,7 @@ absl::Status ClusterDirectory::RenewNodeCertificate(const std::string& node_name
   // A revocation must also cover the certificate that this one replaces.
   const v1::TlsFiles files = GetNodeTlsFiles(node_name);
   KL_RETURN_IF_ERROR(GetAuthority().RecordNodeCertificate(node_name, files));
-  return IssueIdentity(request, files).status();
+  return GetAuthority().IssueNodeIdentity(std::move(request), files, excluded_serials);
 }
 
 absl::Status ClusterDirectory::RenewCertificates(std::chrono::days validity) const {

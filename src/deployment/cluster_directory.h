@@ -77,7 +77,9 @@ class ClusterDirectory {
 
   // Replaces the certificates of the operator and of every node.
   absl::Status RenewCertificates(std::chrono::days validity) const;
-  absl::Status RenewNodeCertificate(const std::string& node_name, std::chrono::days validity) const;
+  // The new certificate stays valid after a revocation of `excluded_serials`.
+  absl::Status RenewNodeCertificate(const std::string& node_name, std::chrono::days validity,
+                                    const std::vector<std::string>& excluded_serials = {}) const;
 
  private:
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,

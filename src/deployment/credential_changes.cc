@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -119,26 +120,90 @@ absl::StatusOr<std::string> FetchPresentedSerial(const ClusterDirectory& directo
   return RunOnLoop(*runtime, FetchPeerSerial(*runtime, GetEndpoint(node)));
 }
 
-}  // namespace
-
-absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
-                                        const std::vector<v1::NodeDescription>& nodes) {
-  std::set<std::string> lists;
+// Returns the reports of those `nodes` that respond.
+std::vector<NodeReport> FetchCredentialReports(const ClusterDirectory& directory,
+                                               const std::vector<v1::NodeDescription>& nodes) {
+  const auto client = ClusterClient::Open(directory.GetPath());
   // A renewal must also replace an unusable certificate of the operator.
-  if (const auto client = ClusterClient::Open(directory.GetPath());
-      client.ok() && directory.IsInitialized() && !nodes.empty()) {
-    for (const NodeReport& report : (*client)->GetNodeReports(nodes)) {
-      if (!report.status.has_credentials()) continue;
-      lists.insert(report.status.credentials().revocation_list());
-    }
+  if (!client.ok() || !directory.IsInitialized() || nodes.empty()) return {};
+  std::vector<NodeReport> reports = (*client)->GetNodeReports(nodes);
+  std::erase_if(reports, [](const auto& report) { return !report.status.has_credentials(); });
+  return reports;
+}
+
+absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
+                                  const std::vector<NodeReport>& reports) {
+  std::set<std::string> lists;
+  for (const NodeReport& report : reports) {
+    lists.insert(report.status.credentials().revocation_list());
   }
-  const bool has_response = !lists.empty();
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
     lists.insert(ReadFile(GetRevocationListPath(files)).value_or(""));
   }
-  KL_RETURN_IF_ERROR(directory.GetAuthority().MergeRevocationLists(lists));
-  return has_response;
+  return directory.GetAuthority().MergeRevocationLists(lists);
+}
+
+bool AppliesRevocations(const ClusterDirectory& directory, const NodeReport& report,
+                        const std::set<uint64_t>& revoked_serials) {
+  const v1::CredentialStatus& credentials = report.status.credentials();
+  std::vector<uint64_t> serials =
+      ParseRevocationList(credentials.revocation_list()).value_or(std::vector<uint64_t>());
+  std::ranges::sort(serials);
+  // A metadata node reports the trust_digest of its start. etcd ignores a list that it lacked then.
+  const v1::TlsFiles files = directory.GetNodeTlsFiles(report.description.name());
+  const bool has_no_list = credentials.trust_digest() ==
+                           ComputeDigest(ReadFile(files.authority_certificate()).value_or(""));
+  return !has_no_list && std::ranges::includes(serials, revoked_serials) &&
+         !revoked_serials.contains(ParseSerial(credentials.serial()));
+}
+
+}  // namespace
+
+absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
+                                        const std::vector<v1::NodeDescription>& nodes) {
+  const std::vector<NodeReport> reports = FetchCredentialReports(directory, nodes);
+  KL_RETURN_IF_ERROR(MergeNodeRevocations(directory, reports));
+  return !reports.empty();
+}
+
+absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory) {
+  const Authority authority = directory.GetAuthority();
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> revoked_serials, authority.ReadRevokedSerials());
+  if (revoked_serials.empty()) return absl::OkStatus();
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
+    const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
+    const std::string serial = ReadCredentialStatus(files).serial();
+    // The operator may have moved the node's files to its host.
+    if (serial.empty()) continue;
+    KL_RETURN_IF_ERROR(
+        revoked_serials.contains(ParseSerial(serial))
+            ? directory.RenewNodeCertificate(node.name(), kDefaultCertificateValidity)
+            : authority.WriteRevocationList(files));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RequireRevocationsOnHosts(const ClusterDirectory& directory) {
+  if (directory.IsLocal()) return absl::OkStatus();
+  const std::vector<NodeReport> reports = FetchCredentialReports(directory, directory.GetNodes());
+  KL_RETURN_IF_ERROR(MergeNodeRevocations(directory, reports));
+  KL_ASSIGN_OR_RETURN(const auto revoked_serials, directory.GetAuthority().ReadRevokedSerials());
+  if (revoked_serials.empty()) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
+  Names names;
+  for (const NodeReport& report : reports) {
+    if (AppliesRevocations(directory, report, revoked_serials)) continue;
+    names.push_back(report.description.name());
+  }
+  if (names.empty()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format(
+          "these nodes accept or present a revoked certificate: {}; copy nodes/NAME/*.pem to "
+          "their hosts, restart the metadata nodes among them one at a time, and repeat this "
+          "command after 10 s",
+          fmt::join(names, ", ")));
 }
 
 absl::Status RenewClusterCertificates(const std::filesystem::path& cluster_path,
@@ -190,20 +255,24 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
   if (report.revoked_serials.empty()) return directory.FindNode(node_name).status();
   KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
-  if (const auto node = directory.FindNode(node_name); node.ok()) {
-    // An old copy of the directory lacks the certificates of later renewals.
-    if (directory.IsInitialized()) {
-      const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
-      if (serial.ok() && ParseSerial(*serial) != 0 &&
-          std::ranges::count(report.revoked_serials, *serial) == 0) {
-        report.revoked_serials.push_back(*serial);
-      }
+  const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
+  // An old copy of the directory cannot derive the random serial numbers of earlier releases.
+  if (node.ok() && directory.IsInitialized()) {
+    const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
+    if (serial.ok() && ParseSerial(*serial) != 0 &&
+        std::ranges::count(report.revoked_serials, *serial) == 0) {
+      report.revoked_serials.push_back(*serial);
     }
-    KL_RETURN_IF_ERROR(directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity));
+  }
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
+                      authority.ListPossibleNodeSerials(node_name, report.revoked_serials));
+  if (node.ok()) {
+    KL_RETURN_IF_ERROR(
+        directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, serials));
     // A local node then stays connected. One that fails to do so must not prevent its revocation.
     if (directory.IsLocal()) ApplyNodeFiles(cluster_path, launch).IgnoreError();
   }
-  KL_RETURN_IF_ERROR(authority.RevokeSerials(report.revoked_serials));
+  KL_RETURN_IF_ERROR(authority.RevokeSerials(serials));
   KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
   return report;
 }

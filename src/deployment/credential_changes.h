@@ -21,10 +21,17 @@
 namespace keylease::deployment {
 
 // Adds the revocations in the status of `nodes`, and those in nodes/, to the list of `directory`.
-// Returns whether one of `nodes` has responded. A shared lock of `directory` suffices, because
-// concurrent calls keep its earlier entries.
+// Returns whether one of `nodes` has responded. A shared lock of `directory` suffices.
 absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
                                         const std::vector<v1::NodeDescription>& nodes);
+
+// Writes the revocation list to each directory of nodes/, and replaces revoked certificates there.
+absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
+
+// Collects and writes the revocation lists of a cluster on several hosts. Fails with
+// FAILED_PRECONDITION while a responding node lacks a revocation or has a revoked certificate. A
+// shared lock of `directory` suffices.
+absl::Status RequireRevocationsOnHosts(const ClusterDirectory& directory);
 
 // Replaces the nodes' and the operator's certificates. It needs no running node.
 absl::Status RenewClusterCertificates(const std::filesystem::path& cluster_path,

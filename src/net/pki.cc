@@ -197,7 +197,7 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
     KL_ASSIGN_OR_RETURN(requested_key, ReadRequestedKey(request.signing_request));
   }
 
-  const std::string serial = GenerateSerial();
+  const std::string serial = request.serial.empty() ? GenerateSerial() : request.serial;
   std::string names = fmt::format(
       "URI:{},DNS:{}", FormatIdentityUri({request.role, request.name, serial, request.tenant_role}),
       GetRoleHostName(request.role));

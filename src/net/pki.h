@@ -37,6 +37,8 @@ struct CertificateRequest {
   TenantRole tenant_role = TenantRole::kAdmin;
   // A PKCS #10 request as PEM text, of which only the public key is used. Empty creates a key.
   std::string signing_request;
+  // In hexadecimal, without a leading zero. Empty draws a random one.
+  std::string serial;
 };
 
 // Holds a certificate from a signing request, in the directory of the identity file.

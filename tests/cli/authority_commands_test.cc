@@ -1,7 +1,5 @@
 // The commands that change the authority: in parallel, with a passphrase, and beside a removed
 // node.
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 
 #include "absl/cleanup/cleanup.h"
@@ -33,9 +31,9 @@ class AuthorityCommandsTest : public CommandTest {
     WriteText(name + "/topology.json", FormatProtoJson(topology));
   }
 
-  uint64_t ReadNodeSerial(const std::string& name) const {
-    return ParseSerial(
-        ReadCredentialStatus(cluster_.GetDirectory().GetNodeTlsFiles(name)).serial());
+  uint64_t ReadNodeSerial(const std::string& name, const std::string& cluster_path = "c") const {
+    const auto directory = deployment::ClusterDirectory::Open(GetPath(cluster_path)).value();
+    return ParseSerial(ReadCredentialStatus(directory.GetNodeTlsFiles(name)).serial());
   }
 
   bool IsRevokedIn(const std::string& directory, uint64_t serial) const {
@@ -59,7 +57,11 @@ TEST_F(CommandTest, ParallelRevocationsAreAllListed) {
                      "seq 6 | xargs -P6 -I{} keylease cluster revoke-node c worker-{}"),
             0);
   const std::string list = ReadFile(GetRevocationListPath(directory.GetOperatorTlsFiles())).value();
-  EXPECT_EQ(ParseRevocationList(list).value().size(), kRevokedCount);
+  const std::vector<uint64_t> revoked_serials = ParseRevocationList(list).value();
+  for (int index = 1; index <= kRevokedCount; ++index) {
+    const auto serials = directory.GetAuthority().ListNodeSerials(fmt::format("worker-{}", index));
+    EXPECT_EQ(std::ranges::count(revoked_serials, ParseSerial(serials.at(0))), 1) << index;
+  }
 }
 
 TEST_F(AuthorityCommandsTest, OverlappingRotationsWaitForTheTenants) {
@@ -150,6 +152,8 @@ TEST_F(AuthorityCommandsTest, AnOldDirectoryGivesLaterRevocationsToNewNodesAndHo
   WriteText("topology.json", FormatProtoJson(topology));
   RunJson("cluster configure configuring --topology topology.json");
   EXPECT_TRUE(IsRevokedIn("configuring/nodes/worker-new", serial));
+  // The operator may copy an unchanged node's files to a replacement host.
+  EXPECT_TRUE(IsRevokedIn("configuring/nodes/store-0", serial));
   RunJson("tenant create north --cluster creating --home first-home");
   EXPECT_TRUE(IsRevokedIn("first-home/tls", serial));
   RunJson("tenant issue-certificate north --cluster issuing --home second-home");
@@ -166,23 +170,73 @@ TEST_F(AuthorityCommandsTest, AnOldDirectoryGivesLaterRevocationsToNewNodesAndHo
   test::ThrowIfError(enlarged_cluster->KillAllNodes());
 }
 
-TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryKnowsWhatOnlyStoppedNodesHave) {
-  CopyAsRemoteDirectory("revoking");
-  CopyAsRemoteDirectory("offline");
-  const uint64_t first_serial = ReadNodeSerial("worker-0");
-  RunJson("cluster revoke-node c worker-0");
+TEST_F(AuthorityCommandsTest, AnOldDirectoryRevokesTheLaterCertificatesOfAStoppedNode) {
+  CopyAsRemoteDirectory("old");
   RunJson("cluster down c worker-0");
-  RunJson("cluster revoke-node revoking worker-0");
-  const bool is_later_certificate_revoked =
-      IsRevokedIn("revoking/nodes/store-0", ReadNodeSerial("worker-0"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_certificate_revoked),
-                          "is_later_certificate_revoked");
+  RunJson("cluster revoke-node c worker-0");
+  // The count exceeds the size of a block of serial numbers.
+  std::vector<uint64_t> serials = {ReadNodeSerial("worker-0")};
+  for (int renewal_count = 0; renewal_count < 20; ++renewal_count) {
+    test::ThrowIfError(
+        cluster_.GetDirectory().RenewNodeCertificate("worker-0", kDefaultCertificateValidity));
+    EXPECT_NE(ReadNodeSerial("worker-0"), serials.back());
+    serials.push_back(ReadNodeSerial("worker-0"));
+  }
 
+  RunJson("cluster revoke-node old worker-0");
+  for (const uint64_t serial : serials) EXPECT_TRUE(IsRevokedIn("old/nodes/store-0", serial));
+  EXPECT_FALSE(IsRevokedIn("old/nodes/store-0", ReadNodeSerial("worker-0", "old")));
+  EXPECT_FALSE(IsRevokedIn("old/nodes/store-0", ReadNodeSerial("worker-1")));
+}
+
+TEST_F(AuthorityCommandsTest, InitializationRequiresEveryRevocationOnEveryHost) {
+  CopyAsRemoteDirectory("old");
+  const uint64_t serial = ReadNodeSerial("worker-0");
+  RunJson("cluster revoke-node c worker-0");
+  // Two hosts get their files from the old copy while no node responds.
   test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
-  std::filesystem::remove_all(GetPath("offline/nodes/worker-1"));
-  RunJson("cluster configure offline --topology offline/topology.json");
-  const bool has_later_revocation = IsRevokedIn("offline/nodes/worker-1", first_serial);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_later_revocation), "has_later_revocation");
+  RunJson("cluster configure old --topology old/topology.json");
+  const std::string copy_files =
+      "for name in worker-1 metadata-0; do rm -f c/nodes/$name/revoked.pem && "
+      "for file in old/nodes/$name/*.pem; do "
+      "cp $file staged && mv staged c/${file#old/} || exit; done; done";
+  ASSERT_EQ(RunShell(copy_files), 0);
+  test::ThrowIfError(cluster_.GetProcesses().StartAllNodes());
+
+  ExpectFailure("cluster init old", "FAILED_PRECONDITION", ": metadata-0, worker-1;");
+  ASSERT_TRUE(IsRevokedIn("old/nodes/worker-1", serial));
+  EXPECT_FALSE(IsRevokedIn("old/nodes/worker-1", ReadNodeSerial("worker-0", "old")));
+  ASSERT_EQ(RunShell(copy_files), 0);
+  ASSERT_TRUE(test::WaitUntil([&] {
+    return std::ranges::none_of(cluster_.GetClient().GetNodeReports(), [](const auto& report) {
+      return report.status.credentials().revocation_list().empty();
+    });
+  }));
+  // etcd has started without a revocation list.
+  ExpectFailure("cluster init old", "FAILED_PRECONDITION", ": metadata-0;");
+  RunJson("cluster down c metadata-0");
+  RunJson("cluster start c metadata-0");
+  RunJson("cluster init old");
+}
+
+TEST_F(AuthorityCommandsTest, ConcurrentTenantCommandsKeepEachOthersRevocations) {
+  const std::string signer = ReadText("c/authority/identity.pem");
+  WriteText("c/nodes/worker-0/revoked.pem",
+            IssueRevocationList(signer, std::vector<uint64_t>{1}).value());
+  WriteText("later.pem", IssueRevocationList(signer, std::vector<uint64_t>{1, 2}).value());
+  // The first command waits for its passphrase until the second has merged a longer list.
+  ASSERT_EQ(
+      RunShell("KEYLEASE_PASSPHRASE=secret keylease cluster protect-authority c && { "
+               "KEYLEASE_PASSPHRASE_COMMAND='touch waiting; while [ ! -e merged ]; do sleep "
+               "0.1; done; echo secret' keylease tenant create north --cluster c --home north & "
+               "while [ ! -e waiting ] && kill -0 $!; do sleep 0.1; done; "
+               "mv later.pem c/nodes/worker-0/revoked.pem; "
+               "KEYLEASE_PASSPHRASE=secret keylease tenant create south --cluster c --home "
+               "south; touch merged; wait $!; }"),
+      0);
+  for (const char* directory : {"c/authority", "north/tls", "south/tls"}) {
+    EXPECT_TRUE(IsRevokedIn(directory, 2)) << directory;
+  }
 }
 
 TEST_F(AuthorityCommandsTest, AnOldAuthorityKeepsTheSignedRevocationsOfStoppedNodes) {

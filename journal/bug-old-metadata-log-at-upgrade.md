@@ -19,6 +19,6 @@ counts as old: it harms nothing, but is erased instead of set aside.
 
 **Cost.** At the first start after an upgrade, each node reads the logs six more times.
 
-**Tests.** `test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore`, which was an expected failure,
+**Tests.** `test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore`, which gets no quorum without the comparison,
 and `LogComparisonTest`. `tests/compatibility/restored/2e55e21-data.tar.xz` has the data directories that 2e55e21 wrote
 when it restored the backup of its own archive.

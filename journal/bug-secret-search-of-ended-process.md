@@ -11,4 +11,4 @@ aborts for any other process as before. A child that still runs is searched.
 
 **Cost.** None.
 
-**Test.** `regenerate_and_search` runs in CI. No test forces the race.
+**Test.** `ByteSearchTest.AnEndedProcessHasNoSearchedBytes`, which fails without the fix, searches a zombie and a reaped process.

@@ -1,5 +1,6 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_subdirectory(client)
+add_subdirectory(unit)
 
 # Preloaded into a node, so it must not need a sanitizer's runtime.
 add_library(keylease_clock_skew MODULE clock_skew.cc)

@@ -1,0 +1,1 @@
+keylease_add_test(fault_client keylease_fault_load)

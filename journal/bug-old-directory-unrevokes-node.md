@@ -33,9 +33,43 @@ coordinators, and a `cluster up` that adds nodes, from `nodes/`.
 
 **Test.** `AuthorityCommandsTest.AnOldDirectoryGivesLaterRevocationsToNewNodesAndHomes`, which fails without the fix.
 
-## Open: what only stopped nodes have
+## An old copy could not revoke the later certificate of a stopped node
 
-An old copy cannot revoke a later certificate that no running node of its topology presents, because nothing else has its
-serial number. `rotate-authority` ends those. Revoking by name and date would need a list that etcd does not understand, and
-was not attempted. While no node responds, `cluster configure` still writes the shorter list. It does not refuse, because a
-recovery needs it on new hosts. `AuthorityCommandsTest.KnownIssueAnOldDirectoryKnowsWhatOnlyStoppedNodesHave` shows both.
+**Found by** reading. `revoke-node` succeeded, and the certificate of a stolen host stayed valid.
+
+**Cause.** Serial numbers were random, so only the lost directory and that host had it.
+
+**Fix.** A node's serial numbers come in blocks of 16, derived from the authority, the node's name and the block's index.
+Renewals use the first unrevoked block, and a revocation lists all of it. An old copy finds that block from the running nodes'
+lists. The servers and etcd read the same kind of list as before.
+
+**Rejected.** Revoking by name and date, which etcd does not understand. A counter with a revoked range above its last known
+value, which misses a copy that is more renewals behind than the range is long.
+
+**Cost.** A revocation has 16 entries, and 32 during a rotation. A serial number recurs after 16 renewals of one node, or when an
+old copy renews, although RFC 5280 asks for unique ones. While no node responds, an old copy can issue a certificate in a
+block that was revoked later. The hosts refuse it, and `cluster init` or another renewal replaces it.
+
+**Limits.** A certificate of an earlier release has a random number, so an old copy revokes it only while the node presents it.
+A node that the copy's topology lacks must first be added with `cluster configure`.
+
+**Test.** `AuthorityCommandsTest.AnOldDirectoryRevokesTheLaterCertificatesOfAStoppedNode`, which fails without the fix.
+
+## Hosts kept the list that an old copy wrote while no node responded
+
+**Found by** reading.
+
+**Cause.** `cluster configure` cannot know revocations that only stopped hosts have, and a recovery needs it then. No later step
+compared the lists. With running nodes, it also left the old list in the directories of unchanged nodes.
+
+**Fix.** `cluster init`, which follows every `configure` and waits for all nodes, collects their lists. Both commands write the
+union to all of `nodes/` and replace revoked certificates there. After its other work, `init` fails while a node lacks an entry
+or presents a revoked certificate, or while an etcd runs that started without a list.
+
+**Not chosen.** Nodes could exchange their lists. That would not reach etcd, which reads a file of the read-only configuration.
+
+**Limits.** Such a host accepts the revoked certificate from its start until the operator has copied the list.
+
+**Cost.** One round of status calls in `init`, which also fails while a `revoke-node` has nodes without the list.
+
+**Test.** `AuthorityCommandsTest.InitializationRequiresEveryRevocationOnEveryHost`, which fails without the fix.

@@ -9,7 +9,8 @@
 
 **Fix.** Before it issues the certificate, the command applies its settings with an update. A tenant without any
 certificate, circuit or key gets exactly those and the defaults, so an option that the second command omits does not
-remain. For any other tenant, the given settings change and the others stay.
+remain. For any other tenant, the given settings change and the others stay, but
+[no retention period shrinks](bug-recreated-tenant-reverts-retention.md).
 
 **Rejected.** Validating the request first leaves every other way to fail, such as a missing passphrase or a home that
 cannot be written.

@@ -59,7 +59,9 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant
   Json roles = Json::object();
   for (const CertificateInfo& certificate : ListValidCertificates(cluster.GetDirectory(), tenant)) {
     serials.push_back(certificate.serial);
-    expiries[certificate.serial] = FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
+    expiries[certificate.serial] = certificate.pem.empty()
+                                       ? "unknown"
+                                       : FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
     const std::optional<Identity> identity = ParseIdentityUri(certificate.identity_uri);
     roles[certificate.serial] = identity ? GetTenantRoleName(identity->tenant_role) : "unknown";
   }

@@ -63,15 +63,21 @@ absl::StatusOr<v1::TenantRecord> ReadActiveTenant(const ClusterClient& cluster,
   return cluster.UpdateTenant(empty_update);
 }
 
+std::set<std::string> ListDeliveredSerials(const ClusterDirectory& directory,
+                                           const v1::TenantRecord& tenant) {
+  std::set<std::string> serials(tenant.recent_serials().begin(), tenant.recent_serials().end());
+  std::erase_if(serials, [&](const std::string& serial) {
+    std::error_code ignored;
+    return std::filesystem::exists(
+        directory.GetTenantDirectory(tenant.name()) / (serial + kUndeliveredExtension), ignored);
+  });
+  return serials;
+}
+
 // Whether the record shows that a home has had a certificate. The directory may be too old to know.
 bool HasDeliveredCertificate(const ClusterDirectory& directory, const v1::TenantRecord& tenant) {
-  const auto is_delivered = [&](const std::string& serial) {
-    std::error_code ignored;
-    return !std::filesystem::exists(
-        directory.GetTenantDirectory(tenant.name()) / (serial + kUndeliveredExtension), ignored);
-  };
   return !tenant.circuits().empty() || tenant.has_current() ||
-         std::ranges::any_of(tenant.recent_serials(), is_delivered);
+         !ListDeliveredSerials(directory, tenant).empty();
 }
 
 absl::Status MakeExistingTenantError(const std::string& name) {
@@ -284,12 +290,17 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
 std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& directory,
                                                    const v1::TenantRecord& tenant) {
   if (tenant.state() != v1::TENANT_STATE_ACTIVE) return {};
+  // The markers are read first, because a concurrent command removes one after writing its file.
+  std::set<std::string> unknown_serials = ListDeliveredSerials(directory, tenant);
   std::vector<CertificateInfo> certificates =
       ReadCertificateDirectory(directory.GetTenantDirectory(tenant.name()));
+  for (const CertificateInfo& certificate : certificates) unknown_serials.erase(certificate.serial);
+  for (const std::string& serial : tenant.revoked_serials()) unknown_serials.erase(serial);
   std::erase_if(certificates, [&](const CertificateInfo& certificate) {
     return std::cmp_less_equal(certificate.expiry_unix_s * 1000, GetUnixMilliseconds()) ||
            std::ranges::count(tenant.revoked_serials(), certificate.serial) > 0;
   });
+  for (const std::string& serial : unknown_serials) certificates.push_back({.serial = serial});
   return certificates;
 }
 

@@ -36,7 +36,8 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    std::optional<TenantRole> role = {},
                                                    const std::string& signing_request = "");
 
-// The unrevoked and unexpired certificates of a tenant. A deleted tenant has none.
+// The unrevoked and unexpired certificates of a tenant. A deleted tenant has none. One that an old
+// copy of the directory lacks has only its `serial`, and counts until it is revoked.
 std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& directory,
                                                    const v1::TenantRecord& tenant);
 

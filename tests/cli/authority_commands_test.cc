@@ -75,6 +75,18 @@ TEST_F(AuthorityCommandsTest, OverlappingRotationsWaitForTheTenants) {
   }
 }
 
+TEST_F(AuthorityCommandsTest, AnOldDirectoryWaitsForLaterTenantCertificates) {
+  const std::string serial = RunJson("tenant create north --cluster c --home north")["serial"];
+  std::filesystem::remove_all(GetPath("c/tenants/north"));
+  EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"],
+            nlohmann::json::array({serial}));
+  ASSERT_EQ(RunJson("cluster rotate-authority c")["pending_tenant_certificates"],
+            nlohmann::json::array({"north/" + serial}));
+  RunJson("tenant issue-certificate north --cluster c --home north");
+  RunJson("tenant revoke north --cluster c --serial " + serial);
+  EXPECT_EQ(RunJson("cluster rotate-authority c")["stage"], "complete");
+}
+
 TEST_F(AuthorityCommandsTest, AStartedNodeDoesNotInheritThePassphrase) {
   RunJson("cluster down c worker-0");
   ASSERT_EQ(RunShell("KEYLEASE_PASSPHRASE=hidden-words KEYLEASE_PASSPHRASE_COMMAND='echo "

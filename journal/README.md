@@ -337,6 +337,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Waiting for the cluster directory's lock ignored `--timeout`, and a restore took no lock](bug-directory-lock-timeout.md)
 - [With an old copy of the cluster directory, revocations and deletions missed their target](bug-removals-from-old-directory.md)
 - [With an old copy of the cluster directory, a revoked node certificate became valid again](bug-old-directory-unrevokes-node.md)
+- [Concurrent tenant commands dropped a revocation that one of them had collected](bug-concurrent-revocation-merges.md)
+- [With an old copy of the cluster directory, a rotation locked out later tenants](bug-rotation-omits-later-certificates.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bug-old-directory-creates-existing-tenant.md)
 - [With a wrong clock, a backup after a restore erased a newer backup](bug-backup-order-from-clock.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)

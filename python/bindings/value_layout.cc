@@ -54,6 +54,17 @@ std::vector<size_t> ListFlaggedColumns(const ValueLayout& layout) {
   return {indexes.begin(), indexes.end()};
 }
 
+using DtypeGroup = std::pair<std::vector<size_t>, std::string>;
+
+std::vector<DtypeGroup> ListDtypeGroups(const ValueLayout& layout) {
+  std::vector<DtypeGroup> groups;
+  for (const auto& group : GetInput(layout).preprocessing().dtype_groups()) {
+    const auto& indexes = group.column_indexes();
+    groups.emplace_back(std::vector<size_t>(indexes.begin(), indexes.end()), group.dtype());
+  }
+  return groups;
+}
+
 // Each of `cells` is a text in UTF-8, and whether it is the text of a number.
 std::vector<double> ConvertTexts(const ValueLayout& layout, size_t column_index,
                                  const std::vector<std::pair<nb::bytes, bool>>& cells) {
@@ -106,6 +117,7 @@ void BindValueLayout(nb::module_& module) {
       .def_prop_ro("column_kinds", ListColumnKinds)
       .def_prop_ro("float64_columns", ListFlaggedColumns<&Element::rejects_float32>)
       .def_prop_ro("float32_columns", ListFlaggedColumns<&Element::requires_float32>)
+      .def_prop_ro("dtype_groups", ListDtypeGroups)
       .def_prop_ro("distinct_null_columns", ListFlaggedColumns<DistinguishesNull>)
       .def("convert_texts", ConvertTexts)
       .def("find_invalid_rows", FindInvalidRows, ReleaseGil());

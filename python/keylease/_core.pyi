@@ -72,6 +72,7 @@ class ValueLayout:
     column_kinds: list[Literal["number", "nullable", "text", "unused"]]
     float64_columns: list[int]
     float32_columns: list[int]
+    dtype_groups: list[tuple[list[int], str]]
     distinct_null_columns: list[int]
     def convert_texts(
         self, column_index: int, cells: Sequence[tuple[bytes, bool]], /

@@ -66,11 +66,17 @@ def find_numeric_dtype(values: Any) -> np.dtype[Any] | None:
     if is_instance_of(values, "polars", "Series"):
         values = values.head(0).to_numpy()
     elif is_instance_of(values, "pyarrow", "Array", "ChunkedArray"):
-        values = np.asarray(values[:1])
+        values = np.asarray(values[:0])
     elif is_instance_of(values, "pandas", "DataFrame"):
         return None
     dtype = get_numpy_dtype(getattr(values, "dtype", None))
     return dtype if dtype.kind in NUMERIC_KINDS else None
+
+
+def find_common_float_dtype(dtypes: Iterable[np.dtype[Any]]) -> np.dtype[Any]:
+    """Return the floating-point dtype in which a step computes on columns of `dtypes`."""
+    dtype = np.result_type(*set(dtypes))
+    return dtype if dtype in (np.float16, np.float32) else np.dtype(np.float64)
 
 
 def convert_numbers(values: Any, description: str, depth: int = 0) -> Numbers:

@@ -19,6 +19,7 @@ from keylease._numbers import (
     convert_cell,
     convert_numbers,
     convert_pandas_column,
+    find_common_float_dtype,
     find_numeric_dtype,
     is_instance_of,
     is_pandas_missing,
@@ -169,19 +170,31 @@ def _check_precision(
     records: Any, table: Table | None, indexes: Sequence[int], layout: ValueLayout
 ) -> None:
     """Refuse a column on which the model computes in another precision than the circuit does."""
-    float32_columns = set(layout.float32_columns)
-    for position in (*layout.float64_columns, *sorted(float32_columns)):
+
+    def describe_column(position: int) -> tuple[str, np.dtype[Any]]:
         description = f"input {layout.name!r}"
         dtype = find_numeric_dtype(records)
         if dtype is None and table is not None:
             description = f"column {table.column_labels[indexes[position]]!r} of {description}"
             dtype = find_numeric_dtype(table.get_column(indexes[position]))
-        dtype = np.dtype(np.float64) if dtype is None else dtype
+        return description, np.dtype(np.float64) if dtype is None else dtype
+
+    float32_columns = set(layout.float32_columns)
+    for position in (*layout.float64_columns, *sorted(float32_columns)):
+        description, dtype = describe_column(position)
         if (dtype in (np.float16, np.float32)) != (position in float32_columns):
             expected = "float32" if position in float32_columns else "float64"
             raise InvalidInputError(
                 f"{description} has dtype {dtype}, on which the model gives other answers than on "
                 f"{expected}; convert the model with samples of {dtype}, or pass {expected}"
+            )
+    for positions, expected in layout.dtype_groups:
+        dtype = find_common_float_dtype(describe_column(position)[1] for position in positions)
+        if dtype.name != expected:
+            raise InvalidInputError(
+                f"the model converts {describe_column(positions[0])[0]} and the other columns of "
+                f"its step to their common dtype {dtype}, on which it gives other answers than on "
+                f"{expected}; pass the dtypes of the samples, or use these records as samples"
             )
 
 

@@ -68,6 +68,7 @@ def convert_sklearn(
     def convert(records: Any) -> tuple[Circuit, CircuitBuilder]:
         builder = CircuitBuilder(columns)
         dtypes = [np.float64] * column_count if records is None else list_dtypes(records)
+        builder.input.dtypes = dtypes
         cells = [ColumnFeature(index, get_float_type(dtype)) for index, dtype in enumerate(dtypes)]
         features = convert_model(builder, model, StepInput(cells, records), method)
         is_binary = method == "predict_proba" and len(features) == 2

@@ -219,6 +219,7 @@ def test_scaler_before_trees_computes_in_the_dtype_of_the_samples(name, training
     assert_agrees(circuit, samples, model.predict(samples))
     # A CSV file of the samples has these decimals, and no dtype to check.
     document = json.loads(circuit.json_text)
+    del document["inputs"][0]["dtype_groups"]
     for element in document["inputs"][0]["preprocessing"]:
         element.pop("requires_float32", None)
     assert_agrees(keylease.Circuit(json.dumps(document)), NUMBERS, model.predict(samples))

@@ -1,5 +1,7 @@
 """Records and samples whose dtype or kind of missing value changes a model's answer."""
 
+import json
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -8,7 +10,8 @@ import pytest
 from lightgbm import LGBMRegressor
 from patients import NUMERIC_COLUMNS, SEVERITY, TRAINING
 from sklearn.compose import make_column_transformer
-from sklearn.ensemble import RandomForestRegressor
+from sklearn.ensemble import HistGradientBoostingRegressor, RandomForestRegressor
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import Ridge
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, StandardScaler
@@ -65,6 +68,89 @@ def test_trees_without_a_scaler_accept_both_precisions():
     model = XGBRegressor(**OPTIONS).fit(NUMBERS, SEVERITY)
     circuit = keylease.convert_sklearn(model, "model", samples=NUMBERS.astype(np.float32))
     assert_agrees(circuit, NUMBERS, model.predict(NUMBERS))
+
+
+def make_measurements():
+    generator = np.random.default_rng(0)
+    frame = pd.DataFrame(generator.normal(28, 9, (2000, 2)).round(1), columns=["bmi", "urea"])
+    frame["age"] = generator.integers(18, 90, len(frame))
+    return frame, np.sin(frame.bmi) + np.sin(frame.urea)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        HistGradientBoostingRegressor(max_iter=20, max_depth=3),
+        LGBMRegressor(**OPTIONS | {"n_estimators": 20}),
+    ],
+)
+def test_trees_that_compare_doubles_round_the_decimals_of_float32_samples(model):
+    frame, target = make_measurements()
+    samples = frame.astype(np.float32)
+    circuit = keylease.convert_sklearn(
+        model.fit(samples[:300], target[:300]), "model", samples=samples
+    )
+    with pytest.raises(keylease.InvalidInputError, match="or pass float32"):
+        circuit.evaluate(frame)
+    # A CSV file has no dtypes.
+    definition = json.loads(circuit.json_text)
+    definition["inputs"][0].pop("dtype_groups", None)
+    for element in definition["inputs"][0]["preprocessing"]:
+        element.pop("requires_float32", None)
+    assert_agrees(keylease.Circuit(json.dumps(definition)), frame, model.predict(samples))
+
+
+@pytest.mark.parametrize(
+    ("dtypes", "other_dtypes"),
+    [
+        (("float32", "int8"), ("float32", "int64")),
+        (("float32", "int64"), ("float32", "int8")),
+        (("float32", "float32"), ("float32", "float64")),
+        (("int16", "int16"), ("int16", "float32")),
+        (("float32", "float32"), ("float16", "float16")),
+    ],
+)
+def test_scaler_before_trees_accepts_only_the_common_dtype_of_the_samples(dtypes, other_dtypes):
+    frame, target = make_measurements()
+    # No tree reads this column, but its dtype decides that of the scaler.
+    frame["age"] = 50
+    samples, records = (
+        frame.astype(dtype).astype({"age": age_dtype})
+        for dtype, age_dtype in (dtypes, other_dtypes)
+    )
+    model = make_pipeline(StandardScaler(), XGBRegressor(**OPTIONS)).fit(samples, target)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples)
+    assert_agrees(circuit, samples, model.predict(samples))
+    with pytest.raises(keylease.InvalidInputError, match="common dtype"):
+        circuit.evaluate(records)
+
+
+def test_imputed_value_at_a_threshold_needs_the_precision_of_the_samples():
+    samples = pd.DataFrame({"dose": [0.0, 0.2, np.nan] * 30})
+    trees = HistGradientBoostingRegressor(max_iter=2).fit([[0.0], [0.2]] * 30, [0, 1] * 30)
+    imputer = SimpleImputer(strategy="constant", fill_value=0.1).fit(samples)
+    model, records = make_pipeline(imputer, trees), samples.astype(np.float32)
+    assert model.predict(records)[2] != model.predict(samples)[2]
+    with pytest.raises(keylease.InvalidInputError, match="has dtype float32"):
+        keylease.convert_sklearn(model, "model", samples=samples).evaluate(records)
+
+
+def test_imputed_value_between_thresholds_allows_both_precisions():
+    samples = NUMBERS.mask(NUMBERS.gt(NUMBERS.quantile(0.9)))
+    model = make_pipeline(SimpleImputer(), XGBRegressor(**OPTIONS)).fit(samples, SEVERITY)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples)
+    records = samples.astype(np.float32)
+    assert_agrees(circuit, records, model.predict(records))
+
+
+@pytest.mark.parametrize("container", ["polars", "arrow"])
+def test_samples_may_have_a_null_among_narrow_integers(container):
+    frame, target = make_measurements()
+    frame.iloc[0, 0] = np.nan
+    samples = CONTAINERS[container](frame.round().astype("Int16"))
+    model = make_pipeline(StandardScaler(), XGBRegressor(**OPTIONS)).fit(samples, target)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples)
+    assert_agrees(circuit, samples, model.predict(samples))
 
 
 @pytest.mark.parametrize("category", ["current", None])

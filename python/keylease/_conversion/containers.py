@@ -6,7 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from keylease._numbers import Floats, get_numpy_dtype, is_instance_of, is_pandas_missing
+from keylease._numbers import (
+    Floats,
+    find_numeric_dtype,
+    get_numpy_dtype,
+    is_instance_of,
+    is_pandas_missing,
+)
 
 
 def is_sparse(records: Any) -> bool:
@@ -50,7 +56,7 @@ def list_dtypes(records: Any) -> list[Any]:
         return list(records.dtypes)
     if is_frame(records):
         columns = records.get_columns() if hasattr(records, "get_columns") else records.columns
-        return [np.asarray(column).dtype for column in columns]
+        return list(map(_get_column_dtype, columns))
     return [records.dtype] * int(records.shape[1])
 
 
@@ -70,6 +76,12 @@ def cast_cells(cells: Sequence[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
         numbers = numbers.round().clip(max(lower, -(2**53)), min(upper, 2**53))
     with np.errstate(over="ignore"):
         return numbers.astype(dtype)
+
+
+def _get_column_dtype(column: Any) -> np.dtype[Any]:
+    """An array of integers with a null has floats, but the column's dtype must not vary by row."""
+    dtype = find_numeric_dtype(column)
+    return dtype if dtype is not None and dtype.kind in "iu" else np.asarray(column).dtype
 
 
 def _is_pandas_or_arrow(records: Any) -> bool:

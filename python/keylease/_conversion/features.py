@@ -70,7 +70,7 @@ class ColumnFeature:
 
     Attributes:
         cell_dtype: That of the column in the samples. A cell is rounded to it before arithmetic
-            or a test of equality, so that its decimal text gives the same feature.
+            or a comparison, so that its decimal text gives the same feature.
         scalings: Give the feature of a number, unless there are `codes`.
         codes: The feature of each category.
         unknown: The feature of any other category.
@@ -91,8 +91,7 @@ class ColumnFeature:
     text_markers: tuple[tuple[str, Any], ...] = ()
 
     def compute_values(self, numbers: Floats) -> Floats:
-        if self.get_weight_and_bias() != (1, 0):
-            numbers = Scaling(dtype=self.cell_dtype).apply(numbers)
+        numbers = Scaling(dtype=self.cell_dtype).apply(numbers)
         for scaling in self.scalings:
             numbers = scaling.apply(numbers)
         return numbers

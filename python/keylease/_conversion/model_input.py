@@ -1,14 +1,15 @@
 """The one input of a converted model, whose elements are known only once it is converted."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 
 from keylease._conversion.columns import Columns
-from keylease._conversion.features import Category, ColumnFeature, Interval, select_cell
-from keylease._numbers import Floats
+from keylease._conversion.features import Category, ColumnFeature, Feature, Interval, select_cell
+from keylease._numbers import Floats, find_common_float_dtype, get_numpy_dtype
 from keylease.inputs import estimate_ranges
 
 _CHECK_RECORD_COUNT = 128
@@ -54,6 +55,7 @@ class ModelInput:
         float64_columns: Those of float64 that the model would scale or match otherwise in float32.
         rounded_columns: Those of float32 that the model would scale or match otherwise in float64.
         float32_columns: Those that reach a step which was fitted on float32.
+        dtypes: Those of the columns in the samples.
     """
 
     def __init__(self, columns: Columns) -> None:
@@ -66,6 +68,8 @@ class ModelInput:
         self.float64_columns: set[int] = set()
         self.rounded_columns: set[int] = set()
         self.float32_columns: set[int] = set()
+        self.dtypes: Sequence[Any] = [np.float64] * columns.count
+        self._dtype_groups: set[frozenset[int]] = set()
         self._elements: dict[Element, int] = {}
         self._domain_limits: dict[int, float] = {}
         # By column: the minimum, a typical value and the maximum.
@@ -74,6 +78,21 @@ class ModelInput:
     def add_element(self, element: Element) -> int:
         """Return the element's provisional index, which `declare` maps to its final one."""
         return self._elements.setdefault(element, len(self._elements))
+
+    def note_precision(self, feature: ColumnFeature) -> None:
+        """Record that `feature` would have other values on records of another precision."""
+        is_float64 = feature.cell_dtype is np.float64
+        (self.float64_columns if is_float64 else self.rounded_columns).add(feature.column_index)
+
+    def add_dtype_group(self, features: Sequence[Feature]) -> None:
+        """Record that a step converts `features` to their common dtype."""
+        self._dtype_groups.add(
+            frozenset(
+                feature.column_index
+                for feature in features
+                if isinstance(feature, ColumnFeature) and not feature.codes
+            )
+        )
 
     def add_categories(self, encoded: ColumnFeature) -> None:
         markers = [select_cell(minimum, maximum) for minimum, maximum, _ in encoded.intervals]
@@ -113,6 +132,8 @@ class ModelInput:
             fields["preprocessing"] = list(map(self._describe_element, elements))
             if self.columns.names is None:
                 fields["column_count"] = self.columns.count
+        if dtype_groups := self._describe_dtype_groups(elements, column_indexes):
+            fields["dtype_groups"] = dtype_groups
         return fields, {self._elements[key]: index for index, key in enumerate(keys)}
 
     def list_record_columns(self) -> list[int]:
@@ -157,6 +178,27 @@ class ModelInput:
         if is_compared and element.column in self.rounded_columns:
             return replace(element, requires_float32=True)
         return element
+
+    def _describe_dtype_groups(
+        self, elements: list[Element], column_indexes: list[int]
+    ) -> list[dict[str, object]]:
+        """Return the groups whose dtype decides a comparison."""
+        restricted = {
+            item.column for item in elements if item.rejects_float32 or item.requires_float32
+        }
+        positions = {column: position for position, column in enumerate(column_indexes)}
+        groups = [
+            sorted(group & positions.keys()) for group in self._dtype_groups if group & restricted
+        ]
+        return [
+            {
+                "column_indexes": [positions[column] for column in group],
+                "dtype": find_common_float_dtype(
+                    get_numpy_dtype(self.dtypes[column]) for column in group
+                ).name,
+            }
+            for group in sorted(groups)
+        ]
 
     def _resolve_nulls(self, elements: list[Element]) -> list[Element]:
         """None is a missing value, unless the model has learned it or gives it another answer."""

@@ -120,11 +120,10 @@ def _find_scalings(model: Any, inputs: StepInput, arrays: dict[str, Any]) -> lis
 
 def note_float64(builder: CircuitBuilder, features: Features) -> None:
     """Record that a step computes with `features` in the dtype of the records."""
+    builder.input.add_dtype_group(features)
     for feature in features:
-        if isinstance(feature, ColumnFeature) and feature.cell_dtype is np.float64:
-            builder.input.float64_columns.add(feature.column_index)
-        elif isinstance(feature, ColumnFeature):
-            builder.input.rounded_columns.add(feature.column_index)
+        if isinstance(feature, ColumnFeature):
+            builder.input.note_precision(feature)
 
 
 def _note_float32(builder: CircuitBuilder, features: Features, *fitted_arrays: Any) -> None:
@@ -152,6 +151,7 @@ def select_features(_builder: CircuitBuilder, model: Any, inputs: StepInput) -> 
 def _impute(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
     columns = [get_column_feature(feature, "SimpleImputer") for feature in inputs.features]
     _note_float32(builder, columns, np.empty(0, model._fit_dtype))
+    builder.input.add_dtype_group(columns)
     dtype = inputs.find_output_type(model)
     # The imputer fails on NaN unless that is its marker, so NaN may be imputed in any case.
     markers: list[Category] = [math.nan, convert_category(model.missing_values)]

@@ -15,7 +15,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from keylease._conversion.builder import CircuitBuilder, Features
-from keylease._conversion.features import NULL, ColumnFeature, Combination, get_column_feature
+from keylease._conversion.features import (
+    NULL,
+    TO_FLOAT32,
+    ColumnFeature,
+    Combination,
+    Scaling,
+    get_column_feature,
+    is_number,
+)
 from keylease._conversion.model_input import Element
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
@@ -87,6 +95,8 @@ def sum_trees(
             raise InvalidCircuitError(f"column {feature.column_index} has text, but no encoder")
         if feature.column_index not in builder.input.null_columns | builder.input.object_columns:
             feature = replace(feature, null=None)
+        if _depends_on_dtype(feature, splits):
+            builder.input.note_precision(feature)
         tables |= _rank_feature(feature, splits, accepts_missing)
         if any(np.diff(tables[split][1]).sum() > 1 for split in splits):
             # A sum of several steps has a range beyond [0, 1], which each product widens. Ranked
@@ -116,6 +126,18 @@ def _list_splits(tree: Tree) -> Iterator[Split]:
         yield tree
         yield from _list_splits(tree.left)
         yield from _list_splits(tree.right)
+
+
+def _depends_on_dtype(feature: ColumnFeature, splits: list[Split]) -> bool:
+    """Return whether `splits` see the rounding of a cell or an imputed value to its dtype."""
+    if feature.codes:
+        return False
+    if feature.cell_dtype is not np.float64:
+        return feature.scalings[:1] != (Scaling(dtype=feature.cell_dtype),)
+    constants = (feature.missing, feature.null, *(value for _, _, value in feature.intervals))
+    values = np.array(list(filter(is_number, constants)), np.float64)
+    rounded = TO_FLOAT32.apply(values)
+    return any((split.is_left(values) != split.is_left(rounded)).any() for split in splits)
 
 
 def _rank_feature(

@@ -35,6 +35,12 @@ class PreprocessingParser {
                                     fmt::format("entry {} of \"preprocessing\"", index)));
     }
     KL_RETURN_IF_ERROR(NumberTextCategories());
+    if (fields.HasField("dtype_groups")) {
+      KL_ASSIGN_OR_RETURN(const Json* groups, fields.GetArray("dtype_groups", 0, kMaxEntryCount));
+      for (const Json& group : *groups) {
+        KL_RETURN_IF_ERROR(AddContext(ParseDtypeGroup(group), "an entry of \"dtype_groups\""));
+      }
+    }
     return std::move(result_);
   }
 
@@ -55,6 +61,25 @@ class PreprocessingParser {
     }
     for (size_t index = 0; index < column_count; ++index) result_.add_columns();
     return absl::OkStatus();
+  }
+
+  absl::Status ParseDtypeGroup(const Json& object) {
+    KL_ASSIGN_OR_RETURN(FieldReader fields, FieldReader::Create(object));
+    v1::Preprocessing::DtypeGroup& group = *result_.add_dtype_groups();
+    const size_t column_count = result_.columns_size();
+    KL_ASSIGN_OR_RETURN(const Json* indexes, fields.GetArray("column_indexes", 1, column_count));
+    for (const Json& entry : *indexes) {
+      KL_ASSIGN_OR_RETURN(const uint64_t index,
+                          ReadCount(entry, "a column index", 0, column_count - 1));
+      group.add_column_indexes(index);
+    }
+    KL_ASSIGN_OR_RETURN(const std::string dtype, fields.GetText("dtype"));
+    if (dtype != "float16" && dtype != "float32" && dtype != "float64") {
+      return MakeCircuitError("\"dtype\" is {}, expected float16, float32 or float64",
+                              QuoteText(dtype));
+    }
+    group.set_dtype(dtype);
+    return fields.CheckNoUnknownField();
   }
 
   absl::StatusOr<size_t> GetColumnIndex(FieldReader& fields) const {

@@ -280,6 +280,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A circuit near its error limit stopped every key rotation](bug-circuit-blocks-key-rotation.md)
 - [A slow passphrase command held every call beyond its timeout](bug-passphrase-command-ignores-timeout.md)
 - [A heading or a note in a CSV file was imputed and scored](bug-heading-scored-as-record.md)
+- [Trees for float32 samples scored a CSV file wrongly](bug-float32-trees-from-csv.md)
+- [The dtype check accepted records that the model compares in another precision](bug-common-dtype-of-records.md)
+- [A note in a column of categories was scored as a patient](bug-note-in-category-column.md)
+- [A total that was saved with two decimals doubled a sum](bug-rounded-total-row.md)
 - [A second host could make a stolen signing key or a retired SEAL secret current again](bug-retired-key-returns.md)
 - [A second host replaced a SEAL generation without `--leave-seal`](bug-seal-replaced-without-leave-seal.md)
 - [A stop request waited for the retry delay](bug-stop-token-waits-for-retry.md)

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <utility>
 
 namespace keylease::client {
 namespace {
@@ -28,13 +27,19 @@ bool IsValidUtf8(std::string_view text) {
 std::string_view TrimCell(std::string_view text) {
   const auto is_graphic = [](char character) { return character > ' ' && character <= '~'; };
   if (text.empty() || (is_graphic(text.front()) && is_graphic(text.back()))) return text;
-  for (size_t previous_size = 0; std::exchange(previous_size, text.size()) != text.size();) {
-    for (const std::string_view space : {" ", "\t", "\r", "\n", "\v", "\f", "\xC2\xA0"}) {
-      if (text.starts_with(space)) text.remove_prefix(space.size());
-      if (text.ends_with(space)) text.remove_suffix(space.size());
-    }
+  size_t begin = text.size();
+  size_t end = text.size();
+  for (size_t offset = 0; offset < text.size();) {
+    utf8proc_int32_t code_point = -1;
+    const utf8proc_ssize_t size =
+        utf8proc_iterate(GetBytes(text) + offset, std::ssize(text.substr(offset)), &code_point);
+    const bool is_space = size > 0 && ((code_point >= '\t' && code_point <= '\r') ||
+                                       utf8proc_category(code_point) == UTF8PROC_CATEGORY_ZS);
+    if (!is_space) begin = std::min(begin, offset);
+    offset += std::max<utf8proc_ssize_t>(size, 1);
+    if (!is_space) end = offset;
   }
-  return text;
+  return text.substr(begin, end - begin);
 }
 
 std::string NormalizeText(std::string_view text) {

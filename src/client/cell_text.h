@@ -8,7 +8,7 @@ namespace keylease::client {
 
 bool IsValidUtf8(std::string_view text);
 
-// Removes ASCII whitespace and no-break spaces at both ends.
+// Removes ASCII whitespace and Unicode's spaces at both ends.
 std::string_view TrimCell(std::string_view text);
 
 // Returns `text` trimmed and in Unicode normalization form C. Invalid UTF-8 is only trimmed.

@@ -62,6 +62,20 @@ TEST(SummaryRowTest, RefusesUnmarkedSums) {
   ExpectRefusal("dose\n180\n60\n50\n40\n30\n", "row 2 has the sums");
 }
 
+TEST(SummaryRowTest, RefusesSumsThatWereComputedBeforeTheCellsWereRounded) {
+  ExpectRefusal("dose\n60.13\n50.24\n40.31\n30.42\n181.11\n", "row 6 has the sums");
+  ExpectRefusal("dose\n1812\n601\n502\n403\n305\n", "row 2 has the sums");
+  ExpectRefusal("name,dose\nAnn,12.1\nBo,31.3\nNord,43.5\nCy,17.2\nDi,45.6\nSud,62.7\n",
+                "row 4 has the sums of rows above");
+  ExpectRefusal("name,dose\nNord,43.5\nAnn,12.1\nBo,31.3\nSud,62.7\nCy,17.2\nDi,45.6\n",
+                "row 2 has the sums of rows below");
+  // The group is within the tolerance before its last record.
+  ExpectRefusal("name,dose\nNord,901\nAnn,402\nBo,498\nEd,1\nSud,62\nCy,17\nDi,45\n",
+                "row 2 has the sums of rows below");
+  EXPECT_EQ(ReadTable("dose\n60.13\n50.24\n40.31\n30.42\n181.2\n", kDoseSchema).status(),
+            absl::OkStatus());
+}
+
 TEST(SummaryRowTest, RefusesTheTotalOfALongTable) {
   std::string content = "patient,dose\n";
   for (int index = 0; index < 30'000; ++index) content += fmt::format("P{},2\n", index);
@@ -152,20 +166,25 @@ TEST(SummaryRowTest, TheRowIndexOfASortedFrameDoesNotHideMeans) {
 }
 
 // Reads no cell, so that missing values are valid, as they are for a circuit that imputes.
-absl::StatusOr<size_t> CountRecords(std::string_view content, bool imputes_missing_values = true,
+absl::StatusOr<size_t> CountRecords(std::string_view content, const TableSchema& schema,
                                     const CsvDialect& dialect = {}) {
   KL_ASSIGN_OR_RETURN(const FileDescriptor file, CreateTemporaryFile());
   KL_RETURN_IF_ERROR(WriteBytes(file.Get(), content, "table"));
   lseek(file.Get(), 0, SEEK_SET);
-  const TableSchema schema{.column_count = 2,
-                           .column_names = {"hba1c", "ldl"},
-                           .imputes_missing_values = imputes_missing_values};
   KL_ASSIGN_OR_RETURN(const auto reader,
                       TableReader::Open("/dev/fd/" + std::to_string(file.Get()), schema, dialect));
   for (size_t record_count = 0;; ++record_count) {
     KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
     if (!has_record) return record_count;
   }
+}
+
+absl::StatusOr<size_t> CountRecords(std::string_view content, bool imputes_missing_values = true,
+                                    const CsvDialect& dialect = {}) {
+  const TableSchema schema{.column_count = 2,
+                           .column_names = {"hba1c", "ldl"},
+                           .imputes_missing_values = imputes_missing_values};
+  return CountRecords(content, schema, dialect);
 }
 
 TEST(SummaryRowTest, ARenamedRowIndexHidesNoHeadingOrMeans) {
@@ -211,6 +230,33 @@ TEST(SummaryRowTest, RefusesHeadingsAndNotesThatWouldBeImputed) {
     // The row is then an invalid record, which can be skipped.
     EXPECT_TRUE(CountRecords(content, false).ok()) << content;
   }
+}
+
+TEST(SummaryRowTest, RefusesANoteThatWouldBeAnUnknownCategory) {
+  const TableSchema schema{.column_count = 2,
+                           .column_names = {"sex", "age"},
+                           .text_columns = {{0, [](std::string_view cell) { return cell == "F"; }}},
+                           .imputes_missing_values = true};
+  for (const char* content : {"sex,age\nF,61\nSource: export of 2024-05-01,\n",
+                              "sex,age\nF,61\nRenal,\nF,48\n", ",sex,age\n0,F,61\n1,Ward A,\n"}) {
+    EXPECT_THAT(std::string(CountRecords(content, schema).status().message()),
+                HasSubstr("row 3 has no value"))
+        << content;
+  }
+  for (const char* content : {"sex,age\nOther,61\nF,\n", "id,sex,age\nP1,F,61\nP2,Not stated,\n",
+                              "sex,id,age\nF,P1,61\nOther,P2,\n"}) {
+    EXPECT_EQ(CountRecords(content, schema), absl::StatusOr<size_t>(2)) << content;
+  }
+  EXPECT_EQ(CountRecords("sex,age\nNot stated,\nNot stated,61\n", schema),
+            absl::StatusOr<size_t>(2));
+  TableSchema text_schema = schema;
+  text_schema.text_columns[1] = [](std::string_view cell) { return cell == "adult"; };
+  EXPECT_THAT(
+      std::string(CountRecords("sex,age\n---,---\nF,adult\n", text_schema).status().message()),
+      HasSubstr("row 2 has no value"));
+  TableSchema sex_schema = schema;
+  sex_schema.column_names.resize(sex_schema.column_count = 1);
+  EXPECT_EQ(CountRecords("sex\nF\nNot stated\n", sex_schema), absl::StatusOr<size_t>(2));
 }
 
 TEST(SummaryRowTest, APatientWithoutValuesIsARecord) {

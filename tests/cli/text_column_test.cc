@@ -139,6 +139,7 @@ TEST_F(TextColumnTest, NamesAndCategoriesOfTheCircuitMayBePadded) {
   RegisterCircuit(1, R"("columns": ["group "], "preprocessing": [
       {"column": "group ", "categories": ["A\u00A0", "B"], "codes": [1, 2], "unknown": 3}])");
   ExpectSums("id,group \nP1,A\u00A0\nP2,B\n", {1, 2});
+  ExpectSums("id,group \nP1,B\u3000\nP2,\u202F B\u2009\n", {2, 2});
   ExpectRefusal("P0,B\nid,group\nP1,B\n", "row 1 is above the header");
 }
 

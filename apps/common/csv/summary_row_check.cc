@@ -36,6 +36,8 @@ constexpr size_t kMaxUnreadColumnCount = 4;
 // Limit the time per row and the memory of a HeadingRowCheck.
 constexpr size_t kMaxLabelColumnCount = 8;
 constexpr size_t kMaxHeadingCandidateCount = 1024;
+constexpr size_t kMaxRecordTextCount = 64;
+constexpr size_t kMaxTextSize = 64;
 
 bool IsNear(double value, double expected, double tolerance) {
   return std::abs(value - expected) <= tolerance * std::abs(expected);
@@ -138,8 +140,22 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
     const std::string& cell = row.cells[index];
     return !cell.empty() && (!client::IsMissingValue(cell) || layout_.IsCategory(index, cell));
   };
-  if (std::ranges::any_of(layout_.column_indexes, has_value)) {
+  const auto has_unknown_text = [&](size_t index) {
+    const std::string& cell = row.cells[index];
+    return layout_.text_columns.contains(index) && !layout_.IsCategory(index, cell) &&
+           !layout_.ParseCell(cell);
+  };
+  const auto has_known_value = [&](size_t index) {
+    return has_value(index) && !has_unknown_text(index);
+  };
+  if (std::ranges::any_of(layout_.column_indexes, has_known_value) ||
+      (layout_.column_indexes.size() == 1 && has_value(layout_.column_indexes[0]))) {
     has_values_ = true;
+    for (const auto& [index, is_category] : layout_.text_columns) {
+      std::unordered_set<std::string>& texts = record_texts_[index];
+      if (texts.size() < kMaxRecordTextCount)
+        texts.insert(row.cells[index].substr(0, kMaxTextSize));
+    }
     for (auto& [index, column] : columns_) {
       if (!has_value(index)) continue;
       if (column.forms.size() < 2) column.forms.insert(GetWordForm(row.cells[index]));
@@ -163,6 +179,8 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
     }
     if (is_number || !has_value(index)) {
       has_only_labels = false;
+    } else if (forms.empty() && has_unknown_text(index)) {
+      forms[index] = cell.substr(0, kMaxTextSize);
     } else if (columns_.contains(index)) {
       std::string form = GetWordForm(cell);
       if (!has_number || index == layout_.id_index || IsCodeForm(form))
@@ -185,6 +203,10 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
 bool HeadingRowCheck::ResemblesRecords(const RowForms& forms) const {
   bool matches_every_form = true;
   for (const auto& [index, form] : forms) {
+    if (!columns_.contains(index)) {
+      matches_every_form &= record_texts_.contains(index) && record_texts_.at(index).contains(form);
+      continue;
+    }
     const bool matches_form = columns_.at(index).MatchesForm(form);
     // A note may have a date or a name too, but no code of letters and digits.
     const bool is_identifier = layout_.id_index ? index == *layout_.id_index : IsCodeForm(form);
@@ -216,6 +238,11 @@ void RowGroup::Add(std::span<const double> values) {
     column.maximum = std::max(column.maximum, values[index]);
     ++column.count;
     column.nonzero_count += values[index] != 0 ? 1 : 0;
+    while (may_be_rounded_ && column.unit > kExactTolerance &&
+           !IsNear(column.unit * std::round(values[index] / column.unit), values[index],
+                   kExactTolerance)) {
+      column.unit /= 10;
+    }
   }
 }
 
@@ -268,7 +295,12 @@ uint64_t RowGroup::CountAddends(std::span<const double> values, double factor) c
     const double value = values[index];
     if (std::isnan(value)) continue;
     const Column& column = columns_[index];
-    if (!IsNear(value, factor * column.sum, kExactTolerance)) return 0;
+    const double sum = factor * column.sum;
+    // 3.5 standard deviations of the sum of uniform rounding errors.
+    const bool is_rounded_sum =
+        may_be_rounded_ && IsNear(value, sum, kRoundedTolerance) &&
+        std::abs(value - sum) <= column.unit * std::sqrt(column.count + 1.0);
+    if (!is_rounded_sum && !IsNear(value, sum, kExactTolerance)) return 0;
     addend_count = std::max(addend_count, column.CountAddends(value));
   }
   return addend_count;
@@ -290,8 +322,7 @@ SummaryRowCheck::SummaryRowCheck(const TableLayout& layout)
       values_(layout.number_indexes.size()),
       recent_records_(values_.size()),
       all_records_(values_.size()),
-      sums_below_{RowGroup(values_.size())},
-      sums_above_{RowGroup(values_.size())},
+      partitions_{Partitions(values_.size(), false), Partitions(values_.size(), true)},
       later_rows_(values_.size()),
       all_rows_(values_.size()),
       mean_row_check_(values_.size()) {}
@@ -491,10 +522,7 @@ void SummaryRowCheck::UpdateMarkers(const CsvRow& row, bool is_marked) {
   }
 }
 
-void SummaryRowCheck::UpdatePartitions(uint64_t row_number) {
-  if (std::ranges::all_of(values_, [](double value) { return value == 0 || std::isnan(value); })) {
-    return;
-  }
+void SummaryRowCheck::Partitions::AddRow(uint64_t row_number, const std::vector<double>& values) {
   // Ends the group of `partition` if `sums` are its sums.
   const auto end_group = [](Partition& partition, std::span<const double> sums) {
     const uint64_t addend_count = partition.group.CountAddends(sums);
@@ -504,25 +532,32 @@ void SummaryRowCheck::UpdatePartitions(uint64_t row_number) {
     partition.is_group_empty = true;
     return true;
   };
-  if (!end_group(sums_below_, values_)) {
-    sums_below_.group.Add(values_);
-    sums_below_.is_group_empty = false;
-  } else if (sums_below_.first_sum_row == 0) {
-    sums_below_.first_sum_row = row_number;
+  if (!end_group(sums_below, values)) {
+    sums_below.group.Add(values);
+    sums_below.is_group_empty = false;
+  } else if (sums_below.first_sum_row == 0) {
+    sums_below.first_sum_row = row_number;
   }
 
-  if (sums_above_.is_group_empty) {
-    expected_sums_ = values_;
-    sums_above_.is_group_empty = false;
+  if (sums_above.is_group_empty) {
+    expected_sums = values;
+    sums_above.is_group_empty = false;
   } else {
-    sums_above_.group.Add(values_);
-    end_group(sums_above_, expected_sums_);
+    sums_above.group.Add(values);
+    end_group(sums_above, expected_sums);
   }
 
+  if (sums_above.first_sum_row == 0) sums_above.first_sum_row = row_number;
+}
+
+void SummaryRowCheck::UpdatePartitions(uint64_t row_number) {
+  if (std::ranges::all_of(values_, [](double value) { return value == 0 || std::isnan(value); })) {
+    return;
+  }
+  for (Partitions& partitions : partitions_) partitions.AddRow(row_number, values_);
   grand_total_row_ = IsGrandTotal(all_rows_, values_) ? std::optional(row_number) : std::nullopt;
   all_rows_.Add(values_);
-  if (sums_above_.first_sum_row == 0) {
-    sums_above_.first_sum_row = row_number;
+  if (first_values_.empty()) {
     first_values_ = values_;
   } else {
     later_rows_.Add(values_);
@@ -554,12 +589,14 @@ absl::Status SummaryRowCheck::Finish() const {
   const auto is_complete = [](const Partition& partition) {
     return partition.is_group_empty && partition.addend_count >= kMinAddendCount;
   };
-  if (is_complete(sums_below_) || grand_total_row_) {
-    return MakeSummaryError(grand_total_row_.value_or(sums_below_.first_sum_row),
-                            "the sums of rows above it");
-  }
-  if (is_complete(sums_above_) || IsGrandTotal(later_rows_, first_values_)) {
-    return MakeSummaryError(sums_above_.first_sum_row, "the sums of rows below it");
+  for (const Partitions& partitions : partitions_) {
+    if (is_complete(partitions.sums_below) || grand_total_row_) {
+      return MakeSummaryError(grand_total_row_.value_or(partitions.sums_below.first_sum_row),
+                              "the sums of rows above it");
+    }
+    if (is_complete(partitions.sums_above) || IsGrandTotal(later_rows_, first_values_)) {
+      return MakeSummaryError(partitions.sums_above.first_sum_row, "the sums of rows below it");
+    }
   }
   const auto [row_number, evidence] = mean_row_check_.Finish();
   return row_number == 0 ? absl::OkStatus() : MakeSummaryError(row_number, evidence);

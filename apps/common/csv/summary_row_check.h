@@ -20,7 +20,9 @@ namespace keylease::cli {
 // The statistics of some rows, per column of numbers. In `values`, NaN is a cell without a number.
 class RowGroup {
  public:
-  explicit RowGroup(size_t column_count) : columns_(column_count) {}
+  // With `may_be_rounded`, a sum is also exact if the rounding of the cells explains its error.
+  explicit RowGroup(size_t column_count, bool may_be_rounded = true)
+      : columns_(column_count), may_be_rounded_(may_be_rounded) {}
 
   void Add(std::span<const double> values);
   void Clear();
@@ -46,17 +48,21 @@ class RowGroup {
     double maximum = -INFINITY;
     uint64_t count = 0;
     uint64_t nonzero_count = 0;
+    // The power of ten of the last digit that a value has, and at most 1.
+    double unit = 1;
 
     // Returns 0 if `value` is too likely to be the sum by chance.
     uint64_t CountAddends(double value) const;
   };
 
   std::vector<Column> columns_;
+  bool may_be_rounded_;
 };
 
 // For a circuit that would impute all values of a heading or a note, and score it. Refuses a row
 // without values if none of its cells, apart from a row index, resembles those of the rows with
-// values, or if it directly follows a header of several rows, where pandas names the index.
+// values, or if it directly follows a header of several rows, where pandas names the index. An
+// unknown category is no value, unless the circuit has only that column.
 class HeadingRowCheck {
  public:
   // `layout` must outlive the check.
@@ -78,7 +84,7 @@ class HeadingRowCheck {
     std::unordered_set<std::string> forms;
     bool has_space = false;
   };
-  // By cell index.
+  // By cell index. A column of categories has its text instead.
   using RowForms = std::map<size_t, std::string>;
 
   bool ResemblesRecords(const RowForms& forms) const;
@@ -90,6 +96,8 @@ class HeadingRowCheck {
   bool has_values_ = false;
   // By cell index: the first unread columns, and the identifier.
   std::map<size_t, ColumnForms> columns_;
+  // By cell index: the first texts of each column of categories, in the rows with values.
+  std::map<size_t, std::unordered_set<std::string>> record_texts_;
   // Of the rows without values that resembled no earlier record.
   std::map<RowForms, absl::Status> errors_by_forms_;
 };
@@ -169,6 +177,19 @@ class SummaryRowCheck {
     uint64_t first_sum_row = 0;
   };
 
+  // One of each kind of RowGroup, because a tolerance can end a group too early.
+  struct Partitions {
+    Partitions(size_t column_count, bool may_be_rounded)
+        : sums_below{RowGroup(column_count, may_be_rounded)}, sums_above(sums_below) {}
+
+    void AddRow(uint64_t row_number, const std::vector<double>& values);
+
+    Partition sums_below;
+    Partition sums_above;
+    // The row that sums_above.group must add up to.
+    std::vector<double> expected_sums;
+  };
+
   void ParseValues(const CsvRow& row);
   void CreateMarkers(const CsvRow& first_record);
   void UpdateGroups(const CsvRow& row);
@@ -199,10 +220,7 @@ class SummaryRowCheck {
   RowGroup recent_records_;
   RowGroup all_records_;
 
-  Partition sums_below_;
-  Partition sums_above_;
-  // The row that sums_above_.group must add up to.
-  std::vector<double> expected_sums_;
+  std::array<Partitions, 2> partitions_;
   // Every row but the first, which may be a grand total, and every row.
   std::vector<double> first_values_;
   RowGroup later_rows_;

@@ -1,0 +1,16 @@
+# A note in a column of categories was scored as a patient
+
+**Found by** an independent test of the clients (B1, CLI-24, MOD-10).
+
+**How it showed.** With `handle_unknown="ignore"` and an imputer, the footer `Source: export,,` got a score if the first column was `sex`. So
+did `--,---` below a header of categories. `F` before an ideographic space was an unknown category.
+
+**Cause.** The [check for headings](bug-heading-scored-as-record.md) took any text in a read column for a value. `TrimCell` had its own list of spaces.
+
+**Fix.** An unknown text is a label, which resembles the records only if one of them has it too. `TrimCell` asks utf8proc.
+
+**No fix is possible** for a circuit of one column of categories, in which a note and an unknown category are the same row.
+
+**Cost.** A patient who has only unknown categories that no other has, and no usual identifier, needs `--no-summary-rows`.
+
+**Tests.** `RefusesANoteThatWouldBeAnUnknownCategory`, and the case with U+3000 in `tests/cli/text_column_test.cc`, fail without the fix.

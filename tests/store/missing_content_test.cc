@@ -38,6 +38,11 @@ class MissingContentTest : public testing::Test {
     ASSERT_TRUE(group_.RunUntilServing());
     simulator_.RunFor(kSettlingTime);
   }
+  // Returns nothing if the listing fails.
+  std::optional<size_t> CountObjects() {
+    const auto objects = simulator_.RunTask(client_->List(0, {.include_content = true}));
+    return objects.ok() ? std::optional(objects->size()) : std::nullopt;
+  }
   uint32_t ReadMajorityLossCount(size_t slot) {
     ReplicaChannel channel(runtime_, group_.GetDescription(), slot);
     v1::StoreRequest request;
@@ -51,6 +56,7 @@ class MissingContentTest : public testing::Test {
   SimulatedGroup group_{simulator_, 0, {.check_access = AllowAllAccess}, /*spare_count=*/1};
   Runtime& runtime_ = simulator_.AddNode("client", Role::kGateway);
   const std::unique_ptr<ObjectStore> client_ = CreateQuorumStore(runtime_);
+  const Buffer small_content_{std::string("content")};
   const Buffer large_content_{std::string(kMaxListedContentSize + 1, 'c')};
 };
 
@@ -96,8 +102,77 @@ TEST_F(MissingContentTest, ARefusedObjectWithoutACopyBlocksNoSpare) {
   EXPECT_FALSE(group_.GetStatus(kSpare).is_spare());
 }
 
-TEST_F(MissingContentTest, KnownIssueARefusedObjectOnAStoppedStoreBlocksNoListingOrSpare) {
-  PutRefusedObject("small", Buffer(std::string("content")));
+TEST_F(MissingContentTest, ARefusedObjectOnAStoppedStoreBlocksNoListingOrSpare) {
+  // Their repair fails with DISK_FULL, and they fill more than one page of it.
+  constexpr size_t kAcknowledgedCount = 300;
+  group_.GetDisk(2).SetFreeBytes(0);
+  for (size_t index = 0; index < kAcknowledgedCount; ++index) {
+    ASSERT_EQ(PutObject("acknowledged-" + std::to_string(index), small_content_), "OK");
+  }
+  PutRefusedObject("large", large_content_);
+  PutRefusedObject("small", small_content_);
+  group_.CrashStore(0);
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(CountObjects(), kAcknowledgedCount);
+
+  group_.StartSpareManager(seconds(10));
+  simulator_.RunFor(2 * kSettlingTime);
+  EXPECT_FALSE(group_.GetStatus(kSpare).is_spare());
+  group_.CrashStore(1);
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(CountObjects(), kAcknowledgedCount);
+}
+
+TEST_F(MissingContentTest, ARefusedObjectReturnsWithItsStore) {
+  PutRefusedObject("small", small_content_);
+  for (int outage = 0; outage < 2; ++outage) {
+    group_.CrashStore(0);
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(CountObjects(), 0);
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(CountObjects(), 1);
+    EXPECT_TRUE(group_.GetStatus(1).lacks_objects());
+  }
+}
+
+TEST_F(MissingContentTest, AnOldDiskDoesNotProveThatAWriteWasRefused) {
+  PutRefusedObject("large", large_content_);
+  const std::shared_ptr<SimulatedDisk> old_disk = group_.GetDisk(1).Clone();
+  FreeDisk(1);
+  ASSERT_EQ(PutObject("large", large_content_), "OK");
+  old_disk->SetFreeBytes(0);
+  group_.ReplaceDisk(1, old_disk);
+  ASSERT_TRUE(group_.RunUntilServing());
+  group_.StartSpareManager(seconds(10));
+  group_.CrashStore(0);
+  simulator_.RunFor(2 * kSettlingTime);
+  EXPECT_EQ(CountObjects(), 1);
+  EXPECT_TRUE(group_.GetStatus(kSpare).is_spare());
+}
+
+TEST_F(MissingContentTest, ARepeatedWriteReachesAStoreThatSkippedItsName) {
+  PutRefusedObject("large", large_content_);
+  group_.StartSpareManager(seconds(10));
+  group_.CrashStore(0);
+  simulator_.RunFor(2 * kSettlingTime);
+  ASSERT_FALSE(group_.GetStatus(kSpare).is_spare());
+  group_.StopSpareManager();
+  group_.CrashStore(kSpare);
+  for (const size_t slot : {1, 2}) FreeDisk(slot);
+  const auto reference = simulator_.RunTask(client_->Put(0, "large", large_content_));
+  ASSERT_EQ(GetOutcome(reference), "OK");
+  simulator_.RunFor(kSettlingTime);
+  group_.StartStore(kSpare);
+  simulator_.RunFor(kSettlingTime);
+  for (const size_t slot : {1, 2}) group_.CrashStore(slot);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(*reference))), "OK");
+}
+
+TEST_F(MissingContentTest, KnownIssueARestartedFullStoreProvesThatAWriteWasRefused) {
+  PutRefusedObject("small", small_content_);
+  group_.CrashStore(1);
+  ASSERT_TRUE(group_.RunUntilServing());
   group_.StartSpareManager(seconds(10));
   group_.CrashStore(0);
   for (const size_t slot : {1, 2}) FreeDisk(slot);

@@ -18,10 +18,16 @@ absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entr
   KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> existing, FindEntry(name));
   if (existing && existing->digest() == entry.digest()) {
     if (!HasContent(entry)) return absl::OkStatus();
+    // A peer skips a name while it counts as unused here.
+    if (!HasContent(*existing)) *log_entry_.add_objects() = DescribeObject(name, entry);
   } else if (existing && policy == ConflictPolicy::kKeepExisting) {
     return MakeObjectError(ErrorCode::kAlreadyExists, name, "exists with other content");
   } else {
     *log_entry_.add_objects() = DescribeObject(name, entry);
+  }
+  if (!HasContent(entry)) {
+    entry.mutable_name_position()->set_incarnation(index_.incarnation_);
+    entry.mutable_name_position()->set_sequence(index_.last_sequence_ + 1);
   }
   if (existing) ReleaseExtent(name, *existing);
   AddExtent(name, entry);

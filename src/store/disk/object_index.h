@@ -41,6 +41,15 @@ inline bool HasContent(const v1::ObjectEntry& entry) {
   return entry.segment() != 0 || entry.inline_content().size() == entry.size();
 }
 
+// Whether no process in this slot has acknowledged the object. `catch_up_position` is a log head at
+// which this process had caught up, and so had every name that an earlier one acknowledged.
+inline bool IsUnacknowledged(const v1::ObjectEntry& entry,
+                             const std::optional<v1::LogPosition>& catch_up_position) {
+  return !HasContent(entry) && catch_up_position &&
+         entry.name_position().incarnation() == catch_up_position->incarnation() &&
+         entry.name_position().sequence() > catch_up_position->sequence();
+}
+
 // Invariants: tombstones are disjoint and not adjacent, and no object lies inside one.
 //
 // Thread-safe. Reads see only synchronized changes. After a failure of the database, the index must

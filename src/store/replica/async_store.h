@@ -48,9 +48,12 @@ class AsyncStore {
 
   // Entries may not be durable yet. Failed writes and deletions remove theirs.
   PayloadCache& GetPayloadCache() { return payloads_; }
-  // The names whose content no replica had at the last repair. Reads and scans treat them as
-  // unused, but they stay in the index, so that the repair continues and no peer copies them again.
+  // The names whose content no replica had at the last repair, or only an unreachable one after a
+  // refused write. Reads and scans treat them as unused, but they stay in the index, so that the
+  // repair continues and no peer copies them again.
   std::set<std::string>& GetDanglingNames() { return dangling_names_; }
+  // The argument of IsUnacknowledged. Absent until the replica serves.
+  std::optional<v1::LogPosition>& GetCatchUpPosition() { return catch_up_position_; }
   // Only for the methods that do not block.
   const ObjectIndex& GetIndex() const { return store_->GetIndex(); }
   bool HasLostData() const { return store_->HasLostData(); }
@@ -85,6 +88,7 @@ class AsyncStore {
   Semaphore dedicated_write_slots_;
   PayloadCache payloads_;
   std::set<std::string> dangling_names_;
+  std::optional<v1::LogPosition> catch_up_position_;
   std::deque<PendingCommit> pending_commits_;
   size_t pending_bytes_ = 0;
   // Of `pending_commits_`.

@@ -25,6 +25,19 @@ Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::stri
   co_return response.page().objects(0);
 }
 
+Task<absl::StatusOr<bool>> Peer::IsUnacknowledged(std::string name) {
+  v1::StoreRequest request;
+  *request.mutable_scan()->mutable_range() = MakeRange(name);
+  request.mutable_scan()->set_limit(1);
+  request.mutable_scan()->set_omit_unacknowledged(true);
+  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
+  if (!response.is_serving() || response.epoch() != epoch_) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        fmt::format("slot {} does not serve in epoch {}", GetSlot(), epoch_));
+  }
+  co_return response.page().objects_size() == 0;
+}
+
 Task<absl::StatusOr<Buffer>> Peer::FetchContent(v1::StoredObject object) {
   v1::StoreRequest request;
   request.mutable_read()->set_name(object.name());

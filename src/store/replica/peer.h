@@ -21,6 +21,9 @@ class Peer {
   Task<absl::StatusOr<v1::StoreResponse>> Call(v1::StoreRequest request);
   // Returns no object if the peer has none under `name`.
   Task<absl::StatusOr<std::optional<v1::StoredObject>>> FindObject(std::string name);
+  // Whether the peer has certainly acknowledged no object under `name`. Fails unless it serves in
+  // this epoch.
+  Task<absl::StatusOr<bool>> IsUnacknowledged(std::string name);
   // Reads all of `object`. Fails with DATA_LOSS unless the content matches its digest.
   Task<absl::StatusOr<Buffer>> FetchContent(v1::StoredObject object);
 

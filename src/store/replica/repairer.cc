@@ -16,6 +16,7 @@ constexpr size_t kMaxRememberedNameCount = 100'000;
 constexpr size_t kRepairPageSize = 256;
 constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
 constexpr Backoff::Options kRetryBackoff{std::chrono::milliseconds(100), std::chrono::seconds(4)};
+constexpr std::chrono::seconds kRefusalCheckInterval{4};
 // Scrubbing counts a smaller object as this size, for its seek.
 constexpr uint64_t kMinScrubCostBytes = 32 << 10;
 constexpr uint64_t kScrubStepBytes = uint64_t{1} << 20;
@@ -33,6 +34,19 @@ absl::StatusOr<LocalCopy> ExamineCopy(LocalStore& store, const std::string& name
   const absl::Status status = store.VerifyContent(*state.entry);
   if (!HasErrorCode(status, ErrorCode::kDataLoss)) KL_RETURN_IF_ERROR(status);
   return LocalCopy{std::move(state), status.ok()};
+}
+
+absl::StatusOr<std::vector<std::string>> SelectUnacknowledgedNames(
+    LocalStore& store, const std::vector<std::string>& names,
+    const std::optional<v1::LogPosition>& catch_up_position) {
+  std::vector<std::string> selected_names;
+  for (const std::string& name : names) {
+    KL_ASSIGN_OR_RETURN(const NameState state, store.GetIndex().FindName(name));
+    if (state.entry && IsUnacknowledged(*state.entry, catch_up_position)) {
+      selected_names.push_back(name);
+    }
+  }
+  return selected_names;
 }
 
 struct ScrubStep {
@@ -90,6 +104,21 @@ void Repairer::ReportLostSegments(const std::set<uint64_t>& segments) {
   LogEvent(LogLevel::kError, "store_segments_lost", {{"count", segments.size()}});
   lost_segments_.insert(segments.begin(), segments.end());
   work_added_.NotifyAll();
+}
+
+void Repairer::ReportReachability(std::array<bool, 2> is_reachable) {
+  Peer* const peer =
+      is_reachable[0] == is_reachable[1] ? nullptr : &peers_[is_reachable[0] ? 0 : 1];
+  if (std::exchange(only_reachable_peer_, peer) != peer) {
+    refusal_task_.reset();
+    if (peer != nullptr) refusal_task_.emplace().Spawn(RunRefusalChecks(*peer));
+  }
+  if (!is_reachable[0] || !is_reachable[1] || refused_names_.empty()) return;
+  // The peer that has returned lists these objects, and every quorum must agree with it.
+  for (const std::string& name : std::exchange(refused_names_, {})) {
+    store_.GetDanglingNames().erase(name);
+  }
+  ReportMissingContent();
 }
 
 Task<absl::Status> Repairer::RepairOnce(std::string name) {
@@ -157,8 +186,9 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
     }
   }
   // As after a write that only one replica accepted, whose disk was then lost.
-  if (lacking_replica_count == kReplicaCount && !is_candidate_ &&
-      dangling_names.size() < kMaxRememberedNameCount) {
+  bool is_dangling = lacking_replica_count == kReplicaCount;
+  if (is_dangling && is_candidate_) is_dangling = co_await IsRefusedByPeers(name);
+  if (is_dangling && dangling_names.size() < kMaxRememberedNameCount) {
     dangling_names.insert(name);
     damaged_names_.erase(name);
   }
@@ -251,6 +281,53 @@ Task<absl::Status> Repairer::RepairMissingContent() {
         names, [&](const std::string& name) { return !store_.GetDanglingNames().contains(name); });
     KL_CO_RETURN_IF_ERROR(co_await RepairNames(std::move(names)));
   }
+}
+
+Task<void> Repairer::RunRefusalChecks(Peer& peer) {
+  for (std::optional<uint64_t> checked_report_count;;
+       co_await runtime_.Sleep(kRefusalCheckInterval)) {
+    const uint64_t report_count = missing_content_report_count_;
+    if (checked_report_count == report_count) continue;
+    if ((co_await FindRefusedNames(peer)).ok()) checked_report_count = report_count;
+  }
+}
+
+Task<absl::Status> Repairer::FindRefusedNames(Peer& peer) {
+  std::set<std::string>& dangling_names = store_.GetDanglingNames();
+  for (std::string begin; dangling_names.size() < kMaxRememberedNameCount;) {
+    KL_CO_ASSIGN_OR_RETURN(
+        std::vector<std::string> names, co_await store_.Call([begin](LocalStore& store) {
+          return store.GetIndex().ListNamesWithoutContent(begin, kRepairPageSize);
+        }));
+    if (names.empty()) break;
+    begin = GetNameSuccessor(names.back());
+    std::erase_if(names, [&](const std::string& name) {
+      return refused_names_.contains(name) && dangling_names.contains(name);
+    });
+    const auto select_names = [names, position = store_.GetCatchUpPosition()](LocalStore& store) {
+      return SelectUnacknowledgedNames(store, names, position);
+    };
+    KL_CO_ASSIGN_OR_RETURN(names, co_await store_.Call(select_names));
+    std::vector<Task<absl::StatusOr<bool>>> queries;
+    queries.reserve(names.size());
+    for (const std::string& name : names) queries.push_back(peer.IsUnacknowledged(name));
+    const auto responses = co_await WhenAll(runtime_, std::move(queries));
+    for (size_t index = 0; index < names.size(); ++index) {
+      KL_CO_ASSIGN_OR_RETURN(const bool is_refused, responses[index]);
+      if (!is_refused) continue;
+      refused_names_.insert(names[index]);
+      dangling_names.insert(names[index]);
+      damaged_names_.erase(names[index]);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<bool> Repairer::IsRefusedByPeers(std::string name) {
+  for (Peer& peer : peers_) {
+    if (!(co_await peer.IsUnacknowledged(name)).value_or(false)) co_return false;
+  }
+  co_return true;
 }
 
 Task<void> Repairer::RunScrubber() {

@@ -25,6 +25,8 @@ class Repairer {
   void ReportMissingContent();
   // Repairs the objects in `segments`.
   void ReportLostSegments(const std::set<uint64_t>& segments);
+  // Call it periodically. `is_reachable` is in the order of `peers`.
+  void ReportReachability(std::array<bool, 2> is_reachable);
 
   // Whether objects are known to be missing or corrupt here.
   bool LacksObjects() const {
@@ -44,6 +46,13 @@ class Repairer {
   Task<absl::Status> RepairLostSegments();
   Task<absl::Status> RepairMissingContent();
 
+  // These two run while `peer` is the only reachable one. They make the names dangling that neither
+  // it nor this replica has acknowledged.
+  Task<void> RunRefusalChecks(Peer& peer);
+  Task<absl::Status> FindRefusedNames(Peer& peer);
+  // Whether neither peer has acknowledged the object. False if that is unknown.
+  Task<bool> IsRefusedByPeers(std::string name);
+
   Task<void> RunScrubber();
   Task<absl::Status> ScrubAllObjects();
 
@@ -60,12 +69,16 @@ class Repairer {
   std::set<std::string> failed_names_;
   // Their content has failed verification here.
   std::set<std::string> damaged_names_;
+  // The dangling names that FindRefusedNames has found.
+  std::set<std::string> refused_names_;
+  Peer* only_reachable_peer_ = nullptr;
   std::set<uint64_t> lost_segments_;
   // Whether the index may have objects without content, other than dangling names.
   bool may_lack_content_ = true;
   uint64_t missing_content_report_count_ = 0;
   Condition work_added_;
   TaskGroup tasks_;
+  std::optional<TaskGroup> refusal_task_;
 };
 
 }  // namespace keylease::store

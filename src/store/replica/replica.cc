@@ -44,7 +44,8 @@ absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size)
                                change_count, kMaxChangeCount, content_size, payload_size));
 }
 
-absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanRequest& request) {
+absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanRequest& request,
+                                          const std::optional<v1::LogPosition>& catch_up_position) {
   KL_RETURN_IF_ERROR(ValidateListLimit(request.limit()));
   KL_ASSIGN_OR_RETURN(IndexPage index_page,
                       store.GetIndex().Scan(request.range(), request.limit()));
@@ -54,6 +55,7 @@ absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanReque
     *page.add_tombstones() = std::move(tombstone);
   }
   for (const auto& [name, entry] : index_page.objects) {
+    if (request.omit_unacknowledged() && IsUnacknowledged(entry, catch_up_position)) continue;
     v1::StoredObject& object = *page.add_objects();
     object = DescribeObject(name, entry);
     object.set_lacks_content(!HasContent(entry));
@@ -135,6 +137,7 @@ void Replica::StartReplication() {
     const Assignment& previous = replication_->GetAssignment();
     assignment.starts_caught_up = !previous.is_candidate && previous.slot == *held_slot;
   }
+  if (!assignment.starts_caught_up) store_.GetCatchUpPosition().reset();
   replication_ = nullptr;
   forwarding_channels_ = {};
   if (!held_slot && !assignment.is_candidate) return;
@@ -242,11 +245,11 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
     }
     co_return content;
   } else if (request.has_scan() || request.has_read_log()) {
-    KL_CO_ASSIGN_OR_RETURN(
-        *response.mutable_page(), co_await store_.Call([request](LocalStore& store) {
-          return request.has_scan() ? ScanObjects(store, request.scan())
-                                    : store.GetIndex().ReadLog(request.read_log());
-        }));
+    const auto read_page = [request, position = store_.GetCatchUpPosition()](LocalStore& store) {
+      return request.has_scan() ? ScanObjects(store, request.scan(), position)
+                                : store.GetIndex().ReadLog(request.read_log());
+    };
+    KL_CO_ASSIGN_OR_RETURN(*response.mutable_page(), co_await store_.Call(read_page));
     OmitMissingContent(request.scan(), store_.GetDanglingNames(), *response.mutable_page());
   } else if (request.has_repair()) {
     KL_CO_RETURN_IF_ERROR(ValidateObjectName(request.repair()));
@@ -314,6 +317,9 @@ Task<absl::Status> Replica::RunUntilFailure() {
   while (true) {
     if (history_monitor_.HasOtherHistory()) co_return history_monitor_.GetStatus();
     was_caught_up_ |= IsCaughtUp();
+    if (CountsTowardQuorum() && !store_.GetCatchUpPosition()) {
+      store_.GetCatchUpPosition() = store_.GetIndex().GetLogHead();
+    }
     GroupState group{.is_caught_up = IsCaughtUp()};
     if (replication_) {
       const PeerFollower::Progress& first = replication_->GetFollowers()[0].GetProgress();
@@ -322,6 +328,8 @@ Task<absl::Status> Replica::RunUntilFailure() {
       group.first_needed_sequence =
           std::min(first.sequence_applied_by_peer, second.sequence_applied_by_peer);
       group.has_rebuilt_peer = first.was_peer_rebuilding || second.was_peer_rebuilding;
+      replication_->GetRepairer().ReportReachability(
+          {!first.unreachable_since, !second.unreachable_since});
     }
     KL_CO_ASSIGN_OR_RETURN(disk_report_, co_await store_.MaintainDisk(group));
     if (replication_) replication_->GetRepairer().ReportLostSegments(disk_report_->lost_segments);

@@ -1,16 +1,20 @@
 #include "gateway/compiler_process.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
+#include <ctime>
 #include <fstream>
 #include <new>
+#include <optional>
 #include <system_error>
 
 #include "base/byte_size.h"
@@ -30,6 +34,7 @@ constexpr int kLoaderFailureExitCode = 127;
 constexpr size_t kMaxLoggedErrorBytes = 4096;
 constexpr int kMaxOomScoreAdjustment = 1000;
 constexpr std::chrono::seconds kRetryHint{5};
+constexpr std::chrono::milliseconds kPollInterval{20};
 // A sanitizer's shadow memory alone exceeds any limit.
 constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
 
@@ -57,6 +62,37 @@ absl::StatusOr<pid_t> SpawnCompiler(const std::string& program, uint64_t memory_
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return MakeStartError(error_number);
   return pid;
+}
+
+std::optional<std::chrono::nanoseconds> ReadCpuTime(pid_t pid) {
+  clockid_t clock_id = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock_id) != 0 || clock_gettime(clock_id, &time) != 0) return {};
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Returns the wait status. A compiler waits for nothing, so one that uses no CPU time is stopped or
+// deadlocked. Only the intervals count as idle time, which excludes a pause of this process.
+absl::StatusOr<int> WaitForCompiler(pid_t pid, std::chrono::seconds idle_timeout) {
+  // If the kernel refuses this call, each poll lasts its whole interval.
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  int wait_status = 0;
+  std::optional<std::chrono::nanoseconds> cpu_time;
+  for (std::chrono::milliseconds idle_time{}; idle_time < idle_timeout;) {
+    pollfd exit_event{.fd = process.Get(), .events = POLLIN};
+    poll(&exit_event, 1, static_cast<int>(kPollInterval.count()));
+    if (waitpid(pid, &wait_status, WNOHANG) != 0) return wait_status;
+    const auto previous_cpu_time = std::exchange(cpu_time, ReadCpuTime(pid));
+    idle_time += kPollInterval;
+    if (!cpu_time || cpu_time != previous_cpu_time) idle_time = {};
+  }
+  LogEvent(LogLevel::kWarning, "idle_compiler_process_killed", {{"pid", pid}});
+  kill(pid, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  return MakeError(
+      ErrorCode::kOverloaded,
+      fmt::format("the gateway's compiler process used no CPU time for {} s", idle_timeout.count()),
+      kRetryHint);
 }
 
 void LogErrorOutput(const FileDescriptor& error_output) {
@@ -89,7 +125,8 @@ absl::Status CheckWaitStatus(int wait_status, uint64_t memory_limit_bytes) {
 
 absl::StatusOr<v1::CompilationResponse> RunCompilerProcess(const std::string& program,
                                                            const v1::CompilationRequest& request,
-                                                           uint64_t memory_limit_bytes) {
+                                                           uint64_t memory_limit_bytes,
+                                                           std::chrono::seconds idle_timeout) {
   const FileDescriptor input(memfd_create("compilation-request", MFD_CLOEXEC));
   const FileDescriptor output(memfd_create("compilation-response", MFD_CLOEXEC));
   const FileDescriptor error_output(memfd_create("compilation-errors", MFD_CLOEXEC));
@@ -100,8 +137,7 @@ absl::StatusOr<v1::CompilationResponse> RunCompilerProcess(const std::string& pr
   lseek(input.Get(), 0, SEEK_SET);
   KL_ASSIGN_OR_RETURN(const pid_t pid,
                       SpawnCompiler(program, memory_limit_bytes, input, output, error_output));
-  int wait_status = 0;
-  TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
+  KL_ASSIGN_OR_RETURN(const int wait_status, WaitForCompiler(pid, idle_timeout));
   LogErrorOutput(error_output);
   // An installation can remove the libraries of a running program. Only this process still has
   // them.

@@ -52,6 +52,21 @@ TEST(CompilerProcessTest, CompilesAfterAnInstallationHasRemovedItsLibraries) {
             gateway::ExecuteCompilation(request).SerializeAsString());
 }
 
+TEST(CompilerProcessTest, IsKilledOnlyIfItUsesNoCpuTime) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path program = directory.GetPath() / "keyleased";
+  const auto run_after = [&](const std::string& command, std::chrono::seconds idle_timeout) {
+    std::ofstream(program) << "#!/bin/bash\n" << command << "\nexec " << kProgram << " \"$@\"\n";
+    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+    return gateway::RunCompilerProcess(program, MakeRequest(kRiskCircuit), kMemoryLimitBytes,
+                                       idle_timeout)
+        .status();
+  };
+  EXPECT_THAT(run_after("kill -STOP $$", std::chrono::seconds(1)), HasCode(ErrorCode::kOverloaded));
+  EXPECT_EQ(run_after("while ((SECONDS < 8)); do :; done", std::chrono::seconds(5)),
+            absl::OkStatus());
+}
+
 TEST(CompilerProcessTest, EndsAtItsMemoryLimit) {
   if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) {
     GTEST_SKIP() << "a sanitized process has no memory limit";

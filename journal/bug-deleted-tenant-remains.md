@@ -18,26 +18,38 @@ that had been deleted just before the stop, and not freed yet. That is now freed
 A spare has no tombstones. It polls the other stores anyway, and those of its confirmed history now name their deleted
 tenants in the response.
 
+**A cluster that an earlier release created** has no identifier, and the first fix left its set-aside data alone. A store now
+looks for one of two proofs, at its start and after each deletion of a tenant, and records it in that directory's history:
+
+- Its group has an audit block, job record or result with the same name and digest. It tries each tenant's first and last.
+  Circuits, plans and keys prove nothing, because a tenant can send the same ones to two clusters.
+- A restore record in group 0 names that history. That also covers a group with nothing but keys, unless an earlier release
+  made the backup.
+
 **What is not erased from set-aside data, and why.**
 
-- Anything of another cluster, where the same identifier is another tenant. A cluster that an earlier release created
-  has no identifier, so its disks cannot be told from a foreign one's, and stay as they are.
+- Anything of another cluster, where the same identifier is another tenant.
 - Deleted jobs and retired keys. The merging of tombstones covers every job identifier that the current history does not
   know, and a restore may retire the keys. A store cannot tell those tombstones from a deletion that a hospital asked for,
   and applying them would erase exactly the jobs that the restore lost, for which the directory is kept.
 - Directories on metadata nodes, which hold no key, circuit or result.
 
-**Rejected.** Keeping circuits out of the index leaves those that are stored already, and the job records. Without a
-cluster identifier, the restore record could prove that a set-aside history is an ancestor. But only group 0 has that record,
-and the backups of earlier releases name no history.
+**Rejected.** Keeping circuits out of the index leaves those that are stored already, and the job records. A new identifier
+for an upgraded cluster, or one derived from its authority, is on no disk from before the upgrade. One derived from its addresses
+is the same for a cluster that was rebuilt there.
 
 **Limits.** The compaction waits while its output might not fit. `quarantine/` is not reached. Freed memory and disk
 blocks are not overwritten.
 
 **Cost.** One flush and one compaction of the tenant's range per store and deleted tenant. A store with set-aside data of
-its cluster opens that index at each start, if any tenant was ever deleted. A worker records the digests that each tenant
+its cluster opens that index at each start, if any tenant was ever deleted. Without an identifier, it reads each index for which it
+has no proof yet. A worker records the digests that each tenant
 has used, and reads a shared plan again after the deletion of one of its users.
 
 **Tests.** `DiskHistoryTest.ASpareErasesADeletedTenantOnlyFromSetAsideDataOfItsCluster`,
-`TenantErasureTest` and `CatalogTest.ADeletedTenantsPlansAndConstantsAreFreed`. The case of a cluster
-without an identifier is **open**, and `TenantErasureTest.KnownIssue...` shows it as an expected failure.
+`TenantErasureTest` and `CatalogTest.ADeletedTenantsPlansAndConstantsAreFreed`. For a cluster without an
+identifier, `TenantErasureTest.ASharedObjectIdentifies...`, `DiskHistoryTest.ARestoreRecordIdentifies...` and
+`test_disks_of_an_earlier_release_are_set_aside_after_a_restore`.
+
+**Open.** Such a directory with neither proof looks exactly like one of another cluster, and stays:
+`TenantErasureTest.KnownIssueATenantLeavesSetAsideDataThatNothingIdentifies`.

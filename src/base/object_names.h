@@ -28,6 +28,8 @@ std::string GetFingerprintPrefix(std::string_view tenant);
 // Start the names of the copies of metadata records, and of the audit log's blocks.
 inline constexpr std::string_view kRecordCopyRoot = "records/";
 inline constexpr std::string_view kAuditRoot = "audit/";
+// Starts the name of each RestoreRecord, which is in store group 0.
+inline constexpr std::string_view kRestoreRoot = "restores/";
 
 // Starts the name of every input, and of no other object.
 inline constexpr std::string_view kInputRoot = "cells/";

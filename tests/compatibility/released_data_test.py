@@ -8,6 +8,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -41,6 +42,12 @@ def read_jobs_by_tenant(commands):
 def list_set_aside_nodes(commands, role=""):
     paths = commands.directory.glob(f"cluster/data/{role}*/set-aside")
     return sorted(path.parent.name for path in paths)
+
+
+def has_content(path):
+    with contextlib.suppress(FileNotFoundError):
+        return bool(path.read_bytes().strip(b"\0"))
+    return False
 
 
 class ReleasedDataTest(unittest.TestCase):
@@ -107,6 +114,15 @@ class ReleasedDataTest(unittest.TestCase):
             commands.run("cluster", "up", "cluster")
             self.check_stored_results(commands)
             assert list_set_aside_nodes(commands) == old_nodes
+
+            segments = list(data_directory.glob("store-0/set-aside/*/segments/*"))
+            assert any(map(has_content, segments))
+            for tenant in TENANTS:
+                commands.run("tenant", "delete", tenant, "--cluster=cluster", "--yes")
+            deadline = time.monotonic() + 60
+            while any(map(has_content, segments)):
+                assert time.monotonic() < deadline, "set-aside/ keeps data of the deleted tenants"
+                time.sleep(0.2)
 
     def test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore(self):
         archive_directory = Path(__file__).parent

@@ -1,5 +1,7 @@
 // Store disks of another cluster, from before a restore, or of a release that recorded no history.
+#include "base/format_version.h"
 #include "base/object_names.h"
+#include "keylease/v1/backup.pb.h"
 #include "store/client/quorum_store.h"
 #include "store/disk/local_store.h"
 #include "tests/store_fakes/simulated_group.h"
@@ -301,6 +303,34 @@ TEST_F(DiskHistoryTest, ASpareErasesADeletedTenantOnlyFromSetAsideDataOfItsClust
     simulator_.RunFor(kSettlingTime);
     EXPECT_EQ(is_set_aside("deleted"), other_cluster_id != "north");
     EXPECT_TRUE(is_set_aside("kept"));
+  }
+}
+
+TEST_F(DiskHistoryTest, ARestoreRecordIdentifiesSetAsideDataOfAClusterWithoutAnIdentifier) {
+  const std::string name = GetKeyName("deleted", "secret", "key");
+  for (const bool is_restored_history : {false, true}) {
+    StartNewHistory("");
+    ASSERT_EQ(Put(name), "OK");
+    const Disks disks = CopyDisks();
+    if (!is_restored_history) StartNewHistory("");
+    v1::RestoreRecord record;
+    record.set_format_version(kRestoreRecordVersion);
+    *record.add_backup_group_histories()->mutable_history() =
+        DataDirectory(CopyDisks()[1], "/data").ReadHistory().value().value_or(v1::History());
+    StartNewHistory("");
+    group_.ReplaceDisk(kSpare, disks[0]);
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    ASSERT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, std::string(kRestoreRoot) + "1",
+                                                         Buffer(record.SerializeAsString())))),
+              "OK");
+    const std::string prefix = GetTenantPrefix("deleted");
+    ASSERT_EQ(simulator_.RunTask(client_->DeleteRange(0, prefix, GetPrefixEnd(prefix))),
+              absl::OkStatus());
+    simulator_.RunFor(kSettlingTime);
+    const DataDirectory directory(group_.GetDisk(kSpare).Clone(), "/data/set-aside/000000");
+    const std::unique_ptr<LocalStore> store = LocalStore::Open(directory, 0, 1).value();
+    EXPECT_EQ(store->GetIndex().FindName(name).value().is_deleted, is_restored_history);
   }
 }
 

@@ -219,6 +219,16 @@ TEST_F(MissingContentTest, ALossDuringAnotherDisksCatchUpIsAMajorityLoss) {
   }
 }
 
+TEST_F(MissingContentTest, ALossIsNoMajorityLossOnceTheLastReplacementServes) {
+  const uint32_t initial_count = ReadMajorityLossCount(2);
+  ASSERT_EQ(PutObject("large", large_content_), "OK");
+  group_.ReplaceDisk(0);
+  ASSERT_TRUE(group_.RunUntilServing());
+  group_.CrashStore(0);
+  ReplaceDisk(1);
+  EXPECT_EQ(ReadMajorityLossCount(2), initial_count);
+}
+
 TEST_F(MissingContentTest, ALossIsAMajorityLossUntilTheLastReplacementHasAllContent) {
   const uint32_t initial_count = ReadMajorityLossCount(2);
   group_.GetDisk(2).SetFreeBytes(0);

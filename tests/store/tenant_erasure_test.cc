@@ -130,7 +130,39 @@ TEST_F(TenantErasureTest, OnlyATenantOfTheSameClusterLeavesSetAsideData) {
   EXPECT_EQ(store->VerifyContent(entry), absl::OkStatus());
 }
 
-TEST_F(TenantErasureTest, KnownIssueATenantLeavesSetAsideDataOfAClusterWithoutAnIdentifier) {
+TEST_F(TenantErasureTest, ASharedObjectIdentifiesAClusterWithoutAnIdentifier) {
+  const std::string job_name = GetJobRecordPrefix("north") + "job";
+  const auto store_records = [&](const std::string& job) {
+    group_.PutEverywhere(GetPlanName("north", "plan"), "the same in each cluster");
+    group_.PutEverywhere(job_name, job);
+  };
+  StartCluster("");
+  store_records("of another cluster");
+  const Contents of_other_cluster = StoreObjects("north");
+  const fs::path other_path = SetDiskAside("000000");
+  StartCluster("");
+  store_records("restored");
+  const Contents of_north = StoreObjects("north");
+  const Contents of_south = StoreObjects("south");
+  const Contents of_west = StoreObjects("west");
+  const fs::path own_path = SetDiskAside("000001");
+
+  StartCluster("");
+  store_records("restored");
+  DeletePrefix(GetTenantPrefix("south"));
+  ASSERT_TRUE(WaitUntil([&] { return CountInFiles(own_path, of_south) == 0; }));
+  // The proof outlasts the shared object and the process.
+  DeletePrefix(GetTenantPrefix("north"));
+  StopCluster();
+  StartCluster("");
+  DeletePrefix(GetTenantPrefix("west"));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return CountInFiles(own_path, of_north) + CountInFiles(own_path, of_west) == 0; }));
+  StopCluster();
+  EXPECT_EQ(CountInFiles(other_path, of_other_cluster), 2);
+}
+
+TEST_F(TenantErasureTest, KnownIssueATenantLeavesSetAsideDataThatNothingIdentifies) {
   StartCluster("");
   const Contents set_aside = StoreObjects("north");
   const fs::path set_aside_path = SetDiskAside("000000");

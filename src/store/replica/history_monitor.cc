@@ -90,11 +90,16 @@ Task<void> HistoryMonitor::RunChecks() {
   const TimePoint first_deadline = runtime_.GetTime() + kFirstResponseTimeout;
   const auto has_finished_call = [](const auto& entry) { return entry.second.has_finished_call; };
   while (!has_other_history_) {
-    co_await runtime_.Sleep(GetPollInterval());
+    // The store's status waits for the record of a finished refill.
+    const bool is_refilling =
+        history_.is_refilling() &&
+        FindHeldSlot(options_.get_membership(), options_.config.node().name());
+    co_await runtime_.Sleep(is_refilling ? kUnconfirmedPollInterval : GetPollInterval());
     if (v1::History history = GetUpdatedHistory();
         history.is_refilling() != history_.is_refilling() ||
         history.majority_loss_count() != history_.majority_loss_count()) {
-      co_await IgnoreResult(RecordHistory(std::move(history)));
+      const absl::Status status = co_await RecordHistory(std::move(history));
+      if (!status.ok()) co_await runtime_.Sleep(GetPollInterval());
     }
     if (status_.ok() && options_.is_replicating()) continue;
     if (runtime_.GetTime() < first_deadline &&

@@ -7,9 +7,11 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "net/hosted_node.h"
+#include "net/node.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
+#include "store/replica/set_aside_identification.h"
 
 namespace keylease::store {
 namespace {
@@ -94,6 +96,7 @@ Replica::Replica(Runtime& runtime, const v1::NodeConfig& config, v1::StoreGroup 
                  const StoreOptions& options)
     : runtime_(runtime),
       node_name_(config.node().name()),
+      configured_groups_(GetStoreGroups(config)),
       options_(options),
       store_(runtime, std::move(store)),
       membership_(std::move(membership)),
@@ -336,14 +339,16 @@ Task<absl::Status> Replica::RunUntilFailure() {
     writable_bytes.Set(static_cast<double>(disk_report_->writable_bytes));
     if (!disk_report_->deleted_tenants.empty()) {
       unpurged_tenants_ = deleted_tenants_ = disk_report_->deleted_tenants;
+      needs_identification_ = true;
     } else if (!replication_ && disk_report_->has_set_aside_data) {
       const std::vector<std::string> tenants = history_monitor_.ListDeletedTenants();
       if (!tenants.empty() && tenants != deleted_tenants_) {
         unpurged_tenants_ = deleted_tenants_ = tenants;
+        needs_identification_ = true;
       }
     }
-    if (!unpurged_tenants_.empty() && history_monitor_.GetStatus().ok() &&
-        !std::exchange(is_purging_, true)) {
+    if ((needs_identification_ || !unpurged_tenants_.empty()) &&
+        history_monitor_.GetStatus().ok() && !std::exchange(is_purging_, true)) {
       purge_task_.Spawn(PurgeTenants());
     }
     // A store without a slot follows no deletions. The holders have all that it has.
@@ -361,12 +366,14 @@ Task<absl::Status> Replica::RunUntilFailure() {
 }
 
 Task<void> Replica::PurgeTenants() {
-  for (Backoff backoff(runtime_, kPurgeBackoff); !unpurged_tenants_.empty();) {
+  for (Backoff backoff(runtime_, kPurgeBackoff);
+       needs_identification_ || !unpurged_tenants_.empty();) {
     const std::vector<std::string> tenants = unpurged_tenants_;
-    const absl::Status status =
-        co_await store_.Call([tenants, is_spare = !replication_](LocalStore& store) {
-          return is_spare ? store.PurgeSetAsideData(tenants) : store.PurgeTenants(tenants);
-        });
+    absl::Status status = co_await RunIdentification();
+    const auto purge = [tenants, is_spare = !replication_](LocalStore& store) {
+      return is_spare ? store.PurgeSetAsideData(tenants) : store.PurgeTenants(tenants);
+    };
+    if (!tenants.empty()) status.Update(co_await store_.Call(purge));
     if (!status.ok()) {
       LogEvent(LogLevel::kWarning, "tenant_purge_postponed", {{"error", status}});
       co_await backoff.Wait();
@@ -375,6 +382,20 @@ Task<void> Replica::PurgeTenants() {
     }
   }
   is_purging_ = false;
+}
+
+Task<absl::Status> Replica::RunIdentification() {
+  const v1::History& history = history_monitor_.GetHistory();
+  if (!std::exchange(needs_identification_, false) || !history.cluster_id().empty() ||
+      !disk_report_ || !disk_report_->has_set_aside_data) {
+    co_return absl::OkStatus();
+  }
+  std::vector<v1::StoreGroup> groups = configured_groups_;
+  groups.push_back(membership_);
+  const absl::Status status = co_await IdentifySetAsideData(runtime_, store_, history,
+                                                            std::move(groups), membership_.index());
+  if (!status.ok()) needs_identification_ = true;
+  co_return status;
 }
 
 void Replica::FillStatus(v1::NodeStatus& status) const {
@@ -407,6 +428,11 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     ReportProblem(status, fmt::format("catching up with slot {}{}{}", follower.GetPeerSlot(),
                                       progress.last_error.ok() ? "" : ": ",
                                       std::string(progress.last_error.message())));
+  }
+  // After a crash, the loss of another disk would still count as a majority loss.
+  if (HasAllContent() && !assignment.is_candidate && history_monitor_.GetHistory().is_refilling() &&
+      !(disk_report_ && disk_report_->is_full)) {
+    ReportProblem(status, "recording the end of the catch-up");
   }
   status.set_lacks_objects(replication_->GetRepairer().LacksObjects());
   if (!status.serving() || !disk_report_) return;

@@ -36,8 +36,10 @@ class Replica {
   // Has no effect unless `membership` is later than the present one.
   Task<absl::Status> AdoptMembership(v1::StoreGroup membership);
   void StartReplication();
-  // Runs until `unpurged_tenants_` is empty.
+  // Runs until `unpurged_tenants_` is empty and `needs_identification_` is false.
   Task<void> PurgeTenants();
+  // Calls IdentifySetAsideData if `needs_identification_`.
+  Task<absl::Status> RunIdentification();
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
   bool HasAllContent() const { return IsCaughtUp() && !replication_->GetRepairer().LacksObjects(); }
   // Whether the last round with each peer succeeded.
@@ -63,6 +65,7 @@ class Replica {
 
   Runtime& runtime_;
   const std::string node_name_;
+  const std::vector<v1::StoreGroup> configured_groups_;
   const StoreOptions options_;
   AsyncStore store_;
   // Absent before the first maintenance.
@@ -79,6 +82,9 @@ class Replica {
   // From the tombstones, or on a spare with set-aside data from the other stores.
   std::vector<std::string> deleted_tenants_;
   std::vector<std::string> unpurged_tenants_;
+  // True at the start, while the group may still have the objects that it shares with set-aside
+  // data, and after each deletion of a tenant, because a restore may have followed the start.
+  bool needs_identification_ = true;
   bool is_purging_ = false;
   TaskGroup purge_task_;
 };

@@ -1,23 +1,33 @@
 # An upload on a silently dropped connection blocks for 10 minutes
 
-**Found by** an independent test of the servers (promises PY-5, CLI-27 and A3). **Partly open.**
+**Found by** an independent test of the servers (promises PY-5, CLI-27 and A3).
 
 **How it showed.** A firewall dropped the packets of a client's open connections during 16 uploads. Seven calls with
 `timeout=200` returned after 602 s, while new jobs took 2 s.
 
-**Cause**, inferred from the timing and not traced in gRPC. It ends a cancelled or expired call only after the call's
-pending write. That waits on a full socket buffer until the keepalive timeout of 10 minutes closes the connection.
+**Causes.** gRPC ends a cancelled or expired call only after the call's pending write. That waits on a full socket buffer
+until the keepalive timeout of 10 minutes closes the connection. And a late ping got 32 s for each megabyte ahead of it, so
+the client took minutes to cancel such a call at all.
 
-**Fix.** `GatewayPool` checks each open unary request's deadline and stop token once a second, and returns the error to
-the caller without waiting for gRPC. In the tester's script, all calls now return.
+**Fix.**
 
-**Open.** The upload is still not repeated on another connection, and closing the client waits for it. By reading, a
-key upload still ignores its timeout, because it streams on the caller's thread.
+- `ChannelSockets` records a channel's sockets through gRPC's socket mutator. The client shuts them down when it abandons a
+  connection, and when it is closed.
+- It also shuts down a socket that has had no TCP acknowledgment for 30 s, after at least 4 retransmissions. Its calls are
+  repeated. A slow link or a full receiver still acknowledges, so neither meets this rule.
+- `GatewayPool` checks each request's deadline and stop token once a second, and returns the error without waiting for gRPC. A
+  key upload that has either runs on a thread of its own for that purpose.
 
-**Considered, not built.** Repeating an attempt that gRPC still holds needs a response buffer per attempt, and would not
-help closing or key uploads. Shutting down the socket would end all cases, but gRPC's public interface does not expose a
-channel's socket. A shorter keepalive timeout would fail uploads on slow links.
+**First attempt.** Only the check of unary requests was built. Uploads were still not repeated, and `Close` waited for them.
 
-**Cost.** One timer a second per open request that has a timeout or can be cancelled.
+**Rejected.** A shorter keepalive timeout would fail uploads on slow links. Shutting down the socket at a key upload's timeout
+would restart the other transfers on that connection.
 
-**Test.** `python/tests/test_known_dropped_connections.py`: one test of the timeout, and an expected failure for the repetition.
+**Limits.** A proxy acknowledges bytes that it has not forwarded. A drop beyond it is therefore noticed only by the ping, by
+reading after about 4 minutes for each part or key on the connection.
+
+**Cost.** gRPC does not install the definition of the mutator's type, so `channel_sockets.cc` depends on its binary layout.
+One `getsockopt` per busy connection every 0.1 s, one timer a second per request that can expire, and one thread per such key upload.
+
+**Tests.** The five tests of `python/tests/test_dropped_connections.py` fail without their parts of the fix.
+`RpcTest.AChannelConnectsAgainAfterItsSocketIsShutDown` checks the layout, and `ChannelSocketsTest` that no other socket is affected.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/status.h"
+#include "net/grpc/channel_sockets.h"
 
 namespace keylease::client {
 namespace {
@@ -43,6 +44,19 @@ constexpr Duration kMinSaturationDelay = 3s;
 constexpr Duration kSaturationLifetime = 1min;
 constexpr Duration kSaturatedUnreachableTimeout = 30s;
 constexpr Duration kLinkDelayLifetime = 5min;
+// A connection counts as dropped after this time without a TCP acknowledgment.
+constexpr auto kAcknowledgmentTimeout = 30s;
+
+// Keeps a channel's sockets with its stub, which passes from a probe to a connection.
+struct StubDeleter {
+  void operator()(v1::Gateway::Stub* stub) const { delete stub; }
+
+  std::shared_ptr<ChannelSockets> sockets;
+};
+
+const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
+  return std::get_deleter<StubDeleter>(stub)->sockets;
+}
 
 }  // namespace
 
@@ -53,8 +67,10 @@ GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute>
   for (const GatewayRoute& route : routes_) {
     const StubFactory create_stub = [this, &route] {
       mutex_.AssertHeld();
-      return v1::Gateway::NewStub(tls_.CreateChannel({route.address, Role::kGateway, ""},
-                                                     {kTenantKeepaliveTimeout, route.proxy}));
+      const auto sockets = std::make_shared<ChannelSockets>();
+      const auto channel = tls_.CreateChannel({route.address, Role::kGateway, ""},
+                                              {kTenantKeepaliveTimeout, route.proxy, sockets});
+      return GatewayStub(v1::Gateway::NewStub(channel).release(), StubDeleter{sockets});
     };
     Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
     while (gateway.connections.size() < kConnectionsPerGateway) {
@@ -164,21 +180,27 @@ void GatewayConnections::ReplaceCredentials(TlsContext tls) {
   }
 }
 
+void GatewayConnections::Cancellation::AddConnection(const Connection& connection) {
+  if (connection.stub) sockets.push_back(GetSockets(connection.stub));
+  std::ranges::copy(connection.contexts, std::back_inserter(contexts));
+}
+
+void GatewayConnections::Cancellation::CancelCalls() const {
+  for (const auto& context : contexts) context->TryCancel();
+  for (const auto& channel_sockets : sockets) channel_sockets->ShutDownAll();
+}
+
 void GatewayConnections::Shutdown() {
-  Contexts cancelled;
+  Cancellation cancellation;
   {
     const absl::MutexLock lock(&mutex_);
     is_shut_down_ = true;
-    for (const auto& connection : retired_connections_) {
-      std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
-    }
+    for (const auto& connection : retired_connections_) cancellation.AddConnection(*connection);
     for (const Gateway& gateway : gateways_) {
-      for (const auto& connection : gateway.connections) {
-        std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
-      }
+      for (const auto& connection : gateway.connections) cancellation.AddConnection(*connection);
     }
   }
-  for (const auto& context : cancelled) context->TryCancel();
+  cancellation.CancelCalls();
 }
 
 size_t GatewayConnections::ChooseGateway() const {
@@ -204,7 +226,7 @@ void GatewayConnections::ScheduleCheck() {
 }
 
 void GatewayConnections::CheckGateways() {
-  Contexts cancelled;
+  Cancellation cancellation;
   {
     const absl::MutexLock lock(&mutex_);
     is_check_scheduled_ = false;
@@ -212,15 +234,22 @@ void GatewayConnections::CheckGateways() {
     retired_connections_.remove_if([](const auto& retired) {
       return retired->contexts.empty() && (!retired->ping || retired->ping->IsFinished());
     });
+    for (const auto& connection : retired_connections_) connection->ShutDownDroppedSockets();
     const Clock::time_point now = Clock::now();
-    for (size_t index = 0; index < gateways_.size(); ++index) CheckGateway(index, now, cancelled);
+    for (size_t index = 0; index < gateways_.size(); ++index) {
+      CheckGateway(index, now, cancellation);
+    }
     if (attempt_count_ > 0) ScheduleCheck();
   }
-  for (const auto& context : cancelled) context->TryCancel();
+  cancellation.CancelCalls();
+}
+
+void GatewayConnections::Connection::ShutDownDroppedSockets() const {
+  if (!contexts.empty()) GetSockets(stub)->ShutDownUnresponsive(kAcknowledgmentTimeout);
 }
 
 void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point now,
-                                      Contexts& cancelled) {
+                                      Cancellation& cancellation) {
   Gateway& gateway = gateways_[gateway_index];
   if (gateway.failure_time) {
     gateway.probe.Update(now);
@@ -228,12 +257,13 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
   }
   gateway.is_suspected = false;
   for (std::shared_ptr<Connection>& connection : gateway.connections) {
+    connection->ShutDownDroppedSockets();
     const Health health = CheckConnection(gateway_index, *connection, now);
     gateway.is_suspected |= health == Health::kSuspected;
     if (health == Health::kResponsive || health == Health::kSuspected) continue;
     if (health == Health::kFailedGateway) gateway.failure_time = now;
     connection->has_stalled = health == Health::kStalledConnection;
-    std::ranges::copy(connection->contexts, std::back_inserter(cancelled));
+    cancellation.AddConnection(*connection);
     RetireConnection(connection);
     // A load balancer could route a new connection to the same unresponsive gateway.
     if (health == Health::kStalledConnection) {

@@ -38,7 +38,8 @@ struct GatewayRoute {
 //                             expiry.
 //   Neither responds          The calls are cancelled after 10 s.
 //
-// Calls also leave a gateway whose ping reports that it cannot serve, if another can.
+// Calls also leave a gateway whose ping reports that it cannot serve, if another can. And they
+// leave a connection that gets no TCP acknowledgment for 30 s, whatever its outstanding bytes.
 //
 // Thread-safe.
 class GatewayConnections {
@@ -92,6 +93,8 @@ class GatewayConnections {
   using Contexts = std::list<std::shared_ptr<grpc::ClientContext>>;
 
   struct Connection {
+    void ShutDownDroppedSockets() const;
+
     GatewayStub stub;
     std::shared_ptr<JobStream> stream;
     Clock::time_point stream_start_time;
@@ -118,6 +121,16 @@ class GatewayConnections {
     bool is_suspected = false;
   };
 
+  // The calls of connections that are abandoned.
+  struct Cancellation {
+    void AddConnection(const Connection& connection);
+    // Must run without `mutex_`. Also shuts down the sockets, on which a write may be blocked.
+    void CancelCalls() const;
+
+    Contexts contexts;
+    std::vector<std::shared_ptr<ChannelSockets>> sockets;
+  };
+
   enum class Health { kResponsive, kSuspected, kStalledConnection, kFailedGateway };
 
   std::shared_ptr<JobStream> GetStream(Connection& connection)
@@ -125,7 +138,7 @@ class GatewayConnections {
   size_t ChooseGateway() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ScheduleCheck() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CheckGateways();
-  void CheckGateway(size_t gateway_index, Clock::time_point now, Contexts& cancelled)
+  void CheckGateway(size_t gateway_index, Clock::time_point now, Cancellation& cancellation)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Health CheckConnection(size_t gateway_index, Connection& connection, Clock::time_point now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

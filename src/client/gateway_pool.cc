@@ -115,6 +115,30 @@ void GatewayPool::Shutdown() {
 
 absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
   KL_RETURN_IF_ERROR(ClaimNetwork());
+  const CallContext& context = GetCallContext();
+  if (context.deadline == kNoDeadline && !context.stop_token.stop_possible()) {
+    return RepeatStreamingCall(call);
+  }
+  std::future<absl::Status> outcome =
+      std::async(std::launch::async, [this, owned_call = call, context]() mutable {
+        const ScopedCallContext scoped_context(context);
+        // Frees the request when the call ends, although `abandoned_calls_` may keep the future.
+        return RepeatStreamingCall(std::exchange(owned_call, {}));
+      });
+  while (outcome.wait_for(kExpiryCheckInterval) != std::future_status::ready) {
+    absl::Status expiry = context.Check();
+    if (expiry.ok()) continue;
+    const std::lock_guard lock(mutex_);
+    std::erase_if(abandoned_calls_, [](const auto& abandoned_call) {
+      return abandoned_call.wait_for(0s) == std::future_status::ready;
+    });
+    abandoned_calls_.push_back(std::move(outcome));
+    return expiry;
+  }
+  return outcome.get();
+}
+
+absl::Status GatewayPool::RepeatStreamingCall(const StreamingCall& call) {
   for (RetryState retry;;) {
     KL_ASSIGN_OR_RETURN(Attempt attempt,
                         BeginAttempt(kBufferedStreamBytes, /*is_streamed=*/false, retry));

@@ -101,7 +101,8 @@ class GatewayPool {
   // A call that streams a large request. It calls `record_progress` after each message.
   using StreamingCall = std::function<grpc::Status(Stub&, grpc::ClientContext&,
                                                    const std::function<void()>& record_progress)>;
-  // Repeats `call` on the caller's thread.
+  // Repeats `call` until it has a final answer. `call` must own its data: after a timeout or a
+  // cancellation, a copy may still be blocked in a write on another thread.
   absl::Status CallBlocking(const StreamingCall& call);
 
   // The number of attempts that the service has answered with OVERLOADED.
@@ -175,6 +176,7 @@ class GatewayPool {
   GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
               std::vector<GatewayRoute> routes, RetryOptions retry_options);
 
+  absl::Status RepeatStreamingCall(const StreamingCall& call);
   absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed, RetryState& retry);
   // Returns whether the certificate is now another than that of the last attempt of `retry`.
   bool ReloadCertificate(const RetryState& retry);
@@ -213,6 +215,8 @@ class GatewayPool {
   // Incremented only under the lock.
   std::atomic<uint64_t> renewal_count_ = 0;
   bool is_shut_down_ = false;
+  // Of CallBlocking. Destruction waits for their threads, which use the members above.
+  std::vector<std::future<absl::Status>> abandoned_calls_;
 
   EventLoop attempt_loop_;
 };

@@ -315,11 +315,12 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   const size_t thread_count =
       std::min(kMaxConcurrentKeys, thread_count_ == 0 ? GetAvailableCpuCount() : thread_count_);
   KL_RETURN_IF_ERROR(RunInParallel(missing_slices.size(), thread_count, [&](size_t index) {
-    const absl::StatusOr<ckks::SerializedKey> key = make_key(missing_slices[index]);
-    KL_RETURN_IF_ERROR(key.status());
+    absl::StatusOr<ckks::SerializedKey> new_key = make_key(missing_slices[index]);
+    KL_RETURN_IF_ERROR(new_key.status());
+    const auto key = std::make_shared<const ckks::SerializedKey>(*std::move(new_key));
     window.BeginUpload();
     const auto start = std::chrono::steady_clock::now();
-    const absl::Status status = UploadKey(commit, *key);
+    const absl::Status status = UploadKey(commit, key);
     window.EndUpload(std::chrono::steady_clock::now() - start);
     KL_RETURN_IF_ERROR(status);
     key_digests[index] = key->entry.key_digest();
@@ -427,25 +428,25 @@ absl::StatusOr<KeyFactory> KeyService::MakeKeyFactory(
 }
 
 absl::Status KeyService::UploadKey(const v1::CommitKeysRequest& commit,
-                                   const ckks::SerializedKey& key) const {
-  const std::string_view bytes = key.bytes;
-  return gateways_.CallBlocking(
-      [&](GatewayPool::Stub& stub, grpc::ClientContext& context, const auto& record_progress) {
-        v1::ManifestEntry entry;
-        const auto writer = stub.UploadKey(&context, &entry);
-        v1::UploadKeyRequest request;
-        *request.mutable_identity() = commit.identity();
-        *request.mutable_parameters() = commit.parameters();
-        *request.mutable_entry() = key.entry;
-        for (size_t offset = 0; offset < bytes.size(); offset += kUploadMessageBytes) {
-          request.mutable_data()->assign(bytes.substr(offset, kUploadMessageBytes));
-          if (!writer->Write(request)) break;
-          record_progress();
-          request.Clear();
-        }
-        writer->WritesDone();
-        return writer->Finish();
-      });
+                                   const std::shared_ptr<const ckks::SerializedKey>& key) const {
+  return gateways_.CallBlocking([commit, key](GatewayPool::Stub& stub, grpc::ClientContext& context,
+                                              const auto& record_progress) {
+    const std::string_view bytes = key->bytes;
+    v1::ManifestEntry entry;
+    const auto writer = stub.UploadKey(&context, &entry);
+    v1::UploadKeyRequest request;
+    *request.mutable_identity() = commit.identity();
+    *request.mutable_parameters() = commit.parameters();
+    *request.mutable_entry() = key->entry;
+    for (size_t offset = 0; offset < bytes.size(); offset += kUploadMessageBytes) {
+      request.mutable_data()->assign(bytes.substr(offset, kUploadMessageBytes));
+      if (!writer->Write(request)) break;
+      record_progress();
+      request.Clear();
+    }
+    writer->WritesDone();
+    return writer->Finish();
+  });
 }
 
 absl::StatusOr<v1::Manifest> KeyService::Commit(const v1::CommitKeysRequest& request,

@@ -172,7 +172,8 @@ class KeyService {
                                             const ckks::ParameterChoice& parameters,
                                             const SecretSeed& seed,
                                             const std::vector<v1::KeySlice>& slices) const;
-  absl::Status UploadKey(const v1::CommitKeysRequest& commit, const ckks::SerializedKey& key) const;
+  absl::Status UploadKey(const v1::CommitKeysRequest& commit,
+                         const std::shared_ptr<const ckks::SerializedKey>& key) const;
   absl::StatusOr<v1::Manifest> Commit(const v1::CommitKeysRequest& request,
                                       const ProgressCallback& progress) const;
 

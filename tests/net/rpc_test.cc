@@ -2,15 +2,19 @@
 
 #include <gmock/gmock.h>
 #include <openssl/crypto.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <cstdlib>
 #include <fstream>
 #include <future>
 
+#include "base/file_descriptor.h"
 #include "base/metrics.h"
 #include "base/status.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/credential_monitor.h"
+#include "net/grpc/channel_sockets.h"
 #include "net/grpc/unary_call.h"
 #include "runtime/revoked_certificates.h"
 #include "tests/support/test_authority.h"
@@ -58,6 +62,41 @@ class RpcTest : public testing::Test {
   std::unique_ptr<NameService> service_;
   std::unique_ptr<grpc::Server> server_;
 };
+
+TEST_F(RpcTest, AChannelConnectsAgainAfterItsSocketIsShutDown) {
+  const auto sockets = std::make_shared<ChannelSockets>();
+  auto channel = authority_.IssueContext(Role::kOperator, "operator")
+                     .CreateChannel({address_, Role::kStore, "store-1"}, {.sockets = sockets});
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(test::WaitUntil([&] { return Call(channel).ok(); }));
+    sockets->ShutDownAll();
+    ASSERT_TRUE(test::WaitUntil([&] { return channel->GetState(false) != GRPC_CHANNEL_READY; }));
+  }
+  channel.reset();
+  EXPECT_TRUE(test::WaitUntil([&] { return sockets.use_count() == 1; }));
+}
+
+TEST(ChannelSocketsTest, SkipsInheritedSocketsAndReusedDescriptors) {
+  int descriptors[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors), 0);
+  const FileDescriptor recorded(descriptors[0]);
+  const FileDescriptor peer(descriptors[1]);
+  const FileDescriptor duplicate(dup(recorded.Get()));
+  ChannelSockets sockets;
+  sockets.AddSocket(recorded.Get());
+
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    sockets.ShutDownAll();
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(child_id, nullptr, 0), child_id);
+  EXPECT_EQ(send(peer.Get(), "x", 1, MSG_NOSIGNAL), 1);
+
+  ASSERT_EQ(dup2(peer.Get(), recorded.Get()), recorded.Get());
+  sockets.ShutDownAll();
+  EXPECT_EQ(send(peer.Get(), "x", 1, MSG_NOSIGNAL), 1);
+}
 
 TEST_F(RpcTest, AllowsTheExpectedRole) {
   const auto status = Call(authority_.IssueContext(Role::kOperator, "root"), Role::kStore);

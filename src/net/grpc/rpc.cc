@@ -18,6 +18,7 @@
 #include "base/logging.h"
 #include "base/status.h"
 #include "net/credential_monitor.h"
+#include "net/grpc/channel_sockets.h"
 #include "net/pki.h"
 #include "runtime/asio/tls_session.h"
 #include "runtime/revoked_certificates.h"
@@ -181,6 +182,7 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS,
                    static_cast<int>(channel_options.keepalive_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  if (channel_options.sockets) ChannelSockets::AttachToChannel(channel_options.sockets, arguments);
   return grpc::CreateCustomChannel(server.address, grpc::experimental::TlsCredentials(options),
                                    arguments);
 }

@@ -28,10 +28,14 @@ inline constexpr std::chrono::milliseconds kTenantKeepaliveTimeout = std::chrono
 
 using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
 
+class ChannelSockets;
+
 struct ChannelOptions {
   std::chrono::milliseconds keepalive_timeout = kDefaultKeepaliveTimeout;
   // The URL of an HTTP CONNECT proxy. The environment's proxy is never used by itself.
   std::string proxy;
+  // If set, it records the channel's sockets.
+  std::shared_ptr<ChannelSockets> sockets;
 };
 
 struct ServerOptions {

@@ -1,7 +1,7 @@
 # A home could not open a shared backup under its own earlier passphrase
 
-The rest of [PROM-3](bug-restore-after-passphrase-change.md). **Two cases stay open**, because their fix would weaken the
-protection.
+The rest of [PROM-3](bug-restore-after-passphrase-change.md). In two cases the backup needs its own passphrase, because any
+other way to open it would weaken the protection. The manual describes both.
 
 **Found by** an independent test of the secrets' fixes.
 
@@ -15,7 +15,8 @@ those that the home remembers. A read-only home cannot, and gives the backup its
 
 **Cost.** Two more derivations with scrypt when the salts differ. The files' formats are unchanged.
 
-**Open.** Both cases still need `--backup-passphrase-command`.
+**By design.** Two cases need `--backup-passphrase-command`. The host once had the backup's passphrase, but now has neither that
+nor a key derived from it with the backup's salt. Opening the backup without those would break its encryption.
 
 | Case | Rejected fix |
 |---|---|
@@ -31,10 +32,13 @@ Neither has a fix that keeps the protection:
 - After `--remove`, the remembered keys would lie in the clear. They open more than the home holds: a backup's deleted targets,
   and the secrets that other hosts add to it later.
 - A backup that is written without being opened could not be verified, and would hold secrets under two passphrases, or in the clear.
+  Overwriting all of it would lock out the other host without proof of its passphrase, and would not help a restore.
+
+The error was "the passphrase is wrong", although the configured one had just opened the home. It now says that the backup has
+another passphrase, why the home has no key to it, and which passphrase to pass.
 
 **Tests.** `EachHostOpensASharedBackupAfterItsPassphraseChange` in `tests/cli/secret_backup_test.cc` fails without the fix.
-`test_home_first_opens_the_backup_of_another_host_after_a_passphrase_change` and
-`test_home_opens_a_backup_that_precedes_the_removal_of_its_passphrase` are expected to fail.
+`test_error_names_why_a_backup_needs_its_own_passphrase` checks the error and its remedy in both cases, and fails with the old error.
 
 ## A home that is restored from the shared backup
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+from isolated_cluster import PROGRAM_DIRECTORY
 from test_node_faults import wait_until
 
 import keylease
@@ -167,3 +168,36 @@ def test_backup_passphrase_opens_a_backup_of_another_home(client, tmp_path):
     with pytest.raises(keylease.KeyleaseError, match="backup_passphrase"):
         home.restore_secrets(tmp_path / "backup")
     assert home.restore_secrets(tmp_path / "backup", backup_passphrase="first") == 1
+
+
+def run_key_command(home, passphrase, *arguments, check=True):
+    return subprocess.run(
+        [PROGRAM_DIRECTORY / "keylease", "keys", *arguments, "--home", home],
+        env={**os.environ, "KEYLEASE_PASSPHRASE": passphrase},
+        stderr=subprocess.PIPE,
+        text=True,
+        check=check,
+    )
+
+
+@pytest.mark.parametrize("removes_passphrase", [False, True])
+def test_error_names_why_a_backup_needs_its_own_passphrase(client, tmp_path, removes_passphrase):
+    client.generate_keys()
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    for home in [client.home, second_home]:
+        run_key_command(home, "first", "protect")
+    backup = ["backup", "--output", tmp_path / "backup"]
+    run_key_command(client.home if removes_passphrase else second_home, "first", *backup)
+    if removes_passphrase:
+        run_key_command(client.home, "first", "protect", "--remove")
+    run_key_command(client.home, "first", "protect", "--new-passphrase-command", "echo second")
+    option = "--backup-passphrase-command"
+    for passphrase, options, expected_message in [
+        ("second", [], "under another passphrase than the configured one, and the home has no key"),
+        ("second", [option, "echo third"], "neither the backup passphrase nor the configured one"),
+        ("third", [], f'the passphrase is wrong for encrypted file "{client.home}'),
+    ]:
+        process = run_key_command(client.home, passphrase, *backup, *options, check=False)
+        assert expected_message in process.stderr
+    run_key_command(client.home, "second", *backup, option, "echo first")
+    run_key_command(client.home, "second", *backup)

@@ -141,8 +141,10 @@ absl::StatusOr<std::string> ReadPassphrase(TimePoint min_start_time, TimePoint& 
                    "KEYLEASE_PASSPHRASE_COMMAND to a command that prints it");
 }
 
-absl::Status MarkPassphraseError(absl::Status status) {
-  status.SetPayload(kPassphraseErrorPayload, absl::Cord());
+constexpr absl::string_view kMismatchCause = "mismatch";
+
+absl::Status MarkPassphraseError(absl::Status status, absl::string_view cause = {}) {
+  status.SetPayload(kPassphraseErrorPayload, absl::Cord(cause));
   return status;
 }
 
@@ -252,7 +254,8 @@ absl::StatusOr<OpenedFile> OpenFile(const fs::path& path,
   }
   if (!file) {
     return MarkPassphraseError(
-        MakeError(ErrorCode::kFailedPrecondition, "the passphrase is wrong for " + description));
+        MakeError(ErrorCode::kFailedPrecondition, "the passphrase is wrong for " + description),
+        kMismatchCause);
   }
   keys_by_salt.insert_or_assign(salt, *file->key);
   return *std::move(file);
@@ -356,6 +359,10 @@ bool IsEncryptedFile(const fs::path& path) {
 
 bool IsPassphraseError(const absl::Status& status) {
   return status.GetPayload(kPassphraseErrorPayload).has_value();
+}
+
+bool IsPassphraseMismatch(const absl::Status& status) {
+  return status.GetPayload(kPassphraseErrorPayload).value_or(absl::Cord()) == kMismatchCause;
 }
 
 absl::StatusOr<std::string> ReadProtectedFile(const fs::path& path,

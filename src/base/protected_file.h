@@ -34,6 +34,8 @@ bool IsDirectoryProtected(const std::filesystem::path& directory);
 bool IsEncryptedFile(const std::filesystem::path& path);
 // Whether `status` reports a missing or wrong passphrase for a file.
 bool IsPassphraseError(const absl::Status& status);
+// Whether a passphrase was available, but did not open the file.
+bool IsPassphraseMismatch(const absl::Status& status);
 
 // Returns the content of a plain or an encrypted file. Tries `other_passphrase` before the
 // configured one.

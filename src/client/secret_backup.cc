@@ -119,6 +119,21 @@ absl::StatusOr<Inventories> ReadInventories(const fs::path& home, const fs::path
   KL_ASSIGN_OR_RETURN(SecretInventory home_files, SecretInventory::Read(home));
   absl::StatusOr<SecretInventory> backup_files =
       SecretInventory::Read(backup, options.backup_passphrase);
+  if (IsPassphraseMismatch(backup_files.status()) && options.backup_passphrase) {
+    return AddContext(backup_files.status(),
+                      "neither the backup passphrase nor the configured one opens the backup");
+  }
+  if (IsPassphraseMismatch(backup_files.status()) &&
+      home_files.FindDigest(GetSecretName(kPassphraseCheckFile))) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("backup {} is encrypted under another passphrase than the configured one, and "
+                    "the home has no key to it: a home keeps those only for backups that it has "
+                    "written or restored from, and only until `keys protect --remove`; pass the "
+                    "passphrase of the backup's last writer with --backup-passphrase-command, or "
+                    "backup_passphrase in Python",
+                    QuoteText(backup.string())));
+  }
   if (IsPassphraseError(backup_files.status())) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("{}; if the backup has another passphrase than the home, pass "

@@ -19,4 +19,5 @@ so the reconciliation still adopts that one if the job's inputs are deleted, whi
 
 **Tests.** `test_repeated_restore_fails_until_two_stores_have_space_for_the_results`,
 `RecoveryTest.ARestoreRunsAJobAgainWhoseResultWasRefused` and `.ARestorePrefersAReplicatedResultAndDeletesBoth`, which fail
-without the fix, and `MissingContentTest.ANameWithoutContentIsNoReplicatedCopy`. No test covers the resumed upload.
+without the fix, and `MissingContentTest.ANameWithoutContentIsNoReplicatedCopy`.
+`HandlerTest.AResumedUploadGetsNoTokenForAPartThatTwoStoresRefused` fails if the gateway uses `Stat`.

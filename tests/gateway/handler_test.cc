@@ -7,6 +7,7 @@
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/object_names.h"
+#include "compiler/compiler.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
@@ -31,7 +32,22 @@ v1::NodeConfig MakeConfig() {
   return config;
 }
 
-// The coordinator responds with `tenant_` to everything except admissions, which it only counts.
+// Only one replica has the content of an object whose name ends with "refused".
+class PartlyFullStore final : public store::InMemoryObjectStore {
+ public:
+  using InMemoryObjectStore::InMemoryObjectStore;
+
+ private:
+  Task<absl::StatusOr<store::ScanResult>> ScanNames(uint32_t group, ScanOptions options) override {
+    if (options.omit_missing_content && options.begin.ends_with("refused")) {
+      options.end = options.begin;
+    }
+    return InMemoryObjectStore::ScanNames(group, options);
+  }
+};
+
+// The coordinator responds with `tenant_` to everything except admissions. It counts those, and
+// responds only if `admission_` has a plan.
 class HandlerTest : public testing::Test {
  protected:
   HandlerTest() {
@@ -65,10 +81,14 @@ class HandlerTest : public testing::Test {
     co_await IgnoreResult(stream.Run([&](const v1::GatewayToCoordinator& message) {
       for (const v1::TenantRequest& request : message.requests()) {
         admission_count_ += request.has_admit_job();
-        if (request.has_admit_job()) continue;
+        if (request.has_admit_job() && !admission_.has_plan()) continue;
         v1::TenantResponse& response = *stream.GetOutbox().add_responses();
         response.set_id(request.id());
-        *response.mutable_tenant() = tenant_;
+        if (request.has_admit_job()) {
+          *response.mutable_admission() = admission_;
+        } else {
+          *response.mutable_tenant() = tenant_;
+        }
       }
     }));
   }
@@ -115,14 +135,14 @@ class HandlerTest : public testing::Test {
 
   const ckks::Parameters parameters_ = ckks::Parameters::FromName("model-256").value();
   v1::TenantRecord tenant_;
+  v1::Admission admission_;
   int admission_count_ = 0;
   const double initial_compilation_count_ = GetCompilationCount();
   const std::shared_ptr<store::InMemoryObjectStore::State> stores_ =
       std::make_shared<store::InMemoryObjectStore::State>();
   simulation::Simulator simulator_{1};
   Runtime& runtime_ = simulator_.AddNode("gateway", Role::kGateway);
-  Backend backend_{runtime_, MakeConfig(),
-                   std::make_unique<store::InMemoryObjectStore>(runtime_, stores_)};
+  Backend backend_{runtime_, MakeConfig(), std::make_unique<PartlyFullStore>(runtime_, stores_)};
   TaskGroup calls_;
 };
 
@@ -166,6 +186,28 @@ TEST_F(HandlerTest, CancelledSubmissionsThatAreStillQueuedNeverReachTheCoordinat
   calls_.CancelTasks();
   simulator_.RunFor(seconds(60));
   EXPECT_EQ(admission_count_, started_count);
+}
+
+TEST_F(HandlerTest, AResumedUploadGetsNoTokenForAPartThatTwoStoresRefused) {
+  const std::string json =
+      ReadFile(KEYLEASE_SOURCE_DIRECTORY "/examples/circuits/weekly_dose.json").value();
+  const v1::Plan plan =
+      compiler::Compile(compiler::ParseCircuit(json).value(), parameters_, {}).value();
+  *admission_.mutable_plan() = Put("plan", plan.SerializeAsString());
+  admission_.set_input_prefix("inputs/");
+  Put("inputs/0-stored", "payload");
+  Put("inputs/1-refused", "payload");
+
+  v1::UploadJobPartRequest request;
+  request.mutable_header()->set_job_id(std::string(kJobIdSize, '0'));
+  *request.mutable_header()->mutable_identity() = tenant_.current().identity();
+  request.mutable_header()->set_plan_digest(admission_.plan().digest());
+  request.set_list_stored_parts(true);
+  Call call(backend_, {Role::kTenant, "north", "1"});
+  const auto response = simulator_.RunTask(UploadJobPart(call, request));
+  ASSERT_EQ(response.status(), absl::OkStatus());
+  EXPECT_TRUE(response->stored_parts().contains(0));
+  EXPECT_FALSE(response->stored_parts().contains(1));
 }
 
 TEST_F(HandlerTest, RefusesInputsWhileNoStoreGroupIsReachable) {

@@ -165,3 +165,15 @@ def test_command_line_and_python_exchange_labels(hospital, tmp_path):
     job = hospital.submit(TWICE, patients)
     run_command("job", "result", job.job_id, "--output", "out.csv")
     assert_rows(job.get_result(), pd.read_csv(tmp_path / "out.csv", index_col="patient")["output"])
+
+
+@pytest.mark.parametrize("rotates_keys", [False, True])
+def test_keyed_submission_saves_the_labels_of_an_existing_job(hospital, rotates_keys):
+    patients = make_patients(pd.Index(["ann", "bob"]))
+    job_id = hospital.run(TWICE, patients, idempotency_key="monday").job_id
+    if rotates_keys:
+        hospital.generate_keys(allow_insecure_parameters=True)
+    for _ in range(2):
+        assert hospital.submit(TWICE, patients, idempotency_key="monday").job_id == job_id
+        assert list_saved_labels(hospital) == [job_id]
+    assert_rows(hospital.get_job(job_id).get_result(), 2 * patients["before"])

@@ -78,6 +78,13 @@ absl::Status LabelService::SaveLabels(const Batch& batch) {
   return store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *labels);
 }
 
+absl::Status LabelService::SaveMissingLabels(const v1::JobHeader& header,
+                                             const RowLabels& labels) const {
+  if (store_.HasFile(header.job_id())) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::string hmac, FindLabelHmac(header, labels));
+  return store_.Save(header, hmac, labels);
+}
+
 void LabelService::ReleaseLabels(const std::string& job_id, const absl::Status& error) const {
   // After these errors, a submission may still be on its way.
   if (IsRetryable(error) || HasErrorCode(error, ErrorCode::kCancelled)) return;
@@ -113,6 +120,11 @@ bool LabelService::HasSkippedRows(const v1::JobHeader& header) const {
 }
 
 absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLabels& labels) const {
+  return FindLabelHmac(header, labels).status();
+}
+
+absl::StatusOr<std::string> LabelService::FindLabelHmac(const v1::JobHeader& header,
+                                                        const RowLabels& labels) const {
   if (header.label_commitment().empty()) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("job {} was encrypted without row labels, so none can be verified",
@@ -127,7 +139,7 @@ absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLab
     }
     KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(*key, labels));
     if (ComputeLabelCommitment(header.job_id(), binding.hmac()) == header.label_commitment()) {
-      return absl::OkStatus();
+      return binding.hmac();
     }
   }
   KL_RETURN_IF_ERROR(key_error);

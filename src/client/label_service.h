@@ -45,6 +45,8 @@ class LabelService {
   // Saves the labels of `batch`, if this process or this home directory has them, for FindLabels in
   // a later process. Also removes some expired labels. A per-batch result needs none.
   absl::Status SaveLabels(const Batch& batch);
+  // The same for an accepted job that has no label file. Fails as CheckLabels does.
+  absl::Status SaveMissingLabels(const v1::JobHeader& header, const RowLabels& labels) const;
 
   // After the submission or wait of a batch that cannot be submitted again has failed with `error`:
   // removes its saved labels if the service confirms that the job has no result and will have none.
@@ -64,6 +66,9 @@ class LabelService {
   absl::Status CheckLabels(const v1::JobHeader& header, const RowLabels& labels) const;
 
  private:
+  // The HMAC with which the job's batch was bound to `labels`. Fails as CheckLabels does.
+  absl::StatusOr<std::string> FindLabelHmac(const v1::JobHeader& header,
+                                            const RowLabels& labels) const;
   // Every key under which the job's labels may have been bound. Creates none.
   std::vector<absl::StatusOr<SecretSeed>> ListKeys(const v1::JobHeader& header) const;
   absl::StatusOr<SecretSeed> LoadGenerationKey(const v1::GenerationIdentity& identity) const;

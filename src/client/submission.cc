@@ -128,6 +128,12 @@ absl::StatusOr<IdempotentRequest::Job> Submission::FindKeyedJob() {
                       idempotent_request_->FindJob(client_.GetJobService()));
   job_id_ = job.job_id;
   existing_job_ = job.record;
+  if (existing_job_ && request_.saves_labels && request_.labels) {
+    // The job is returned even if the home is read-only, or lacks the key of its labels.
+    client_.GetLabelService()
+        .SaveMissingLabels(existing_job_->header(), *request_.labels)
+        .IgnoreError();
+  }
   return job;
 }
 

@@ -1,0 +1,19 @@
+# A keyed submission of an existing job saved no row labels
+
+**Found by** an independent test of the clients (promise CLI-26).
+
+**How it showed.** After `Client.run` and then `submit` with one idempotency key, `keylease job result` on that host gave `NOT_FOUND`
+for the labels.
+
+**Cause.** A submission that found its job assumed that the first one had saved them.
+
+**Fix.** If the job has no label file, the submission verifies its labels against the job's commitment, and saves them. That also
+works after a rotation. If it cannot verify or write them, it returns the job as before.
+
+**Unchanged.** The same test noted that `run` and `run_many` alone save no labels unless records were skipped, which the manual did
+not say. That is [a decision](record-identity.md), which `test_labels_are_saved_only_while_they_are_needed` checks: a request per
+patient would leave a file per patient. The manual now states it.
+
+**Cost.** One more HMAC of the labels and one file, in the first such repetition.
+
+**Test.** `test_keyed_submission_saves_the_labels_of_an_existing_job` in `test_row_identity.py` fails without the fix.

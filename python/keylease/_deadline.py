@@ -2,6 +2,7 @@
 
 import time
 from contextlib import AbstractContextManager, nullcontext
+from datetime import timedelta
 
 from keylease import _core
 from keylease.errors import InvalidArgumentError
@@ -29,6 +30,11 @@ class Deadline:
         if self._time is None and self._stop_source is None:
             return nullcontext()
         return _core.CallScope(self.get_remaining_seconds(), self._stop_source)
+
+
+def convert_timeout(seconds: float) -> timedelta:
+    """Return a duration that is short enough for the clocks of the C++ library."""
+    return timedelta(seconds=min(seconds, _MAX_TIMEOUT))
 
 
 def limit_time(timeout: float | None) -> AbstractContextManager[None]:

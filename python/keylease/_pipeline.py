@@ -3,7 +3,7 @@
 import asyncio
 import copy
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any, Generic, TypeAlias, TypeVar
 
@@ -19,6 +19,23 @@ _MAX_WINDOW_BYTES = 128 << 20
 _MIN_WINDOW_SIZE = 2
 
 _Pending = TypeVar("_Pending", bound=Future[Any] | asyncio.Task[Any])
+
+
+def iterate_until_error(batches: Iterable[Inputs]) -> Iterator["Inputs | Exception"]:
+    """Yield each batch, and then the exception with which `batches` ends, if any."""
+    try:
+        # Unlike `yield from`, this does not close the caller's generator when the iteration ends.
+        for inputs in batches:  # noqa: UP028
+            yield inputs
+    except Exception as error:
+        yield error
+
+
+def unwrap_batch(inputs: "Inputs | Exception") -> Inputs:
+    """Return a batch of `iterate_until_error`, or raise its exception."""
+    if isinstance(inputs, Exception):
+        raise inputs
+    return inputs
 
 
 class Pipeline(Generic[_Pending]):

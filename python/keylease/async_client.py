@@ -18,15 +18,16 @@ from keylease import _core
 from keylease._async_call import AsyncCall, open_call
 from keylease._core import Plan
 from keylease._deadline import Deadline
-from keylease._pipeline import BatchKeys, Pipeline
+from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
 from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit
-from keylease.client import Client
+from keylease.client import Client, ProgressCallback
 from keylease.errors import DeadlineExceededError
 from keylease.job import Job
 from keylease.result import Result
 from keylease.scorer import Scorer
+from keylease.seal import SealSecrets
 
 _Parameters = ParamSpec("_Parameters")
 _Value = TypeVar("_Value")
@@ -58,6 +59,24 @@ class AsyncClient:
             min(32, len(os.sched_getaffinity(0)) + 4), thread_name_prefix="keylease"
         )
         self.home = self._blocking.home
+
+    @property
+    def seal_secret(self) -> SealSecrets | None:
+        """As `Client.seal_secret`. It can be assigned."""
+        return self._blocking.seal_secret
+
+    @seal_secret.setter
+    def seal_secret(self, seal_secret: SealSecrets | None) -> None:
+        self._blocking.seal_secret = seal_secret
+
+    @property
+    def progress(self) -> ProgressCallback | None:
+        """As `Client.progress`. It can be assigned."""
+        return self._blocking.progress
+
+    @progress.setter
+    def progress(self, progress: ProgressCallback | None) -> None:
+        self._blocking.progress = progress
 
     async def close(self) -> None:
         """End the calls in progress with `CancelledError`. Accepted jobs continue."""
@@ -136,12 +155,14 @@ class AsyncClient:
 
         try:
             async for inputs in _iterate_batches(batches, deadline):
-                if isinstance(inputs, DeadlineExceededError):
-                    while pipeline.has_due_result():
+                try:
+                    batch = unwrap_batch(inputs)
+                    async with open_call(self._executor, deadline.get_remaining_seconds()) as call:
+                        plan, records, key = await call.run_step(pipeline.prepare_batch, batch)
+                except Exception:
+                    while pipeline:
                         yield await pipeline.pop_oldest()
-                    raise inputs
-                async with open_call(self._executor, deadline.get_remaining_seconds()) as call:
-                    plan, records, key = await call.run_step(pipeline.prepare_batch, inputs)
+                    raise
                 pipeline.append(asyncio.create_task(run_batch(plan, records, key)), records)
                 while pipeline.has_due_result():
                     yield await pipeline.pop_oldest()
@@ -211,7 +232,15 @@ class AsyncJob:
         """Use `AsyncClient.submit` or `AsyncClient.get_job`."""
         self._executor = client._executor
         self._blocking = job
-        self.job_id = job.job_id
+
+    @property
+    def job_id(self) -> str:
+        """As `Job.job_id`."""
+        return self._blocking.job_id
+
+    @job_id.setter
+    def job_id(self, job_id: str) -> None:
+        self._blocking.job_id = job_id
 
     get_status = _make_coroutine(Job.get_status)
     cancel = _make_coroutine(Job.cancel)
@@ -271,10 +300,10 @@ class AsyncScorer:
 
 async def _iterate_batches(
     batches: Iterable[Inputs] | AsyncIterable[Inputs], deadline: Deadline
-) -> AsyncIterator["Inputs | DeadlineExceededError"]:
-    """Yield each batch, and an error if `deadline` passes during the wait for one."""
+) -> AsyncIterator["Inputs | Exception"]:
+    """Yield each batch, and an error if `batches` raises one or `deadline` passes during a wait."""
     if not isinstance(batches, AsyncIterable):
-        for inputs in batches:
+        for inputs in iterate_until_error(batches):
             yield inputs
         return
     iterator = aiter(batches)
@@ -285,9 +314,8 @@ async def _iterate_batches(
                 inputs = await anext(iterator)
         except StopAsyncIteration:
             return
-        except TimeoutError:
-            if not timeout.expired():
-                raise
-            yield DeadlineExceededError("the call's timeout has expired in the wait for a batch")
+        except Exception as error:
+            message = "the call's timeout has expired in the wait for a batch"
+            yield DeadlineExceededError(message) if timeout.expired() else error
             return
         yield inputs

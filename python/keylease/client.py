@@ -4,14 +4,13 @@ import os
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from datetime import timedelta
 from pathlib import Path
 from typing import Self, TypeAlias
 
 from keylease import _core
 from keylease._core import CatalogModel, JobStatus, KeyReport, KeyStatus, Parameters, Plan
-from keylease._deadline import Deadline, limit_time
-from keylease._pipeline import BatchKeys, Pipeline
+from keylease._deadline import Deadline, convert_timeout, limit_time
+from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
 from keylease._row_labels import LabelTexts, encode_index, is_row_numbering
 from keylease._tables import RowIndex
@@ -70,8 +69,8 @@ class Client:
         self._seal_lock = threading.Lock()
         self._open_connection: _core.Client | None = _core.Client.open(
             home,
-            timedelta(seconds=unavailable_timeout),
-            timedelta(seconds=overloaded_timeout),
+            convert_timeout(unavailable_timeout),
+            convert_timeout(overloaded_timeout),
             thread_count,
         )
 
@@ -276,7 +275,7 @@ class Client:
     ) -> Iterator[Result]:
         """Run one job per element of `batches`, several at a time, and yield results in order.
 
-        The first failed job raises its error. Later jobs that were submitted keep running.
+        The first error follows the results of all earlier batches. Later jobs keep running.
         `idempotency_key` is a function of the batch, or a text to which "/INDEX" is appended.
         """
         deadline = Deadline(timeout)
@@ -314,9 +313,14 @@ class Client:
         thread_count = self._thread_count or len(os.sched_getaffinity(0))
         starters, finishers = (ThreadPoolExecutor(thread_count) for _ in range(2))
         try:
-            for inputs in batches:
-                plan, records, key = pipeline.prepare_batch(inputs)
-                submission = self._create_submission(plan, records, key)
+            for inputs in iterate_until_error(batches):
+                try:
+                    plan, records, key = pipeline.prepare_batch(unwrap_batch(inputs))
+                    submission = self._create_submission(plan, records, key)
+                except Exception:
+                    while pipeline:
+                        yield pipeline.pop_oldest().result()
+                    raise
                 started = starters.submit(start_job, submission)
                 pipeline.append(finishers.submit(finish_job, submission, started, records), records)
                 while pipeline.has_due_result():

@@ -1,12 +1,11 @@
 """A handle for an accepted job."""
 
 from collections.abc import Iterable
-from datetime import timedelta
 from typing import TYPE_CHECKING
 
 from keylease import _core
 from keylease._core import JobStatus
-from keylease._deadline import limit_time
+from keylease._deadline import convert_timeout, limit_time
 from keylease._records import Inputs, convert_inputs
 from keylease._row_labels import convert_index, encode_index
 from keylease._tables import RowIndex
@@ -50,7 +49,7 @@ class Job:
         with limit_time(timeout or None):
             encrypted_result = self._client._connection.wait(
                 self.job_id,
-                None if timeout is None else timedelta(seconds=timeout),
+                None if timeout is None else convert_timeout(timeout),
                 callbacks,
             )
             return self._decrypt(encrypted_result, index, inputs, callbacks)

@@ -143,3 +143,38 @@ def test_run_many_encrypts_again_after_a_regeneration(client, home):
     for seed, result in enumerate(results):
         assert_totals(result, make_records(2, seed))
     assert [result.generation for result in results[3:]] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("source_fails", [False, True])
+@pytest.mark.parametrize("mode", ["blocking", "async_client", "async_source"])
+def test_run_many_yields_the_results_that_precede_an_error(client, home, mode, source_fails):
+    results = []
+
+    def generate_batches():
+        yield from (make_records(2, seed) for seed in range(5))
+        if source_fails:
+            raise OSError("the source has failed")
+        yield {"a": [0], "b": ["pending"]}
+
+    async def generate_async_batches():
+        for batch in generate_batches():
+            yield batch
+
+    async def run_calls():
+        batches = generate_async_batches() if mode == "async_source" else generate_batches()
+        async with keylease.AsyncClient(home) as async_client:
+            iterator = async_client.run_many(CIRCUIT, batches)
+            results.extend([await anext(iterator) for _ in range(5)])
+            await anext(iterator)
+
+    def collect_results():
+        if mode == "blocking":
+            results.extend(client.run_many(CIRCUIT, generate_batches()))
+        else:
+            asyncio.run(run_calls())
+
+    with pytest.raises(OSError if source_fails else keylease.InvalidInputError):
+        collect_results()
+    assert len(results) == 5
+    for seed, result in enumerate(results):
+        assert_totals(result, make_records(2, seed))

@@ -242,3 +242,14 @@ def test_cluster_in_a_directory_keeps_results_across_restarts(tmp_path):
     with keylease.LocalCluster(tmp_path / "cluster", **options) as cluster:
         result = cluster.create_tenant("hospital").get_job(job_id).get_result()
     assert_within_bound(result, SCORE, make_records(2))
+
+
+@pytest.mark.parametrize("timeout", [9999999999, 2**63 - 1, float("inf")])
+def test_very_long_timeout_does_not_overflow(client, timeout):
+    prepare_keys(client, SCORE)
+    job = client.submit(SCORE, make_records(1))
+    assert_within_bound(job.get_result(timeout), SCORE, make_records(1))
+    with keylease.Client(
+        client.home, unavailable_timeout=timeout, overloaded_timeout=timeout
+    ) as other_client:
+        assert len(other_client.list_jobs()) == 1

@@ -3,6 +3,7 @@
 TenSEAL's binding is used because it can save SEAL's seeded forms. It compresses with Zstandard.
 """
 
+import asyncio
 import re
 import shutil
 import subprocess
@@ -454,3 +455,18 @@ def test_result_checks_run_on_the_decryptors_output(client, tmp_path):
     client.seal_secret.decrypt = lambda ciphertext: 1 / 0
     with pytest.raises(ZeroDivisionError):
         job.get_result()
+
+
+def test_async_client_uses_its_assigned_attributes(client, tmp_path):
+    saved_keys = set_up_secret(client, SMALL, tmp_path)
+    phases = []
+
+    async def run_calls():
+        async with keylease.AsyncClient(client.home) as async_client:
+            async_client.seal_secret = client.seal_secret
+            async_client.progress = lambda phase, *_counts: phases.append(phase)
+            await async_client.import_seal_keys(SMALL, saved_keys)
+            return await async_client.run(POWER, SPECTRA)
+
+    assert asyncio.run(run_calls()).generation == 1
+    assert "encrypting" in phases

@@ -213,7 +213,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a repaired cut, a leader on a slow link stayed for 10 minutes](bug-slow-leader-after-repaired-cut.md)
 - [After a cut between two workers, a job stayed on a slow one beside an idle one](bug-slow-worker-after-repaired-cut.md)
 - [A write stayed in a slow store group if the other had just been slow](bug-slow-write-not-redirected.md)
-- [An upload on a silently dropped connection blocks for 10 minutes](bug-dropped-connection-blocks-upload.md) (**partly open**)
+- [An upload on a silently dropped connection blocks for 10 minutes](bug-dropped-connection-blocks-upload.md)
 - [HANG-13, the remaining case: a flush of the index on a disk without a free byte](bug-index-flush-without-a-free-byte.md)
 - [HANG-13: stores without a free byte stopped serving deletions and reads](bug-stores-without-a-free-byte.md)
 - [HANG-14, the remaining case: a metadata disk from before a restore by 2e55e21](bug-old-metadata-log-at-upgrade.md)
@@ -263,7 +263,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A first record without numbers was dropped](bug-first-text-record-dropped.md)
 - [A forked child of a C++ program hung in the destructor of its `Client`](bug-forked-child-hangs-in-destructor.md)
 - [A healthy metadata member stopped its etcd, and a leader on a slow link kept the lead](bug-healthy-metadata-member-stops.md)
-- [A home could not open a shared backup under its own earlier passphrase](bug-backup-under-earlier-passphrase.md) (**partly open**)
+- [A home could not open a shared backup under its own earlier passphrase](bug-backup-under-earlier-passphrase.md)
 - [A key rotation held the input quota, and doubled the job quota](bug-quotas-during-rotation.md)
 - [A killed restore left its private key on disk](bug-restore-identity-file.md)
 - [A leader whose disk hung blocked every key rotation](bug-hung-generation-log.md)
@@ -276,6 +276,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A result that was read by job identifier dropped its skipped rows](bug-reread-result-drops-skipped-rows.md)
 - [A scorer of a replaced circuit stopped at the next key rotation](bug-scorer-stops-after-rotation.md) (**partly open**)
 - [A scorer refused a new SEAL secret for a second after its import](bug-scorer-refuses-new-seal-secret.md)
+- [Assigning `AsyncClient.seal_secret` had no effect](bug-async-client-ignores-attributes.md)
+- [A very long timeout failed at once](bug-long-timeout-overflows.md)
+- [`run_many` raised a later batch's error before earlier results](bug-run-many-error-out-of-order.md)
+- [A keyed submission of an existing job saved no row labels](bug-existing-job-lacks-labels.md)
 - [Calls with a short timeout never got a plan](bug-short-timeouts-never-get-a-plan.md)
 - [A circuit near its error limit stopped every key rotation](bug-circuit-blocks-key-rotation.md)
 - [A slow passphrase command held every call beyond its timeout](bug-passphrase-command-ignores-timeout.md)

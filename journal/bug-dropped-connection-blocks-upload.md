@@ -14,7 +14,8 @@ the client took minutes to cancel such a call at all.
 - `ChannelSockets` records a channel's sockets through gRPC's socket mutator. The client shuts them down when it abandons a
   connection, and when it is closed.
 - It also shuts down a socket that has had no TCP acknowledgment for 30 s, after at least 4 retransmissions. Its calls are
-  repeated. A slow link or a full receiver still acknowledges, so neither meets this rule.
+  repeated. A slow link or a full receiver still acknowledges, so neither meets this rule. Five uploads of 4.2 MB in all, at
+  0.7 Mbit/s through a queue that dropped half of the packets, took 51 s and sent 4.5 MB.
 - `GatewayPool` checks each request's deadline and stop token once a second, and returns the error without waiting for gRPC. A
   key upload that has either runs on a thread of its own for that purpose.
 
@@ -29,5 +30,5 @@ reading after about 4 minutes for each part or key on the connection.
 **Cost.** gRPC does not install the definition of the mutator's type, so `channel_sockets.cc` depends on its binary layout.
 One `getsockopt` per busy connection every 0.1 s, one timer a second per request that can expire, and one thread per such key upload.
 
-**Tests.** The five tests of `python/tests/test_dropped_connections.py` fail without their parts of the fix.
+**Tests.** Four of the five tests in `python/tests/test_dropped_connections.py` fail with the first attempt.
 `RpcTest.AChannelConnectsAgainAfterItsSocketIsShutDown` checks the layout, and `ChannelSocketsTest` that no other socket is affected.

@@ -14,9 +14,6 @@
 
 namespace keylease::deployment {
 
-// Starts the name of each RestoreRecord, which is in store group 0.
-inline constexpr std::string_view kRestoreRoot = "restores/";
-
 bool IsTenantRecordCopy(std::string_view name);
 bool IsCellRecordCopy(std::string_view name);
 

@@ -135,6 +135,25 @@ TEST_F(RecoveryTest, ARestoreAdoptsTheResultOfAJobThatWasNotArchivedYet) {
   EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
 }
 
+TEST_F(RecoveryTest, ARestoreRecountsTheResultBytes) {
+  for (int delay_s = 0; delay_s < 10; ++delay_s) {
+    const std::array headers = {cell_.MakeHeader(), cell_.MakeHeader(), cell_.MakeHeader()};
+    ASSERT_EQ(cell_.RunJob(headers[0]), absl::OkStatus());
+    ASSERT_EQ(cell_.RunJob(headers[1]), absl::OkStatus());
+    cell_.WaitUntilArchived();
+    ASSERT_EQ(cell_.RunJob(headers[2]), absl::OkStatus());
+    const auto old_metadata = cell_.etcd.GetKeys();
+    cell_.simulator.RunFor(seconds(delay_s));
+    ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(headers[0])), absl::OkStatus());
+    const uint64_t result_bytes = cell_.ReadTenant().result_bytes();
+    ASSERT_TRUE(cell_.simulator.RunUntil([&] {
+      return cell_.CountObjects(GetJobRecordPrefix(kTenant) + headers[0].job_id()) == 0;
+    }));
+    Restore(old_metadata);
+    ASSERT_EQ(cell_.ReadTenant().result_bytes(), result_bytes) << "after " << delay_s << " s";
+  }
+}
+
 TEST_F(RecoveryTest, ARestoreRunsAJobAgainWhoseResultWasRefused) {
   cell_.StopWorkers();
   const v1::JobHeader header = cell_.MakeHeader();

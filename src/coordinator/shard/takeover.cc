@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/digest.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/object_names.h"
+#include "base/stored_bytes.h"
 #include "coordinator/shard/archiver.h"
 #include "coordinator/shard/audit_archive.h"
 #include "coordinator/shard/record_backup.h"
@@ -32,6 +34,9 @@ constexpr uint64_t kEpochAllowance = 1000;
 constexpr std::chrono::seconds kReplicationCheckTimeout{2};
 
 constexpr size_t kMaxConcurrentJobCount = 64;
+constexpr size_t kMaxConcurrentRecountCount = 16;
+// A tenant whose records are not read in this time keeps its previous `result_bytes`.
+constexpr std::chrono::seconds kRecountTimeout{5};
 
 // Returns every page of `request`.
 Task<absl::StatusOr<std::vector<store::Object>>> ListAll(store::ObjectStore& stores,
@@ -214,6 +219,55 @@ class Reconciliation {
   CellRecords& records_;
 };
 
+// `jobs` are those in etcd, which take precedence over their archived records.
+Task<absl::Status> RecountResultBytes(metadata::CellSession& session, store::ObjectStore& stores,
+                                      const std::vector<v1::JobRecord>& jobs,
+                                      v1::TenantRecord& tenant) {
+  store::ListRequest request{.prefix = GetJobRecordPrefix(tenant.name())};
+  std::set<std::string> counted_names;
+  uint64_t byte_count = 0;
+  for (const v1::JobRecord& job : jobs) {
+    counted_names.insert(request.prefix + job.header().job_id());
+    byte_count += GetStoredBytes(job);
+  }
+  for (bool has_next_page = true; has_next_page;) {
+    KL_CO_ASSIGN_OR_RETURN(const std::vector<store::Object> page,
+                           co_await ListWithContent(stores, store::GetHomeGroups(tenant), request));
+    for (const store::Object& object : page) {
+      request.start_after = object.reference.name();
+      if (counted_names.contains(object.reference.name())) continue;
+      KL_CO_ASSIGN_OR_RETURN(const auto job, ParseVersioned<v1::JobRecord, kJobRecordVersion>(
+                                                 "job record", object.content));
+      byte_count += GetStoredBytes(job);
+    }
+    has_next_page = page.size() == request.limit;
+  }
+  if (byte_count == tenant.result_bytes()) co_return absl::OkStatus();
+  tenant.set_result_bytes(byte_count);
+  tenant.set_revision(tenant.revision() + 1);
+  session.Commit({PutTenantUsage(tenant)});
+  co_return absl::OkStatus();
+}
+
+// A tenant's copy is up to 10 s older than the records and tombstones of its jobs.
+Task<absl::Status> RecountTenants(Runtime& runtime, metadata::CellSession& session,
+                                  store::ObjectStore& stores, CellRecords records) {
+  std::map<std::string, std::vector<v1::JobRecord>> jobs_by_tenant;
+  for (v1::JobRecord& job : records.jobs) {
+    std::vector<v1::JobRecord>& jobs = jobs_by_tenant[GetTenantName(job)];
+    jobs.push_back(std::move(job));
+  }
+  std::vector<Task<absl::Status>> recounts;
+  for (auto& [name, tenant] : records.tenants) {
+    // A restore has counted the jobs of its backup.
+    if (tenant.state() == v1::TENANT_STATE_ACTIVE && !tenant.is_restoring() &&
+        tenant.location().state() == v1::TenantLocation::OWNED) {
+      recounts.push_back(RecountResultBytes(session, stores, jobs_by_tenant[name], tenant));
+    }
+  }
+  co_return co_await WhenAllSucceed(runtime, std::move(recounts), kMaxConcurrentRecountCount);
+}
+
 }  // namespace
 
 Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,
@@ -255,6 +309,12 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
     KL_CO_ASSIGN_OR_RETURN(CellRecords records, ParseCellRecords(snapshot));
     KL_CO_RETURN_IF_ERROR(
         co_await Reconciliation(runtime, session, stores, records).Run(config.node().cell()));
+    snapshot = co_await session.ReadSnapshot();
+    KL_CO_ASSIGN_OR_RETURN(records, ParseCellRecords(snapshot));
+    const absl::Status status = co_await WithTimeout(
+        runtime, kRecountTimeout, RecountTenants(runtime, session, stores, std::move(records)));
+    if (!status.ok())
+      LogEvent(LogLevel::kWarning, "result_bytes_not_recounted", {{"error", status}});
     snapshot = co_await session.ReadSnapshot();
     LogEvent(LogLevel::kWarning, "metadata_reconciled", {{"epoch", session.GetEpoch()}});
   }

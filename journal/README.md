@@ -280,6 +280,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A very long timeout failed at once](bug-long-timeout-overflows.md)
 - [`run_many` raised a later batch's error before earlier results](bug-run-many-error-out-of-order.md)
 - [A keyed submission of an existing job saved no row labels](bug-existing-job-lacks-labels.md)
+- [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
+- [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)
 - [Calls with a short timeout never got a plan](bug-short-timeouts-never-get-a-plan.md)
 - [A circuit near its error limit stopped every key rotation](bug-circuit-blocks-key-rotation.md)
 - [A slow passphrase command held every call beyond its timeout](bug-passphrase-command-ignores-timeout.md)

@@ -253,3 +253,31 @@ def test_very_long_timeout_does_not_overflow(client, timeout):
         client.home, unavailable_timeout=timeout, overloaded_timeout=timeout
     ) as other_client:
         assert len(other_client.list_jobs()) == 1
+
+
+def test_run_many_of_a_replaced_version_survives_a_rotation(client):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    first_version = keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(x)})
+    client.register_circuit(first_version)
+    client.generate_keys()
+
+    def generate_batches():
+        yield [[0.5]]
+        client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
+        assert client.generate_keys().key_count == 0
+        yield [[0.5]]
+
+    results = list(client.run_many("risk", generate_batches(), max_in_flight=1))
+    assert [result.generation for result in results] == [1, 2]
+    assert_within_bound(results[1], first_version, [[0.5]])
+
+
+def test_input_path_may_contain_an_equals_sign(client, tmp_path):
+    prepare_keys(client, SCORE)
+    input_path = tmp_path / "date=2024-05-01.csv"
+    input_path.write_text("a,b,c\n0,0,0\n")
+    output_path = tmp_path / "output.csv"
+    run_command(
+        "run", SCORE.name, "--input", input_path, "--output", output_path, "--home", client.home
+    )
+    assert len(output_path.read_text().splitlines()) == 2

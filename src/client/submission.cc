@@ -184,7 +184,18 @@ absl::StatusOr<JobResult> Submission::SubmitAndWait(const StepOptions& options) 
 
 void Submission::Start(const StepOptions& options, JobCallback on_finished) {
   request_.decrypts_result = true;
-  const absl::StatusOr<std::unique_ptr<Batch>> batch = BeginAttempt(options);
+  absl::StatusOr<std::unique_ptr<Batch>> batch = BeginAttempt(options);
+  // A series of jobs keeps its version, whose keys a rotation omits once it has been replaced.
+  if (HasErrorCode(batch.status(), ErrorCode::kMissingKey)) {
+    const absl::Status status = client_.AddMissingKeys(request_.plan);
+    if (HasErrorCode(status, ErrorCode::kMissingKey)) {
+      return on_finished(AddContext(batch.status(),
+                                    "this host cannot add the keys of the call's circuit version; "
+                                    "if that has been replaced, repeat the call"));
+    }
+    if (!status.ok()) return on_finished(status);
+    batch = BeginAttempt(options);
+  }
   if (!batch.ok()) return on_finished(batch.status());
   JobService& jobs = client_.GetJobService();
   if (*batch == nullptr) return jobs.WaitAsync(job_id_, std::move(on_finished));

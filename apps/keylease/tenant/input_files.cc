@@ -35,7 +35,10 @@ absl::StatusOr<std::map<std::string, std::string>> MatchArguments(
   };
   std::map<std::string, std::string> paths;
   for (std::string argument : arguments) {
-    if (argument.find('=') == std::string::npos && names.size() == 1) {
+    // A path may contain '=', but a misspelled name must not be reported as a missing file.
+    std::error_code ignored;
+    if (names.size() == 1 && !argument.starts_with(names[0] + "=") &&
+        (argument.find('=') == std::string::npos || std::filesystem::exists(argument, ignored))) {
       argument.insert(0, names[0] + "=");
     }
     const auto name = std::find_if(names.begin(), names.end(), [&](const std::string& candidate) {

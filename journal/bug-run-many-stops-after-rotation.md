@@ -1,0 +1,15 @@
+# `run_many` of a replaced circuit stopped at the next key rotation
+
+**Found by** an independent test of the clients (promise KEY-2). **It is still open for hosts that cannot add keys.**
+
+**How it showed.** During `run_many`, a new version was registered and the keys were rotated. The next batch got `MISSING_KEY`, and
+the advised `keys extend` did not help.
+
+**Cause.** Like [a scorer](bug-scorer-stops-after-rotation.md), the call keeps its first version, whose keys a rotation omits.
+
+**Fix.** `Submission::Start` adds the missing keys as a scorer does. With the role `submit` or a secret in SEAL it cannot, for the
+reasons in that entry, and the error says to repeat the call.
+
+**Cost.** The next batch waits for the keys, which count toward the key quota.
+
+**Test.** `test_run_many_of_a_replaced_version_survives_a_rotation` in `test_client.py` fails without the fix.

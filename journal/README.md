@@ -335,6 +335,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A refused write on a stopped store blocked listings, backups and the spare](bug-refused-write-and-stopped-store.md) (**partly open**)
 - [A store served before it had recorded the end of its refill](bug-refill-recorded-late.md)
 - [A hung compiler process blocked its plan](bug-hung-compiler-process.md)
+- [After a loss of metadata, deleted jobs held the result quota](bug-result-quota-after-metadata-loss.md)
 - [A tenant that a restore had lost got the default audit retention](bug-recreated-tenant-reverts-retention.md)
 - [After a refused key upload, a backup did not restore to disks of the same sizes](bug-refused-keys-block-restore.md)
 - [A second disk was lost during a catch-up, and a backup then erased the only copy of results](bug-second-disk-lost-during-catch-up.md)

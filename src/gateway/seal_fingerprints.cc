@@ -39,9 +39,14 @@ Task<absl::Status> StoreSealFingerprint(Call& call, const v1::TenantRecord& tena
     KL_CO_ASSIGN_OR_RETURN(const auto objects, co_await store::ListInGroups(
                                                    stores, store::GetHomeGroups(tenant), listing));
     for (const store::Object& object : objects) {
-      if (object.reference.name() == name) co_return absl::OkStatus();
-      byte_count += object.reference.size();
       listing.start_after = object.reference.name();
+      if (object.reference.name() != name) {
+        byte_count += object.reference.size();
+        continue;
+      }
+      // A listing also has what one store has kept of a refused write.
+      const auto stored = co_await stores.StatReplicated(object.reference.group(), name);
+      if (!HasErrorCode(stored.status(), ErrorCode::kNotFound)) co_return stored.status();
     }
     has_next_page = objects.size() == listing.limit;
   }

@@ -70,6 +70,37 @@ Task<absl::Status> CheckNoConflict(ObjectStore& stores, GroupList groups, std::s
   co_return MakeObjectError(ErrorCode::kAlreadyExists, name, "exists with other content");
 }
 
+// Updates `groups` if it adds one.
+Task<absl::StatusOr<v1::ObjectReference>> PutInFirstWritableGroup(ObjectStore& stores,
+                                                                  GroupList& groups,
+                                                                  OverflowGroupAdder add_group,
+                                                                  std::string name,
+                                                                  Buffer content) {
+  const uint32_t home_group = groups.front();
+  absl::Status addition_status;
+  absl::StatusOr<v1::ObjectReference> object;
+  for (const uint32_t group : RankGroups(stores, groups)) {
+    // A group that `groups` lists already may not be durable yet.
+    if (group != home_group) {
+      if (!addition_status.ok()) continue;
+      absl::StatusOr<GroupList> extended_groups = co_await add_group(group);
+      addition_status = extended_groups.status();
+      if (!addition_status.ok()) continue;
+      groups = *std::move(extended_groups);
+    }
+    // This follows the addition, so a deletion either is seen here or also reaches `group`.
+    GroupList other_groups = groups;
+    std::erase(other_groups, group);
+    if (!other_groups.empty()) {
+      KL_CO_RETURN_IF_ERROR(co_await CheckNoConflict(stores, other_groups, name, content));
+    }
+    object = co_await stores.Put(group, name, content);
+    if (!HasErrorCode(object.status(), ErrorCode::kDiskFull)) co_return object;
+  }
+  KL_CO_RETURN_IF_ERROR(addition_status);
+  co_return object;
+}
+
 }  // namespace
 
 GroupList GetHomeGroups(const v1::TenantRecord& tenant) {
@@ -138,28 +169,18 @@ Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList gro
 Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, GroupList groups,
                                                           OverflowGroupAdder add_group,
                                                           std::string name, Buffer content) {
-  const uint32_t home_group = groups.front();
-  absl::Status addition_status;
-  absl::StatusOr<v1::ObjectReference> object;
-  for (const uint32_t group : RankGroups(stores, groups)) {
-    // A group that `groups` lists already may not be durable yet.
-    if (group != home_group) {
-      if (!addition_status.ok()) continue;
-      absl::StatusOr<GroupList> extended_groups = co_await add_group(group);
-      addition_status = extended_groups.status();
-      if (!addition_status.ok()) continue;
-      groups = *std::move(extended_groups);
-    }
-    // This follows the addition, so a deletion either is seen here or also reaches `group`.
-    GroupList other_groups = groups;
-    std::erase(other_groups, group);
-    if (!other_groups.empty()) {
-      KL_CO_RETURN_IF_ERROR(co_await CheckNoConflict(stores, other_groups, name, content));
-    }
-    object = co_await stores.Put(group, name, content);
-    if (!HasErrorCode(object.status(), ErrorCode::kDiskFull)) co_return object;
+  auto object =
+      co_await PutInFirstWritableGroup(stores, groups, add_group, name, std::move(content));
+  if (!HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) co_return object;
+  // The other content may be one store's copy of a refused write, so that write is repeated.
+  absl::StatusOr<Object> existing = co_await GetByNameInGroups(stores, groups, name);
+  if (HasErrorCode(existing.status(), ErrorCode::kNotFound)) {
+    co_return MakeObjectError(ErrorCode::kUnavailable, name, "conflicts with an unfinished write");
   }
-  KL_CO_RETURN_IF_ERROR(addition_status);
+  KL_CO_RETURN_IF_ERROR(existing.status());
+  const auto copy = co_await PutInFirstWritableGroup(stores, groups, add_group, name,
+                                                     Buffer(std::move(existing->content)));
+  KL_CO_RETURN_IF_ERROR(copy.status());
   co_return object;
 }
 

@@ -34,7 +34,8 @@ Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList gro
 using OverflowGroupAdder = std::function<Task<absl::StatusOr<GroupList>>(uint32_t group)>;
 
 // Writes to the first of `groups` that is not full, or else to a group that it adds. Fails with
-// DISK_FULL only if no group with a quorum can take the object.
+// DISK_FULL only if no group with a quorum can take the object. ALREADY_EXISTS means that other
+// content has two copies.
 Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, GroupList groups,
                                                           OverflowGroupAdder add_group,
                                                           std::string name, Buffer content);

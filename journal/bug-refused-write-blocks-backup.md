@@ -33,6 +33,21 @@ if the group's history is unbroken and it has the previous backup's [marker](bug
 **Test.** `BackupReplacementTest.ARefusedCircuitOrPlanLeavesTheBackup`, which fails without the fix. It adds the objects to
 the backup directly.
 
-**Open.** Nothing refers to a job's record or an audit block, so a refused one looks like a lost one. Dropping those too would
-let a backup replace the last copy of acknowledged data. After the loss of any other refused object than a key, result,
-circuit or plan, the next backup therefore needs an empty directory: `BackupReplacementTest.KnownIssueARefusedRecordLeavesTheBackup`.
+## Other kinds of objects
+
+| Refused object | Rule |
+|---|---|
+| Audit block | It may leave if the new backup has each of its events, which the coordinator writes again under another name |
+| Object of an unfinished key upload, and an entry or another manifest of the current generation | As a circuit |
+| Job record | It never leaves without a tombstone. A backup waits for the archival of each job whose record it has copied, so a missing one is lost |
+
+**Rejected.** Dropping whatever a group with the marker lacks. A mistake in the marker's rules would then lose results.
+
+**Cost.** A backup that misses an audit block decodes all of its own.
+
+**Tests.** `BackupReplacementTest.ARefusedAuditBlockLeavesTheBackupIfItsEventsStay` and `.ARefusedObjectOfAKeyUploadLeavesTheBackup`,
+which fail without the fix. `.AJobRecordThatTheClusterLacksKeepsTheBackup` replaces an expected failure that required the opposite.
+
+**Open.** A refused SEAL fingerprint whose upload has expired looks like that of a retired secret. A refused public key of the current
+generation, and any object of a prepared one, also look like acknowledged ones. The next backup then needs an empty directory:
+`BackupReplacementTest.KnownIssueARefusedFingerprintOfAnExpiredUploadLeavesTheBackup`.

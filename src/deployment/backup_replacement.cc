@@ -3,16 +3,23 @@
 #include <fmt/format.h>
 
 #include "absl/algorithm/container.h"
+#include "absl/hash/hash.h"
+#include "base/digest.h"
+#include "base/format_version.h"
 #include "base/object_names.h"
 #include "base/status.h"
 #include "deployment/backup_markers.h"
 #include "deployment/backup_order.h"
 #include "deployment/group_histories.h"
 #include "deployment/restore_stores.h"
+#include "keylease/v1/audit.pb.h"
+#include "metadata/compression.h"
 #include "store/client/object_kind.h"
 
 namespace keylease::deployment {
 namespace {
+
+constexpr size_t kMaxAuditBlockBytes = size_t{1} << 30;
 
 absl::Status MakeRefusal(std::string_view reason) {
   return MakeError(
@@ -78,12 +85,33 @@ bool IsDeletionProven(const BackupContents& next, const std::set<uint32_t>& inta
   return tenant != next.GetTenants().end() && tenant->second.state() != v1::TENANT_STATE_ACTIVE;
 }
 
-// Whether `name` may be one store's copy of a refused circuit or plan, which disappears with that
-// store's disk. The caller's completeness check requires the plan of each job that is kept.
+// Whether `name` belongs to an unfinished upload of keys, or may belong to an unfinished extension.
+bool MayBeOfUnfinishedUpload(const v1::TenantRecord& tenant, const std::string& name) {
+  const auto is_of_generation = [&](const v1::GenerationIdentity& identity) {
+    const std::string& secret_key_id = identity.secret_key_id();
+    return name.starts_with(GetGenerationPrefix(tenant.name(), secret_key_id)) ||
+           name == GetFingerprintPrefix(tenant.name()) + EncodeHex(secret_key_id);
+  };
+  if (!is_of_generation(tenant.current().identity())) {
+    return !is_of_generation(tenant.prepared().identity()) &&
+           std::ranges::any_of(tenant.uploads(), is_of_generation, &v1::KeyUpload::identity);
+  }
+  const std::string& secret_key_id = tenant.current().identity().secret_key_id();
+  return name.starts_with(GetManifestEntryPrefix(tenant.name(), secret_key_id)) ||
+         (name.starts_with(GetManifestName(tenant.name(), secret_key_id, "")) &&
+          name != tenant.current().manifest().name());
+}
+
+// Whether `name` may be one store's copy of a refused write, which disappears with that store's
+// disk. The caller's completeness check requires the plan of each job that is kept.
 bool MayBeRefusedWrite(const BackupContents& previous, const std::string& name) {
   // Without a marker, an earlier version of a circuit that old disks lack would look the same.
   if (previous.GetIndex().marker_id().empty()) return false;
   const store::ObjectKind kind = store::GetObjectKind(name);
+  if (kind == store::ObjectKind::kManifest) {
+    const auto tenant = previous.GetTenants().find(GetTenantOfObject(name));
+    return tenant != previous.GetTenants().end() && MayBeOfUnfinishedUpload(tenant->second, name);
+  }
   if (kind != store::ObjectKind::kCircuit) return kind == store::ObjectKind::kPlan;
   const auto is_circuit_source = [&](const auto& circuit) { return circuit.second.name() == name; };
   const auto is_model_source = [&](const auto& model) { return model.source().name() == name; };
@@ -95,22 +123,73 @@ bool MayBeRefusedWrite(const BackupContents& previous, const std::string& name) 
   });
 }
 
+// Returns a hash of each event of the audit block `object`, together with its tenant.
+absl::StatusOr<std::vector<size_t>> HashAuditEvents(const BackupContents& backup,
+                                                    const v1::StoredObject& object) {
+  KL_ASSIGN_OR_RETURN(const std::string frame, backup.ReadObject(object));
+  KL_ASSIGN_OR_RETURN(const std::string bytes,
+                      metadata::DecompressBytes("audit block", frame, kMaxAuditBlockBytes));
+  KL_ASSIGN_OR_RETURN(const auto block,
+                      ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit block", bytes));
+  const std::string prefix = object.name().substr(0, object.name().rfind('/') + 1);
+  std::vector<size_t> hashes;
+  hashes.reserve(block.events_size());
+  for (const v1::AuditEvent& event : block.events()) {
+    hashes.push_back(absl::Hash<std::string>()(prefix + event.SerializeAsString()));
+  }
+  return hashes;
+}
+
+// Appends to `lost` each of `blocks` that has an event which `next` lacks. The coordinator writes
+// the events of a refused block again under another name.
+absl::Status AppendLostAuditBlocks(const BackupContents& previous, const BackupContents& next,
+                                   const std::vector<v1::StoredObject>& blocks,
+                                   std::vector<std::string>& lost) {
+  if (blocks.empty()) return absl::OkStatus();
+  std::map<size_t, std::string_view> names_by_event_hash;
+  for (const v1::StoredObject& block : blocks) {
+    const auto hashes = HashAuditEvents(previous, block);
+    if (!hashes.ok()) {
+      lost.push_back(block.name());
+      continue;
+    }
+    for (const size_t hash : *hashes) names_by_event_hash.emplace(hash, block.name());
+  }
+  KL_RETURN_IF_ERROR(next.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    if (!object.name().starts_with(kAuditRoot)) return absl::OkStatus();
+    for (const size_t hash : HashAuditEvents(next, object).value_or(std::vector<size_t>())) {
+      names_by_event_hash.erase(hash);
+    }
+    return absl::OkStatus();
+  }));
+  std::set<std::string> names;
+  for (const auto& [hash, name] : names_by_event_hash) names.emplace(name);
+  lost.insert(lost.end(), names.begin(), names.end());
+  return absl::OkStatus();
+}
+
 absl::Status CheckObjectsAreKept(const BackupContents& previous, const BackupContents& next,
                                  const std::set<uint32_t>& intact_groups) {
   std::vector<std::string> lost;
   for (const auto& [tenant_id, tenant] : previous.GetTenants()) {
     if (!next.GetTenants().contains(tenant_id)) lost.push_back("the record of tenant " + tenant_id);
   }
+  std::vector<v1::StoredObject> audit_blocks;
   KL_RETURN_IF_ERROR(previous.VisitObjects([&](uint32_t group, const v1::StoredObject& object) {
     // A restore changes the content of the record copies.
     if (!object.name().starts_with(kRecordCopyRoot) &&
         !next.HasObject(object.name(), object.digest()) &&
         !IsDeletionProven(next, intact_groups, group, object.name()) &&
         (!intact_groups.contains(group) || !MayBeRefusedWrite(previous, object.name()))) {
-      lost.push_back(object.name());
+      if (intact_groups.contains(group) && object.name().starts_with(kAuditRoot)) {
+        audit_blocks.push_back(object);
+      } else {
+        lost.push_back(object.name());
+      }
     }
     return absl::OkStatus();
   }));
+  KL_RETURN_IF_ERROR(AppendLostAuditBlocks(previous, next, audit_blocks, lost));
   if (lost.empty()) return absl::OkStatus();
   return MakeRefusal(fmt::format("the backup has {}, which the cluster neither has nor has deleted",
                                  SummarizeDescriptions(lost)));

@@ -9,6 +9,7 @@
 #include "deployment/backup_contents.h"
 #include "deployment/store_connection.h"
 #include "deployment/tenant_removal.h"
+#include "metadata/compression.h"
 #include "runtime/blocking.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
@@ -57,7 +58,51 @@ TEST_F(BackupReplacementTest, ARefusedCircuitOrPlanLeavesTheBackup) {
   EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
 }
 
-TEST_F(BackupReplacementTest, KnownIssueARefusedRecordLeavesTheBackup) {
+TEST_F(BackupReplacementTest, ARefusedAuditBlockLeavesTheBackupIfItsEventsStay) {
+  ThrowIfError(BackUpTo(backup_));
+  BlockingStore stores(cluster_.GetDirectory().GetOperatorTlsFiles());
+  stores.SetGroups(cluster_.GetClient().GetConfiguredStoreGroups());
+  const v1::ObjectReference stored =
+      stores.List(0, {.prefix = GetAuditPrefix("north")}).value().at(0).reference;
+  const std::string frame = stores.Get(stored).value();
+  // Each attempt has another name, and no tombstone covers those before a block's first success.
+  const std::string name = GetAuditPrefix("north") + std::string(16, '0');
+  AddRefusedObject(name, frame);
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+
+  v1::AuditBlock block;
+  ASSERT_TRUE(block.ParseFromString(metadata::DecompressBytes("block", frame, 1 << 20).value()));
+  block.add_events()->set_sequence(1);
+  AddRefusedObject(name, metadata::CompressBytes("block", block.SerializeAsString()).value());
+  ExpectRefusal(name);
+}
+
+TEST_F(BackupReplacementTest, ARefusedObjectOfAKeyUploadLeavesTheBackup) {
+  const std::string secret_key_id =
+      tenant_.GetClient().GetKeyService().GetManifest()->identity().secret_key_id();
+  ThrowIfError(BackUpTo(backup_));
+  v1::Manifest manifest;
+  manifest.set_format_version(kManifestVersion);
+  const std::string content = manifest.SerializeAsString();
+  AddRefusedObject(GetManifestName("north", secret_key_id, ComputeDigest(content)), content);
+  AddRefusedObject(GetManifestEntryPrefix("north", secret_key_id) + "00", content);
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+
+  // The commit of the generation has followed the write of its fingerprint.
+  const std::string name = GetFingerprintPrefix("north") + EncodeHex(secret_key_id);
+  AddRefusedObject(name, "fingerprint");
+  ExpectRefusal(name);
+}
+
+TEST_F(BackupReplacementTest, KnownIssueARefusedFingerprintOfAnExpiredUploadLeavesTheBackup) {
+  ThrowIfError(BackUpTo(backup_));
+  AddRefusedObject(GetFingerprintPrefix("north") + std::string(32, '0'), "fingerprint");
+  const absl::Status status = BackUpTo(backup_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "neither has nor has deleted");
+}
+
+// It cannot be a refused write, because a backup waits for the archival of the jobs that it copied.
+TEST_F(BackupReplacementTest, AJobRecordThatTheClusterLacksKeepsTheBackup) {
   ThrowIfError(BackUpTo(backup_));
   v1::JobRecord job;
   job.set_format_version(kJobRecordVersion);
@@ -65,8 +110,7 @@ TEST_F(BackupReplacementTest, KnownIssueARefusedRecordLeavesTheBackup) {
   AddRefusedObject(GetJobRecordPrefix("north") + tenant_.EncryptRecords(2).GetJobId(),
                    job.SerializeAsString());
   ASSERT_EQ(VerifyBackup(backup_).status(), absl::OkStatus());
-  const absl::Status status = BackUpTo(backup_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "neither has nor has deleted");
+  ExpectRefusal("neither has nor has deleted");
   EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
 }
 

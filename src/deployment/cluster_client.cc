@@ -13,6 +13,7 @@
 #include "deployment/metadata_history.h"
 #include "deployment/node_restart.h"
 #include "deployment/pid_file.h"
+#include "deployment/retention_record.h"
 #include "deployment/tenant_removal.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/restart_plan.h"
@@ -259,6 +260,9 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(cell.cell()));
   KL_RETURN_IF_ERROR(UndrainRemovedWorkers(cell.cell()));
+  for (const v1::TenantRecord& tenant : cell.tenants()) {
+    KL_RETURN_IF_ERROR(RecordRetentionIfMissing(directory_, tenant));
+  }
   return ReapplyTenantRemovals(*this);
 }
 

@@ -21,6 +21,14 @@ absl::Status RecordRetention(const ClusterDirectory& directory, const v1::Tenant
   return WriteFileAtomically(tenant_directory / kRetentionFile, FormatProtoJson(periods));
 }
 
+absl::Status RecordRetentionIfMissing(const ClusterDirectory& directory,
+                                      const v1::TenantRecord& tenant) {
+  std::error_code ignored;
+  const auto path = directory.GetTenantDirectory(tenant.name()) / kRetentionFile;
+  return std::filesystem::exists(path, ignored) ? absl::OkStatus()
+                                                : RecordRetention(directory, tenant);
+}
+
 absl::Status ExtendRetention(const ClusterDirectory& directory, v1::TenantRecord& tenant) {
   v1::TenantSettings periods;
   const absl::Status status =

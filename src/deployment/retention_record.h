@@ -11,6 +11,10 @@ namespace keylease::deployment {
 // For settings that the cluster has confirmed.
 absl::Status RecordRetention(const ClusterDirectory& directory, const v1::TenantRecord& tenant);
 
+// For a tenant of an earlier release, which recorded no periods.
+absl::Status RecordRetentionIfMissing(const ClusterDirectory& directory,
+                                      const v1::TenantRecord& tenant);
+
 // Raises `retention_s` and `audit_retention_s` of `tenant` to the recorded periods. It lowers
 // neither, because the directory may be the older of the two.
 absl::Status ExtendRetention(const ClusterDirectory& directory, v1::TenantRecord& tenant);

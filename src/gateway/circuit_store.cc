@@ -72,12 +72,15 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (response.has_error()) {
     outcome = FromErrorProto(response.error());
-  } else if (input.stores_plan) {
+  } else {
     const Buffer plan(std::move(*response.mutable_plan()));
     const std::string digest = co_await ProcessBytes(
         backend.GetRuntime(), plan.GetSize(), [plan] { return ComputeDigest(plan.GetView()); });
-    KL_CO_ASSIGN_OR_RETURN(
-        outcome, co_await PutWithinQuota(backend, input.tenant, GetPlanName(tenant, digest), plan));
+    outcome->set_digest(digest);
+    if (input.stores_plan) {
+      KL_CO_ASSIGN_OR_RETURN(outcome, co_await PutWithinQuota(backend, input.tenant,
+                                                              GetPlanName(tenant, digest), plan));
+    }
   }
   const size_t byte_count = kCacheEntryBytes + outcome.status().message().size();
   co_return CompilationCache::Entry{std::make_shared<const decltype(outcome)>(std::move(outcome)),
@@ -214,6 +217,36 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                        tenant.current().manifest(), variant,
                                                        /*stores_plan=*/true}));
   co_return *outcome;
+}
+
+Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecord& tenant,
+                                         const v1::JobHeader& header) {
+  KL_CO_ASSIGN_OR_RETURN(
+      std::vector<v1::ObjectReference> sources,
+      co_await ListDefinitions(backend, tenant, GetCircuitName(tenant.name(), "")));
+  for (const auto& [name, source] : tenant.circuits()) {
+    if (IsCatalogObject(source.name())) sources.push_back(source);
+  }
+  std::ranges::sort(sources, {}, [](const v1::ObjectReference& source) { return source.name(); });
+  for (const auto objective :
+       {compiler::Objective::kKeyAware, compiler::Objective::kConventional}) {
+    for (const uint64_t batch_class : {plan::GetBatchClass(header.record_count()), uint64_t{0}}) {
+      const PlanVariant variant{objective, batch_class};
+      for (const v1::ObjectReference& source : sources) {
+        const auto outcome = co_await GetOutcome(
+            backend, {CopyStorageSettings(tenant), source, tenant.current().manifest(), variant,
+                      /*stores_plan=*/false});
+        if (IsRetryable(outcome.status())) co_return outcome.status();
+        if (!outcome.ok() || !(*outcome)->ok() || (**outcome)->digest() != header.plan_digest()) {
+          continue;
+        }
+        KL_CO_RETURN_IF_ERROR(
+            (co_await GetOrCompilePlan(backend, tenant, source, variant)).status());
+        co_return true;
+      }
+    }
+  }
+  co_return false;
 }
 
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,

@@ -60,6 +60,11 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::ObjectReference& source,
                                                            PlanVariant variant);
 
+// Stores the plan of `header` if one of the tenant's circuits compiles to it for the current keys,
+// and returns whether one does. It stores no other plan.
+Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecord& tenant,
+                                         const v1::JobHeader& header);
+
 // Whether the circuit `source` compiles for the keys of `manifest`, and is not a withdrawn model.
 // Stores no plan.
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,

@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/metrics.h"
+#include "gateway/circuit_store.h"
 #include "gateway/job_handlers.h"
 #include "gateway/part_parser.h"
 #include "gateway/upload_tokens.h"
@@ -106,8 +107,8 @@ Task<absl::Status> EndAdmission(Call& call, const v1::JobHeader& header, const A
 
 // A request with a payload first waits for its tenant's turn. `starts_upload` tells the coordinator
 // that every part will follow.
-Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader& header,
-                                                 size_t payload_bytes, bool starts_upload) {
+Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHeader& header,
+                                                     size_t payload_bytes, bool starts_upload) {
   static prometheus::Histogram& queue_seconds = GetPhaseHistogram("queue");
   static prometheus::Histogram& admission_seconds = GetPhaseHistogram("admission");
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, header));
@@ -136,6 +137,20 @@ Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader
   admission.loaded = *std::move(loaded);
   admission.trace.set_admission_us(timer.EndPhase(admission_seconds));
   co_return admission;
+}
+
+// A restore loses the plans that were compiled after its backup, which clients and batches still
+// use.
+Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader& header,
+                                                 size_t payload_bytes, bool starts_upload) {
+  auto admission = co_await RequestAdmissionOnce(call, header, payload_bytes, starts_upload);
+  if (!HasErrorCode(admission.status(), ErrorCode::kPlanMismatch)) co_return admission;
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant());
+  if (tenant.restore_unix_ms() == 0) co_return admission;
+  KL_CO_ASSIGN_OR_RETURN(const bool is_stored,
+                         co_await RecompilePlan(call.backend, tenant, header));
+  if (!is_stored) co_return admission;
+  co_return co_await RequestAdmissionOnce(call, header, payload_bytes, starts_upload);
 }
 
 std::string GetPartPrefix(const Admission& admission, uint32_t part_index) {

@@ -87,7 +87,7 @@ Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest reques
 
 Task<CoordinatorClient::Result> CoordinatorClient::StartUpload(v1::TenantRequest request) {
   const AdmissionThrottle::Key key = AdmissionThrottle::GetKey(request);
-  KL_CO_ASSIGN_OR_RETURN(const auto permit, throttle_.AcquirePermit(key, runtime_.GetTime()));
+  KL_CO_ASSIGN_OR_RETURN(const auto permit, co_await throttle_.WaitForPermit(runtime_, key));
   Result response = co_await SendRequest(std::move(request));
   if (response.ok()) throttle_.RecordResponse(key, *response, runtime_.GetTime());
   co_return response;

@@ -1,4 +1,6 @@
 // A leader whose loop cannot keep up refuses the tenants that have a backlog, and only those.
+#include "base/metrics.h"
+#include "runtime/combinators.h"
 #include "tests/coordinator/simulated_cell.h"
 
 namespace keylease::coordinator {
@@ -73,6 +75,23 @@ TEST_F(OverloadTest, TheGatewayRepeatsARefusalExceptForAPayload) {
   EXPECT_EQ(cell_.simulator.GetElapsedTime(), refusal_time);
   EXPECT_THAT(RequestAdmission(kTenant, /*starts_upload=*/false), HasCode(ErrorCode::kOverloaded));
   EXPECT_GT(cell_.simulator.GetElapsedTime(), refusal_time);
+}
+
+TEST_F(OverloadTest, MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader) {
+  const auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
+  const double initial_count = refused_count.Value();
+  PauseLeader(milliseconds(100), 30);
+  std::vector<Task<SimulatedCell::Response>> calls;
+  for (int count = 0; count < 1000; ++count) {
+    v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 0);
+    request.set_starts_upload(true);
+    calls.push_back(cell_.Send(kTenant, request));
+  }
+  Runtime& runtime = cell_.simulator.AddNode("client", Role::kTenant);
+  for (const auto& response : cell_.simulator.RunTask(WhenAll(runtime, std::move(calls)))) {
+    ASSERT_THAT(response.status(), HasCode(ErrorCode::kOverloaded));
+  }
+  EXPECT_LE(refused_count.Value() - initial_count, 50);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@
 #include "gateway/grpc/request_parser.h"
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
+#include "gateway/limits/submission_queue.h"
 #include "gateway/seal_fingerprints.h"
 #include "gateway/submission_handlers.h"
 #include "gateway/wire_format.h"
@@ -120,7 +121,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
 
  private:
   using Method = std::function<Task<SerializedResponse>(RawCall&, Call&)>;
-  // Runs before the request is received. An error ends the call.
+  // Runs before the request is received. An error ends the call. Only submissions have one.
   using HeaderCheck = absl::Status (*)(Call&);
 
   // The handler of a request stream also takes a RequestReader.
@@ -161,9 +162,12 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   template <typename Request, typename Response, typename... Reader>
-  static Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
+  Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
                                              uint64_t call_bytes, HeaderCheck check,
                                              RawCall& raw_call, Call& call) {
+    if (check != nullptr) {
+      co_await submissions_.WaitToStart({call.caller.name, Request::descriptor()->name()});
+    }
     KL_CO_RETURN_IF_ERROR(AdmitCall(call, call_bytes, check));
     uint64_t request_bytes = 0;
     const auto read_request = [&] { return ReadRequest<Request>(raw_call, call, request_bytes); };
@@ -180,7 +184,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
                        Task<absl::StatusOr<Response>> (*handle)(Call&, Request, Reader...),
                        uint64_t call_bytes, HeaderCheck check = nullptr) {
     AddRawMethod(
-        name, std::bind_front(RunHandler<Request, Response, Reader...>, handle, call_bytes, check));
+        name, std::bind_front(&GatewayService::RunHandler<Request, Response, Reader...>, this, handle, call_bytes, check));
     if constexpr (sizeof...(Reader) == 0) {
       streamed_methods_[Request::descriptor()] = std::bind_front(
           RunStreamedHandler<Request, Response>, handle, GetMethodAccess(name), call_bytes, check);
@@ -264,6 +268,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   std::list<std::pair<std::string, Method>> methods_;
   // StreamedRequest names those that a client can use.
   StreamedMethods streamed_methods_;
+  SubmissionQueue submissions_{backend_.GetRuntime()};
   TaskGroup calls_;
 };
 

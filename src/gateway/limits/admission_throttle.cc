@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/status.h"
+#include "runtime/combinators.h"
 
 namespace keylease::gateway {
 namespace {
@@ -12,6 +13,9 @@ constexpr size_t kInitialWindowSize = 16;
 constexpr size_t kMinWindowSize = 2;
 // From the last refusal. Without a window, all waiting clients would reach the coordinator at once.
 constexpr std::chrono::seconds kWindowLifetime{10};
+constexpr size_t kMaxPendingCountWithoutWindow = 32;
+// A request then proceeds, so that during an outage the timeouts of a queue do not add up.
+constexpr std::chrono::seconds kMaxWaitDuration{5};
 
 }  // namespace
 
@@ -20,11 +24,25 @@ AdmissionThrottle::Key AdmissionThrottle::GetKey(const v1::TenantRequest& reques
           std::bit_width(request.admit_job().record_count())};
 }
 
+Task<absl::StatusOr<AdmissionThrottle::Permit>> AdmissionThrottle::WaitForPermit(Runtime& runtime, Key key) {
+  KL_CO_ASSIGN_OR_RETURN(Permit permit, AcquirePermit(key, runtime.GetTime()));
+  if (permit) co_return permit;
+  std::shared_ptr<Semaphore>& semaphore = semaphores_[key];
+  if (!semaphore) semaphore = std::make_shared<Semaphore>(runtime, kMaxPendingCountWithoutWindow);
+  const auto holder = std::make_shared<std::pair<std::shared_ptr<Semaphore>, Semaphore::Permit>>(
+      semaphore, Semaphore::Permit());
+  holder->second = co_await WhenAny(runtime, semaphore->Acquire(),
+                                    ReturnAfter(runtime, kMaxWaitDuration, Semaphore::Permit()));
+  KL_CO_ASSIGN_OR_RETURN(permit, AcquirePermit(key, runtime.GetTime()));
+  co_return permit ? permit : holder;
+}
+
 absl::StatusOr<AdmissionThrottle::Permit> AdmissionThrottle::AcquirePermit(const Key& key,
                                                                            TimePoint now) {
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kWindowLifetime;
     std::erase_if(windows_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+    std::erase_if(semaphores_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
   const auto entry = windows_.find(key);
   if (entry == windows_.end() || entry->second.expiry_time <= now) return Permit();

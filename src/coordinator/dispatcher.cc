@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLoadedAdvanceInterval = std::chrono::milliseconds(1);
 constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
 constexpr size_t kMinLoadedEventCount = 20;
+// Exceeds a client's longest delay between two attempts.
+constexpr Duration kBudgetRefusalLifetime = std::chrono::seconds(10);
 
 void AddMinimumGeneration(const std::string& tenant, uint64_t generation,
                           v1::CoordinatorToWorker& message) {
@@ -46,6 +48,15 @@ Dispatcher::Dispatcher(Runtime& runtime, uint64_t epoch,
                        .on_detach = std::bind_front(&Dispatcher::HandleDetach, this)}) {
   ReportWorkerCount(0);
   tasks_.Spawn(RunScheduler());
+}
+
+size_t Dispatcher::CountUnusableWorkers() const {
+  return links_.CountResponsivePeers(
+      [this](const Links::Peer& link) { return !scheduler_->IsWorkerUsable(link.GetName()); });
+}
+
+bool Dispatcher::LacksLargeWorker() const {
+  return scheduler_->HasSuspendedTasks() || runtime_.GetTime() < budget_refusal_expiry_time_;
 }
 
 void Dispatcher::RequestAdvance() {
@@ -205,6 +216,9 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
   // The workers attach to a new leader one by one, and a larger one may be among the last.
   constexpr std::chrono::seconds kAttachDuration{10};
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
+  if (HasErrorCode(status, ErrorCode::kExceedsBudget) || HasErrorCode(status, ErrorCode::kUnavailable)) {
+    dispatcher_.budget_refusal_expiry_time_ = dispatcher_.runtime_.GetTime() + kBudgetRefusalLifetime;
+  }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kAttachDuration) {
     co_return MakeError(ErrorCode::kUnavailable,

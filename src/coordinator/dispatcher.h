@@ -28,6 +28,9 @@ class Dispatcher {
 
   void AttachWorker(net::Connection connection) { links_.Attach(std::move(connection)); }
   size_t CountResponsiveWorkers() const { return links_.CountResponsivePeers(); }
+  // See the fields of v1::Reachability for these two.
+  size_t CountUnusableWorkers() const;
+  bool LacksLargeWorker() const;
   v1::PoolSnapshot GetSnapshot() const { return scheduler_->GetSnapshot(); }
   void SetOverloaded(bool is_overloaded) { scheduler_->SetOverloaded(is_overloaded); }
   // See CoordinatorToGateway.max_workspace_bytes.
@@ -72,6 +75,8 @@ class Dispatcher {
   const std::unique_ptr<scheduler::Scheduler> scheduler_;
   v1::CellRecord cell_;
   uint64_t max_workspace_bytes_ = 0;
+  // Until then, LacksLargeWorker holds because of a refused job.
+  TimePoint budget_refusal_expiry_time_ = TimePoint::min();
   std::function<void()> handle_workspace_growth_;
   std::function<void(const Identity&, const v1::LinkReport&)> handle_link_report_;
   // By tenant.

@@ -41,6 +41,11 @@ class PeerSet {
   std::list<Peer>& GetPeers() { return peers_; }
   // Excludes the peers that have begun to look for another leader.
   size_t CountResponsivePeers() const { return peers_.size() - CountLatePeers(kSuspectCount); }
+  size_t CountResponsivePeers(const std::function<bool(const Peer&)>& predicate) const {
+    return std::ranges::count_if(peers_, [&](const Peer& peer) {
+      return peer.stream.GetMissedHeartbeatCount() < kSuspectCount && predicate(peer);
+    });
+  }
 
   bool IsResponsive(const std::string& name) const {
     return std::ranges::any_of(peers_, [&](const Peer& peer) {

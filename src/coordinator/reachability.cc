@@ -38,6 +38,12 @@ bool HasFewerPeers(const v1::Reachability& own, const v1::Reachability& leader) 
          });
 }
 
+bool HasFewerStores(const StoreProbe& stores, const v1::Reachability& leader) {
+  return std::ranges::any_of(stores.ListUnreachableGroups(), [&](uint32_t group) {
+    return std::ranges::count(leader.unreachable_store_groups(), group) == 0;
+  });
+}
+
 }  // namespace
 
 StoreProbe::StoreProbe(Runtime& runtime, std::unique_ptr<store::ObjectStore> stores)
@@ -106,7 +112,7 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
   last_giving_way_time_ = now;
 }
 
-bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
+std::map<Role, size_t> HandoverPolicy::CountPeers(const v1::Reachability& leader, TimePoint start_time,
                                   Duration min_series_duration) const {
   std::map<Role, size_t> peer_counts;
   for (const auto& [peer, series] : connections_) {
@@ -118,9 +124,24 @@ bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint star
       ++peer_counts[role];
     }
   }
+  return peer_counts;
+}
+
+bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
+                                  Duration min_series_duration) const {
+  std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, min_series_duration);
   // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
   return (leader.gateway_count() == 0 && peer_counts[Role::kGateway] > 0) ||
          peer_counts[Role::kWorker] > leader.worker_count() || peer_counts[Role::kCoordinator] > 0;
+}
+
+bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,
+                                            TimePoint start_time) const {
+  if (HasReachedFewerPeers(leader) || HasFewerStores(links.stores, leader)) return false;
+  std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, kMinSeriesDuration);
+  return (peer_counts[Role::kGateway] > 0 && leader.unusable_gateway_count() == leader.gateway_count()) ||
+         (peer_counts[Role::kWorker] > 0 && leader.lacks_large_worker()) ||
+         peer_counts[Role::kWorker] + leader.unusable_worker_count() > leader.worker_count();
 }
 
 bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const {
@@ -129,9 +150,7 @@ bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const 
 
 bool HandoverPolicy::HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const {
   if (!links.link || HasReachedFewerPeers(leader) ||
-      !std::ranges::all_of(links.stores.ListUnreachableGroups(), [&](uint32_t group) {
-        return std::ranges::count(leader.unreachable_store_groups(), group) > 0;
-      })) {
+HasFewerStores(links.stores, leader)) {
     return false;
   }
   return HasFasterStoreLink(leader, *links.link) ||
@@ -171,7 +190,7 @@ bool HandoverPolicy::HasFasterPeerLink(const v1::Reachability& leader,
 
 bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                                   TimePoint start_time) const {
-  return HasMorePeers(leader, start_time, {}) || HasFasterLink(leader, links) ||
+  return HasMorePeers(leader, start_time, {}) || HasFasterLink(leader, links) || MayHaveMoreUsablePeers(leader, links, start_time) ||
          (leader.lacks_scheduler() && links.scheduler_link_age) ||
          std::ranges::any_of(leader.unreachable_store_groups(),
                              [&](uint32_t group) { return links.stores.IsReachable(group); });
@@ -195,7 +214,9 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (giving_way_reachability_ && now - *last_giving_way_time_ > kOwnReachabilityLifetime) {
     giving_way_reachability_.reset();
   }
-  if (observed_epoch_ != leader.epoch()) slow_leader_reachability_.reset();
+  if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
+slow_leader_reachability_.reset();
+}
   if (std::exchange(observed_epoch_, leader.epoch()) != leader.epoch() ||
       !leader.has_reachability() ||
       !HasAdvantage(leader.reachability(), links, now - kConnectionLifetime)) {
@@ -206,7 +227,9 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (last_giving_way_time_ && now - *last_giving_way_time_ < hold_down_) return false;
   // The peers that connected earlier may have stopped, which would also explain the leader's count.
   if (now - *advantage_start_time_ >= kMinAdvantageDuration) {
-    if (HasFasterLink(leader.reachability(), links)) {
+    if (HasFasterLink(leader.reachability(), links) ||
+        (MayHaveMoreUsablePeers(leader.reachability(), links, *advantage_start_time_) &&
+         !HasMorePeers(leader.reachability(), *advantage_start_time_, {}))) {
       slow_leader_reachability_ = leader.reachability();
     }
     return HasAdvantage(leader.reachability(), links, *advantage_start_time_);

@@ -43,8 +43,14 @@ void RemoteSchedulerLink::WatchStoreGroups(StoreGroupHandler handler) {
   if (handle_store_groups_) handle_store_groups_(store_groups_);
 }
 
+void RemoteSchedulerLink::SetLeader(bool is_leader) {
+  is_leader_ = is_leader;
+  if (link_.IsAttached()) link_.GetOutbox()->set_is_leader(is_leader);
+}
+
 void RemoteSchedulerLink::HandleAttach() {
   attachment_time_ = runtime_.GetTime();
+  SetLeader(is_leader_);
   for (const auto& [tenant, weight] : weights_) SendWeight(tenant, weight);
   for (const auto& [tenant, generation] : minimum_generations_)
     SendMinimumGeneration(tenant, generation);

@@ -34,6 +34,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
   // Calls `handler`, which may be null, with the main shard's durable store groups: now, and before
   // any completion that names a new one.
   void WatchStoreGroups(StoreGroupHandler handler);
+  // Tells the scheduler whether this coordinator leads its shard.
+  void SetLeader(bool is_leader);
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
@@ -86,6 +88,7 @@ class RemoteSchedulerLink final : public SchedulerLink {
   void HandleDetach();
 
   Runtime& runtime_;
+  bool is_leader_ = false;
   CompletionHandler handle_completion_;
   StoreGroupHandler handle_store_groups_;
   std::vector<v1::StoreGroup> store_groups_;

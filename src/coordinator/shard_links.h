@@ -13,7 +13,7 @@
 
 namespace keylease::coordinator {
 
-// It does not know which coordinator leads a shard: a deposed one only wastes workers' time, since
+// It serves every coordinator of a shard: a deposed leader only wastes workers' time, since
 // it can commit no completion. Not thread-safe.
 class ShardLinks {
  public:
@@ -22,6 +22,8 @@ class ShardLinks {
 
   void Attach(net::Connection connection) { links_.Attach(std::move(connection)); }
   bool IsResponsive(const std::string& coordinator) { return links_.IsResponsive(coordinator); }
+  // Also requires that `coordinator` has reported that it leads its shard.
+  bool IsResponsiveLeader(const std::string& coordinator) const;
   // Call it before any worker learns of the cell's store groups.
   void SetCell(const v1::CellRecord& cell);
 
@@ -37,6 +39,7 @@ class ShardLinks {
 
     LocalSchedulerLink scheduler;
     absl::flat_hash_map<uint64_t, Definition> definitions;
+    bool is_leader = false;
     TaskGroup calls;
   };
 

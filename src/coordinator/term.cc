@@ -23,6 +23,8 @@ constexpr std::chrono::seconds kTargetProbeTimeout{2};
 constexpr std::chrono::seconds kGenerationLogTimeout{10};
 // Bounds the rate at which a gateway passes on requests that are refused.
 constexpr uint32_t kRefusalLifetimeMs = 250;
+// A shard's standby that can lead has by then replaced a leader that lacks the scheduler.
+constexpr std::chrono::seconds kShardHandoverTimeout{8};
 
 // Sorts the tenants by name. Of one that two shards have reported during a move, keeps the later
 // record.
@@ -89,9 +91,10 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       cell_(runtime_, dependencies.session, stores_, config_.node().cell(), records.owned.cell),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
-                           .on_detach = [](Gateways::Peer& /*gateway*/) {}}) {
+                           .on_detach = [this](Gateways::Peer& gateway) { gateways_without_stores_.erase(&gateway); }}) {
   if (remote_scheduler_ != nullptr) {
     remote_scheduler_->WatchStoreGroups(std::bind_front(&Term::AdoptStoreGroups, this));
+    remote_scheduler_->SetLeader(true);
   } else {
     main_.emplace(*this);
     const bool needs_inputs_per_cell =
@@ -120,7 +123,9 @@ Task<void> Term::WatchAcknowledgedKeys() {
 }
 
 Term::~Term() {
-  if (remote_scheduler_ != nullptr) remote_scheduler_->WatchStoreGroups(nullptr);
+  if (remote_scheduler_ == nullptr) return;
+  remote_scheduler_->WatchStoreGroups(nullptr);
+  remote_scheduler_->SetLeader(false);
 }
 
 SchedulerLink& Term::GetScheduler() {
@@ -159,22 +164,43 @@ v1::Reachability Term::GetReachability() {
   v1::Reachability reachability;
   link_comparison_.FillReachability(reachability);
   reachability.set_gateway_count(gateways_.CountResponsivePeers());
+  reachability.set_unusable_gateway_count(gateways_.CountResponsivePeers(
+      [this](const Gateways::Peer& gateway) { return gateways_without_stores_.contains(&gateway); }));
   if (!main_) {
     reachability.set_lacks_scheduler(!remote_scheduler_->IsResponsive());
     return reachability;
   }
   reachability.set_worker_count(main_->dispatcher.CountResponsiveWorkers());
+  reachability.set_unusable_worker_count(main_->dispatcher.CountUnusableWorkers());
+  reachability.set_lacks_large_worker(main_->dispatcher.LacksLargeWorker());
   for (const std::string& shard : other_shards_.GetShardNames()) {
-    const std::vector<Endpoint> coordinators = GetCoordinatorEndpoints(config_, shard);
-    const auto is_responsive = [&](const Endpoint& coordinator) {
-      return main_->shard_links.IsResponsive(coordinator.node_name);
-    };
-    if (std::ranges::any_of(coordinators, is_responsive)) continue;
-    for (const Endpoint& coordinator : coordinators) {
-      reachability.add_detached_coordinators(coordinator.node_name);
-    }
+    AddDetachedCoordinators(shard, reachability);
   }
   return reachability;
+}
+
+void Term::AddDetachedCoordinators(const std::string& shard, v1::Reachability& reachability) {
+  const TimePoint now = runtime_.GetTime();
+  bool has_link = false;
+  bool has_leader = false;
+  std::vector<std::string> detached_names;
+  for (const Endpoint& coordinator : GetCoordinatorEndpoints(config_, shard)) {
+    const std::string& name = coordinator.node_name;
+    if (main_->shard_links.IsResponsive(name)) {
+      has_link = true;
+      has_leader |= main_->shard_links.IsResponsiveLeader(name);
+      detachment_times_.erase(name);
+    } else {
+      detachment_times_.try_emplace(name, now);
+      detached_names.push_back(name);
+    }
+  }
+  if (has_leader) return;
+  for (const std::string& name : detached_names) {
+    if (!has_link || now - detachment_times_.at(name) >= kShardHandoverTimeout) {
+      reachability.add_detached_coordinators(name);
+    }
+  }
 }
 
 std::vector<v1::StoreGroup> Term::GetStoreGroups() const {
@@ -193,6 +219,11 @@ void Term::SendInitialState(Gateways::Peer& gateway) {
 
 void Term::HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message) {
   if (message.has_link_report()) RecordLinkReport(gateway.stream.GetPeer(), message.link_report());
+  if (message.lacks_stores()) {
+    gateways_without_stores_.insert(&gateway);
+  } else if (message.has_lacks_stores()) {
+    gateways_without_stores_.erase(&gateway);
+  }
   for (v1::TenantRequest& request : *message.mutable_requests()) {
     gateway.tasks.Spawn(ServeRequest(gateway, std::move(request)));
   }

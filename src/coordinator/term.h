@@ -90,6 +90,7 @@ class Term {
   void AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups);
 
   void RequestLinkReports();
+  void AddDetachedCoordinators(const std::string& shard, v1::Reachability& reachability);
   void RecordLinkReport(const Identity& peer, const v1::LinkReport& report);
 
   void SendInitialState(Gateways::Peer& gateway);
@@ -102,6 +103,9 @@ class Term {
   Task<v1::TenantResponse> CommitAndLogKeys(v1::TenantRequest& request);
 
   Runtime& runtime_;
+  std::set<const Gateways::Peer*> gateways_without_stores_;
+  // Since when each coordinator of another shard has had no responsive link, by name.
+  std::map<std::string, TimePoint> detachment_times_;
   const v1::NodeConfig& config_;
   store::ObjectStore& stores_;
   RemoteSchedulerLink* const remote_scheduler_;

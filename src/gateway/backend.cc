@@ -35,7 +35,11 @@ Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
       manifests_(runtime, kManifestCacheBytes),
       compilations_(runtime, kCompilationCacheBytes),
       key_allowances_(runtime, kKeyAllowanceCacheBytes),
-      coordinator_(runtime, config, std::bind_front(&Backend::HandleUpdate, this)) {}
+      coordinator_(runtime, config, std::bind_front(&Backend::HandleUpdate, this)) {
+  background_tasks_.Spawn(RunPeriodically(runtime, kStoreProbeInterval, [this] {
+    coordinator_.ReportStoreState(!store_monitor_.CheckEveryGroup().ok());
+  }));
+}
 
 uint64_t Backend::GetMaxWorkspaceBytes() const {
   return settings_.max_workspace_bytes() > 0 ? settings_.max_workspace_bytes()

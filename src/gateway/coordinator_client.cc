@@ -29,6 +29,7 @@ CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
                 std::bind_front(&CoordinatorClient::HandleMessage, &client, std::ref(*this)),
             .on_detach =
                 [this] {
+ reported_lacks_stores = false;
                   for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
                 }}) {}
 
@@ -83,6 +84,14 @@ Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest reques
                                                            : SendRequest(std::move(request))));
   KL_CO_RETURN_IF_ERROR(FromErrorProto(response.error()));
   co_return response;
+}
+
+void CoordinatorClient::ReportStoreState(bool lacks_stores) {
+  for (auto& [name, shard] : shards_) {
+    if (!shard.link.IsAttached() || shard.reported_lacks_stores == lacks_stores) continue;
+    shard.reported_lacks_stores = lacks_stores;
+    shard.link.GetOutbox()->set_lacks_stores(lacks_stores);
+  }
 }
 
 Task<CoordinatorClient::Result> CoordinatorClient::StartUpload(v1::TenantRequest request) {

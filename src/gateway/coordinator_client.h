@@ -39,6 +39,8 @@ class CoordinatorClient {
   // Starts with WaitForCoordinator. After UNAVAILABLE or a cancellation the request may or may not
   // have taken effect. A request with `starts_upload` passes an AdmissionThrottle.
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
+  // Sends GatewayToCoordinator.lacks_stores to each attached coordinator that has another value.
+  void ReportStoreState(bool lacks_stores);
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;
@@ -47,6 +49,7 @@ class CoordinatorClient {
     ShardLink(CoordinatorClient& client, std::vector<Endpoint> coordinators);
 
     std::string upload_token_key;
+    bool reported_lacks_stores = false;
     std::map<uint64_t, Promise<Result>> pending_calls;
     net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link;
   };

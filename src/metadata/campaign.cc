@@ -69,6 +69,7 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
   KL_CO_RETURN_IF_ERROR(ValidateName("cell name", config.cell_name));
   CellStorage storage(runtime, config.members, config.cell_name);
   StallTimer stall_timer;
+  const TimePoint own_record_time = runtime.GetTime() + config.own_record_delay;
   for (bool is_first_poll = true;; is_first_poll = false) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
@@ -81,6 +82,9 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
     if (leader.ok() && !polled_record->empty() && !is_stalled && !leader->resigned() &&
         leader->node_name() != config.node_name) {
       if (requests_handover) co_await IgnoreResult(storage.RequestHandover(leader->epoch()));
+      continue;
+    }
+    if (leader.ok() && leader->node_name() == config.node_name && runtime.GetTime() < own_record_time) {
       continue;
     }
     // The polled member may have a damaged copy, which no longer changes.

@@ -19,6 +19,8 @@ struct CampaignConfig {
   uint64_t min_epoch = 1;
   // A standby takes over when successful reads show no progress for this long.
   Duration takeover_timeout = std::chrono::milliseconds(1500);
+  // For this long after the start, a record with `node_name` is left to the other nodes.
+  Duration own_record_delay{};
   SessionOptions session;
   // Gets the result of each poll of the leader record, several times a second. Returns whether to
   // request that this leader resign. May be null.

@@ -268,7 +268,7 @@ void JobRunner::MaybeExchangeWorkers(uint64_t task_id) {
   for (const Worker* worker : pool_.GetWorkers()) {
     if (worker->IsAvailable() && !worker->has_failed_task &&
         job.value_losses.IsAvoided(worker->id) &&
-        job.value_losses.TryExchangeWorkers(late_id, worker->id)) {
+        job.value_losses.TryExchangeWorkers(late_id, worker->id, now_)) {
       ++hedged_task_count_;
       return RestartParts(job, {}, late_id);
     }

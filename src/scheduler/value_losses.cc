@@ -1,14 +1,15 @@
 #include "scheduler/value_losses.h"
 
+#include <algorithm>
+
 namespace keylease::scheduler {
 namespace {
 
 // One loss may come from a restart or a corrupt file.
 constexpr uint32_t kMinLossCount = 2;
 constexpr uint32_t kMaxLocalLossCount = 8;
-// The second exchange undoes one that did not help. More could alternate on a task that is late on
-// every worker.
-constexpr uint32_t kMaxExchangeCount = 2;
+// The second exchange undoes one that did not help. A task may be late on every worker, so each later one waits for twice the time between the first and the last, and at least for this.
+constexpr Duration kMinExchangeBackoff = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -36,9 +37,13 @@ std::optional<uint64_t> ValueLosses::RecordLoss(uint64_t reader_id,
   return chosen_id;
 }
 
-bool ValueLosses::TryExchangeWorkers(uint64_t late_id, uint64_t avoided_id) {
-  if (exchange_count_ == kMaxExchangeCount || local_loss_ids_.contains(avoided_id)) return false;
-  ++exchange_count_;
+bool ValueLosses::TryExchangeWorkers(uint64_t late_id, uint64_t avoided_id, TimePoint now) {
+  if (now < next_exchange_time_ || local_loss_ids_.contains(avoided_id)) return false;
+  if (first_exchange_time_) {
+    next_exchange_time_ = now + std::max(kMinExchangeBackoff, 2 * (now - *first_exchange_time_));
+  } else {
+    first_exchange_time_ = now;
+  }
   exchange_ = {late_id, avoided_id};
   avoided_ids_.erase(avoided_id);
   avoided_ids_.insert(late_id);

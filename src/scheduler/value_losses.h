@@ -6,6 +6,8 @@
 #include <optional>
 #include <set>
 
+#include "scheduler/time_point.h"
+
 namespace keylease::scheduler {
 
 // A value is lost if its producer cannot keep it, or if the link to its reader is cut. The error
@@ -19,8 +21,8 @@ class ValueLosses {
 
   // Avoids `late_id` instead of `avoided_id`, until that takes part in another loss. A worker that
   // is only cut off from its peers can run a job alone. Returns false, without a change, if
-  // `avoided_id` has lost values of its own, or after two earlier exchanges.
-  bool TryExchangeWorkers(uint64_t late_id, uint64_t avoided_id);
+  // `avoided_id` has lost values of its own, or too soon after two earlier exchanges.
+  bool TryExchangeWorkers(uint64_t late_id, uint64_t avoided_id, TimePoint now);
 
   bool HasAvoidedWorkers() const { return !avoided_ids_.empty(); }
   bool IsAvoided(uint64_t worker_id) const { return avoided_ids_.contains(worker_id); }
@@ -40,7 +42,8 @@ class ValueLosses {
   // The workers that could not read a value of their own.
   std::set<uint64_t> local_loss_ids_;
   std::optional<Exchange> exchange_;
-  uint32_t exchange_count_ = 0;
+  std::optional<TimePoint> first_exchange_time_;
+  TimePoint next_exchange_time_ = TimePoint::min();
 };
 
 }  // namespace keylease::scheduler

@@ -14,7 +14,7 @@ class LeadershipTest : public testing::Test {
 
   void ExpectHandoverWithin(Duration limit) {
     const std::string& standby = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
-    EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby).leader(); }, limit));
+    ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby).leader(); }, limit));
     EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
     // The former leader does not take the lead back while the fault lasts.
     const uint64_t epoch = cell_.GetCell().epoch();
@@ -22,8 +22,22 @@ class LeadershipTest : public testing::Test {
     EXPECT_EQ(cell_.GetCell().epoch(), epoch);
   }
 
+  void DrainWorker(const std::string& name) {
+    v1::SetWorkerDrainingRequest request;
+    request.set_worker(name);
+    request.set_draining(true);
+    ASSERT_TRUE(cell_.CallOperator(&Term::SetWorkerDraining, request).ok());
+  }
+
+  void RestartWorkers() {
+    cell_.StopWorkers();
+    cell_.StartWorkers();
+    cell_.simulator.RunFor(seconds(5));
+  }
+
   SimulatedCell cell_;
   const std::string leader_ = cell_.WaitForLeader();
+  const std::string standby_ = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
 };
 
 TEST_F(LeadershipTest, ALeaderWithoutGatewaysGivesWay) {
@@ -40,6 +54,56 @@ TEST_F(LeadershipTest, ALeaderWithAMinorityOfTheWorkersGivesWay) {
   cell_.CutLink(leader_, kWorkers[0]);
   cell_.CutLink(leader_, kWorkers[1]);
   ExpectHandoverWithin(seconds(4));
+}
+
+TEST_F(LeadershipTest, ALeaderWithOnlyDrainedWorkersGivesWay) {
+  DrainWorker(kWorkers[1]);
+  DrainWorker(kWorkers[2]);
+  cell_.CutLink(leader_, kWorkers[0]);
+  ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, ALeaderWithOnlyWorkersWithoutStoresGivesWay) {
+  cell_.workers_without_stores = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  cell_.CutLink(leader_, kWorkers[0]);
+  ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayForALargeJob) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.simulator.RunFor(seconds(200));
+  ASSERT_EQ(cell_.WaitForLeader(), leader_);
+  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
+  ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
+  const gateway::CoordinatorClient other_gateway(cell_.simulator.AddNode("gateway-1", Role::kGateway),
+      cell_.config, [](const v1::CoordinatorToGateway& /*message*/) {});
+  cell_.CutLink(leader_, "gateway-1");
+  cell_.simulator.RunFor(seconds(30));
+  ASSERT_EQ(cell_.WaitForLeader(), leader_);
+  cell_.ReportGatewayStoreState(/*lacks_stores=*/true);
+  ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForAUsableWorkerOnlyOnce) {
+  DrainWorker(kWorkers[1]);
+  DrainWorker(kWorkers[2]);
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.CutLink(standby_, kGateway);
+  cell_.simulator.RunFor(seconds(300));
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 2);
+}
+
+TEST_F(LeadershipTest, ALeaderWithoutWorkersGivesWayToAStandbyWithASlowLinkToEtcd) {
+  cell_.etcd.SetLatency(standby_, std::chrono::milliseconds(150));
+  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  ExpectHandoverWithin(seconds(20));
 }
 
 TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {

@@ -32,6 +32,15 @@ class ShardPartitionTest : public testing::Test {
     EXPECT_EQ(cell_.ReadTenant().settings().open_job_quota(), 7);
   }
 
+  void ExpectMainHandoverAfterCut(const std::string& shard_leader) {
+    const std::string main_leader = cell_.WaitForLeader();
+    cell_.CutLink(shard_leader, main_leader);
+    cell_.simulator.RunFor(seconds(30));
+    ASSERT_NE(cell_.WaitForLeader(), main_leader);
+    EXPECT_EQ(cell_.WaitForLeader(1), shard_leader);
+    EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  }
+
   SimulatedCell cell_{1, 3};
   const v1::JobHeader header_ = cell_.MakeHeader();
 };
@@ -46,6 +55,18 @@ TEST_F(ShardPartitionTest, AMoveCrossesACutBetweenAllCoordinatorsOfTheShards) {
     for (const char* target : {"coordinator-4", "coordinator-5"}) cell_.CutLink(source, target);
   }
   ExpectMoveToShard2();
+}
+
+TEST_F(ShardPartitionTest, AStandbyWithoutEtcdDoesNotHideACutFromTheScheduler) {
+  const std::string leader = cell_.WaitForLeader(1);
+  cell_.etcd.SetReachable(leader == "coordinator-2" ? "coordinator-3" : "coordinator-2", false);
+  ExpectMainHandoverAfterCut(leader);
+}
+
+TEST_F(ShardPartitionTest, AStandbyWithoutGatewaysDoesNotHideACutFromTheScheduler) {
+  const std::string leader = cell_.WaitForLeader(1);
+  cell_.CutLink(leader == "coordinator-2" ? "coordinator-3" : "coordinator-2", kGateway);
+  ExpectMainHandoverAfterCut(leader);
 }
 
 TEST_F(ShardPartitionTest, AMoveToAShardThatIsDownLeavesTheTenantInService) {

@@ -72,8 +72,8 @@ class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
 // Reads each task's input, and stores a result.
 class SimulatedCell::Worker {
  public:
-  Worker(SimulatedCell& cell, Runtime& runtime)
-      : cell_(cell),
+  Worker(SimulatedCell& cell, std::string name, Runtime& runtime)
+      : cell_(cell), name_(std::move(name)),
         stores_(runtime, cell.store_state),
         link_(runtime, GetCoordinatorEndpoints(cell.config, "main"),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),
@@ -88,6 +88,14 @@ class SimulatedCell::Worker {
     hello.set_max_task_workspace_bytes(1 << 30);
     hello.set_task_workspace_bytes(1 << 30);
     hello.set_thread_count(64);
+    if (cell_.small_workers.contains(name_)) {
+      hello.set_workspace_budget_bytes(1);
+      hello.set_max_task_workspace_bytes(1);
+      hello.set_task_workspace_bytes(1);
+    }
+    if (cell_.workers_without_stores.contains(name_)) {
+      link_.GetOutbox()->mutable_report()->add_store_reachability()->add_unreachable_groups(0);
+    }
   }
 
   void HandleMessage(v1::CoordinatorToWorker& message) {
@@ -112,6 +120,7 @@ class SimulatedCell::Worker {
   }
 
   SimulatedCell& cell_;
+  const std::string name_;
   store::InMemoryObjectStore stores_;
   net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
   TaskGroup tasks_;
@@ -155,8 +164,8 @@ Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
   co_await WaitUntilCancelled();
 }
 
-Task<void> SimulatedCell::RunWorker(Runtime& runtime) {
-  const Worker worker(*this, runtime);
+Task<void> SimulatedCell::RunWorker(std::string name, Runtime& runtime) {
+  const Worker worker(*this, std::move(name), runtime);
   co_await WaitUntilCancelled();
 }
 
@@ -164,7 +173,7 @@ void SimulatedCell::StartNode(const std::string& name) {
   const bool is_worker = name.starts_with("worker");
   simulator.StartNode(name, is_worker ? Role::kWorker : Role::kCoordinator,
                       [=, this](Runtime& runtime) {
-                        return is_worker ? RunWorker(runtime) : RunCoordinator(name, runtime);
+                        return is_worker ? RunWorker(name, runtime) : RunCoordinator(name, runtime);
                       });
 }
 

@@ -63,6 +63,7 @@ class SimulatedCell {
   void StorePlan(const std::string& tenant, const v1::Plan& plan);
   static v1::Plan CompilePlan();
 
+  void ReportGatewayStoreState(bool lacks_stores) { gateway_->ReportStoreState(lacks_stores); }
   // Sends a request once, through the gateway.
   Task<Response> Send(std::string tenant, v1::TenantRequest request);
   // Repeats it while the error is UNAVAILABLE.
@@ -105,6 +106,9 @@ class SimulatedCell {
   std::filesystem::path generation_log_directory;
   // The coordinators whose store calls time out.
   std::set<std::string> cut_from_stores;
+  // Workers that attach later report no store group, or a workspace that no job fits.
+  std::set<std::string> workers_without_stores;
+  std::set<std::string> small_workers;
   // The objects whose content only one replica has.
   std::set<std::string> unreplicated_names;
   // The coordinators' quorum reads of archived jobs.
@@ -118,7 +122,7 @@ class SimulatedCell {
   class Worker;
 
   Task<void> RunCoordinator(std::string name, Runtime& runtime);
-  Task<void> RunWorker(Runtime& runtime);
+  Task<void> RunWorker(std::string name, Runtime& runtime);
 
   std::map<std::string, Coordinator*> coordinators_;
   // By tenant.

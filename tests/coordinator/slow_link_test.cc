@@ -98,6 +98,17 @@ TEST_F(SlowLinkTest, AStandbyWithoutWorkersTakesOverForItsLinkOnlyOnce) {
   ExpectOneAttemptUntilRepaired(kWorkers);
 }
 
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadOverASlowLinkToEtcd) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  SetLinks(leader_, kSlowLink);
+  cell_.etcd.SetLatency(leader_, milliseconds(150));
+  cell_.simulator.RunFor(seconds(300));
+  ASSERT_LE(cell_.GetCell().epoch(), epoch + 3);
+  EXPECT_EQ(cell_.WaitForLeader(), leader_);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
 TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringARepairedCutTakesOverForItsLink) {
   cell_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);

@@ -134,6 +134,14 @@ TEST_F(SlowSubstituteTest, AJobThatIsLateOnBothWorkersReturnsToTheFirstAndStays)
   EXPECT_THAT(AdvanceBy(20), testing::Each(testing::Field(&SentTask::worker, "slow")));
 }
 
+TEST_F(SlowSubstituteTest, FurtherExchangesFollowAtGrowingIntervals) {
+  ASSERT_EQ(WaitForTasks().at(0).worker, "producer");
+  ASSERT_EQ(WaitForTasks().at(0).worker, "slow");
+  const auto is_on_producer = testing::Field(&SentTask::worker, "producer");
+  EXPECT_THAT(AdvanceBy(45), testing::Contains(is_on_producer));
+  EXPECT_THAT(AdvanceBy(40), testing::Each(is_on_producer));
+}
+
 TEST_F(SlowSubstituteTest, AJobLeavesThatWorkerAgainIfItCannotKeepValues) {
   RunUntilCompleted([](auto& producer, auto&) { return producer == "producer"; });
   ExpectSuccess();

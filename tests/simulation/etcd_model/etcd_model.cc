@@ -78,8 +78,10 @@ Task<void> EtcdModel::ServeRequest(std::string client_name, Request request,
   co_await runtime_.Sleep(is_faulty()
                               ? std::chrono::milliseconds(simulator_.DrawInteger(kMaxFaultDelayMs))
                               : simulator_.DrawDelay(kTypicalDelay));
+  if (latencies_.contains(client_name)) co_await runtime_.Sleep(latencies_.at(client_name));
   if (!has_quorum_) co_return;
   Response response = Apply(request);
+  if (latencies_.contains(client_name)) co_await runtime_.Sleep(latencies_.at(client_name));
   co_await runtime_.Sleep(simulator_.DrawDelay(kTypicalDelay));
   if (!is_faulty() && !unreachable_clients_.contains(client_name)) {
     promise.SetValue(std::move(response));

@@ -27,6 +27,8 @@ class EtcdModel {
   // Without a quorum, every request times out and none takes effect.
   void SetQuorum(bool has_quorum) { has_quorum_ = has_quorum; }
   void SetReachable(const std::string& client_name, bool is_reachable);
+  // Delays each request of the client, and each response to it.
+  void SetLatency(const std::string& client_name, Duration latency) { latencies_[client_name] = latency; }
   // This share of the requests is delayed by up to 5 s, and the same share loses its response.
   void SetFaultPercent(uint64_t percent) { fault_percent_ = percent; }
 
@@ -54,6 +56,7 @@ class EtcdModel {
   Keys keys_;
   bool has_quorum_ = true;
   std::set<std::string> unreachable_clients_;
+  std::map<std::string, Duration> latencies_;
   uint64_t fault_percent_ = 0;
   std::optional<size_t> damaged_index_;
   uint64_t transaction_count_ = 0;

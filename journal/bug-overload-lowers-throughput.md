@@ -1,7 +1,5 @@
 # HANG-11: an overloaded coordinator loses over half of its throughput
 
-**It is [partly open](#what-remains).**
-
 **Found by** a [benchmark on separate machines](review-streams-and-shards.md#the-saturated-coordinator).
 
 **How it shows.** One shard was offered 130,000 jobs a minute and completed 45,000, about half of its capacity. It also
@@ -19,7 +17,7 @@ controls, with 8,000 both times, fell only to 2,100 and 2,300.
 does not suffice. The scheduler then allows 384 open jobs plus 8 per thread before it refuses the tenants above their
 share, and counts admitted jobs that have not arrived yet. A tenant without open or admitted jobs is not refused. After
 a refusal by an overloaded coordinator, a gateway passes on only a window of similar admission requests, and repeats the
-refusal for the others. Without overload, nothing changes.
+refusal for the others.
 
 | Jobs finished in 28 s, with the loop at 3.5% of a core | Before | After, two runs |
 |---|---|---|
@@ -46,14 +44,40 @@ refused; clients retry.
 one pause did not cover, so on a busy machine the coordinator's share grew with its load and hid the drop. It also counted
 a fixed 1% of a core that the main thread uses. The test now limits the loop's cumulative time, for twice as long.
 
-## What remains
+## A second cause: refusals starved the gateway's loop
 
-In one full run of the tests, the rate fell from 1,890 to 949 jobs per CPU second, below the limit of 0.6. Six separate runs gave
-ratios of 0.71 to 1.38.
+**Found by** that test. In one full run of the tests, the rate fell from 1,890 to 949 jobs per CPU second, below the limit of 0.6.
+Six separate runs gave ratios of 0.71 to 1.38.
 
 **Wrong guess:** that the test was at fault, because it measures the two rates one after the other. A version that ran both at once on
 two clusters was rejected by an independent review: it gave 0.57 to 1.05 in ten runs, and 0.34 to 1.10 in eight with the detection of
-overload disabled. So the loss may be real, and its cause is not known. On a slow machine, the first rate overloads the coordinator too.
+overload disabled.
 
-The test keeps its workload and limit, and a ratio below the limit is an expected failure. A wrong result still fails it. Until the
-cause is found, only `OverloadTest` guards the fix above.
+**Cause.** Counters every 3 s showed that the coordinator was idle in the bad runs: for over 10 s it accepted and refused almost
+nothing. The gateway's loop was always running or waiting for a core. It spent about 0.2 ms on each refusal, and up to 18,000 waiting
+jobs asked again and again. Each iteration served all new calls, so every step of an admitted job waited behind thousands of them.
+Inputs then waited for over a second, for which the gateway refused every new job. It even missed its heartbeats.
+
+A smaller loss: the gateway's window began only with the first refusal, and bursts of up to 6,000 requests reached the coordinator.
+
+**Fix.** An iteration of the gateway's loop starts at most four new `SubmitJob` or `UploadJobPart` calls, in turn by tenant and method
+(`SubmissionQueue`). Without a window, 32 similar admission requests are pending at once, and the others wait for up to 5 s.
+
+Five busy processes on the core of the gateway's loop reproduce it. Three simultaneous pairs of runs, at 40,000 jobs a minute:
+
+| | Before | After |
+|---|---|---|
+| Jobs finished in 24 s | 527, 539, 551 | 2,233, 2,431, 1,856 |
+| Jobs accepted meanwhile | 104, 249, 38 | 1,867, 2,011, 1,881 |
+
+With the queue alone, at eight calls an iteration, a run on two busy cores kept its heartbeats, but still had a burst of 2,800
+refusals and a ratio of 0.68. Pausing the whole gateway does not reproduce the collapse.
+
+**Rejected** without a prototype. A limit on each client's pending requests would not cover many clients, or those of 0.3.0.
+
+**Cost.** Up to 32,768 calls wait in a gateway before its memory quota counts them. A tenant starts at most 32 similar uploads per
+gateway and commit.
+
+**Test.** `test_gateway_that_is_saturated_with_refusals_still_accepts_jobs`, `SubmissionQueueTest`, and
+`OverloadTest.MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader`. The first live test is an ordinary one again, with the same
+workload and limit. It can miss this cause, because an idle coordinator uses little CPU time: one collapsed run had a ratio of 1.22.

@@ -1,18 +1,17 @@
 """Live clusters in which a node is cut off, on a slow link or overloaded."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import pytest
 from isolated_cluster import (
     PROGRAM_DIRECTORY,
     Cluster,
-    KnownIssueError,
     run_command,
     run_in_namespaces,
 )
@@ -148,45 +147,54 @@ def limit_cpu(pid: int, thread_directory: Path, core_fraction: float, duration_s
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="journal/bug-overload-lowers-throughput.md"
-)
+def find_loop_directory(pid: int) -> Path:
+    [loop_directory] = (
+        path.parent
+        for path in Path(f"/proc/{pid}/task").glob("*/comm")
+        if path.read_text() == "loop\n"
+    )
+    return loop_directory
+
+
+@contextlib.contextmanager
+def run_benchmark(cluster: Cluster, jobs_per_minute: int) -> Iterator[None]:
+    """Offer jobs for 31 s from the start of the block, and check their results at its end."""
+    scenario = json.loads((SOURCE_DIRECTORY / "bench/scenarios/scarce.json").read_text())
+    scenario.update(parameters="model-512", tenant_count=10, mix={"rolling_sum": 1})
+    Path("scenario.json").write_text(json.dumps(scenario))
+    options = (
+        f"--cluster {cluster.directory} --scenario scenario.json --rate {jobs_per_minute}"
+        " --warmup 0 --duration 31 --drain-timeout 1 --json"
+    )
+    with subprocess.Popen(
+        [PROGRAM_DIRECTORY / "keylease", "bench", "run", *options.split()],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as driver:
+        # The set-up of the tenants runs at full speed.
+        assert any("Running" in line for line in driver.stderr), driver.communicate()
+        yield
+        report = json.loads(driver.communicate()[0])
+    assert report.get("wrong_count") == 0, report
+
+
 @run_in_namespaces
 def test_overloaded_coordinator_keeps_its_throughput() -> None:
     cluster = Cluster()
     cluster.start_on_loopback("--allow-insecure-parameters")
     run_command("cluster", "down", cluster.directory, "coordinator-1")
     pid = cluster.list_nodes("coordinator")[0]["pid"]
-    [loop_directory] = (
-        path.parent
-        for path in Path(f"/proc/{pid}/task").glob("*/comm")
-        if path.read_text() == "loop\n"
-    )
+    loop_directory = find_loop_directory(pid)
     log_path = cluster.directory / "logs/coordinator-0.log"
-    scenario = json.loads((SOURCE_DIRECTORY / "bench/scenarios/scarce.json").read_text())
-    scenario.update(parameters="model-512", tenant_count=10, mix={"rolling_sum": 1})
-    Path("scenario.json").write_text(json.dumps(scenario))
 
     def measure_throughput(jobs_per_minute: int) -> float:
         """Return the finished jobs per CPU second of the coordinator's loop."""
-        options = (
-            f"--cluster {cluster.directory} --scenario scenario.json --rate {jobs_per_minute}"
-            " --warmup 0 --duration 31 --drain-timeout 1 --json"
-        )
-        with subprocess.Popen(
-            [PROGRAM_DIRECTORY / "keylease", "bench", "run", *options.split()],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-        ) as driver:
-            # The set-up of the tenants runs at full speed.
-            assert any("Running" in line for line in driver.stderr), driver.communicate()
+        with run_benchmark(cluster, jobs_per_minute):
             limit_cpu(pid, loop_directory, core_fraction=0.035, duration_s=4)
             start_offset, start_cpu_s = log_path.stat().st_size, read_cpu_seconds(loop_directory)
             limit_cpu(pid, loop_directory, core_fraction=0.035, duration_s=24)
             end_offset, end_cpu_s = log_path.stat().st_size, read_cpu_seconds(loop_directory)
-            report = json.loads(driver.communicate()[0])
-        assert report.get("wrong_count") == 0, report
         finished_count = log_path.read_bytes()[start_offset:end_offset].count(b'"job_finished"')
         return finished_count / (end_cpu_s - start_cpu_s)
 
@@ -194,5 +202,30 @@ def test_overloaded_coordinator_keeps_its_throughput() -> None:
     normal_rate = measure_throughput(8_000)
     overloaded_rate = measure_throughput(40_000)
     print(f"{overloaded_rate:.0f} jobs per CPU second under overload, {normal_rate:.0f} without")
-    if overloaded_rate < 0.6 * normal_rate:
-        raise KnownIssueError(f"the rate fell from {normal_rate:.0f} to {overloaded_rate:.0f}")
+    assert overloaded_rate >= 0.6 * normal_rate
+
+
+@run_in_namespaces
+def test_gateway_that_is_saturated_with_refusals_still_accepts_jobs() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback("--allow-insecure-parameters")
+    run_command("cluster", "down", cluster.directory, "coordinator-1")
+    pid = cluster.list_nodes("coordinator")[0]["pid"]
+    loop_directory = find_loop_directory(pid)
+    gateway_thread_id = int(find_loop_directory(cluster.list_nodes("gateway")[0]["pid"]).name)
+    log_path = cluster.directory / "logs/coordinator-0.log"
+    shared_cores = {max(os.sched_getaffinity(0))}
+    with run_benchmark(cluster, 40_000):
+        os.sched_setaffinity(gateway_thread_id, shared_cores)
+        for _ in range(5):
+            # The kernel may share a core by session. The process ends with the PID namespace.
+            busy_loop = subprocess.Popen(
+                ["sh", "-c", "while :; do :; done"], start_new_session=True
+            )
+            os.sched_setaffinity(busy_loop.pid, shared_cores)
+        limit_cpu(pid, loop_directory, core_fraction=0.035, duration_s=14)
+        start_offset = log_path.stat().st_size
+        limit_cpu(pid, loop_directory, core_fraction=0.035, duration_s=16)
+        finished_count = log_path.read_bytes()[start_offset:].count(b'"job_finished"')
+    print(f"{finished_count} jobs finished")
+    assert finished_count >= 100

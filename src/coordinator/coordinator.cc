@@ -198,7 +198,7 @@ Task<void> Coordinator::RunElections() {
                    .cell_name = config_.node().cell(),
                    .node_name = config_.node().name(),
                    .min_epoch = min_epoch_,
- .own_record_delay = std::exchange(own_record_delay, {}),
+                   .own_record_delay = std::exchange(own_record_delay, {}),
                    .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
     absl::Status failure = session.status();
     if (session.ok()) {

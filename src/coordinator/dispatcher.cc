@@ -216,8 +216,10 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
   // The workers attach to a new leader one by one, and a larger one may be among the last.
   constexpr std::chrono::seconds kAttachDuration{10};
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
-  if (HasErrorCode(status, ErrorCode::kExceedsBudget) || HasErrorCode(status, ErrorCode::kUnavailable)) {
-    dispatcher_.budget_refusal_expiry_time_ = dispatcher_.runtime_.GetTime() + kBudgetRefusalLifetime;
+  if (HasErrorCode(status, ErrorCode::kExceedsBudget) ||
+      HasErrorCode(status, ErrorCode::kUnavailable)) {
+    dispatcher_.budget_refusal_expiry_time_ =
+        dispatcher_.runtime_.GetTime() + kBudgetRefusalLifetime;
   }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kAttachDuration) {

@@ -112,8 +112,9 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
   last_giving_way_time_ = now;
 }
 
-std::map<Role, size_t> HandoverPolicy::CountPeers(const v1::Reachability& leader, TimePoint start_time,
-                                  Duration min_series_duration) const {
+std::map<Role, size_t> HandoverPolicy::CountPeers(const v1::Reachability& leader,
+                                                  TimePoint start_time,
+                                                  Duration min_series_duration) const {
   std::map<Role, size_t> peer_counts;
   for (const auto& [peer, series] : connections_) {
     const auto& [role, name] = peer;
@@ -137,11 +138,17 @@ bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint star
 
 bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,
                                             TimePoint start_time) const {
-  if (HasReachedFewerPeers(leader) || HasFewerStores(links.stores, leader)) return false;
+  if (HasFewerStores(links.stores, leader)) return false;
   std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, kMinSeriesDuration);
-  return (peer_counts[Role::kGateway] > 0 && leader.unusable_gateway_count() == leader.gateway_count()) ||
-         (peer_counts[Role::kWorker] > 0 && leader.lacks_large_worker()) ||
-         peer_counts[Role::kWorker] + leader.unusable_worker_count() > leader.worker_count();
+  if (peer_counts[Role::kGateway] > 0 &&
+      leader.unusable_gateway_count() == leader.gateway_count()) {
+    return true;
+  }
+  const size_t worker_count = peer_counts[Role::kWorker];
+  const size_t usable_count = leader.worker_count() - leader.unusable_worker_count();
+  // A leader that runs some jobs is not interrupted again after a failed attempt.
+  if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
+  return worker_count > (leader.lacks_large_worker() ? 0 : usable_count);
 }
 
 bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const {
@@ -149,8 +156,7 @@ bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const 
 }
 
 bool HandoverPolicy::HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const {
-  if (!links.link || HasReachedFewerPeers(leader) ||
-HasFewerStores(links.stores, leader)) {
+  if (!links.link || HasReachedFewerPeers(leader) || HasFewerStores(links.stores, leader)) {
     return false;
   }
   return HasFasterStoreLink(leader, *links.link) ||
@@ -190,7 +196,8 @@ bool HandoverPolicy::HasFasterPeerLink(const v1::Reachability& leader,
 
 bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                                   TimePoint start_time) const {
-  return HasMorePeers(leader, start_time, {}) || HasFasterLink(leader, links) || MayHaveMoreUsablePeers(leader, links, start_time) ||
+  return HasMorePeers(leader, start_time, {}) || HasFasterLink(leader, links) ||
+         MayHaveMoreUsablePeers(leader, links, start_time) ||
          (leader.lacks_scheduler() && links.scheduler_link_age) ||
          std::ranges::any_of(leader.unreachable_store_groups(),
                              [&](uint32_t group) { return links.stores.IsReachable(group); });
@@ -215,8 +222,8 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
     giving_way_reachability_.reset();
   }
   if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
-slow_leader_reachability_.reset();
-}
+    slow_leader_reachability_.reset();
+  }
   if (std::exchange(observed_epoch_, leader.epoch()) != leader.epoch() ||
       !leader.has_reachability() ||
       !HasAdvantage(leader.reachability(), links, now - kConnectionLifetime)) {

@@ -76,7 +76,7 @@ class HandoverPolicy {
   // Counts only the peers that have connected since `start_time`, in a series that has lasted for
   // `min_series_duration`.
   std::map<Role, size_t> CountPeers(const v1::Reachability& leader, TimePoint start_time,
-                    Duration min_series_duration) const;
+                                    Duration min_series_duration) const;
   bool HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
                     Duration min_series_duration) const;
   // This node cannot tell whether the peers that connect to it are more usable than the leader's.
@@ -104,8 +104,8 @@ class HandoverPolicy {
   TimePoint peer_saturation_time_;
   // The latest that this node has published as a leader.
   std::optional<v1::Reachability> own_reachability_;
-  // Of the leader that this node has asked to give way for its link or for usable peers, until this node has reached as
-  // many peers in its own term.
+  // Of the leader that this node has asked to give way for its link or for usable peers, until this
+  // node has reached as many peers in its own term.
   std::optional<v1::Reachability> slow_leader_reachability_;
   // `own_reachability_` when it last gave way, if it never reached those peers and its link was not
   // slow. A standby has no other way to learn that other nodes cannot reach it.

@@ -29,7 +29,7 @@ ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::CellR
                        .on_message =
                            [this](Links::Peer& link, v1::ShardToScheduler& message) {
                              Session& session = sessions_.at(&link);
- if (message.has_is_leader()) session.is_leader = message.is_leader();
+                             if (message.has_is_leader()) session.is_leader = message.is_leader();
                              for (auto& call : *message.mutable_calls())
                                HandleCall(link, session, call);
                            },

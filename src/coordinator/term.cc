@@ -91,7 +91,9 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       cell_(runtime_, dependencies.session, stores_, config_.node().cell(), records.owned.cell),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
-                           .on_detach = [this](Gateways::Peer& gateway) { gateways_without_stores_.erase(&gateway); }}) {
+                           .on_detach = [this](Gateways::Peer& gateway) {
+                             gateways_without_stores_.erase(&gateway);
+                           }}) {
   if (remote_scheduler_ != nullptr) {
     remote_scheduler_->WatchStoreGroups(std::bind_front(&Term::AdoptStoreGroups, this));
     remote_scheduler_->SetLeader(true);
@@ -164,8 +166,10 @@ v1::Reachability Term::GetReachability() {
   v1::Reachability reachability;
   link_comparison_.FillReachability(reachability);
   reachability.set_gateway_count(gateways_.CountResponsivePeers());
-  reachability.set_unusable_gateway_count(gateways_.CountResponsivePeers(
-      [this](const Gateways::Peer& gateway) { return gateways_without_stores_.contains(&gateway); }));
+  reachability.set_unusable_gateway_count(
+      gateways_.CountResponsivePeers([this](const Gateways::Peer& gateway) {
+        return gateways_without_stores_.contains(&gateway);
+      }));
   if (!main_) {
     reachability.set_lacks_scheduler(!remote_scheduler_->IsResponsive());
     return reachability;

@@ -29,7 +29,7 @@ CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
                 std::bind_front(&CoordinatorClient::HandleMessage, &client, std::ref(*this)),
             .on_detach =
                 [this] {
- reported_lacks_stores = false;
+                  reported_lacks_stores = false;
                   for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
                 }}) {}
 

@@ -84,7 +84,8 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
       if (requests_handover) co_await IgnoreResult(storage.RequestHandover(leader->epoch()));
       continue;
     }
-    if (leader.ok() && leader->node_name() == config.node_name && runtime.GetTime() < own_record_time) {
+    if (leader.ok() && leader->node_name() == config.node_name &&
+        runtime.GetTime() < own_record_time) {
       continue;
     }
     // The polled member may have a damaged copy, which no longer changes.

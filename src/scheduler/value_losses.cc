@@ -8,7 +8,8 @@ namespace {
 // One loss may come from a restart or a corrupt file.
 constexpr uint32_t kMinLossCount = 2;
 constexpr uint32_t kMaxLocalLossCount = 8;
-// The second exchange undoes one that did not help. A task may be late on every worker, so each later one waits for twice the time between the first and the last, and at least for this.
+// The second exchange undoes one that did not help. A task may be late on every worker, so each
+// later one waits for twice the time between the first and the last, and at least for this.
 constexpr Duration kMinExchangeBackoff = std::chrono::seconds(30);
 
 }  // namespace

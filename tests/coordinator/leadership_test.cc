@@ -81,8 +81,9 @@ TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayForALargeJob) {
 }
 
 TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
-  const gateway::CoordinatorClient other_gateway(cell_.simulator.AddNode("gateway-1", Role::kGateway),
-      cell_.config, [](const v1::CoordinatorToGateway& /*message*/) {});
+  const gateway::CoordinatorClient other_gateway(
+      cell_.simulator.AddNode("gateway-1", Role::kGateway), cell_.config,
+      [](const v1::CoordinatorToGateway& /*message*/) {});
   cell_.CutLink(leader_, "gateway-1");
   cell_.simulator.RunFor(seconds(30));
   ASSERT_EQ(cell_.WaitForLeader(), leader_);
@@ -90,13 +91,16 @@ TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
   ExpectHandoverWithin(seconds(10));
 }
 
-TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForAUsableWorkerOnlyOnce) {
-  DrainWorker(kWorkers[1]);
-  DrainWorker(kWorkers[2]);
+TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
   const uint64_t epoch = cell_.GetCell().epoch();
   cell_.CutLink(leader_, kWorkers[0]);
   cell_.CutLink(standby_, kGateway);
-  cell_.simulator.RunFor(seconds(300));
+  for (int count = 0; count < 60; ++count) {
+    cell_.simulator.RunFor(seconds(5));
+    ASSERT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
+  }
   EXPECT_EQ(cell_.GetCell().epoch(), epoch + 2);
 }
 

@@ -73,7 +73,8 @@ class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
 class SimulatedCell::Worker {
  public:
   Worker(SimulatedCell& cell, std::string name, Runtime& runtime)
-      : cell_(cell), name_(std::move(name)),
+      : cell_(cell),
+        name_(std::move(name)),
         stores_(runtime, cell.store_state),
         link_(runtime, GetCoordinatorEndpoints(cell.config, "main"),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),

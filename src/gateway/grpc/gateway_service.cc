@@ -163,8 +163,8 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
 
   template <typename Request, typename Response, typename... Reader>
   Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
-                                             uint64_t call_bytes, HeaderCheck check,
-                                             RawCall& raw_call, Call& call) {
+                                      uint64_t call_bytes, HeaderCheck check, RawCall& raw_call,
+                                      Call& call) {
     if (check != nullptr) {
       co_await submissions_.WaitToStart({call.caller.name, Request::descriptor()->name()});
     }
@@ -183,8 +183,8 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   void AddTenantMethod(const char* name,
                        Task<absl::StatusOr<Response>> (*handle)(Call&, Request, Reader...),
                        uint64_t call_bytes, HeaderCheck check = nullptr) {
-    AddRawMethod(
-        name, std::bind_front(&GatewayService::RunHandler<Request, Response, Reader...>, this, handle, call_bytes, check));
+    AddRawMethod(name, std::bind_front(&GatewayService::RunHandler<Request, Response, Reader...>,
+                                       this, handle, call_bytes, check));
     if constexpr (sizeof...(Reader) == 0) {
       streamed_methods_[Request::descriptor()] = std::bind_front(
           RunStreamedHandler<Request, Response>, handle, GetMethodAccess(name), call_bytes, check);

@@ -24,7 +24,8 @@ AdmissionThrottle::Key AdmissionThrottle::GetKey(const v1::TenantRequest& reques
           std::bit_width(request.admit_job().record_count())};
 }
 
-Task<absl::StatusOr<AdmissionThrottle::Permit>> AdmissionThrottle::WaitForPermit(Runtime& runtime, Key key) {
+Task<absl::StatusOr<AdmissionThrottle::Permit>> AdmissionThrottle::WaitForPermit(Runtime& runtime,
+                                                                                 Key key) {
   KL_CO_ASSIGN_OR_RETURN(Permit permit, AcquirePermit(key, runtime.GetTime()));
   if (permit) co_return permit;
   std::shared_ptr<Semaphore>& semaphore = semaphores_[key];

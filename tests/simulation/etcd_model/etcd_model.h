@@ -28,7 +28,9 @@ class EtcdModel {
   void SetQuorum(bool has_quorum) { has_quorum_ = has_quorum; }
   void SetReachable(const std::string& client_name, bool is_reachable);
   // Delays each request of the client, and each response to it.
-  void SetLatency(const std::string& client_name, Duration latency) { latencies_[client_name] = latency; }
+  void SetLatency(const std::string& client_name, Duration latency) {
+    latencies_[client_name] = latency;
+  }
   // This share of the requests is delayed by up to 5 s, and the same share loses its response.
   void SetFaultPercent(uint64_t percent) { fault_percent_ = percent; }
 

@@ -1,0 +1,18 @@
+# A leader that was cut off from its only usable worker or gateway stayed
+
+**Found by** an independent test of the servers (promises G7, A3 and OPS-8).
+
+**How it showed.** The leader was cut off from one of two workers, and the other was drained, too small for the job, or
+cut off from the stores. No job ran for 90 s or more, although the standby reached every node. Two gateways showed the same.
+
+**Cause.** The standby compared the peers that connected to it with all that were attached to the leader.
+
+**Fix.** The leader also publishes how many of its peers are unusable, and whether a job fits no active worker. Gateways
+tell it when a store group does not respond. In the tester's four cases, a job now succeeds within 4 s of its submission.
+
+**Cost.** The standby cannot tell whether the peers that connect to it are any better, so a handover can be needless. If
+it then reaches fewer peers than a leader that still runs some jobs, it tries again only after 10 minutes. So if both
+coordinators were cut off and only the standby's cut is repaired, jobs that need the large worker can be refused for that
+long. Trying sooner would repeatedly interrupt all other jobs.
+
+**Test.** The four `LeadershipTest.ALeaderWithOnly...` tests, and `AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce`.

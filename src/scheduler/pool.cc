@@ -187,9 +187,10 @@ void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
 
 bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set,
                   const TaskNeeds& needs) const {
-  return worker.IsAvailable() && worker.budgets.CanHold(needs) &&
-         (worker.budgets.key_bytes >= working_set.min_budget_bytes ||
-          !FitsActiveWorker({working_set.min_budget_bytes, needs.workspace_bytes}));
+  if (!worker.IsAvailable() || !worker.budgets.CanHold(needs)) return false;
+  if (worker.budgets.key_bytes >= working_set.min_budget_bytes) return true;
+  const auto& preferred_budgets = worker.unreachable_groups.empty() ? unimpaired_budgets_ : active_budgets_;
+  return FindLargestBudgets(preferred_budgets, {working_set.min_budget_bytes, needs.workspace_bytes}) == nullptr;
 }
 
 uint64_t Pool::GetMissingBytes(const Worker& worker, const WorkingSet& working_set) {
@@ -377,8 +378,22 @@ void Pool::MarkCutOffWorkers() {
   }
 }
 
+void Pool::SetStalled(Worker& worker, bool is_stalled) {
+  worker.is_stalled = is_stalled;
+  UpdateUnimpairedBudgets();
+}
+
+void Pool::UpdateUnimpairedBudgets() {
+  std::set<WorkerBudgets> budgets;
+  for (const Worker* worker : workers_) {
+    if (worker->IsAvailable() && worker->unreachable_groups.empty()) budgets.insert(worker->budgets);
+  }
+  unimpaired_budgets_.assign(budgets.begin(), budgets.end());
+}
+
 void Pool::UpdateTotals() {
   MarkCutOffWorkers();
+  UpdateUnimpairedBudgets();
   thread_count_ = 0;
   std::set<WorkerBudgets> attached;
   std::set<WorkerBudgets> active;

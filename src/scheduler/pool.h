@@ -47,6 +47,7 @@ class Pool {
   uint64_t GetMembershipVersion() const { return membership_version_; }
 
   void SetDraining(Worker& worker, bool is_draining);
+  void SetStalled(Worker& worker, bool is_stalled);
   void SetStopping(Worker& worker);
   // The distinct budgets of all workers, in ascending order.
   const std::vector<WorkerBudgets>& GetAttachedBudgets() const { return attached_budgets_; }
@@ -79,7 +80,7 @@ class Pool {
   }
 
   // Whether `worker` is available and holds `needs`, by default those of the set's first task. A
-  // worker that would have to stream the keys qualifies only if no active worker has room for them.
+  // worker that would have to stream the keys qualifies only if every active worker with room for them is stalled or lacks a store group.
   bool CanRun(const Worker& worker, const WorkingSet& working_set, const TaskNeeds& needs) const;
   bool CanRun(const Worker& worker, const WorkingSet& working_set) const {
     return CanRun(worker, working_set, working_set.GetNextNeeds());
@@ -127,6 +128,7 @@ class Pool {
   Worker* ChoosePeer(const Worker& worker, const KeyNeed& need) const;
   void MarkCutOffWorkers();
   void UpdateTotals();
+  void UpdateUnimpairedBudgets();
 
   const Tuning& tuning_;
   CostEstimator costs_;
@@ -145,6 +147,8 @@ class Pool {
   std::vector<WorkerBudgets> attached_budgets_;
   // Equal to `attached_budgets_` while no worker is active.
   std::vector<WorkerBudgets> active_budgets_;
+  // Of the available workers that lack no store group.
+  std::vector<WorkerBudgets> unimpaired_budgets_;
   uint64_t budgets_version_ = 0;
   uint64_t membership_version_ = 0;
   uint64_t next_working_set_id_ = 1;

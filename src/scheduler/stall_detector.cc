@@ -94,7 +94,7 @@ void StallDetector::UpdateHistories(TimePoint now) {
     if (has_progress) history.progress_time = now;
     if (worker->is_stalled &&
         ((has_progress && !is_unhealthy) || now > history.probation_end_time)) {
-      worker->is_stalled = false;
+      pool_.SetStalled(*worker, false);
       history.probation_end_time = now;
       history.progress_time = now;
       history.consecutive_error_count = 0;
@@ -131,7 +131,7 @@ void StallDetector::TryStall(Worker& worker, TimePoint now) {
     return other != &worker && other->IsAvailable();
   });
   if (!has_substitute) return;
-  worker.is_stalled = true;
+  pool_.SetStalled(worker, true);
   History& history = histories_[worker.id];
   if (now > history.probation_end_time + kRelapsePeriod) history.probation_count = 0;
   history.probation_end_time = now + kFirstProbation * (1 << std::min(history.probation_count++,

@@ -147,6 +147,37 @@ TEST_F(SlowSubstituteTest, AJobLeavesThatWorkerAgainIfItCannotKeepValues) {
   ExpectSuccess();
 }
 
+// The small worker can run the job only by streaming its keys.
+class ImpairedLargeWorkerTest : public PartialFailureTest {
+ protected:
+  ImpairedLargeWorkerTest() {
+    AttachWorker("large", 100, chain_, 0, 2);
+    AttachWorker("small", 1);
+    ReportStores("small", {0, 1}, {});
+    AddJob(chain_, "job");
+  }
+};
+
+TEST_F(ImpairedLargeWorkerTest, ASmallWorkerReplacesAStalledOneUntilThatRecovers) {
+  ASSERT_EQ(TakeOnlyTask().worker, "large");
+  const SentTask hedge = WaitForTasks().at(0);
+  ASSERT_EQ(hedge.worker, "small");
+  EXPECT_EQ(hedge.task.lease_mode(), v1::LEASE_MODE_STREAMED);
+  ReportSuccess(hedge);
+  ExpectSuccess();
+  AdvanceBy(60);
+  AddJob(chain_, "next");
+  EXPECT_EQ(TakeOnlyTask().worker, "large");
+}
+
+TEST_F(ImpairedLargeWorkerTest, ASmallWorkerRetriesTheTaskOfOneThatLacksAStoreGroup) {
+  ReportStores("large", {0}, {1});
+  const SentTask first = TakeOnlyTask();
+  ASSERT_EQ(first.worker, "large");
+  ReportError(first, ErrorCode::kUnavailable);
+  EXPECT_EQ(WaitForTasks().at(0).worker, "small");
+}
+
 TEST_F(PartialFailureTest, AJobFailsIfItsOnlyWorkerCannotKeepValues) {
   AttachWorker("full-disk");
   AddJob(batch_, "job", 3);

@@ -18,8 +18,11 @@ using std::chrono::milliseconds;
 // Long enough for a standby to take over from a coordinator that has given way or cannot lead.
 constexpr Duration kRetryDelay = milliseconds(500);
 constexpr Duration kPermanentFailureDelay = milliseconds(5000);
-// Exceeds the requests of a takeover on the slowest link on which a standby can read etcd.
-constexpr Duration kSlowTakeoverDuration = std::chrono::seconds(10);
+// A coordinator defers its takeovers if it gives way twice within kRepeatedHandoverPeriod, the
+// second time after a short term. It would otherwise win every election against a slower one.
+constexpr Duration kRepeatedHandoverPeriod = std::chrono::minutes(5);
+constexpr Duration kShortTermDuration = std::chrono::seconds(20);
+constexpr Duration kDeferralPeriod = std::chrono::minutes(3);
 // Gateways and workers find a new leader within this time.
 constexpr Duration kAttachPeriod = milliseconds(2500);
 constexpr Duration kReachabilityInterval = milliseconds(200);
@@ -190,31 +193,32 @@ Task<absl::Status> Coordinator::WaitUntilReplaced() {
 
 Task<void> Coordinator::RunElections() {
   if (acknowledged_keys_) co_await acknowledged_keys_->WaitUntilLoaded();
-  std::optional<uint64_t> giving_way_epoch;
-  Duration own_record_delay{};
+  TimePoint giving_way_time = TimePoint::min();
+  Duration deferral_period{};
   while (!is_stopping_) {
     auto session = co_await metadata::Campaign(
         runtime_, {.members = environment_.etcd_members,
                    .cell_name = config_.node().cell(),
                    .node_name = config_.node().name(),
                    .min_epoch = min_epoch_,
-                   .own_record_delay = std::exchange(own_record_delay, {}),
+                   .deferral_period = std::exchange(deferral_period, {}),
                    .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
     absl::Status failure = session.status();
     if (session.ok()) {
       session_ = *std::move(session);
+      const TimePoint start_time = runtime_.GetTime();
       failure = co_await WhenAny(runtime_, RunTerm(), WaitUntilReplaced());
       session_->Close(failure.ok() ? MakeError(ErrorCode::kUnavailable, "another coordinator leads")
                                    : failure);
       const absl::Status reason = co_await session_->WaitUntilEnded();
-      const uint64_t epoch = session_->GetEpoch();
       session_ = nullptr;
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
       if (HasErrorCode(reason, ErrorCode::kCancelled)) {
         handover_policy_.RecordGivingWay(link_probe_.GetMeasurement(), runtime_.GetTime());
-        // If this node has succeeded itself, the standby needs more than kRetryDelay.
-        if (std::exchange(giving_way_epoch, epoch) == epoch - 1) {
-          own_record_delay = kSlowTakeoverDuration;
+        const TimePoint now = runtime_.GetTime();
+        if (now < std::exchange(giving_way_time, now) + kRepeatedHandoverPeriod &&
+            now - start_time < kShortTermDuration) {
+          deferral_period = kDeferralPeriod;
         }
       }
     }

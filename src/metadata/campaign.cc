@@ -69,12 +69,13 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
   KL_CO_RETURN_IF_ERROR(ValidateName("cell name", config.cell_name));
   CellStorage storage(runtime, config.members, config.cell_name);
   StallTimer stall_timer;
-  const TimePoint own_record_time = runtime.GetTime() + config.own_record_delay;
+  const TimePoint deferral_end_time = runtime.GetTime() + config.deferral_period;
   for (bool is_first_poll = true;; is_first_poll = false) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
+    const bool is_deferred = runtime.GetTime() < deferral_end_time;
     const bool is_stalled =
-        stall_timer.RecordRead(polled_record, runtime.GetTime()) >= config.takeover_timeout;
+        stall_timer.RecordRead(polled_record, runtime.GetTime()) >= (is_deferred ? config.deferred_takeover_timeout : config.takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
     const bool requests_handover = config.observe_leader && config.observe_leader(leader);
@@ -84,10 +85,9 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
       if (requests_handover) co_await IgnoreResult(storage.RequestHandover(leader->epoch()));
       continue;
     }
-    if (leader.ok() && leader->node_name() == config.node_name &&
-        runtime.GetTime() < own_record_time) {
-      continue;
-    }
+    if (is_deferred && !is_stalled && leader.ok() && leader->node_name() == config.node_name) {
+continue;
+}
     // The polled member may have a damaged copy, which no longer changes.
     if (co_await storage.ReadAgreedLeaderRecord() != polled_record) {
       storage.SkipMember();

@@ -19,8 +19,11 @@ struct CampaignConfig {
   uint64_t min_epoch = 1;
   // A standby takes over when successful reads show no progress for this long.
   Duration takeover_timeout = std::chrono::milliseconds(1500);
-  // For this long after the start, a record with `node_name` is left to the other nodes.
-  Duration own_record_delay{};
+  // For this long after the start, this node takes over only from another that has resigned, or
+  // after `deferred_takeover_timeout` without progress. That leaves a node on a slow link the time
+  // for a takeover or a commit.
+  Duration deferral_period{};
+  Duration deferred_takeover_timeout = std::chrono::seconds(10);
   SessionOptions session;
   // Gets the result of each poll of the leader record, several times a second. Returns whether to
   // request that this leader resign. May be null.

@@ -110,6 +110,20 @@ TEST_F(LeadershipTest, ALeaderWithoutWorkersGivesWayToAStandbyWithASlowLinkToEtc
   ExpectHandoverWithin(seconds(20));
 }
 
+TEST_F(LeadershipTest, AStandbyWithoutWorkersStopsReplacingALeaderWithSlowCommits) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  for (int count = 0; count < 15; ++count) {
+    cell_.simulator.PauseNode(leader_);
+    cell_.simulator.RunFor(seconds(2));
+    cell_.simulator.ResumeNode(leader_);
+    cell_.simulator.RunFor(seconds(8));
+  }
+  EXPECT_LE(cell_.GetCell().epoch(), epoch + 4);
+  cell_.simulator.CrashNode(leader_);
+  EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(12)));
+}
+
 TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {
   cell_.cut_from_stores.insert(leader_);
   ExpectHandoverWithin(seconds(5));

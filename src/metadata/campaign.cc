@@ -75,7 +75,8 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
     const bool is_deferred = runtime.GetTime() < deferral_end_time;
     const bool is_stalled =
-        stall_timer.RecordRead(polled_record, runtime.GetTime()) >= (is_deferred ? config.deferred_takeover_timeout : config.takeover_timeout);
+        stall_timer.RecordRead(polled_record, runtime.GetTime()) >=
+        (is_deferred ? config.deferred_takeover_timeout : config.takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
     const bool requests_handover = config.observe_leader && config.observe_leader(leader);
@@ -86,8 +87,8 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
       continue;
     }
     if (is_deferred && !is_stalled && leader.ok() && leader->node_name() == config.node_name) {
-continue;
-}
+      continue;
+    }
     // The polled member may have a damaged copy, which no longer changes.
     if (co_await storage.ReadAgreedLeaderRecord() != polled_record) {
       storage.SkipMember();

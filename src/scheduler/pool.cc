@@ -189,8 +189,10 @@ bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set,
                   const TaskNeeds& needs) const {
   if (!worker.IsAvailable() || !worker.budgets.CanHold(needs)) return false;
   if (worker.budgets.key_bytes >= working_set.min_budget_bytes) return true;
-  const auto& preferred_budgets = worker.unreachable_groups.empty() ? unimpaired_budgets_ : active_budgets_;
-  return FindLargestBudgets(preferred_budgets, {working_set.min_budget_bytes, needs.workspace_bytes}) == nullptr;
+  const auto& preferred_budgets =
+      worker.unreachable_groups.empty() ? unimpaired_budgets_ : active_budgets_;
+  return FindLargestBudgets(preferred_budgets,
+                            {working_set.min_budget_bytes, needs.workspace_bytes}) == nullptr;
 }
 
 uint64_t Pool::GetMissingBytes(const Worker& worker, const WorkingSet& working_set) {
@@ -386,7 +388,8 @@ void Pool::SetStalled(Worker& worker, bool is_stalled) {
 void Pool::UpdateUnimpairedBudgets() {
   std::set<WorkerBudgets> budgets;
   for (const Worker* worker : workers_) {
-    if (worker->IsAvailable() && worker->unreachable_groups.empty()) budgets.insert(worker->budgets);
+    if (worker->IsAvailable() && worker->unreachable_groups.empty())
+      budgets.insert(worker->budgets);
   }
   unimpaired_budgets_.assign(budgets.begin(), budgets.end());
 }

@@ -121,7 +121,8 @@ TEST_F(LeadershipTest, AStandbyWithoutWorkersStopsReplacingALeaderWithSlowCommit
   }
   EXPECT_LE(cell_.GetCell().epoch(), epoch + 4);
   cell_.simulator.CrashNode(leader_);
-  EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(12)));
+  EXPECT_TRUE(
+      cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(12)));
 }
 
 TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {

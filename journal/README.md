@@ -208,10 +208,14 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [HANG-8: subscribing to a newer catalog version stopped running scorers](bug-scorer-after-subscription.md)
 - [A task exceeded the default workspace budget (HANG-9)](bug-default-workspace-budget.md)
 - [HANG-10: seed 337097 did not finish a tenant's deletion](bug-simulated-operator-misses-leader.md)
-- [HANG-11: an overloaded coordinator loses over half of its throughput](bug-overload-lowers-throughput.md) (**partly open**)
+- [HANG-11: an overloaded coordinator loses over half of its throughput](bug-overload-lowers-throughput.md)
 - [HANG-12: a leader on a slow link is never replaced](bug-slow-leader-stays.md)
 - [After a repaired cut, a leader on a slow link stayed for 10 minutes](bug-slow-leader-after-repaired-cut.md)
 - [After a cut between two workers, a job stayed on a slow one beside an idle one](bug-slow-worker-after-repaired-cut.md)
+- [A leader that was cut off from its only usable worker or gateway stayed](bug-leader-counts-unusable-peers.md)
+- [A standby that could not lead hid a cut between two shards' leaders](bug-standby-hides-cut-between-leaders.md)
+- [A coordinator without workers won election after election beside a slow one](bug-cut-off-coordinator-wins-elections.md)
+- [Jobs stayed on an impaired large worker beside idle smaller ones](bug-impaired-large-worker-keeps-jobs.md)
 - [A write stayed in a slow store group if the other had just been slow](bug-slow-write-not-redirected.md)
 - [An upload on a silently dropped connection blocks for 10 minutes](bug-dropped-connection-blocks-upload.md)
 - [HANG-13, the remaining case: a flush of the index on a disk without a free byte](bug-index-flush-without-a-free-byte.md)

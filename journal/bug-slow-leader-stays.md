@@ -86,3 +86,13 @@ equal links whose rate limit permits bursts, each coordinator can take the lead 
 
 **Test.** `ALeaderWithASlowLinkToGatewaysAndWorkersGivesWay` and the `SlowLinkTest` cases after it,
 `TrafficThatWouldSaturateTheStandbysLinkToPeersKeepsTheLeader`, and `python/tests/test_slow_peer_links.py`.
+
+## The cases without a handover
+
+These were checked against G7, A3 and OPS-8, and left as they are. A3 sets the only time limit: new jobs succeed within
+60 s, which they do under a leader at 2 Mbit/s.
+
+| Case | Why no promise is broken |
+|---|---|
+| A slow path to a minority of the peers | No node is slow or cut off. Live, with 2 Mbit/s to one of three workers, 128 jobs took 0.4 to 1.2 s, as without a fault. To one of two gateways, they took 2.3 to 4.2 s instead of 0.9 s. None failed |
+| A slow leader stays for up to 10 minutes after an attempt that failed, or that looked like saturation | 128 jobs take 5 to 13 s meanwhile, and the standby then takes over without an operator |

@@ -15,10 +15,12 @@ that one takes part in another loss, the exchange is undone.
 **Rejected** without a prototype. An ordinary hedge would spread the job over both workers again, so a lasting cut would
 lose its values repeatedly. Unlimited exchanges could alternate on a final task that is late on both.
 
-**Cost.** A job exchanges workers at most twice, and each time computes the stalled worker's values again. It then waits
-for its first worker.
+**Cost.** Each exchange computes the stalled worker's values again. After the second, the next waits for twice the time
+between the first and the last, and at least 30 s, so that a task that is late on both workers still finishes.
 
-**Failed attempt.** With one exchange, a short stall of the healthy worker moved the job to a slow one for good. An independent
-test of the fix found that: the job of 7 s was still running after 60 s.
+**Failed attempts.** With one exchange, a short stall of the healthy worker moved the job to a slow one for good. An independent
+test of the fix found that: the job of 7 s was still running after 60 s. A limit of two exchanges broke OPS-9 as well,
+if both workers were slow for 20 s and only the second recovered. A job of 40 to 60 s on a busy machine was then still running after
+259 s. It now finishes after 183 s (one run each).
 
 **Test.** `SlowSubstituteTest`. In the tester's script, the job now finishes 29 s after the slowdown; it took 19 s without a fault.

@@ -208,7 +208,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [HANG-8: subscribing to a newer catalog version stopped running scorers](bug-scorer-after-subscription.md)
 - [A task exceeded the default workspace budget (HANG-9)](bug-default-workspace-budget.md)
 - [HANG-10: seed 337097 did not finish a tenant's deletion](bug-simulated-operator-misses-leader.md)
-- [HANG-11: an overloaded coordinator loses over half of its throughput](bug-overload-lowers-throughput.md)
+- [HANG-11: an overloaded coordinator loses over half of its throughput](bug-overload-lowers-throughput.md) (**partly open**)
 - [HANG-12: a leader on a slow link is never replaced](bug-slow-leader-stays.md)
 - [After a repaired cut, a leader on a slow link stayed for 10 minutes](bug-slow-leader-after-repaired-cut.md)
 - [After a cut between two workers, a job stayed on a slow one beside an idle one](bug-slow-worker-after-repaired-cut.md)

@@ -1,5 +1,7 @@
 # HANG-11: an overloaded coordinator loses over half of its throughput
 
+**It is [partly open](#what-remains).**
+
 **Found by** a [benchmark on separate machines](review-streams-and-shards.md#the-saturated-coordinator).
 
 **How it shows.** One shard was offered 130,000 jobs a minute and completed 45,000, about half of its capacity. It also
@@ -79,5 +81,13 @@ refusals and a ratio of 0.68. Pausing the whole gateway does not reproduce the c
 gateway and commit.
 
 **Test.** `test_gateway_that_is_saturated_with_refusals_still_accepts_jobs`, `SubmissionQueueTest`, and
-`OverloadTest.MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader`. The first live test is an ordinary one again, with the same
-workload and limit. It can miss this cause, because an idle coordinator uses little CPU time: one collapsed run had a ratio of 1.22.
+`OverloadTest.MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader`.
+
+## What remains
+
+With both fixes, the first five runs of the throughput test's workload gave ratios of 1.53, 1.25, 0.88, 0.88 and 0.48. The last
+had no counters, and ran beside builds and simulations, so its cause is not known. The test keeps its workload and limit, and a ratio
+below the limit is an expected failure. A wrong result still fails it.
+
+Its measure is imprecise in both directions. The first rate alone ranged from 930 to 2,450 jobs per CPU second on a busy machine. And
+an idle coordinator uses little CPU time, so one collapsed run had a ratio of 1.22.

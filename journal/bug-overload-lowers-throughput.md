@@ -91,3 +91,6 @@ below the limit is an expected failure. A wrong result still fails it.
 
 Its measure is imprecise in both directions. The first rate alone ranged from 930 to 2,450 jobs per CPU second on a busy machine. And
 an idle coordinator uses little CPU time, so one collapsed run had a ratio of 1.22.
+
+Two later runs with counters gave 0.76 and 0.80, and the gateway was not saturated. In the first 6 s at the higher rate, the coordinator
+finished only 100 to 200 jobs, but wrote 5,800 to 7,400 records. Whether those remain from the first rate has not been checked.

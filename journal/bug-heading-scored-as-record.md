@@ -70,3 +70,7 @@ usual number of a last patient, and `frame.loc[999]` gives any other.
 mean in every column of numbers, and one with a patient who has no value and an unusual text.
 
 **Tests.** `ARenamedRowIndexHidesNoHeadingOrMeans` and two more cases of `RefusesHeadingsAndNotesThatWouldBeImputed` fail without the fix.
+
+An independent test of that fix found that `18,M,,,no show` refused a file, and that an index in the last column still hid the means. After a
+leading number, only the next text and any code are now compared. For the means, one column of distinct integers in any position proves nothing.
+Both cases are in the tests, and fail without the change.

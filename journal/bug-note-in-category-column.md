@@ -14,3 +14,11 @@ did `--,---` below a header of categories. `F` before an ideographic space was a
 **Cost.** A patient who has only unknown categories that no other has, and no usual identifier, needs `--no-summary-rows`.
 
 **Tests.** `RefusesANoteThatWouldBeAnUnknownCategory`, and the case with U+3000 in `tests/cli/text_column_test.cc`, fail without the fix.
+
+## Second test
+
+**Found by** an independent test of the fix.
+
+Both were regressions. A learned category that ends in U+3000 was trimmed to another one; such a cell is now read with its spaces.
+Known categories filled the 64 remembered texts, so a frequent unknown one looked like a note; only unknown ones are now remembered.
+`CategoriesMayDifferOnlyInAUnicodeSpace` and one more case of the test above fail without the fixes.

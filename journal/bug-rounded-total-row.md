@@ -12,3 +12,13 @@ partitioned both with and without that tolerance, because it can end a group bef
 **Cost.** A few more small tables add up by chance, and need `--no-summary-rows`.
 
 **Test.** `RefusesSumsThatWereComputedBeforeTheCellsWereRounded` fails without the fix.
+
+## Second test
+
+**Found by** an independent test of the fix.
+
+A total in float32, in six significant digits, or beside a column of small rounded integers still doubled the sum. A sum may now also
+differ by a relative 1e-5. A column beyond 0.5%, but within its rounding, neither counts as evidence nor refutes the others. Two more
+cases of the same test cover this.
+
+**Cost.** With the first fix, 4 of 800 small tables of one skewed column were refused, against 1 before.

@@ -73,10 +73,20 @@ def find_numeric_dtype(values: Any) -> np.dtype[Any] | None:
     return dtype if dtype.kind in NUMERIC_KINDS else None
 
 
-def find_common_float_dtype(dtypes: Iterable[np.dtype[Any]]) -> np.dtype[Any]:
-    """Return the floating-point dtype in which a step computes on columns of `dtypes`."""
+def has_numpy_dtype(column: Any) -> bool:
+    """Return whether a table's `column` is neither nullable, categorical nor another library's."""
+    dtype = getattr(column, "dtype", None)
+    if dtype is None:
+        return not is_instance_of(column, "pyarrow", "Array", "ChunkedArray")
+    return isinstance(dtype, np.dtype) or is_instance_of(dtype, "pandas", "SparseDtype")
+
+
+def describe_common_dtype(dtypes: Iterable[np.dtype[Any]], *, is_numpy: bool) -> str:
+    """Return the "dtype" of a group of columns. Outside NumPy, a step may widen float32."""
     dtype = np.result_type(*set(dtypes))
-    return dtype if dtype in (np.float16, np.float32) else np.dtype(np.float64)
+    if dtype not in (np.float16, np.float32):
+        return "float64"
+    return dtype.name if is_numpy else "non-NumPy float32"
 
 
 def convert_numbers(values: Any, description: str, depth: int = 0) -> Numbers:

@@ -19,8 +19,9 @@ from keylease._numbers import (
     convert_cell,
     convert_numbers,
     convert_pandas_column,
-    find_common_float_dtype,
+    describe_common_dtype,
     find_numeric_dtype,
+    has_numpy_dtype,
     is_instance_of,
     is_pandas_missing,
     is_plain_array,
@@ -88,6 +89,7 @@ def convert_inputs(
             numbers = _read_table(table, indexes, layout, on_invalid)
             _check_precision(records, table, indexes, layout)
         matrices[layout.name] = _shape_matrix(numbers, layout, description)
+        _check_float32_values(matrices[layout.name], layout)
         row_indexes.append(None if table is None else table.row_index)
     check_positional_labels(positional_labels)
     converted = ConvertedInputs(matrices, get_common_index(row_indexes))
@@ -179,22 +181,41 @@ def _check_precision(
             dtype = find_numeric_dtype(table.get_column(indexes[position]))
         return description, np.dtype(np.float64) if dtype is None else dtype
 
-    float32_columns = set(layout.float32_columns)
-    for position in (*layout.float64_columns, *sorted(float32_columns)):
+    for position in layout.float64_columns:
         description, dtype = describe_column(position)
-        if (dtype in (np.float16, np.float32)) != (position in float32_columns):
-            expected = "float32" if position in float32_columns else "float64"
+        if dtype in (np.float16, np.float32):
             raise InvalidInputError(
                 f"{description} has dtype {dtype}, on which the model gives other answers than on "
-                f"{expected}; convert the model with samples of {dtype}, or pass {expected}"
+                f"float64; convert the model with samples of {dtype}, or pass float64"
             )
     for positions, expected in layout.dtype_groups:
-        dtype = find_common_float_dtype(describe_column(position)[1] for position in positions)
-        if dtype.name != expected:
+        is_numpy = (
+            type(records) not in SEQUENCE_TYPES and has_numpy_dtype(records)
+            if table is None
+            else all(has_numpy_dtype(table.get_column(indexes[position])) for position in positions)
+        )
+        dtypes = [describe_column(position)[1] for position in positions]
+        if (actual := describe_common_dtype(dtypes, is_numpy=is_numpy)) != expected:
             raise InvalidInputError(
                 f"the model converts {describe_column(positions[0])[0]} and the other columns of "
-                f"its step to their common dtype {dtype}, on which it gives other answers than on "
-                f"{expected}; pass the dtypes of the samples, or use these records as samples"
+                f"its step to their common dtype {actual}, on which it gives other answers than on "
+                f"{expected}; pass the container and dtypes of the samples, or a table of these "
+                "records as samples"
+            )
+
+
+def _check_float32_values(matrix: Floats, layout: ValueLayout) -> None:
+    """Refuse a number that the circuit would round to float32, although the model would not."""
+    for position in layout.float32_columns:
+        values = matrix[:, position]
+        with np.errstate(over="ignore", invalid="ignore"):
+            is_rounded = np.isfinite(values) & (values.astype(np.float32) != values)
+        if is_rounded.any():
+            label = layout.columns[position] if layout.columns else position
+            raise InvalidInputError(
+                f"column {label!r} of input {layout.name!r} has {values[is_rounded][0]}, which is "
+                "no float32 as in the samples; convert the model with samples of float64, or pass "
+                "float32"
             )
 
 

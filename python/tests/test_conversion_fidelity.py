@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pytest
+from dtype_checks import remove_dtype_checks
 from lightgbm import LGBMClassifier, LGBMRegressor
 from patients import HELD_OUT, NUMERIC_COLUMNS, SEVERITY, TARGETS, TRAINING
 from scipy.sparse import csr_matrix
@@ -218,11 +219,7 @@ def test_scaler_before_trees_computes_in_the_dtype_of_the_samples(name, training
     circuit = keylease.convert_sklearn(model, "model", samples=samples)
     assert_agrees(circuit, samples, model.predict(samples))
     # A CSV file of the samples has these decimals, and no dtype to check.
-    document = json.loads(circuit.json_text)
-    del document["inputs"][0]["dtype_groups"]
-    for element in document["inputs"][0]["preprocessing"]:
-        element.pop("requires_float32", None)
-    assert_agrees(keylease.Circuit(json.dumps(document)), NUMBERS, model.predict(samples))
+    assert_agrees(remove_dtype_checks(circuit), NUMBERS, model.predict(samples))
 
 
 def test_float32_training_is_recognized_without_samples():
@@ -288,7 +285,9 @@ def test_float32_categories_and_markers_match_their_decimals():
     )
     model = make_pipeline(preparation, Ridge())
     circuit = assert_converts(model, patients.astype(np.float32))
-    assert_agrees(circuit, patients, model.predict(patients.astype(np.float32)))
+    assert_agrees(
+        remove_dtype_checks(circuit), patients, model.predict(patients.astype(np.float32))
+    )
 
 
 def test_text_may_mark_a_missing_value():

@@ -1,16 +1,16 @@
 """Records and samples whose dtype or kind of missing value changes a model's answer."""
 
-import json
-
 import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from dtype_checks import remove_dtype_checks
 from lightgbm import LGBMRegressor
 from patients import NUMERIC_COLUMNS, SEVERITY, TRAINING
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingRegressor, RandomForestRegressor
+from sklearn.feature_selection import VarianceThreshold
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import Ridge
 from sklearn.pipeline import make_pipeline
@@ -28,6 +28,7 @@ CONTAINERS = {
     "polars": pl.from_pandas,
     "arrow": pa.Table.from_pandas,
     "category": lambda frame: frame.astype("category"),
+    "nullable": lambda frame: frame.convert_dtypes(convert_integer=False),
     "sparse": lambda frame: frame.astype(pd.SparseDtype(frame.dtypes.iloc[0])),
     "array": lambda frame: frame.to_numpy(),
     "rows": lambda frame: list(map(list, frame.to_numpy())),
@@ -51,8 +52,14 @@ def test_scaler_before_trees_accepts_only_the_precision_of_the_samples(
 ):
     model, samples = fit_scaled_trees(), NUMBERS.astype(dtype)
     circuit = keylease.convert_sklearn(model, "model", samples=samples)
-    assert_agrees(circuit, CONTAINERS[container](samples), model.predict(samples))
-    with pytest.raises(keylease.InvalidInputError, match=f"has dtype {other_dtype}"):
+    records = CONTAINERS[container](samples)
+    if dtype == "float32" and container in ("polars", "arrow", "category", "nullable", "rows"):
+        # scikit-learn scales these in float64.
+        with pytest.raises(keylease.InvalidInputError, match="non-NumPy float32"):
+            circuit.evaluate(records)
+    else:
+        assert_agrees(circuit, records, model.predict(samples))
+    with pytest.raises(keylease.InvalidInputError, match=f"dtype {other_dtype}"):
         circuit.evaluate(CONTAINERS[container](NUMBERS.astype(other_dtype)))
 
 
@@ -60,7 +67,7 @@ def test_circuit_for_float32_refuses_integers_and_python_numbers():
     samples = NUMBERS.astype(np.float32)
     circuit = keylease.convert_sklearn(fit_scaled_trees(), "model", samples=samples)
     for records in (samples.astype(np.int64), samples.to_numpy().tolist()):
-        with pytest.raises(keylease.InvalidInputError, match="or pass float32"):
+        with pytest.raises(keylease.InvalidInputError, match="than on float32"):
             circuit.evaluate(records)
 
 
@@ -92,12 +99,8 @@ def test_trees_that_compare_doubles_round_the_decimals_of_float32_samples(model)
     )
     with pytest.raises(keylease.InvalidInputError, match="or pass float32"):
         circuit.evaluate(frame)
-    # A CSV file has no dtypes.
-    definition = json.loads(circuit.json_text)
-    definition["inputs"][0].pop("dtype_groups", None)
-    for element in definition["inputs"][0]["preprocessing"]:
-        element.pop("requires_float32", None)
-    assert_agrees(keylease.Circuit(json.dumps(definition)), frame, model.predict(samples))
+    assert_agrees(circuit, samples.to_dict("records"), model.predict(samples))
+    assert_agrees(remove_dtype_checks(circuit), frame, model.predict(samples))
 
 
 @pytest.mark.parametrize(
@@ -151,6 +154,53 @@ def test_samples_may_have_a_null_among_narrow_integers(container):
     model = make_pipeline(StandardScaler(), XGBRegressor(**OPTIONS)).fit(samples, target)
     circuit = keylease.convert_sklearn(model, "model", samples=samples)
     assert_agrees(circuit, samples, model.predict(samples))
+
+
+@pytest.mark.parametrize("container", ["pandas", "polars", "arrow", "category", "nullable"])
+def test_samples_without_a_dropped_column_keep_their_container(container):
+    frame, target = make_measurements()
+    records = CONTAINERS[container](frame.astype(np.float32))
+    samples = CONTAINERS[container](frame[["age", "bmi"]].astype(np.float32))
+    scaler = make_column_transformer((StandardScaler(), ["bmi", "age"]))
+    model = make_pipeline(scaler, XGBRegressor(**OPTIONS)).fit(records, target)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples)
+    assert_agrees(circuit, records, model.predict(records))
+
+
+def test_trees_for_float16_refuse_float32():
+    frame, target = make_measurements()
+    samples = frame.astype(np.float16)
+    model = XGBRegressor(**OPTIONS).fit(samples, target)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples)
+    assert_agrees(circuit, samples, model.predict(samples))
+    with pytest.raises(keylease.InvalidInputError, match="than on float16"):
+        circuit.evaluate(frame.astype(np.float32))
+
+
+def test_float32_imputer_without_samples_accepts_its_narrow_integers():
+    frame, target = make_measurements()
+    records = frame.astype(np.float32).astype({"age": np.int8})
+    model = make_pipeline(SimpleImputer(), LGBMRegressor(**OPTIONS))
+    model.fit(records, target + frame.age / 10)
+    assert_agrees(keylease.convert_sklearn(model, "model"), records, model.predict(records))
+
+
+def test_column_that_a_selector_removes_decides_the_common_dtype():
+    frame, target = make_measurements()
+    samples = frame.astype(np.float32).assign(age=np.int8(50))
+    model = make_pipeline(VarianceThreshold(), StandardScaler(), XGBRegressor(**OPTIONS))
+    circuit = keylease.convert_sklearn(model.fit(samples, target), "model", samples=samples)
+    with pytest.raises(keylease.InvalidInputError, match="common dtype"):
+        circuit.evaluate(samples.astype({"age": np.int64}))
+
+
+def test_encoder_of_float32_categories_refuses_their_doubles():
+    records = pd.DataFrame({"dose": [0.1, 0.3] * 10})
+    samples = records.astype(np.float32)
+    model = make_pipeline(OneHotEncoder(handle_unknown="ignore"), Ridge())
+    circuit = keylease.convert_sklearn(model.fit(samples, [0, 1] * 10), "model", samples=samples)
+    with pytest.raises(keylease.InvalidInputError, match="or pass float32"):
+        circuit.evaluate(records)
 
 
 @pytest.mark.parametrize("category", ["current", None])

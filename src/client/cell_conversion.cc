@@ -66,8 +66,8 @@ double CellConverter::ConvertText(size_t column_index, std::string_view text, Ce
   if (!HasTextCategories(*input_, column_index))
     return IsMissingValue(text) ? GetMissingValue(column_index) : kInvalidCell;
   const v1::Preprocessing::Column& column = input_->preprocessing().columns(column_index);
-  if (source == CellSource::kFile && NeedsUntrimmedText(column_index, TrimCell(text)) &&
-      !IsExactText(column, text)) {
+  if (source == CellSource::kFile && IsMissingValue(text) &&
+      NeedsUntrimmedText(column_index, TrimCell(text)) && !IsExactText(column, text)) {
     return GetMissingValue(column_index);
   }
   const double value = MatchText(column_index, text, source);
@@ -84,8 +84,9 @@ double CellConverter::ConvertNumber(size_t column_index, double number) {
   return ConvertText(column_index, fmt::to_string(number), CellSource::kNumber);
 }
 
-bool CellConverter::NeedsUntrimmedText(size_t column_index, std::string_view text) const {
-  if (!IsMissingValue(text) || !HasTextCategories(*input_, column_index)) return false;
+bool CellConverter::NeedsUntrimmedText(size_t column_index, std::string_view text) {
+  if (!HasTextCategories(*input_, column_index)) return false;
+  if (!IsMissingValue(text)) return GetCategoryIndex(column_index).trimmed_texts.contains(text);
   return std::ranges::any_of(
       input_->preprocessing().columns(column_index).exact_texts(),
       [text](std::string_view category) { return category != text && TrimCell(category) == text; });
@@ -116,6 +117,7 @@ const CellConverter::CategoryIndex& CellConverter::GetCategoryIndex(size_t colum
     const auto [text, is_distinct] =
         index.values_by_text.emplace(NormalizeText(category), category_index);
     if (!is_distinct) text->second = kAmbiguousCell;
+    if (TrimCell(category) != category) index.trimmed_texts.emplace(TrimCell(category));
     const std::string decimal = NormalizeDecimal(category);
     const std::optional<double> number = ParseDecimal<double>(decimal);
     if (!number || !std::isfinite(*number)) continue;

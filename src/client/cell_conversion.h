@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -32,14 +33,16 @@ class CellConverter {
   double ConvertText(size_t column_index, std::string_view text, CellSource source);
   // In a column of text categories, `number` matches the text that a CSV file has for it.
   double ConvertNumber(size_t column_index, double number);
-  // Whether the trimmed `text` of a file is a missing value, and with spaces a category too.
-  bool NeedsUntrimmedText(size_t column_index, std::string_view text) const;
+  // Whether the trimmed `text` of a file would be another category with its spaces.
+  bool NeedsUntrimmedText(size_t column_index, std::string_view text);
   // Whether `text` is one of the column's categories. Requires HasTextCategories.
   bool IsCategory(size_t column_index, std::string_view text);
 
  private:
   // For the cells that equal no category byte for byte.
   struct CategoryIndex {
+    // Of the categories that have a Unicode space at an end.
+    std::set<std::string, std::less<>> trimmed_texts;
     // By NormalizeText. kAmbiguousCell if several categories share the key.
     std::unordered_map<std::string, double> values_by_text;
     // By the value of categories such as "038" and "2.50", in double and in single precision: how

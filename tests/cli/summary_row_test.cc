@@ -69,6 +69,13 @@ TEST(SummaryRowTest, RefusesSumsThatWereComputedBeforeTheCellsWereRounded) {
                 "row 4 has the sums of rows above");
   ExpectRefusal("name,dose\nNord,43.5\nAnn,12.1\nBo,31.3\nSud,62.7\nCy,17.2\nDi,45.6\n",
                 "row 2 has the sums of rows below");
+  // In six significant digits, or in float32.
+  ExpectRefusal("dose\n601.317\n502.442\n403.151\n304.234\n1811.14\n", "row 6 has the sums");
+  EXPECT_THAT(std::string(ReadTable("cost,days\n601,3\n502,8\n403,5\n305,2\n1811,19\n",
+                                    {2, {"cost", "days"}})
+                              .status()
+                              .message()),
+              HasSubstr("row 6 has the sums"));
   // The group is within the tolerance before its last record.
   ExpectRefusal("name,dose\nNord,901\nAnn,402\nBo,498\nEd,1\nSud,62\nCy,17\nDi,45\n",
                 "row 2 has the sums of rows below");
@@ -198,6 +205,7 @@ TEST(SummaryRowTest, ARenamedRowIndexHidesNoHeadingOrMeans) {
   for (const std::string index : {"0", "-1", "23", "999"}) {
     ExpectRefusal("row,dose\n13,60\n7,51\n22,40\n5,30\n" + index + ",45.25\n", "row 6 has the");
   }
+  ExpectRefusal("dose,row\n60,13\n51,7\n40,22\n30,5\n45.25,23\n", "row 6 has the means");
   ExpectRefusal(",row,dose\n0,13,60\n1,7,51\n2,22,40\n3,5,30\n4,23,45.25\n", "row 6 has the means");
 }
 
@@ -254,6 +262,10 @@ TEST(SummaryRowTest, RefusesANoteThatWouldBeAnUnknownCategory) {
   EXPECT_THAT(
       std::string(CountRecords("sex,age\n---,---\nF,adult\n", text_schema).status().message()),
       HasSubstr("row 2 has no value"));
+  text_schema.text_columns = {{0, [](std::string_view cell) { return cell.starts_with('C'); }}};
+  std::string codes = "sex,age\n";
+  for (int index = 0; index < 100; ++index) codes += fmt::format("C{},61\n", index);
+  EXPECT_EQ(CountRecords(codes + "X,61\nX,\n", text_schema), absl::StatusOr<size_t>(102));
   TableSchema sex_schema = schema;
   sex_schema.column_names.resize(sex_schema.column_count = 1);
   EXPECT_EQ(CountRecords("sex\nF\nNot stated\n", sex_schema), absl::StatusOr<size_t>(2));
@@ -273,6 +285,7 @@ TEST(SummaryRowTest, APatientWithoutValuesIsARecord) {
         "id,age,note,hba1c,ldl\n17,61,,4.5,1.2\n18,48,sample lost,,\n19,75,,6,3\n",
         "name,age,id,hba1c,ldl\nSmith,61,P1,4.5,1.2\nDe Vries,48,P2,,\nJones,75,P3,6,3\n",
         "name,age,note,hba1c,ldl\nSmith,61,,4.5,1.2\nBrown,48,sample lost,,\nJones,75,,6,3\n",
+        "id,sex,hba1c,ldl,status\n17,F,4.5,1.2,seen\n18,M,,,no show\n19,F,6,3,seen\n",
         "Results,,\nid,hba1c,ldl\nAnn,,\nBob,4.5,1.2\nCat,6,3\n",
         ",value,value\nid,hba1c,ldl\n0,,\n1,4.5,1.2\n2,6,3\n",
         "id,hba1c,ldl\n4fa7,4.5,1.2\nc09e,,\nbb31,6,3\n"}) {

@@ -143,6 +143,12 @@ TEST_F(TextColumnTest, NamesAndCategoriesOfTheCircuitMayBePadded) {
   ExpectRefusal("P0,B\nid,group\nP1,B\n", "row 1 is above the header");
 }
 
+TEST_F(TextColumnTest, CategoriesMayDifferOnlyInAUnicodeSpace) {
+  RegisterCircuit(1, R"("columns": ["group"], "preprocessing": [{"column": "group",
+      "categories": ["A", "A\u3000", "A\u00A0"], "codes": [1, 2, 3], "exact_text": true}])");
+  ExpectSums("id,group\nP1,A\u3000\nP2,A\nP3,A\u00A0\nP4, A\n", {2, 1, 3, 1});
+}
+
 TEST_F(TextColumnTest, AnotherSpellingOfACategorysNumberIsInvalid) {
   RegisterCircuit(1, R"("columns": ["grade"], "preprocessing": [{"column": "grade",
       "categories": ["1.5", "2", "1000", "7,5"], "codes": [1, 2, 3, 4], "unknown": 9}])");

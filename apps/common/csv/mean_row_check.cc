@@ -27,6 +27,12 @@ double FindUnit(double value, double max_unit) {
   return unit;
 }
 
+bool AreDistinctIntegers(std::span<const double> values) {
+  return std::ranges::all_of(values, [values](double value) {
+    return value == std::round(value) && std::ranges::count(values, value) == 1;
+  });
+}
+
 }  // namespace
 
 bool GroupMeans::Column::HasMean(double value) const {
@@ -69,6 +75,7 @@ void GroupMeans::Clear() {
 }
 
 bool GroupMeans::HasRecordValue(std::span<const double> values) const {
+  bool has_row_index = false;
   for (size_t index = read_column_count_; index < std::min(values.size(), columns_.size());
        ++index) {
     const Column& column = columns_[index];
@@ -82,7 +89,9 @@ bool GroupMeans::HasRecordValue(std::span<const double> values) const {
     if (!std::isnan(value) && column.count > 1 && !column.HasMean(value) &&
         std::abs(value - column.sum) > kTolerance * std::abs(value) &&
         value != static_cast<double>(row_count_)) {
-      return true;
+      // One column of distinct integers may be a row index, whatever its label and position.
+      if (has_row_index || !AreDistinctIntegers(column.sample)) return true;
+      has_row_index = true;
     }
   }
   return false;

@@ -20,6 +20,8 @@ namespace {
 // Relative tolerances: of a displayed aggregate, and of floating-point addition.
 constexpr double kRoundedTolerance = 0.005;
 constexpr double kExactTolerance = 1e-9;
+// Of a sum in float32, or in six significant digits.
+constexpr double kSixDigitTolerance = 1e-5;
 // The evidence that an unmarked row needs. With fewer addends, records add up by chance.
 constexpr uint64_t kMinAddendCount = 4;
 // The same for a total of half the other rows, which include subtotals.
@@ -108,10 +110,11 @@ std::string GetWordForm(std::string_view label) {
 }
 
 absl::Status MakeHeadingError(uint64_t row_number, std::string_view label) {
-  return MakeError(ErrorCode::kInvalidInput,
-                   fmt::format("row {} has no value beside {}, so it may be a heading, a note or a "
-                               "record; remove it, or pass --no-summary-rows for a record",
-                               row_number, QuoteText(label)));
+  return MakeError(
+      ErrorCode::kInvalidInput,
+      fmt::format("row {} has no value beside {}, so it may be a heading, a note or a "
+                  "record; remove it, or pass --id-column or --no-summary-rows for a record",
+                  row_number, QuoteText(label)));
 }
 
 }  // namespace
@@ -153,7 +156,7 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
     has_values_ = true;
     for (const auto& [index, is_category] : layout_.text_columns) {
       std::unordered_set<std::string>& texts = record_texts_[index];
-      if (texts.size() < kMaxRecordTextCount)
+      if (texts.size() < kMaxRecordTextCount && has_unknown_text(index))
         texts.insert(row.cells[index].substr(0, kMaxTextSize));
     }
     for (auto& [index, column] : columns_) {
@@ -172,18 +175,20 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
     const bool is_number = has_value(index) && layout_.ParseCell(cell).has_value();
     if (is_number && !MayBeRowIndex(layout_, index)) {
       // After a word, the number may belong to a heading, as in "Ward,7".
-      if (index == layout_.id_index || forms.empty() || IsCodeForm(forms.begin()->second)) {
+      if (index == layout_.id_index || forms.empty() ||
+          (columns_.contains(forms.begin()->first) && IsCodeForm(forms.begin()->second))) {
         return absl::OkStatus();
       }
-      has_number = true;
     }
+    // A heading starts in the first cell after such a number, which may also be an identifier.
+    has_number = has_number || (is_number && !IsRowIndex(layout_, index));
     if (is_number || !has_value(index)) {
       has_only_labels = false;
     } else if (forms.empty() && has_unknown_text(index)) {
       forms[index] = cell.substr(0, kMaxTextSize);
     } else if (columns_.contains(index)) {
       std::string form = GetWordForm(cell);
-      if (!has_number || index == layout_.id_index || IsCodeForm(form))
+      if (!has_number || forms.empty() || index == layout_.id_index || IsCodeForm(form))
         forms[index] = std::move(form);
     }
   }
@@ -296,11 +301,12 @@ uint64_t RowGroup::CountAddends(std::span<const double> values, double factor) c
     if (std::isnan(value)) continue;
     const Column& column = columns_[index];
     const double sum = factor * column.sum;
-    // 3.5 standard deviations of the sum of uniform rounding errors.
-    const bool is_rounded_sum =
-        may_be_rounded_ && IsNear(value, sum, kRoundedTolerance) &&
-        std::abs(value - sum) <= column.unit * std::sqrt(column.count + 1.0);
-    if (!is_rounded_sum && !IsNear(value, sum, kExactTolerance)) return 0;
+    if (!IsNear(value, sum, may_be_rounded_ ? kSixDigitTolerance : kExactTolerance)) {
+      // 3.5 standard deviations of the sum of uniform rounding errors.
+      const double tolerance = column.unit * std::sqrt(column.count + 1.0);
+      if (!may_be_rounded_ || std::abs(value - sum) > tolerance) return 0;
+      if (!IsNear(value, sum, kRoundedTolerance)) continue;
+    }
     addend_count = std::max(addend_count, column.CountAddends(value));
   }
   return addend_count;
@@ -369,7 +375,7 @@ void SummaryRowCheck::CreateMarkers(const CsvRow& first_record) {
     if (cell.empty()) continue;
     // A column that starts with 0 or 1 may number the rows, summaries included.
     if (unread_number_indexes_.size() < kMaxUnreadColumnCount && cell != "0" && cell != "1" &&
-        !MayBeRowIndex(layout_, index) && !layout_.text_columns.contains(index) &&
+        !IsRowIndex(layout_, index) && !layout_.text_columns.contains(index) &&
         layout_.ParseCell(cell)) {
       unread_number_indexes_.push_back(index);
     }

@@ -10,6 +10,7 @@ from keylease._numbers import (
     Floats,
     find_numeric_dtype,
     get_numpy_dtype,
+    has_numpy_dtype,
     is_instance_of,
     is_pandas_missing,
 )
@@ -58,6 +59,16 @@ def list_dtypes(records: Any) -> list[Any]:
         columns = records.get_columns() if hasattr(records, "get_columns") else records.columns
         return list(map(_get_column_dtype, columns))
     return [records.dtype] * int(records.shape[1])
+
+
+def list_non_numpy_columns(records: Any) -> set[int]:
+    if is_instance_of(records, "pandas", "DataFrame"):
+        return {
+            index
+            for index, (_, column) in enumerate(records.items())
+            if not has_numpy_dtype(column)
+        }
+    return set(range(records.shape[1])) if is_frame(records) else set()
 
 
 def get_float_type(dtype: Any) -> type[np.floating[Any]]:

@@ -9,7 +9,7 @@ import numpy as np
 
 from keylease._conversion.columns import Columns
 from keylease._conversion.features import Category, ColumnFeature, Feature, Interval, select_cell
-from keylease._numbers import Floats, find_common_float_dtype, get_numpy_dtype
+from keylease._numbers import Floats, describe_common_dtype, get_numpy_dtype
 from keylease.inputs import estimate_ranges
 
 _CHECK_RECORD_COUNT = 128
@@ -56,6 +56,7 @@ class ModelInput:
         rounded_columns: Those of float32 that the model would scale or match otherwise in float64.
         float32_columns: Those that reach a step which was fitted on float32.
         dtypes: Those of the columns in the samples.
+        non_numpy_columns: Those of the samples that have no dtype of NumPy's.
     """
 
     def __init__(self, columns: Columns) -> None:
@@ -69,6 +70,7 @@ class ModelInput:
         self.rounded_columns: set[int] = set()
         self.float32_columns: set[int] = set()
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
+        self.non_numpy_columns: set[int] = set()
         self._dtype_groups: set[frozenset[int]] = set()
         self._elements: dict[Element, int] = {}
         self._domain_limits: dict[int, float] = {}
@@ -83,6 +85,8 @@ class ModelInput:
         """Record that `feature` would have other values on records of another precision."""
         is_float64 = feature.cell_dtype is np.float64
         (self.float64_columns if is_float64 else self.rounded_columns).add(feature.column_index)
+        if feature.cell_dtype is np.float16:
+            self.add_dtype_group([feature])
 
     def add_dtype_group(self, features: Sequence[Feature]) -> None:
         """Record that a step converts `features` to their common dtype."""
@@ -193,9 +197,10 @@ class ModelInput:
         return [
             {
                 "column_indexes": [positions[column] for column in group],
-                "dtype": find_common_float_dtype(
-                    get_numpy_dtype(self.dtypes[column]) for column in group
-                ).name,
+                "dtype": describe_common_dtype(
+                    [get_numpy_dtype(self.dtypes[column]) for column in group],
+                    is_numpy=self.non_numpy_columns.isdisjoint(group),
+                ),
             }
             for group in sorted(groups)
         ]

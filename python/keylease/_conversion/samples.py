@@ -63,7 +63,12 @@ def make_similar_records(cells: Sequence[Sequence[Any]], template: Any) -> Any:
             for label, dtype in template.dtypes.items()
             if is_instance_of(dtype, "pandas", "SparseDtype")
         }
-        return frame.astype(sparse_dtypes) if sparse_dtypes else frame
+        categorical_dtypes = {
+            label: "category"
+            for label, dtype in template.dtypes.items()
+            if hasattr(dtype, "categories") and get_numpy_dtype(dtype).itemsize <= 4
+        }
+        return frame.astype(sparse_dtypes | categorical_dtypes)
     # Their columns of texts and Booleans have no NaN.
     columns = [
         [None if is_nan(cell) else cell for cell in array] if array.dtype == object else array
@@ -128,19 +133,38 @@ def _arrange_table(columns: Columns, table: Table, generated: Sequence[Sequence[
         present = sorted(columns.list_sampled_columns())
         matches = match_columns([names[index] for index in present], labels, "samples")
         indexes = dict(zip(present, matches, strict=True))
-    if is_frame(columns.samples) and len(indexes) == len(names):
+    if is_frame(columns.samples):
+        absent = [index for index in range(len(names)) if index not in indexes]
         frame = select_columns(columns.samples, list(indexes.values()))
-        if is_instance_of(frame, "pandas", "DataFrame"):
-            return frame.set_axis(names, axis=1)
-        if is_instance_of(frame, "polars", "DataFrame"):
-            return frame.rename(dict(zip(frame.columns, names, strict=True)))
-        return frame.rename_columns(names)
+        frame = _rename_columns(frame, list(map(str, indexes)))
+        for index in absent:
+            frame = _append_column(frame, str(index), [generated[index][0]] * frame.shape[0])
+        return _rename_columns(
+            select_columns(frame, np.argsort([*indexes, *absent]).tolist()), names
+        )
     arrays = {index: _read_column(table, position) for index, position in indexes.items()}
     row_count = max(map(len, arrays.values()), default=0)
     for index in set(range(len(names))) - set(arrays):
         arrays[index] = _infer_array([generated[index][0]] * row_count)
     ordered = [arrays[index] for index in range(len(names))]
     return make_records(ordered, [array.dtype for array in ordered], names)
+
+
+def _rename_columns(frame: Any, names: Sequence[Any]) -> Any:
+    if is_instance_of(frame, "pandas", "DataFrame"):
+        return frame.set_axis(names, axis=1)
+    if is_instance_of(frame, "polars", "DataFrame"):
+        return frame.rename(dict(zip(frame.columns, names, strict=True)))
+    return frame.rename_columns(names)
+
+
+def _append_column(frame: Any, name: str, cells: list[Any]) -> Any:
+    if is_instance_of(frame, "pandas", "DataFrame"):
+        array = _infer_array(cells)
+        return frame.assign(**{name: sys.modules["pandas"].Series(array, frame.index, array.dtype)})
+    if is_instance_of(frame, "polars", "DataFrame"):
+        return frame.with_columns(sys.modules["polars"].Series(name, cells))
+    return frame.append_column(name, sys.modules["pyarrow"].array(cells))
 
 
 def _read_column(table: Table, index: int) -> Any:

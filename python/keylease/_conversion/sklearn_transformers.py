@@ -144,7 +144,8 @@ def _project(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features
     return builder.apply_affine(inputs.features, weights, -weights @ mean)
 
 
-def select_features(_builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
+def select_features(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
+    builder.input.add_dtype_group(inputs.features)
     return [inputs.features[index] for index in model.get_support(indices=True)]
 
 
@@ -227,6 +228,8 @@ def encode_categories(builder: CircuitBuilder, model: Any, inputs: StepInput) ->
         column = get_column_feature(feature, name)
         values = model.categories_[index]
         _note_float32(builder, [column], values)
+        if column.cell_dtype is not np.float64:
+            builder.input.note_precision(column)
         encoded_rows = call_model(transform, index, list(values)).tolist()
         rows = dict(zip(categories[index], encoded_rows, strict=True))
         unknown = transform_unknown(index, _make_unknown_category(list(rows)))

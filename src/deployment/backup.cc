@@ -311,6 +311,21 @@ absl::Status CheckTenantsWereReported(const BackupContents& backup,
   return absl::OkStatus();
 }
 
+// `first_cell` precedes the flush, so the backup has every job that its usage counts. A tenant that
+// only `flushed_cell` has starts from zero.
+void AddUsageSnapshots(const v1::GetCellResponse& first_cell,
+                       const v1::GetCellResponse& flushed_cell, v1::BackupIndex& index) {
+  std::map<std::string, v1::BackupIndex::UsageSnapshot> snapshots;
+  for (const v1::TenantRecord& tenant : first_cell.tenants()) {
+    snapshots[tenant.name()].set_revision(tenant.revision());
+    *snapshots[tenant.name()].mutable_usage() = tenant.usage();
+  }
+  for (const v1::TenantRecord& tenant : flushed_cell.tenants()) {
+    snapshots[tenant.name()].set_tenant_id(tenant.name());
+    *index.add_usage_snapshots() = snapshots[tenant.name()];
+  }
+}
+
 absl::Status CheckNoTenantIsRestoring(const v1::GetCellResponse& cell) {
   if (absl::c_none_of(cell.tenants(), std::mem_fn(&v1::TenantRecord::is_restoring))) {
     return absl::OkStatus();
@@ -375,6 +390,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   }
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.FlushToStores());
   KL_RETURN_IF_ERROR(CheckNoTenantIsRestoring(cell));
+  AddUsageSnapshots(first_cell, cell, index);
   *index.mutable_groups() = cell.cell().store_groups();
   for (const v1::TenantRecord& tenant : cell.inactive_tenants())
     index.add_tenant_ids(tenant.name());

@@ -14,6 +14,7 @@
 #include "base/object_names.h"
 #include "base/status.h"
 #include "base/stored_bytes.h"
+#include "base/tenant_usage.h"
 #include "deployment/backup_markers.h"
 #include "deployment/generation_evidence.h"
 #include "deployment/group_histories.h"
@@ -110,8 +111,12 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
                                                   const std::vector<v1::StoreGroup>& groups,
                                                   const v1::RestoreRecord& restore) {
   ChangedObjects objects = {{GetRestoreRecordName(restore), SerializeDeterministically(restore)}};
-  // A record was copied after the jobs, so its count includes jobs that the backup lacks.
+  // A record was copied after the jobs, so its counts include jobs that the backup lacks.
   std::map<std::string, uint64_t> result_bytes_by_tenant;
+  std::map<std::string, v1::BackupIndex::UsageSnapshot> snapshots_by_tenant;
+  for (const auto& snapshot : backup.GetIndex().usage_snapshots()) {
+    snapshots_by_tenant[snapshot.tenant_id()] = snapshot;
+  }
   std::map<std::string, v1::TenantRecord> copies_by_name;
   // A job's record may be in several of its tenant's home groups.
   absl::flat_hash_set<std::string> counted_names;
@@ -124,6 +129,11 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
       }
       KL_ASSIGN_OR_RETURN(const v1::JobRecord job, backup.ReadJobRecord(object));
       result_bytes_by_tenant[GetTenantOfObject(object.name())] += GetStoredBytes(job);
+      const auto snapshot = snapshots_by_tenant.find(GetTenantOfObject(object.name()));
+      if (snapshot != snapshots_by_tenant.end() &&
+          job.usage_revision() > snapshot->second.revision()) {
+        AddUsage(job, *snapshot->second.mutable_usage());
+      }
     } else if (IsTenantRecordCopy(object.name())) {
       KL_ASSIGN_OR_RETURN(copies_by_name[object.name()], backup.ReadTenantRecord(object));
     } else if (IsCellRecordCopy(object.name())) {
@@ -139,6 +149,9 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
       tenant.set_restore_unix_ms(restore.start_unix_ms());
       tenant.set_restored_generation(tenant.current().identity().generation());
       tenant.set_result_bytes(result_bytes_by_tenant[tenant.name()]);
+      if (snapshots_by_tenant.contains(tenant.name())) {
+        *tenant.mutable_usage() = snapshots_by_tenant.at(tenant.name()).usage();
+      }
       if (restore.key_restrictions().contains(tenant.name())) {
         MergeCommittedRestrictions(restore.key_restrictions().at(tenant.name()),
                                    *tenant.mutable_key_restrictions());

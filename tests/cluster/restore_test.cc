@@ -215,6 +215,29 @@ TEST_F(RestoreTest, TheResultQuotaCountsOnlyTheRestoredJobs) {
   EXPECT_EQ(get_result_bytes(), 0);
 }
 
+TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
+  const auto get_usage = [&] {
+    return cluster_.GetClient().GetCell().value().tenants(0).usage().DebugString();
+  };
+  RunJob(tenant_);
+  ThrowIfError(tenant_.GetJobs().Delete({RunJob(tenant_).GetJobId()}));
+  const auto first_index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  RunJob(tenant_);
+  const std::string expected_usage = get_usage();
+  const TestBatch omitted_batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  // The content of a backup during which two jobs have finished, one after the copy of the jobs.
+  CopyBackupWithout(omitted_batch.GetJobId());
+  v1::BackupIndex index =
+      deployment::BackupDirectory::OpenForReading(other_backup_).value().ReadIndex().value();
+  *index.mutable_usage_snapshots() = first_index.usage_snapshots();
+  const std::string bytes = index.SerializeAsString();
+  ThrowIfError(WriteFileAtomically(other_backup_ / "index", bytes + ComputeDigest(bytes)));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  EXPECT_EQ(get_usage(), expected_usage);
+}
+
 TEST_F(RestoreTest, ABatchWhoseJobFinishedDuringTheBackupRunsAgain) {
   // The archival of a job that spans a takeover deletes the names around its result.
   const std::vector<std::string> workers = ListNodeNames(cluster_, Role::kWorker);

@@ -10,6 +10,7 @@
 #include "base/metrics.h"
 #include "base/object_names.h"
 #include "base/stored_bytes.h"
+#include "base/tenant_usage.h"
 #include "net/identity.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -55,20 +56,6 @@ void RejectForeignResults(scheduler::JobCompletion& completion) {
 
 void ClearDigests(google::protobuf::RepeatedPtrField<v1::ObjectReference>& references) {
   for (v1::ObjectReference& reference : references) reference.clear_digest();
-}
-
-// For a job that has just got its outcome.
-void AddUsage(const v1::JobRecord& job, uint64_t compute_us, v1::TenantUsage& usage) {
-  usage.set_job_count(usage.job_count() + 1);
-  if (job.state() == v1::JOB_STATE_SUCCEEDED) {
-    usage.set_record_count(usage.record_count() + job.header().record_count());
-  } else {
-    usage.set_failed_job_count(usage.failed_job_count() + 1);
-  }
-  usage.set_compute_us(usage.compute_us() + compute_us);
-  for (const auto& input : job.inputs()) usage.set_input_bytes(usage.input_bytes() + input.size());
-  for (const auto& result : job.results())
-    usage.set_result_bytes(usage.result_bytes() + result.size());
 }
 
 // A reader whose certificate was refused during its wait gets no result, and so no audit event.
@@ -230,7 +217,11 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
   tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
   if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
-  AddUsage(*job, completion.compute_us, *tenant.mutable_usage());
+  job->set_compute_us(completion.compute_us);
+  for (const auto& input : job->inputs()) job->set_input_bytes(job->input_bytes() + input.size());
+  // JobTable::Save increments the revision.
+  job->set_usage_revision(tenant.revision() + 1);
+  AddUsage(*job, *tenant.mutable_usage());
   std::vector<metadata::Mutation> events;
   if (job->state() == v1::JOB_STATE_CANCELLED) {
     events.push_back(

@@ -226,6 +226,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 ### Other promises
 
 - [PROM-1: a restore charged tenants for results that did not exist](bug-result-quota-after-restore.md)
+- [A restore charged for jobs that it had lost](bug-restore-counts-usage-twice.md)
 - [A restore kept another `home.seed`, so one idempotency key made two jobs (PROM-2)](bug-restore-keeps-other-seed.md)
 - [After a passphrase change, the key backup could be neither updated nor restored (PROM-3)](bug-restore-after-passphrase-change.md)
 - [A job with a skipped record could not get its identifiers on another host (PROM-4)](bug-ward-skip-labels.md)

@@ -1,6 +1,7 @@
 // Transfers to, from and between stores over links that are far slower than the timeouts assume.
 
 #include "base/digest.h"
+#include "runtime/combinators.h"
 #include "store/client/quorum_operations.h"
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
@@ -45,6 +46,53 @@ class SlowStoreLinkTest : public testing::Test {
     return simulator_.RunTask(channel.Call(request)).response.page().objects_size() == 1;
   }
 
+  // Lets the slot's limited links work for 8 s, and then blocks them until every call has failed.
+  void RunUntilCallsTimeOut(size_t slot) {
+    LimitPeerLinks(slot);
+    simulator_.RunFor(seconds(8));
+    for (const size_t distance : {1, 2}) {
+      simulator_.SetLink(group_.GetName((slot + distance) % kReplicaCount), group_.GetName(slot),
+                         {.is_blocked = true});
+    }
+    simulator_.RunFor(seconds(15));
+    LimitPeerLinks(slot);
+  }
+
+  void PutObjects(const std::string& prefix, size_t object_count, size_t object_size) {
+    std::vector<Task<absl::StatusOr<v1::ObjectReference>>> writes;
+    writes.reserve(object_count);
+    for (size_t index = 0; index < object_count; ++index) {
+      writes.push_back(
+          client_->Put(0, prefix + std::to_string(index), Buffer(std::string(object_size, 'c'))));
+    }
+    for (const auto& reference : simulator_.RunTask(WhenAll(runtime_, std::move(writes)))) {
+      ASSERT_EQ(GetOutcome(reference), "OK");
+    }
+  }
+
+  // Ten scan pages, each of which takes over 1 s on a limited link.
+  void PutScanPages() {
+    for (char letter = 'b'; letter < 'l'; ++letter) {
+      PutObjects(std::string(200, letter), kMaxListLimit, 1);
+    }
+    simulator_.RunFor(seconds(10));
+  }
+
+  // Starts store 0, whose calls time out repeatedly. The writes exceed its bandwidth.
+  void ExpectCatchUpUnderWrites() {
+    simulator_.SetLink("client", group_.GetName(0), {.is_blocked = true});
+    PutObjects("missed-", 50, 100'000);
+    group_.StartStore(0);
+    for (int round = 0; round < 20; ++round) {
+      RunUntilCallsTimeOut(0);
+      PutObjects("later-" + std::to_string(round) + "-", 40, 100'000);
+    }
+    ASSERT_TRUE(group_.GetStatus(0).serving()) << group_.GetStatus(0).detail();
+    for (int index = 0; index < 50; ++index) {
+      EXPECT_TRUE(HasObject(0, "missed-" + std::to_string(index)));
+    }
+  }
+
   simulation::Simulator simulator_{1};
   SimulatedGroup group_{simulator_, 0, {.check_access = AllowAllAccess}};
   Runtime& runtime_ = simulator_.AddNode("client", Role::kGateway);
@@ -61,6 +109,52 @@ TEST_F(SlowStoreLinkTest, ARestartedStoreCatchesUp) {
   simulator_.RunFor(seconds(30));
   EXPECT_TRUE(group_.GetStatus(0).serving());
   EXPECT_TRUE(HasObject(0, "missed"));
+}
+
+TEST_F(SlowStoreLinkTest, ARefillResumesAfterATimeout) {
+  PutScanPages();
+  group_.ReplaceDisk(0);
+  group_.StartStore(0);
+  for (int round = 0; round < 20; ++round) RunUntilCallsTimeOut(0);
+  ASSERT_TRUE(group_.GetStatus(0).serving()) << group_.GetStatus(0).detail();
+  for (char letter = 'b'; letter < 'l'; ++letter) {
+    EXPECT_TRUE(HasObject(0, std::string(200, letter) + "999"));
+  }
+}
+
+TEST_F(SlowStoreLinkTest, ARefillStartsAgainAfterItsPeersRestart) {
+  PutScanPages();
+  group_.ReplaceDisk(0);
+  group_.StartStore(0);
+  RunUntilCallsTimeOut(0);
+  simulator_.SetLink("client", group_.GetName(0), {.is_blocked = true});
+  PutObjects("a", 1, 1);
+  for (const size_t slot : {1, 2}) group_.CrashStore(slot);
+  ASSERT_TRUE(group_.RunUntilServing());
+  EXPECT_TRUE(HasObject(0, "a0"));
+}
+
+TEST_F(SlowStoreLinkTest, ATimeoutDoesNotAddLaterWritesToACatchUp) {
+  group_.CrashStore(0, SimulatedGroup::Crash::kProcess);
+  ExpectCatchUpUnderWrites();
+}
+
+TEST_F(SlowStoreLinkTest, ATimeoutDoesNotAddLaterWritesToARefill) {
+  group_.ReplaceDisk(0);
+  ExpectCatchUpUnderWrites();
+}
+
+TEST_F(SlowStoreLinkTest, ACatchUpThatProgressesReportsNoError) {
+  constexpr char kExpectedDetail[] = "catching up with slot 1; catching up with slot 2";
+  PutScanPages();
+  group_.ReplaceDisk(0);
+  LimitPeerLinks(0);
+  group_.StartStore(0);
+  simulator_.RunFor(seconds(2));
+  EXPECT_EQ(group_.GetStatus(0).detail(), kExpectedDetail);
+  RunUntilCallsTimeOut(0);
+  EXPECT_NE(group_.GetStatus(0).detail(), kExpectedDetail);
+  EXPECT_TRUE(simulator_.RunUntil([&] { return group_.GetStatus(0).detail() == kExpectedDetail; }));
 }
 
 TEST_F(SlowStoreLinkTest, ARunningStoreGetsItsThirdCopy) {

@@ -90,6 +90,8 @@ Task<absl::Status> PeerFollower::RunRound() {
   const uint64_t incarnation = response.incarnations(static_cast<int>(GetPeerSlot()));
   if (std::exchange(progress_.peer_incarnation, incarnation) != incarnation) {
     observed_heads_.clear();
+    catch_up_head_.reset();
+    comparison_.reset();
     if (!context_.IsCaughtUp() && context_.copied_slots.erase(GetPeerSlot()) > 0) {
       progress_.is_caught_up = false;
       context_.confirmed_slots.clear();
@@ -115,7 +117,12 @@ Task<absl::Status> PeerFollower::RunRound() {
   }
   progress_.was_peer_rebuilding |= response.is_rebuilding();
   KL_CO_RETURN_IF_ERROR(CheckCatchUpSource(response, were_both_current));
-  KL_CO_RETURN_IF_ERROR(co_await FollowLog(response.log_head()));
+  // A round that follows an error keeps the head, so that later writes cannot prolong the catch-up.
+  if (!catch_up_head_) {
+    catch_up_head_ = response.log_head();
+    ClearCatchUpError();
+  }
+  KL_CO_RETURN_IF_ERROR(co_await FollowLog(*catch_up_head_));
   progress_.is_caught_up = true;
   context_.copied_slots.insert(GetPeerSlot());
   co_return absl::OkStatus();
@@ -171,9 +178,12 @@ Task<absl::Status> PeerFollower::FollowLog(v1::LogPosition head) {
     request.mutable_read_log()->set_last_sequence(head.sequence());
     absl::StatusOr<v1::StorePage> page = co_await RequestPage(std::move(request));
     if (HasErrorCode(page.status(), ErrorCode::kFailedPrecondition)) {
-      co_return co_await CompareAllNames(head);
+      // A resumed comparison may end before `head`.
+      KL_CO_RETURN_IF_ERROR(co_await CompareAllNames(head));
+      continue;
     }
     KL_CO_RETURN_IF_ERROR(page.status());
+    comparison_.reset();
     const v1::LogPosition position = page->last_position();
     KL_CO_RETURN_IF_ERROR(co_await ApplyPage(*std::move(page)));
     KL_CO_RETURN_IF_ERROR(co_await SaveCursor(position));
@@ -187,23 +197,32 @@ Task<absl::Status> PeerFollower::CompareAllNames(v1::LogPosition head) {
   v1::NameRange& range = *request.mutable_scan()->mutable_range();
   // Markers are read first and applied last, because a later one may follow an object that the scan
   // has missed.
-  std::vector<v1::StorePage> marker_pages;
-  range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
-  while (range.begin() < range.end()) {
-    KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
-    range.set_begin(page.end());
-    marker_pages.push_back(std::move(page));
+  if (!comparison_) {
+    std::vector<v1::StorePage> marker_pages;
+    range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
+    while (range.begin() < range.end()) {
+      KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
+      range.set_begin(page.end());
+      marker_pages.push_back(std::move(page));
+    }
+    comparison_ = NameComparison{.head = std::move(head), .marker_pages = std::move(marker_pages)};
   }
-  range = MakeRange("", std::string(kBackupMarkerRoot));
-  while (range.begin() < range.end()) {
-    KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
-    range.set_begin(page.end());
-    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
+  NameComparison& comparison = *comparison_;
+  while (comparison.next_name < kBackupMarkerRoot) {
+    if (!comparison.page) {
+      range = MakeRange(comparison.next_name, std::string(kBackupMarkerRoot));
+      KL_CO_ASSIGN_OR_RETURN(comparison.page, co_await RequestPage(request));
+    }
+    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(*comparison.page));
+    comparison.next_name = comparison.page->end();
+    comparison.page.reset();
   }
-  for (v1::StorePage& page : marker_pages) {
-    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
+  for (const v1::StorePage& page : comparison.marker_pages) {
+    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(page));
   }
-  co_return co_await SaveCursor(std::move(head));
+  KL_CO_RETURN_IF_ERROR(co_await SaveCursor(comparison.head));
+  comparison_.reset();
+  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<v1::StorePage>> PeerFollower::RequestPage(v1::StoreRequest request) {
@@ -229,7 +248,9 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   for (const std::string& name : difference.conflicting_names)
     context_.repairer.RequestRepair(name);
   KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.objects)));
-  co_return co_await CopyObjects(std::move(difference.backup_markers));
+  KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.backup_markers)));
+  ClearCatchUpError();
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> PeerFollower::CopyObjects(std::vector<v1::StoredObject> objects) {
@@ -265,6 +286,7 @@ Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
       co_return co_await store.Commit(MakeRange(object.name()), Urgency::kUrgent);
     }
     if (status.ok()) {
+      ClearCatchUpError();
       copied_bytes.Increment(static_cast<double>(object.size()));
       status = co_await store.Commit(ObjectWrite{object, *std::move(content)}, Urgency::kUrgent);
     }
@@ -286,6 +308,11 @@ Task<absl::Status> PeerFollower::SaveCursor(v1::LogPosition position) {
       co_await context_.store.Commit(PeerCursor{GetPeerSlot(), position}, Urgency::kUrgent));
   progress_.cursor = std::move(position);
   co_return absl::OkStatus();
+}
+
+// One round of a catch-up can take hours.
+void PeerFollower::ClearCatchUpError() {
+  if (!progress_.is_caught_up) progress_.last_error = absl::OkStatus();
 }
 
 }  // namespace keylease::store

@@ -66,7 +66,7 @@ class PeerFollower {
     v1::LogPosition cursor;
     // Since when no call has reached the peer.
     std::optional<TimePoint> unreachable_since;
-    // Why the last round failed, or OK.
+    // Why the last round failed. OK if it succeeded, or if the catch-up has progressed since.
     absl::Status last_error;
   };
 
@@ -80,6 +80,17 @@ class PeerFollower {
   struct CopyWindow {
     Semaphore budget;
     absl::Status first_error;
+  };
+
+  // An unfinished comparison of all names, which the next round resumes after an error.
+  struct NameComparison {
+    // The peer's log head before the first page was read.
+    v1::LogPosition head;
+    std::vector<v1::StorePage> marker_pages;
+    // All smaller names have been applied.
+    std::string next_name;
+    // The page at `next_name`, once it is read. Reading it again would add later writes.
+    std::optional<v1::StorePage> page;
   };
 
   Task<void> RunRounds();
@@ -97,12 +108,16 @@ class PeerFollower {
   Task<void> CopyInWindow(v1::StoredObject object, CopyWindow& window);
   Task<absl::Status> CopyObject(v1::StoredObject object);
   Task<absl::Status> SaveCursor(v1::LogPosition position);
+  void ClearCatchUpError();
 
   Context& context_;
   Peer& peer_;
   Progress progress_;
   bool is_peer_current_ = false;
+  // These three are valid only for `progress_.peer_incarnation`.
   std::deque<std::pair<TimePoint, v1::LogPosition>> observed_heads_;
+  std::optional<v1::LogPosition> catch_up_head_;
+  std::optional<NameComparison> comparison_;
   TaskGroup task_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/object_names.h"
 #include "base/status.h"
 #include "net/node.h"
+#include "store/client/home_groups.h"
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
 
@@ -178,6 +179,14 @@ bool BackupContents::IsDeleted(uint32_t group, const std::string& name) const {
   return IsRangeDeleted(group, name, store::GetNameSuccessor(name));
 }
 
+bool BackupContents::IsRecordOfDeletedJob(const std::string& name) const {
+  if (store::GetObjectKind(name) != store::ObjectKind::kJobRecord) return false;
+  const auto tenant = tenants_.find(GetTenantOfObject(name));
+  return tenant != tenants_.end() &&
+         std::ranges::any_of(store::GetHomeGroups(tenant->second),
+                             [&](uint32_t group) { return IsDeleted(group, name); });
+}
+
 bool BackupContents::IsOfUnknownJob(const std::string& begin, const std::string& end) const {
   if (store::GetObjectKind(begin) != store::ObjectKind::kResult) return false;
   const std::string tenant_id = GetTenantOfObject(begin);
@@ -192,7 +201,7 @@ bool BackupContents::IsOfUnknownJob(const std::string& begin, const std::string&
 
 bool BackupContents::IsRestorable(uint32_t group, const v1::StoredObject& object) const {
   return !IsDeleted(group, object.name()) && !missing_keys_.contains(object.name()) &&
-         !IsUnreferenced(group, object) &&
+         !IsUnreferenced(group, object) && !IsRecordOfDeletedJob(object.name()) &&
          !IsOfUnknownJob(object.name(), store::GetNameSuccessor(object.name()));
 }
 

@@ -69,6 +69,9 @@ class BackupContents {
   // Records the keys or results to which `object` refers, if it is a manifest or a job's record.
   absl::Status AddReferences(const v1::StoredObject& object);
   bool IsUnreferenced(uint32_t group, const v1::StoredObject& object) const;
+  // Whether `name` is a job's record that has a tombstone in any of its tenant's home groups. A
+  // deletion during the backup may have reached only some of them before their scans.
+  bool IsRecordOfDeletedJob(const std::string& name) const;
   // Whether the object is in the group that `reference` names.
   bool HasReferencedObject(const v1::ObjectReference& reference) const;
   // Whether the names in [begin, end) are all among the results of one job, of which the backup has

@@ -9,10 +9,12 @@
 
 #include "base/file_io.h"
 #include "base/object_names.h"
+#include "deployment/backup_contents.h"
 #include "deployment/store_connection.h"
 #include "deployment/tenant_removal.h"
 #include "deployment/tenants.h"
 #include "runtime/blocking.h"
+#include "store/client/protocol.h"
 #include "store/client/replica_channel.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/wait_until.h"
@@ -198,6 +200,50 @@ TEST_F(BackupTest, SkipsAResultThatOnlyOneReplicaHas) {
   }
   ASSERT_EQ(backup.get(), absl::OkStatus());
   EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+}
+
+TEST_F(BackupTest, TheResultQuotaOmitsAJobThatIsDeletedInOneHomeGroup) {
+  const auto get_tenant = [&] { return cluster_.GetClient().GetCell().value().tenants(0); };
+  const TestBatch batch = RunJob(tenant_);
+  const uint64_t expected_bytes = get_tenant().result_bytes();
+  const uint32_t overflow_group = 1 - get_tenant().home_group();
+  const TestBatch deleted_batch = RunJob(tenant_);
+  ThrowIfError(BackUp());
+  {
+    // A deletion between the backup's scans of two home groups leaves a tombstone in only one.
+    const auto directory = deployment::BackupDirectory::OpenForWriting(backup_).value();
+    const auto write_content = [&](const std::string& content) {
+      ThrowIfError(directory.WriteContent(ComputeDigest(content), content));
+      return ComputeDigest(content);
+    };
+    v1::BackupIndex index = directory.ReadIndex().value();
+    const auto contents = deployment::BackupContents::Load(directory, index).value();
+    for (std::string& digest : *index.mutable_page_digests()) {
+      v1::BackupPage page = directory.ReadPage(digest).value();
+      for (v1::StoredObject& object : *page.mutable_objects()) {
+        if (!deployment::IsTenantRecordCopy(object.name())) continue;
+        v1::TenantRecord tenant = contents.ReadTenantRecord(object).value();
+        if (tenant.name() != "north") continue;
+        tenant.add_overflow_groups(overflow_group);
+        object.set_content(tenant.SerializeAsString());
+        object.set_size(object.content().size());
+        object.set_digest(write_content(object.content()));
+      }
+      if (page.group() == overflow_group) {
+        *page.add_tombstones() =
+            store::MakeRange(GetJobRecordPrefix("north") + deleted_batch.GetJobId());
+      }
+      digest = write_content(page.SerializeAsString());
+    }
+    ThrowIfError(directory.Commit(index, directory.ListContent().value()));
+  }
+  LoseAllDisks();
+  ThrowIfError(Restore());
+  EXPECT_THAT(tenant_.VerifyResult(deleted_batch), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(get_tenant().result_bytes(), expected_bytes);
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  EXPECT_EQ(get_tenant().result_bytes(), 0);
+  EXPECT_EQ(BackUp(), absl::OkStatus());
 }
 
 TEST_F(BackupTest, ARestoreOverwritesNothing) {

@@ -299,6 +299,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A second host replaced a SEAL generation without `--leave-seal`](bug-seal-replaced-without-leave-seal.md)
 - [A stop request waited for the retry delay](bug-stop-token-waits-for-retry.md)
 - [A store on a slow link never caught up](bug-slow-store-never-catches-up.md)
+- [A store's catch-up started again after each timeout](bug-catch-up-restarts-after-timeout.md)
 - [A store outage of three hours could fail a job before its timeout](bug-long-store-outage.md)
 - [A tenant with too many records stayed frozen in its move](bug-large-tenant-stays-frozen.md)
 - [A worker that reaches no store reports `serving`, and takes tasks](bug-worker-without-stores-takes-tasks.md)
@@ -341,6 +342,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A store served before it had recorded the end of its refill](bug-refill-recorded-late.md)
 - [A hung compiler process blocked its plan](bug-hung-compiler-process.md)
 - [After a loss of metadata, deleted jobs held the result quota](bug-result-quota-after-metadata-loss.md)
+- [A restore charged a tenant for a job that was deleted during the backup](bug-restore-charges-deleted-job.md)
 - [A tenant that a restore had lost got the default audit retention](bug-recreated-tenant-reverts-retention.md)
 - [After a refused key upload, a backup did not restore to disks of the same sizes](bug-refused-keys-block-restore.md)
 - [A second disk was lost during a catch-up, and a backup then erased the only copy of results](bug-second-disk-lost-during-catch-up.md)

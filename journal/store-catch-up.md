@@ -61,6 +61,8 @@ keys, plans and results exclude by a digest or an attempt number. The names of i
 - **A fixed hedge delay of 25 ms hedged healthy stores.** With `store_benchmark jobs --size 70000` on
   a busy disk, 3.19 to 3.63 bytes were written per input byte where two input copies need about 3.0.
   The delay now follows the recent latency.
+- **Every error started the comparison of names again.** [That entry](bug-catch-up-restarts-after-timeout.md)
+  has refill times under load, a CPU limit, a slow link and timeouts.
 
 ## A restart while another store is down, again
 

@@ -452,3 +452,47 @@ These runs shared one machine of 32 cores with other tests, at load averages of 
 | `check_broken_builds.sh` | 1418566 | All 28 planted faults were detected |
 | `soak` on 4 workers, `severn` on 40, `overload` and `noisy-tenant` on 3 | d264c93 | 50,096 verified jobs, none wrong or failed. In the soak, each store grew by about 40 MB and was still growing; RocksDB's buffers allow that much |
 | The fuzzers, 25 minutes each | d264c93, with the fix of [their one find](bug-folded-ciphertext-selection.md) | No failure |
+
+## The failed run at 45e2e42
+
+`make fault-check` **failed** after 62 minutes, 259,081 accepted jobs and 503 faults, at load averages of 100 to 350 on 32 cores.
+Seeds 2 and 5 kept every promise. Seeds 1, 3 and 4 aborted, each because a store with an empty disk did not serve within 150 s.
+An abort ends every process at once and skips the audit, so these three seeds show nothing about what the audit alone checks.
+
+| Violation | Seed 1 | Seed 3 | Seed 4 | Cause |
+|---|---|---|---|---|
+| G7: aborted, injector incomplete, audit incomplete | 3 | 3 | 3 | The abort |
+| G7: a job of `bursting` "had to succeed" | 109 | 0 | 80 | It succeeded, and only the audit would have decrypted it |
+| G4: `STALE_GENERATION` without an immediate regeneration | 1 | 0 | 0 | The regeneration had not returned, so it was not recorded |
+| P1: no outcome | 13 | 5 | 0 | Accepted in the last seconds |
+| G9: the audit log was not read | 1 | 1 | 1 | No audit |
+
+**The 189 jobs of the burst.** The answer to each submission already had the state `succeeded`, without the result. The load
+client then counts the job as settled, and `wait_for_jobs` skips it. `check_cluster_recovers` requires a decryption. No read of
+these jobs was attempted. Seed 2 had 184 jobs of this kind, and its audit decrypted all of them.
+
+**G4.** The job of `merging-1` was accepted at 11:44:54.123. Generation 48 was committed 15 ms later and acknowledged at 54.249,
+and the run aborted about 0.2 s after that. The history has no call for generation 48, because a call is recorded when it
+returns. The tenant's home has two secrets of that generation, from 11:44:19 and 11:44:22, so two calls were in progress. The load starts
+a second concurrent call only with `immediate`. No drain timeout was set and the leader did not change, which leaves no other
+code path to this failure. The flag itself could not be read: the log of the commit omits it, and the metadata disks ended with the run.
+
+**P1.** The jobs were accepted at most 2.2 s (seed 1) and 4.9 s (seed 3) before the abort, and no coordinator logged their end.
+In the last minute of both seeds, other jobs took up to 12 s from their acceptance to their result.
+
+**The abort of seed 4.** `store-0` was emptied after about 72,000 jobs. After 150 s it reported for both peers "the peer has not yet
+connected to this process". A store kept that text from its first round until the next round ended, which is the whole copy. The copy
+had most likely begun: the index had a table file at the scrubber's pass after 31 s. An interrupted copy would have replaced the text,
+so resuming after an error would not have helped here. Eight minutes earlier, after 52,000 jobs, the same cluster recovered from an
+emptied store in 20 s. The median submission took 0.03 to 0.05 s then, and 0.3 to 0.6 s under lighter traffic during the failed
+catch-up. The same slowdown would take the copy beyond 150 s. This is an inference, since a store does not log its progress.
+
+**The 56 jobs that failed with `DATA_LOSS` or `DEADLINE_EXCEEDED`** violate no promise.
+
+| Jobs | Seeds | Cause |
+|---|---|---|
+| 7 `DATA_LOSS`, 35 `DEADLINE_EXCEEDED` | 1 to 4 | `substitute_stored_keys` had overwritten the keys on all three stores. Each of 7 rounds ran 6 jobs with a timeout of 2 s, which must fail |
+| 14 `DEADLINE_EXCEEDED` | 4 | `skew_clock` gave the lead to a coordinator whose clock was 7,200 s ahead. It ended jobs that were 3 s old and had a timeout of 3,600 s. The guarantees allow a wrong clock to end a timeout early |
+
+**The checker** is unchanged. Its verdict was right, but after an abort it reports calls that were in progress or never made as
+violations: 208 of the 220 here. This cannot happen in a complete run, whose audit waits for all calls and reads every job.

@@ -14,3 +14,18 @@ before it returns `ALREADY_EXISTS`.
 **Cost.** One read and one write after a conflict. While every group is full, a conflict gives `DISK_FULL`.
 
 **Tests.** The three of `RefusedWriteTest`, which fail without the fix.
+
+## Public keys
+
+An independent test of the stores found two more cases.
+
+**A repeated `keys extend` uploaded nothing**, because it could fetch the one copy of the refused key. `GetPublicKey` now writes a key
+again if two stores lack its content, and fails with `DISK_FULL` if no group can take it. That costs one more lookup. With one store down
+and another full, the copies cannot be counted; the key is then returned after 2 s, even if it has only one.
+`test_repeated_key_extension_stores_two_copies_of_a_public_key` fails without the fix.
+
+**After the loss of that copy, the name stayed unusable.** The full stores kept the first digest without content and refused any other.
+Once the new disk had accepted the repetition, they also reported the name as damaged, and key changes and backups failed with `DATA_LOSS`.
+A write or a repair now replaces an entry whose content no store has. The commit checks again that the entry has no content.
+`MissingContentTest.ARefusedObjectWithoutACopyIsReplacedByOtherContent` and `.ARepairReplacesARefusedObjectWithoutACopyByOtherContent`
+test the two paths.

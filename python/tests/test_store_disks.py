@@ -157,3 +157,38 @@ def test_repeated_restore_fails_until_two_stores_have_space_for_the_results() ->
         filler.unlink()
     run_command(*restore_arguments)
     check_result(client, job_id)
+
+
+def fill_disks(data_directories: list[Path]) -> None:
+    """Leave less space than the 4 MiB that only deletions may use."""
+    for directory in data_directories:
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 3 * 2**20))
+
+
+@run_in_namespaces
+def test_repeated_key_extension_stores_two_copies_of_a_public_key() -> None:
+    cluster = Cluster()
+    data_directories = start_on_small_disks(cluster)
+    cluster.create_tenant("hospital")
+    circuit = {
+        "name": "shift",
+        "inputs": [{"name": "x", "length": 1, "min": -1, "max": 1}],
+        "nodes": [{"name": "y", "op": "add", "inputs": ["x"], "constant": 2}],
+        "outputs": ["y"],
+        "max_error": 0.01,
+    }
+    home = ("--home", "hospital")
+    Path("shift.json").write_text(json.dumps(circuit))
+    run_command("circuit", "register", "shift.json", *home)
+    run_command("keys", "generate", "--parameters", "small", *home)
+    Path("shift.json").write_text(json.dumps({**circuit, "encryption": "public_key"}))
+    run_command("circuit", "register", "shift.json", *home)
+    fill_disks(data_directories[1:])
+    for _ in range(2):
+        output = run_command("keys", "extend", *home, check=False)
+        assert output.get("error", {}).get("code") == "DISK_FULL", output
+        # At their next start, the full stores record the names that store-0 has.
+        run_command("cluster", "down", cluster.directory)
+        cluster.start_on_loopback()
+    cluster.start_on_loopback("--store-groups", 2)
+    run_command("keys", "extend", *home)

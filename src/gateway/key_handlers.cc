@@ -19,6 +19,7 @@
 #include "gateway/circuit_handlers.h"
 #include "gateway/seal_fingerprints.h"
 #include "gateway/tenant_objects.h"
+#include "runtime/combinators.h"
 
 namespace keylease::gateway {
 namespace {
@@ -205,6 +206,19 @@ Task<absl::StatusOr<v1::KeyRestrictions>> CollectRestrictions(
   co_return restrictions;
 }
 
+// Writes `object` again if two stores lack its content.
+Task<absl::Status> CompleteRefusedWrite(Backend& backend, const v1::TenantRecord& tenant,
+                                        const v1::ObjectReference& object) {
+  // With one store down and one full, the copies cannot be counted, and a read must still succeed.
+  constexpr std::chrono::seconds kCountTimeout{2};
+  store::ObjectStore& stores = backend.GetStores();
+  const auto replicated = co_await WithTimeout(
+      stores.GetRuntime(), kCountTimeout, stores.StatReplicated(object.group(), object.name()));
+  if (!HasErrorCode(replicated.status(), ErrorCode::kNotFound)) co_return absl::OkStatus();
+  KL_CO_ASSIGN_OR_RETURN(Buffer content, co_await stores.Get(object));
+  co_return (co_await PutTenantObject(backend, tenant, object.name(), std::move(content))).status();
+}
+
 }  // namespace
 
 // Committed keys count too, because an extension adds to the objects of its generation.
@@ -359,6 +373,8 @@ Task<absl::StatusOr<v1::GetPublicKeyResponse>> GetPublicKey(Call& call,
       call.backend.GetStores(), store::GetHomeGroups(tenant),
       GetPublicKeyName(call, request.identity(), request.ring_digest()));
   absl::Status status = object.status();
+  // A client uploads no public key that it can fetch.
+  if (status.ok()) status = co_await CompleteRefusedWrite(call.backend, tenant, *object);
   if (status.ok()) {
     status = co_await call.AttachObject(v1::GetPublicKeyResponse::kKeyFieldNumber, *object);
   }

@@ -93,6 +93,33 @@ TEST_F(MissingContentTest, ARefusedObjectDisappearsWithItsOnlyCopy) {
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(reference))), "OK");
 }
 
+TEST_F(MissingContentTest, ARefusedObjectWithoutACopyIsReplacedByOtherContent) {
+  PutRefusedObject("object", large_content_);
+  ReplaceDisk(0);
+  for (const size_t slot : {1, 2}) FreeDisk(slot);
+  EXPECT_EQ(PutObject("object", small_content_), "OK");
+  EXPECT_EQ(PutObject("object", large_content_), "ALREADY_EXISTS");
+}
+
+TEST_F(MissingContentTest, ARepairReplacesARefusedObjectWithoutACopyByOtherContent) {
+  PutRefusedObject("object", large_content_);
+  // The second new disk does not get the name.
+  ReplaceDisk(0);
+  ReplaceDisk(0);
+  ASSERT_EQ(PutObject("object", small_content_), "DISK_FULL");
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "object"))), "NOT_FOUND");
+
+  for (const size_t slot : {1, 2}) FreeDisk(slot);
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(PutObject("object", small_content_), "OK");
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    EXPECT_FALSE(group_.GetStatus(slot).lacks_objects()) << "slot " << slot;
+  }
+  ReplaceDisk(0);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "object"))), "OK");
+}
+
 TEST_F(MissingContentTest, ARefusedObjectWithoutACopyBlocksNoSpare) {
   PutRefusedObject("large", large_content_);
   ReplaceDisk(0);

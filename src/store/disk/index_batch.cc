@@ -20,7 +20,9 @@ absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entr
     if (!HasContent(entry)) return absl::OkStatus();
     // A peer skips a name while it counts as unused here.
     if (!HasContent(*existing)) *log_entry_.add_objects() = DescribeObject(name, entry);
-  } else if (existing && policy == ConflictPolicy::kKeepExisting) {
+  } else if (existing &&
+             (policy == ConflictPolicy::kKeepExisting ||
+              (policy == ConflictPolicy::kReplaceIfContentIsMissing && HasContent(*existing)))) {
     return MakeObjectError(ErrorCode::kAlreadyExists, name, "exists with other content");
   } else {
     *log_entry_.add_objects() = DescribeObject(name, entry);

@@ -11,7 +11,7 @@
 
 namespace keylease::store {
 
-enum class ConflictPolicy { kKeepExisting, kReplaceExisting };
+enum class ConflictPolicy { kKeepExisting, kReplaceExisting, kReplaceIfContentIsMissing };
 
 // Each change sees the earlier ones. At most one batch of an index may exist. Not thread-safe.
 class IndexBatch {

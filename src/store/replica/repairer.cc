@@ -166,17 +166,22 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
     }));
   }
   std::vector<v1::StoredObject> other_versions;
+  // One of them whose content a peer has.
+  std::optional<std::pair<Peer*, v1::StoredObject>> replacement;
   size_t lacking_replica_count = entry && !HasContent(*entry) ? 1 : 0;
   for (size_t count = 0; count < peers_.size(); ++count) {
     const auto [peer, version] = co_await versions.Pop();
     if (!version.ok()) status = version.status();
     if (version.ok() && (!*version || (*version)->lacks_content())) ++lacking_replica_count;
     if (!version.ok() || !*version) continue;
-    if (!(*version)->lacks_content() && dangling_names.erase(name) > 0) ReportMissingContent();
     if (entry && (*version)->digest() != entry->digest()) {
       other_versions.push_back(**version);
+      if ((*version)->lacks_content()) continue;
+      ++lacking_replica_count;
+      replacement.emplace(peer, **version);
       continue;
     }
+    if (!(*version)->lacks_content() && dangling_names.erase(name) > 0) ReportMissingContent();
     if (local.is_intact) co_return absl::OkStatus();
     if (entry && (*version)->lacks_content()) continue;
     status = co_await CopyObject(*peer, **version, ConflictPolicy::kKeepExisting);
@@ -191,6 +196,11 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
   if (is_dangling && dangling_names.size() < kMaxRememberedNameCount) {
     dangling_names.insert(name);
     damaged_names_.erase(name);
+  }
+  // The repetition of a refused write may have other content.
+  if (is_dangling && replacement) {
+    co_return co_await CopyObject(*replacement->first, replacement->second,
+                                  ConflictPolicy::kReplaceIfContentIsMissing);
   }
   // Only content that a quorum holds can have been acknowledged.
   if (other_versions.size() < kQuorumSize ||

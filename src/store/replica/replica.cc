@@ -283,7 +283,10 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
         IsPayload(GetObjectKind(object.name()))) {
       store_.GetPayloadCache().Insert(object, content, runtime_.GetTime());
     }
-    changes.emplace_back(ObjectWrite{std::move(object), std::move(content)});
+    const ConflictPolicy policy = store_.GetDanglingNames().contains(object.name())
+                                      ? ConflictPolicy::kReplaceIfContentIsMissing
+                                      : ConflictPolicy::kKeepExisting;
+    changes.emplace_back(ObjectWrite{std::move(object), std::move(content), policy});
   }
   const std::vector<absl::Status> statuses = co_await store_.Commit(std::move(changes), urgency);
   if (statuses.size() == 1) co_return statuses.front();

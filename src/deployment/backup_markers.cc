@@ -7,10 +7,12 @@
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
+#include "base/object_names.h"
 #include "base/status.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
-#include "store/client/object_kind.h"
+#include "runtime/synchronization.h"
+#include "store/client/backup_marker_names.h"
 #include "store/client/replica_group.h"
 
 namespace keylease::deployment {
@@ -19,97 +21,86 @@ namespace {
 constexpr size_t kMarkerIdBytes = 8;
 // Not empty, so that a full store which copies only the name does not have the marker.
 constexpr std::string_view kMarkerContent = "1";
-constexpr std::chrono::seconds kProgressTimeout{60};
+constexpr std::chrono::seconds kRetryTimeout{60};
 constexpr std::chrono::milliseconds kRetryInterval{200};
-// A store that has some objects only as names waits this long for the other two to finish first.
-constexpr std::chrono::seconds kMissingContentDelay{5};
+// How long anti-entropy gets to give a second store all objects.
+constexpr std::chrono::seconds kSecondCopyTimeout{10};
+// How long the third comparison may take after the other two.
+constexpr std::chrono::milliseconds kThirdStoreTimeout{500};
 
-// Writes markers to the store in one slot.
+// The part of a marker that the store in `slot` gets if the one in `other_slot` has what it lacks.
+std::string FormatPartId(const std::string& marker_id, size_t slot, size_t other_slot) {
+  return fmt::format("{}.{}{}", marker_id, slot, other_slot);
+}
+
+// Whether `ids` has `marker_id` or both of its parts, which a restore may have split again.
+bool ContainsMarker(const std::set<std::string>& ids, const std::string& marker_id) {
+  if (ids.contains(marker_id)) return true;
+  const std::string part_prefix = marker_id + ".";
+  const auto part = ids.lower_bound(part_prefix);
+  if (part == ids.end() || !part->starts_with(part_prefix)) return false;
+  for (size_t first = 0; first < store::kReplicaCount; ++first) {
+    const size_t second = (first + 1) % store::kReplicaCount;
+    if (ContainsMarker(ids, FormatPartId(marker_id, first, second)) &&
+        ContainsMarker(ids, FormatPartId(marker_id, second, first))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Writes markers to one process of the store in one slot.
 class MarkerWriter {
  public:
-  MarkerWriter(store::ReplicaGroup& group, size_t slot, const BackupContents& backup)
-      : runtime_(group.GetRuntime()), group_(group), slot_(slot), backup_(backup) {}
+  MarkerWriter(store::ReplicaGroup& group, size_t slot) : group_(group), slot_(slot) {}
 
-  Task<absl::Status> WriteWithRetries(const std::vector<std::string>& marker_ids) {
-    for (;; co_await runtime_.Sleep(kRetryInterval)) {
-      absl::Status status = co_await CompareRemainingPages();
-      if (status.ok() && lacks_content_) co_await runtime_.Sleep(kMissingContentDelay);
-      if (status.ok()) status = co_await PutMarkers(marker_ids);
-      if (status.ok() || HasErrorCode(status, ErrorCode::kPermissionDenied) ||
-          runtime_.GetTime() >= deadline_) {
-        co_return status;
-      }
-    }
-  }
-
- private:
-  // Another process may have another disk, so the comparison then starts again.
-  Task<absl::StatusOr<v1::StoreResponse>> CallStore(v1::StoreRequest request, Buffer payload = {}) {
-    Future<store::Reply> future(runtime_);
-    group_.Send(slot_, request, std::move(payload),
-                [promise = future.GetPromise()](store::Reply reply) mutable {
-                  promise.SetValue(std::move(reply));
-                });
-    store::Reply reply = co_await future;
-    KL_CO_RETURN_IF_ERROR(reply.status);
-    const uint64_t incarnation = reply.response.incarnations(static_cast<int>(slot_));
-    if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
-      compared_page_count_ = 0;
-      co_return MakeError(ErrorCode::kUnavailable, fmt::format("slot {} has restarted", slot_));
-    }
-    if (!reply.response.is_serving()) {
-      co_return MakeError(ErrorCode::kUnavailable, fmt::format("slot {} does not serve", slot_));
-    }
-    co_return std::move(reply.response);
-  }
-
-  Task<absl::Status> CompareRemainingPages() {
-    for (; compared_page_count_ < backup_.GetIndex().page_digests_size(); ++compared_page_count_) {
-      KL_CO_ASSIGN_OR_RETURN(const v1::BackupPage page, backup_.ReadPage(compared_page_count_));
+  Task<absl::Status> CompareWithBackup(const BackupContents& backup) {
+    for (int index = 0; index < backup.GetIndex().page_digests_size(); ++index) {
+      KL_CO_ASSIGN_OR_RETURN(const v1::BackupPage page, backup.ReadPage(index));
       if (page.group() != group_.GetDescription().index()) continue;
       std::set<std::string> names;
       for (const v1::StoredObject& object : page.objects()) {
         if (!store::IsRelocatable(store::GetObjectKind(object.name())) &&
-            backup_.IsRestorable(page.group(), object)) {
+            backup.IsRestorable(page.group(), object)) {
           names.insert(object.name());
         }
       }
-      KL_CO_RETURN_IF_ERROR(co_await CheckNamesAreUsed(std::move(names)));
-      deadline_ = runtime_.GetTime() + kProgressTimeout;
+      KL_CO_RETURN_IF_ERROR(co_await FindMissingNames(std::move(names)));
     }
+    KL_CO_RETURN_IF_ERROR(co_await ReadDeletedEnd());
+    is_compared_ = true;
     co_return absl::OkStatus();
   }
 
-  // Fails unless the store has an object or a tombstone for each of `names`.
-  Task<absl::Status> CheckNamesAreUsed(std::set<std::string> names) {
-    while (!names.empty()) {
-      v1::StoreRequest request;
-      request.mutable_scan()->set_limit(store::kMaxListLimit);
-      *request.mutable_scan()->mutable_range() =
-          store::MakeRange(*names.begin(), store::GetNameSuccessor(*names.rbegin()));
-      KL_CO_ASSIGN_OR_RETURN(const auto response, co_await CallStore(std::move(request)));
-      for (const v1::StoredObject& object : response.page().objects()) {
-        if (names.erase(object.name()) > 0 && object.lacks_content()) lacks_content_ = true;
-      }
-      for (const v1::NameRange& tombstone : response.page().tombstones()) {
-        names.erase(names.lower_bound(tombstone.begin()), names.lower_bound(tombstone.end()));
-      }
-      if (!names.empty() && *names.begin() < response.page().end()) {
-        co_return MakeError(ErrorCode::kUnavailable,
-                            fmt::format("slot {} lacks {}", slot_, QuoteText(*names.begin())));
-      }
-    }
-    co_return absl::OkStatus();
+  // Whether the store has the content or the tombstone of each compared object.
+  bool HasAllObjects() const { return is_compared_ && missing_names_.empty(); }
+  bool HasAllObjectsWith(const MarkerWriter& other) const {
+    return is_compared_ && other.is_compared_ &&
+           absl::c_none_of(missing_names_, [&](const std::string& name) {
+             return other.missing_names_.contains(name);
+           });
   }
+  // An object that only this store has is a refused write, so the other two need not have it.
+  void ExemptRefusedWrites(MarkerWriter& first, MarkerWriter& second) const {
+    if (!is_compared_ || !first.is_compared_ || !second.is_compared_) return;
+    std::erase_if(first.missing_names_, [&](const std::string& name) {
+      return !missing_names_.contains(name) && second.missing_names_.erase(name) > 0;
+    });
+  }
+  const std::string& GetDeletedEnd() const { return deleted_end_; }
 
-  Task<absl::Status> PutMarkers(const std::vector<std::string>& marker_ids) {
+  // With `other_slot`, writes only this store's part of each marker.
+  Task<absl::Status> PutMarkers(std::string prefix, const std::vector<std::string>& marker_ids,
+                                std::optional<size_t> other_slot = {}) {
     for (auto marker_id = marker_ids.begin(); marker_id != marker_ids.end();) {
       v1::StoreRequest request;
       std::string contents;
       for (size_t count = 0; count < store::kMaxChangeCount && marker_id != marker_ids.end();
            ++count, ++marker_id) {
         v1::StoredObject& marker = *request.mutable_write()->add_changes()->mutable_put();
-        marker.set_name(std::string(store::kBackupMarkerRoot) + *marker_id);
+        const std::string id =
+            other_slot ? FormatPartId(*marker_id, slot_, *other_slot) : *marker_id;
+        marker.set_name(fmt::format("{}/{}", prefix, id));
         marker.set_size(kMarkerContent.size());
         marker.set_digest(ComputeDigest(kMarkerContent));
         contents += kMarkerContent;
@@ -123,38 +114,134 @@ class MarkerWriter {
     co_return absl::OkStatus();
   }
 
-  Runtime& runtime_;
+ private:
+  // Fails after a restart, because another process may have another disk.
+  Task<absl::StatusOr<v1::StoreResponse>> CallStore(v1::StoreRequest request, Buffer payload = {}) {
+    Future<store::Reply> future(group_.GetRuntime());
+    group_.Send(slot_, request, std::move(payload),
+                [promise = future.GetPromise()](store::Reply reply) mutable {
+                  promise.SetValue(std::move(reply));
+                });
+    store::Reply reply = co_await future;
+    KL_CO_RETURN_IF_ERROR(reply.status);
+    const uint64_t incarnation = reply.response.incarnations(static_cast<int>(slot_));
+    if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
+      co_return MakeError(ErrorCode::kUnavailable, fmt::format("slot {} has restarted", slot_));
+    }
+    if (!reply.response.is_serving()) {
+      co_return MakeError(ErrorCode::kUnavailable, fmt::format("slot {} does not serve", slot_));
+    }
+    co_return std::move(reply.response);
+  }
+
+  Task<absl::StatusOr<v1::StorePage>> ScanRange(v1::NameRange range) {
+    v1::StoreRequest request;
+    request.mutable_scan()->set_limit(store::kMaxListLimit);
+    *request.mutable_scan()->mutable_range() = std::move(range);
+    KL_CO_ASSIGN_OR_RETURN(auto response, co_await CallStore(std::move(request)));
+    co_return std::move(*response.mutable_page());
+  }
+
+  Task<absl::Status> FindMissingNames(std::set<std::string> names) {
+    while (!names.empty()) {
+      const auto range = store::MakeRange(*names.begin(), store::GetNameSuccessor(*names.rbegin()));
+      KL_CO_ASSIGN_OR_RETURN(const v1::StorePage page, co_await ScanRange(range));
+      for (const v1::StoredObject& object : page.objects()) {
+        if (!object.lacks_content()) names.erase(object.name());
+      }
+      for (const v1::NameRange& tombstone : page.tombstones()) {
+        names.erase(names.lower_bound(tombstone.begin()), names.lower_bound(tombstone.end()));
+      }
+      const auto end = names.lower_bound(page.end());
+      missing_names_.insert(names.begin(), end);
+      names.erase(names.begin(), end);
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> ReadDeletedEnd() {
+    const std::string root(store::kBackupMarkerRoot);
+    for (auto range = store::MakeRange(root, GetPrefixEnd(root)); range.begin() < range.end();) {
+      KL_CO_ASSIGN_OR_RETURN(const v1::StorePage page, co_await ScanRange(range));
+      for (const v1::NameRange& tombstone : page.tombstones()) deleted_end_ = tombstone.end();
+      range.set_begin(page.end());
+    }
+    co_return absl::OkStatus();
+  }
+
   store::ReplicaGroup& group_;
   const size_t slot_;
-  const BackupContents& backup_;
-  TimePoint deadline_ = runtime_.GetTime() + kProgressTimeout;
-  // Of the process that has the objects of the first `compared_page_count_` pages.
   std::optional<uint64_t> incarnation_;
-  int compared_page_count_ = 0;
-  bool lacks_content_ = false;
+  bool is_compared_ = false;
+  std::set<std::string> missing_names_;
+  // The end of the store's last tombstone among the markers.
+  std::string deleted_end_;
 };
 
-Task<absl::Status> WriteToSlot(store::ReplicaGroup& group, size_t slot,
-                               const BackupContents& backup,
-                               const std::vector<std::string>& marker_ids) {
-  MarkerWriter writer(group, slot, backup);
-  co_return co_await writer.WriteWithRetries(marker_ids);
+// Unless `requires_two_copies`, it suffices that one store has all objects, or two together.
+Task<absl::Status> TryWriteMarkers(store::ReplicaGroup& group, const BackupContents& backup,
+                                   const std::vector<std::string>& marker_ids,
+                                   bool requires_two_copies) {
+  Runtime& runtime = group.GetRuntime();
+  std::array writers = {MarkerWriter(group, 0), MarkerWriter(group, 1), MarkerWriter(group, 2)};
+  AsyncQueue<absl::Status> outcomes(runtime);
+  TaskGroup tasks;
+  for (MarkerWriter& writer : writers) {
+    tasks.Spawn(ForwardResult(writer.CompareWithBackup(backup), [&outcomes](absl::Status status) {
+      outcomes.Push(std::move(status));
+    }));
+  }
+  absl::Status status = co_await outcomes.Pop();
+  status.Update(co_await outcomes.Pop());
+  if (status.ok()) {
+    co_await IgnoreResult(WithTimeout(runtime, kThirdStoreTimeout, outcomes.Pop()));
+  } else {
+    co_await IgnoreResult(outcomes.Pop());
+  }
+
+  writers[0].ExemptRefusedWrites(writers[1], writers[2]);
+  writers[1].ExemptRefusedWrites(writers[0], writers[2]);
+  writers[2].ExemptRefusedWrites(writers[0], writers[1]);
+
+  // A store whose clock is ahead has deleted later names.
+  std::string prefix = store::FormatBackupMarkerPrefix(runtime.GetUnixMilliseconds());
+  for (const MarkerWriter& writer : writers) prefix = std::max(prefix, writer.GetDeletedEnd());
+  std::vector<Task<absl::Status>> writes;
+  for (MarkerWriter& writer : writers) {
+    if (writer.HasAllObjects()) writes.push_back(writer.PutMarkers(prefix, marker_ids));
+  }
+  status.Update(MakeError(ErrorCode::kUnavailable, "its stores lack objects of the backup"));
+  if (requires_two_copies && writes.size() < store::kQuorumSize) co_return status;
+  const bool has_two_copies = writes.size() >= store::kQuorumSize;
+  for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
+    const size_t other_slot = (slot + 1) % store::kReplicaCount;
+    if (writers[slot].HasAllObjects() || writers[other_slot].HasAllObjects()) continue;
+    if (!writers[slot].HasAllObjectsWith(writers[other_slot])) continue;
+    writes.push_back(writers[slot].PutMarkers(prefix, marker_ids, other_slot));
+    writes.push_back(writers[other_slot].PutMarkers(prefix, marker_ids, slot));
+  }
+  if (writes.empty()) co_return status;
+  // The other stores copy the markers from their peers.
+  const size_t required_count = has_two_copies ? store::kQuorumSize : writes.size();
+  co_return co_await WaitForQuorum(runtime, tasks, std::move(writes), required_count);
 }
+
+}  // namespace
 
 Task<absl::Status> WriteToGroup(Runtime& runtime, v1::StoreGroup description,
                                 const BackupContents& backup, std::vector<std::string> marker_ids) {
   store::ReplicaGroup group(runtime, description);
-  std::vector<Task<absl::Status>> writes;
-  writes.reserve(store::kReplicaCount);
-  for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
-    writes.push_back(WriteToSlot(group, slot, backup, marker_ids));
+  absl::Status status =
+      co_await TryWriteMarkers(group, backup, marker_ids, /*requires_two_copies=*/true);
+  const TimePoint start_time = runtime.GetTime();
+  for (Duration elapsed{}; elapsed < kRetryTimeout;) {
+    if (status.ok() || HasErrorCode(status, ErrorCode::kPermissionDenied)) break;
+    co_await runtime.Sleep(kRetryInterval);
+    elapsed = runtime.GetTime() - start_time;
+    status = co_await TryWriteMarkers(group, backup, marker_ids, elapsed < kSecondCopyTimeout);
   }
-  // The third store copies the markers from its peers.
-  TaskGroup remaining_write;
-  co_return co_await WaitForQuorum(runtime, remaining_write, std::move(writes), store::kQuorumSize);
+  co_return status;
 }
-
-}  // namespace
 
 absl::Status AddMarkersToIndex(const StoreConnection& connection, v1::BackupIndex& index) {
   index.set_marker_id(EncodeHex(GenerateRandomBytes(kMarkerIdBytes)));
@@ -163,16 +250,19 @@ absl::Status AddMarkersToIndex(const StoreConnection& connection, v1::BackupInde
     markers.set_group(group.index());
     store::ListRequest request{.prefix = std::string(store::kBackupMarkerRoot),
                                .include_content = true};
+    // A repeated write gives a marker a second name.
+    std::set<std::string> ids;
     for (bool has_next_page = true; has_next_page;) {
       KL_ASSIGN_OR_RETURN(
           const std::vector<store::Object> objects,
           RunOnLoop(connection.GetRuntime(), connection.GetStores().List(group.index(), request)));
       for (const store::Object& object : objects) {
         request.start_after = object.reference.name();
-        markers.add_ids(request.start_after.substr(request.prefix.size()));
+        ids.insert(request.start_after.substr(request.start_after.rfind('/') + 1));
       }
       has_next_page = objects.size() == request.limit;
     }
+    markers.mutable_ids()->Add(ids.begin(), ids.end());
   }
   return absl::OkStatus();
 }
@@ -180,7 +270,7 @@ absl::Status AddMarkersToIndex(const StoreConnection& connection, v1::BackupInde
 bool HasMarker(const v1::BackupIndex& next, uint32_t group, const v1::BackupIndex& previous) {
   const auto markers = std::ranges::find(next.earlier_markers(), group, &v1::GroupMarkers::group);
   return markers != next.earlier_markers().end() &&
-         absl::c_linear_search(markers->ids(), previous.marker_id());
+         ContainsMarker({markers->ids().begin(), markers->ids().end()}, previous.marker_id());
 }
 
 absl::Status WriteMarkers(const StoreConnection& connection,

@@ -5,7 +5,8 @@
 // name, which it writes only to stores that have each of its objects or that object's tombstone.
 // Stores copy a marker after the objects that preceded it, so a group that loses those also loses
 // the marker. Keys and results are not compared, because a merge keeps those that a record refers
-// to.
+// to. A store that starts without a marker deletes its name, so a disk that returns later does not
+// bring it back (store/replica/marker_invalidation.h).
 #pragma once
 
 #include "deployment/backup_contents.h"
@@ -20,10 +21,15 @@ absl::Status AddMarkersToIndex(const StoreConnection& connection, v1::BackupInde
 // Whether `group` had the marker of `previous` at the end of `next`.
 bool HasMarker(const v1::BackupIndex& next, uint32_t group, const v1::BackupIndex& previous);
 
+// Writes each marker to the stores that have all objects of `backup`. Any two others that
+// together have all get one part each, and the marker counts only with both.
+Task<absl::Status> WriteToGroup(Runtime& runtime, v1::StoreGroup description,
+                                const BackupContents& backup, std::vector<std::string> marker_ids);
+
 enum class MarkerSelection { kOwn, kOwnAndEarlier };
 
-// Writes markers of `backup` to two stores of each of its groups, whose memberships are in
-// `groups`. Fails with UNAVAILABLE if no two stores have its objects within a timeout.
+// Writes markers of `backup` to the stores of each of its groups, whose memberships are in
+// `groups`. Fails with UNAVAILABLE if no two stores together have its objects within a timeout.
 absl::Status WriteMarkers(const StoreConnection& connection,
                           const std::vector<v1::StoreGroup>& groups, const BackupContents& backup,
                           MarkerSelection selection);

@@ -52,6 +52,12 @@ absl::StatusOr<bool> CheckIsAncestor(const ClusterDirectory& cluster,
   return false;
 }
 
+// Old disks have the group's history, but not the marker.
+bool HasLostMarker(const BackupContents& previous, const BackupContents& next, uint32_t group) {
+  return !previous.GetIndex().marker_id().empty() &&
+         !HasMarker(next.GetIndex(), group, previous.GetIndex());
+}
+
 // Returns the groups whose data has passed from `previous` to `next` on disks or through restores.
 // In any other, a tombstone may cover a lost name, because unused names are deleted in ranges.
 std::set<uint32_t> ListIntactGroups(const BackupContents& previous, const BackupContents& next) {
@@ -63,9 +69,7 @@ std::set<uint32_t> ListIntactGroups(const BackupContents& previous, const Backup
   std::set<uint32_t> groups;
   for (const v1::StoreGroup& group : previous.GetIndex().groups()) {
     const GroupHistories* histories = &previous.GetIndex().group_histories();
-    // Old disks have the group's history, but not the marker.
-    bool is_intact = previous.GetIndex().marker_id().empty() ||
-                     HasMarker(next.GetIndex(), group.index(), previous.GetIndex());
+    bool is_intact = !HasLostMarker(previous, next, group.index());
     for (const auto& [start_unix_ms, restore] : restores_by_time) {
       is_intact &= HasSameHistory(group.index(), *histories, restore->backup_group_histories());
       histories = &restore->group_histories();
@@ -174,10 +178,15 @@ absl::Status CheckObjectsAreKept(const BackupContents& previous, const BackupCon
   for (const auto& [tenant_id, tenant] : previous.GetTenants()) {
     if (!next.GetTenants().contains(tenant_id)) lost.push_back("the record of tenant " + tenant_id);
   }
+  std::set<uint32_t> reverted_groups;
+  for (const v1::StoreGroup& group : previous.GetIndex().groups()) {
+    if (HasLostMarker(previous, next, group.index())) reverted_groups.insert(group.index());
+  }
   std::vector<v1::StoredObject> audit_blocks;
   KL_RETURN_IF_ERROR(previous.VisitObjects([&](uint32_t group, const v1::StoredObject& object) {
-    // A restore changes the content of the record copies.
-    if (!object.name().starts_with(kRecordCopyRoot) &&
+    // A restore changes the content of the record copies. Old disks have earlier records, whose
+    // retention may have deleted results in the other groups.
+    if ((!object.name().starts_with(kRecordCopyRoot) || reverted_groups.contains(group)) &&
         !next.HasObject(object.name(), object.digest()) &&
         !IsDeletionProven(next, intact_groups, group, object.name()) &&
         (!intact_groups.contains(group) || !MayBeRefusedWrite(previous, object.name()))) {

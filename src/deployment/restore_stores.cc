@@ -194,6 +194,8 @@ absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
       if (!is_expected) return MakeNotEmptyError(group, QuoteText(reference.name()));
     }
     for (const auto& [deleted_begin, deleted_end] : page.tombstones) {
+      // A restarted store deletes the unused names of markers.
+      if (store::IsBackupMarker(deleted_begin)) continue;
       if (backup.IsRangeDeleted(group, deleted_begin, deleted_end)) continue;
       return MakeNotEmptyError(group, "the tombstone of " + QuoteText(deleted_begin));
     }

@@ -16,7 +16,8 @@ using ::testing::HasSubstr;
 
 class BackupAfterOldDiskTest : public BackupFixture {
  protected:
-  BackupAfterOldDiskTest() {
+  explicit BackupAfterOldDiskTest(uint32_t group_count = 1)
+      : BackupFixture({.worker_count = 1, .store_group_count = group_count}) {
     // Stores the plans, whose loss would be noticed.
     RunJob(tenant_);
   }
@@ -117,7 +118,7 @@ TEST_F(BackupAfterOldDiskTest, ASnapshotOfAllDisksKeepsTheBackup) {
   EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
-TEST_F(BackupAfterOldDiskTest, KnownIssueANewerDiskThatReturnsAfterAMergeProvesNoDeletion) {
+TEST_F(BackupAfterOldDiskTest, ANewerDiskThatReturnsAfterAMergeProvesNoDeletion) {
   TakeSnapshots(store_names_);
   RunJob(tenant_);
   StopNodes({"store-0"});
@@ -129,6 +130,19 @@ TEST_F(BackupAfterOldDiskTest, KnownIssueANewerDiskThatReturnsAfterAMergeProvesN
   MergeTombstones();
   fs::rename(newer_disk, GetSnapshot("store-1"));
   ReplaceDisks({"store-1"});
+  ExpectRefusal();
+}
+
+TEST_F(BackupAfterOldDiskTest, KnownIssueMergedTombstonesKeepABackupWithoutAMarker) {
+  TakeSnapshots(store_names_);
+  RunJob(tenant_);
+  v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  index.clear_marker_id();
+  index.clear_earlier_markers();
+  const std::string bytes = index.SerializeAsString();
+  ThrowIfError(WriteFileAtomically(backup_ / "index", bytes + ComputeDigest(bytes)));
+  ReplaceDisks(store_names_);
+  MergeTombstones();
   const bool is_replaced = BackUpTo(backup_).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_replaced), "is_replaced");
 }
@@ -165,6 +179,27 @@ TEST_F(BackupAfterOldDiskTest, ADeletionCountsAfterTheRestoreOfALaterBackup) {
   LoseAllDisks();
   ThrowIfError(RestoreFrom(other_backup_));
   EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+class BackupAfterOldGroupTest : public BackupAfterOldDiskTest {
+ protected:
+  BackupAfterOldGroupTest() : BackupAfterOldDiskTest(2) {}
+};
+
+TEST_F(BackupAfterOldGroupTest, ARevertedTenantRecordKeepsTheBackup) {
+  // Its home group is 1, so group 0 gets only its record.
+  const TestTenant tenant(cluster_, "south");
+  ThrowIfError(BackUpTo(backup_));
+  NodeNames names = ListNodeNames(cluster_, Role::kMetadata);
+  names.insert(names.end(), {"store-0", "store-1", "store-2"});
+  TakeSnapshots(names);
+  v1::UpdateTenantRequest request;
+  request.set_name("south");
+  request.mutable_settings()->set_audit_retention_s(1'000'000);
+  ASSERT_EQ(cluster_.GetClient().UpdateTenant(request).value().home_group(), 1);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks(names);
+  ExpectRefusal();
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-keylease_add_test(deployment keylease_deployment)
+keylease_add_test(deployment keylease_deployment keylease_store keylease_store_fakes)
 
 add_test(NAME deployment.MultiHostClusterSurvivesPartitions
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/multi_host_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "base/object_names.h"
 #include "store/client/object_kind.h"
+#include "store/replica/marker_invalidation.h"
 
 namespace keylease::store {
 namespace {
@@ -103,7 +104,10 @@ Task<absl::Status> PeerFollower::RunRound() {
   }
   if (!context_.IsCaughtUp() && were_both_copied && copy_attempt == context_.copy_attempt) {
     KL_CO_RETURN_IF_ERROR(CheckPeerEpoch(response));
-    context_.confirmed_slots.insert(GetPeerSlot());
+    if (!context_.confirmed_slots.empty() && !context_.confirmed_slots.contains(GetPeerSlot())) {
+      KL_CO_RETURN_IF_ERROR(co_await DeleteUnusedMarkerNames());
+    }
+    if (copy_attempt == context_.copy_attempt) context_.confirmed_slots.insert(GetPeerSlot());
   }
   // A promotion waits for this, because a write may be only on one survivor and the lost store.
   if (progress_.is_caught_up && group.has_candidate() && !progress_.has_copied_in_epoch &&
@@ -126,6 +130,23 @@ Task<absl::Status> PeerFollower::RunRound() {
   progress_.is_caught_up = true;
   context_.copied_slots.insert(GetPeerSlot());
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> PeerFollower::DeleteUnusedMarkerNames() {
+  // A group of new disks has another history, and in any other an old disk deletes the names.
+  if (!context_.store.GetDiskStateAtOpen().is_used()) co_return absl::OkStatus();
+  // If this clock is ahead, a marker from during the catch-up precedes `start_unix_ms_`.
+  std::set<std::string> peer_names;
+  v1::StoreRequest request;
+  request.mutable_scan()->set_limit(kMaxListLimit);
+  v1::NameRange& range = *request.mutable_scan()->mutable_range();
+  range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
+  while (range.begin() < range.end()) {
+    KL_CO_ASSIGN_OR_RETURN(const v1::StorePage page, co_await RequestPage(request));
+    for (const v1::StoredObject& marker : page.objects()) peer_names.insert(marker.name());
+    range.set_begin(page.end());
+  }
+  co_return co_await InvalidateLostMarkers(context_.store, start_unix_ms_, std::move(peer_names));
 }
 
 absl::Status PeerFollower::CheckPeerEpoch(const v1::StoreResponse& response) const {

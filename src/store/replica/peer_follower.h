@@ -95,6 +95,8 @@ class PeerFollower {
 
   Task<void> RunRounds();
   Task<absl::Status> RunRound();
+  // The last step of a catch-up. See marker_invalidation.h.
+  Task<absl::Status> DeleteUnusedMarkerNames();
   absl::Status CheckPeerEpoch(const v1::StoreResponse& response) const;
   // Fails unless a catch-up may end at the log head of `response`.
   absl::Status CheckCatchUpSource(const v1::StoreResponse& response, bool were_both_current);
@@ -112,6 +114,7 @@ class PeerFollower {
 
   Context& context_;
   Peer& peer_;
+  const uint64_t start_unix_ms_ = context_.runtime.GetUnixMilliseconds();
   Progress progress_;
   bool is_peer_current_ = false;
   // These three are valid only for `progress_.peer_incarnation`.

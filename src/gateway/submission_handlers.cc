@@ -140,13 +140,12 @@ Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHe
 }
 
 // A restore loses the plans that were compiled after its backup, which clients and batches still
-// use.
+// use. So does undoing a restore, which leaves no trace in the record of the tenant.
 Task<absl::StatusOr<Admission>> RequestAdmission(Call& call, const v1::JobHeader& header,
                                                  size_t payload_bytes, bool starts_upload) {
   auto admission = co_await RequestAdmissionOnce(call, header, payload_bytes, starts_upload);
   if (!HasErrorCode(admission.status(), ErrorCode::kPlanMismatch)) co_return admission;
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant());
-  if (tenant.restore_unix_ms() == 0) co_return admission;
   KL_CO_ASSIGN_OR_RETURN(const bool is_stored,
                          co_await RecompilePlan(call.backend, tenant, header));
   if (!is_stored) co_return admission;

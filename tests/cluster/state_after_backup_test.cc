@@ -17,6 +17,21 @@ TEST_F(StateAfterBackupTest, ALaterPlanStillRunsBatches) {
   EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(2)), absl::OkStatus());
 }
 
+TEST_F(StateAfterBackupTest, APlanOfAnUndoneRestoreStillRunsBatches) {
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  const auto data_directory = cluster_.GetDirectory().GetPath() / "data";
+  const auto earlier_directory = cluster_.GetScratchDirectory() / "earlier-data";
+  std::filesystem::rename(data_directory, earlier_directory);
+  ThrowIfError(RestoreFrom(backup_));
+  const TestBatch batch = RunJob(tenant_, 1000);
+  ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  std::filesystem::remove_all(data_directory);
+  std::filesystem::rename(earlier_directory, data_directory);
+  ThrowIfError(cluster_.GetProcesses().StartAllNodes());
+  EXPECT_EQ(tenant_.SubmitAndVerify(batch), absl::OkStatus());
+}
+
 TEST_F(StateAfterBackupTest, ARetentionPeriodThatAnEarlierReleaseLiftedStaysLifted) {
   const auto set_retention = [&](uint64_t retention_s) {
     v1::UpdateTenantRequest request;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -156,7 +157,11 @@ absl::StatusOr<FileDescriptor> Authority::LockRevocationLists() const {
 absl::Status Authority::WriteRevocationList(const v1::TlsFiles& files) const {
   const fs::path list_path = GetRevocationListPath(GetOperatorTlsFiles());
   if (!FileExists(list_path)) return absl::OkStatus();
-  KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockRevocationLists());
+  // The list in a read-only directory does not change, and the lock cannot be created there.
+  FileDescriptor lock;
+  if (access(directory_.c_str(), W_OK) == 0) {
+    KL_ASSIGN_OR_RETURN(lock, LockRevocationLists());
+  }
   KL_ASSIGN_OR_RETURN(const std::string list, ReadFile(list_path));
   return InstallRevocationList(GetRevocationListPath(files), list);
 }

@@ -6,6 +6,7 @@
 #include "base/format_version.h"
 #include "base/status.h"
 #include "deployment/backup.h"
+#include "deployment/credential_changes.h"
 #include "deployment/local_cluster.h"
 #include "deployment/restore_stores.h"
 #include "deployment/store_connection.h"
@@ -150,6 +151,22 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
                              : directory.MarkRestoreFinished();
 }
 
+// The cluster directory may be older than the backup, and the tenants' homes may have the later
+// list.
+absl::Status RestoreNodeRevocations(const ClusterDirectory& directory,
+                                    const v1::BackupIndex& index) {
+  if (index.node_revocation_list().empty()) return absl::OkStatus();
+  const Authority authority = directory.GetAuthority();
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> previous_serials, authority.ReadRevokedSerials());
+  KL_RETURN_IF_ERROR(authority.MergeRevocationLists({index.node_revocation_list()}));
+  KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> serials, authority.ReadRevokedSerials());
+  if (directory.IsLocal() || serials == previous_serials) return absl::OkStatus();
+  return MakeRefusal(
+      "the backup has node revocations that the cluster directory lacked; copy each "
+      "nodes/NAME/*.pem to its host, restart the running nodes, and repeat this command");
+}
+
 std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directory) {
   std::vector<std::string> names;
   for (const v1::NodeDescription& node : directory.GetNodes()) {
@@ -175,6 +192,7 @@ absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
   KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, missing_objects));
   const v1::BackupIndex& index = backup.GetIndex();
   KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), index));
+  KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), index));
   if (!cluster.GetDirectory().IsLocal()) {
     KL_RETURN_IF_ERROR(RestoreRunningNodes(cluster, backup, launch.timeout));
     return index;

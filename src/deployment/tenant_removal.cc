@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
+#include "net/serial_bound.h"
 
 namespace keylease::deployment {
 namespace {
@@ -93,6 +94,48 @@ absl::Status ReapplyWithdrawals(const ClusterClient& cluster, const v1::TenantRe
   }
   return request.withdrawn_models().empty() ? absl::OkStatus()
                                             : cluster.UpdateTenant(request).status();
+}
+
+// Whether `serial` differs in at most two digits from `known_serial`.
+bool IsSimilarSerial(std::string_view serial, std::string_view known_serial) {
+  if (serial.size() != known_serial.size()) return false;
+  int difference_count = 0;
+  for (size_t index = 0; index < serial.size(); ++index) {
+    if (serial[index] != known_serial[index]) ++difference_count;
+  }
+  return difference_count <= 2;
+}
+
+// Whether a restore may have lost the record of `serial`, which is not in `issued_serials`. It is
+// false for a mistyped number and for another tenant's, whose revocation must not appear to
+// succeed.
+bool IsPossiblyLostSerial(const ClusterDirectory& directory, const v1::TenantRecord& tenant,
+                          const std::set<std::string>& issued_serials, const std::string& serial) {
+  constexpr size_t kSerialDigitCount = 16;
+  if (serial.size() != kSerialDigitCount || fmt::format("{:x}", ParseSerial(serial)) != serial ||
+      GetIssueUnixMilliseconds(serial) >= tenant.restore_unix_ms()) {
+    return false;
+  }
+  const auto is_similar = [&](const std::string& known_serial) {
+    return IsSimilarSerial(serial, known_serial);
+  };
+  std::error_code ignored;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(directory.GetTenantDirectory(""), ignored)) {
+    if (absl::c_any_of(ListIssuedSerials(directory, entry.path().filename()), is_similar)) {
+      return false;
+    }
+  }
+  return absl::c_none_of(issued_serials, is_similar);
+}
+
+// Returns the entry that revokes `issued_serials` and every other certificate issued so far.
+std::string MakeCurrentBound(const std::set<std::string>& issued_serials) {
+  uint64_t latest_unix_ms = GetUnixMilliseconds();
+  for (const std::string& serial : issued_serials) {
+    latest_unix_ms = std::max(latest_unix_ms, GetIssueUnixMilliseconds(serial));
+  }
+  return FormatRevocationBound(latest_unix_ms + 1);
 }
 
 }  // namespace
@@ -183,20 +226,24 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
   } else if (issued_serials.empty() || !HasErrorCode(tenant.status(), ErrorCode::kNotFound)) {
     return tenant.status();
   }
-  if (serials.empty()) serials.assign(issued_serials.begin(), issued_serials.end());
+  const bool revokes_all = serials.empty();
+  if (revokes_all) serials.assign(issued_serials.begin(), issued_serials.end());
   v1::UpdateTenantRequest request;
   request.set_name(tenant_id);
   for (const std::string& serial : serials) {
-    if (!issued_serials.contains(serial)) {
+    if (!issued_serials.contains(serial) &&
+        (!tenant.ok() || !IsPossiblyLostSerial(directory, *tenant, issued_serials, serial))) {
       return MakeError(ErrorCode::kNotFound,
                        fmt::format("tenant {} has no certificate {}; its serial numbers are: {}",
                                    name, QuoteText(serial), fmt::join(issued_serials, ", ")));
     }
     request.add_revoke_serials(serial);
   }
+  // The directory and the record may both be older than a certificate.
+  if (revokes_all) request.add_revoke_serials(MakeCurrentBound(issued_serials));
   if (tenant.ok()) KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
   KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(tenant_id)));
-  for (const std::string& serial : serials) {
+  for (const std::string& serial : request.revoke_serials()) {
     KL_RETURN_IF_ERROR(WriteFileAtomically(
         directory.GetTenantDirectory(tenant_id) / (serial + kRevocationExtension), ""));
   }

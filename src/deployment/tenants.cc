@@ -19,6 +19,7 @@
 #include "deployment/credential_changes.h"
 #include "deployment/directory_lock.h"
 #include "deployment/retention_record.h"
+#include "net/serial_bound.h"
 
 namespace keylease::deployment {
 namespace {
@@ -72,6 +73,16 @@ std::set<std::string> ListDeliveredSerials(const ClusterDirectory& directory,
         directory.GetTenantDirectory(tenant.name()) / (serial + kUndeliveredExtension), ignored);
   });
   return serials;
+}
+
+// An earlier certificate is of a lost or retired authority.
+uint64_t GetTrustStartUnixMilliseconds(const ClusterDirectory& directory) {
+  std::set<uint64_t> creation_times_ms;
+  for (const CertificateInfo& authority : ListCertificates(
+           ReadFile(directory.GetOperatorTlsFiles().authority_certificate()).value_or(""))) {
+    creation_times_ms.insert(GetIssueUnixMilliseconds(authority.serial));
+  }
+  return creation_times_ms.empty() ? 0 : *creation_times_ms.begin();
 }
 
 // Whether the record shows that a home has had a certificate. The directory may be too old to know.
@@ -178,9 +189,13 @@ absl::Status RecordIssuedCertificate(const ClusterClient& cluster, const std::st
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster,
-                                      const CertificateRequest& request,
+absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const v1::TenantRecord& tenant,
+                                      CertificateRequest request,
                                       const std::filesystem::path& home) {
+  // The clock of an earlier revocation may have been ahead of this one.
+  request.serial = FormatTimedSerial(
+      std::max(GetUnixMilliseconds(), FindRevocationBound(tenant.revoked_serials())),
+      GenerateNonzeroNumber());
   const std::string& tenant_id = request.name;
   const ClusterDirectory& directory = cluster.GetDirectory();
   // The directory may be an old copy. One of the coordinators has just responded.
@@ -251,7 +266,7 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
         KL_RETURN_IF_ERROR(
             ApplyCreationSettings(cluster, tenant, settings, /*resets_settings=*/true));
       }
-      KL_ASSIGN_OR_RETURN(std::string serial, WriteHome(cluster,
+      KL_ASSIGN_OR_RETURN(std::string serial, WriteHome(cluster, tenant,
                                                         {.role = Role::kTenant,
                                                          .name = tenant_id,
                                                          .tenant_role = role,
@@ -284,7 +299,8 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
   if (!role) {
     KL_ASSIGN_OR_RETURN(role, FindRenewedRole(directory, tenant, home, signing_request));
   }
-  return WriteHome(cluster, {Role::kTenant, tenant_id, {}, validity, *role, signing_request}, home);
+  return WriteHome(cluster, tenant,
+                   {Role::kTenant, tenant_id, {}, validity, *role, signing_request}, home);
 }
 
 std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& directory,
@@ -296,8 +312,17 @@ std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& direc
       ReadCertificateDirectory(directory.GetTenantDirectory(tenant.name()));
   for (const CertificateInfo& certificate : certificates) unknown_serials.erase(certificate.serial);
   for (const std::string& serial : tenant.revoked_serials()) unknown_serials.erase(serial);
+  const uint64_t bound_unix_ms = FindRevocationBound(tenant.revoked_serials());
+  if (!unknown_serials.empty()) {
+    const uint64_t start_unix_ms =
+        std::max(bound_unix_ms, GetTrustStartUnixMilliseconds(directory));
+    std::erase_if(unknown_serials, [&](const std::string& serial) {
+      return GetIssueUnixMilliseconds(serial) < start_unix_ms;
+    });
+  }
   std::erase_if(certificates, [&](const CertificateInfo& certificate) {
     return std::cmp_less_equal(certificate.expiry_unix_s * 1000, GetUnixMilliseconds()) ||
+           GetIssueUnixMilliseconds(certificate.serial) < bound_unix_ms ||
            std::ranges::count(tenant.revoked_serials(), certificate.serial) > 0;
   });
   for (const std::string& serial : unknown_serials) certificates.push_back({.serial = serial});

@@ -10,6 +10,7 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
+#include "net/serial_bound.h"
 
 namespace keylease {
 namespace {
@@ -85,7 +86,10 @@ absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
 absl::Status CheckNotRevoked(
     std::string_view tenant, std::string_view serial,
     const google::protobuf::RepeatedPtrField<std::string>& revoked_serials) {
-  return absl::c_linear_search(revoked_serials, serial)
+  // A gateway's own request for a tenant has no certificate.
+  if (serial.empty()) return absl::OkStatus();
+  return absl::c_linear_search(revoked_serials, serial) ||
+                 GetIssueUnixMilliseconds(serial) < FindRevocationBound(revoked_serials)
              ? MakeRevokedCertificateError(tenant, serial)
              : absl::OkStatus();
 }

@@ -18,6 +18,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
+#include "net/serial_bound.h"
 #include "runtime/asio/tls_session.h"
 
 namespace keylease {
@@ -63,8 +64,9 @@ std::string WritePem(Writer writer) {
   return {data, size};
 }
 
-// The first digit is fixed so that the number is positive and has no leading zero.
-std::string GenerateSerial() { return "1" + EncodeHex(GenerateRandomBytes(8)).substr(1); }
+std::string GenerateSerial() {
+  return FormatTimedSerial(GetUnixMilliseconds(), GenerateNonzeroNumber());
+}
 
 // OpenSSL would otherwise ask the terminal for the passphrase of an encrypted block.
 int RefusePassphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*data*/) {

@@ -1,13 +1,17 @@
 // The commands that change the authority: in parallel, with a passphrase, and beside a removed
 // node.
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/identifiers.h"
 #include "deployment/pid_file.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/credential_monitor.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
+#include "net/serial_bound.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"
@@ -40,6 +44,25 @@ class AuthorityCommandsTest : public CommandTest {
     const auto serials =
         ParseRevocationList(ReadFile(GetPath(directory) / "revoked.pem").value_or(""));
     return serials.ok() && std::ranges::count(*serials, serial) > 0;
+  }
+
+  void BackUpDirectory() const {
+    ASSERT_EQ(RunShell("tar cf directory.tar -C c --exclude=data --exclude=run --exclude=logs ."),
+              0);
+  }
+
+  // Leaves only what BackUpDirectory has saved.
+  void SimulateTotalLoss() const {
+    test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+    ASSERT_EQ(RunShell("rm -r c/* && tar xf directory.tar -C c"), 0);
+  }
+
+  // Expects the same result from a coordinator's check and from the gateway.
+  void ExpectRevokedHome(const std::string& home, const std::string& serial) {
+    const v1::TenantRecord tenant = cluster_.GetClient().GetCell().value().tenants(0);
+    EXPECT_FALSE(CheckNotRevoked(tenant.name(), serial, tenant.revoked_serials()).ok());
+    EXPECT_TRUE(CheckNotRevoked(tenant.name(), "", tenant.revoked_serials()).ok());
+    ExpectFailure("job list --home " + home, "PERMISSION_DENIED", "is revoked");
   }
 
   const test::TestCluster cluster_;
@@ -85,6 +108,119 @@ TEST_F(AuthorityCommandsTest, AnOldDirectoryWaitsForLaterTenantCertificates) {
   RunJson("tenant issue-certificate north --cluster c --home north");
   RunJson("tenant revoke north --cluster c --serial " + serial);
   EXPECT_EQ(RunJson("cluster rotate-authority c")["stage"], "complete");
+}
+
+TEST_F(AuthorityCommandsTest, ACertificateThatFollowsBothBackupsCanBeRevoked) {
+  std::string mistyped_serial = RunJson("tenant create north --cluster c --home north")["serial"];
+  mistyped_serial.back() = mistyped_serial.back() == '0' ? '1' : '0';
+  const std::string other_serial =
+      RunJson("tenant create south --cluster c --home south")["serial"];
+  const std::string issue = "tenant issue-certificate north --cluster c --home ";
+  const std::string revoke = "tenant revoke north --cluster c --serial ";
+  const std::string legacy_serial = "1fffffffffffffff";
+  ExpectFailure(revoke + legacy_serial, "NOT_FOUND", "has no certificate");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  const std::string second_serial = RunJson(issue + "second")["serial"];
+  const std::string third_serial = RunJson(issue + "third")["serial"];
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+
+  for (const std::string& serial :
+       {mistyped_serial, other_serial, std::string("../../0123456789")}) {
+    ExpectFailure(revoke + serial, "NOT_FOUND", "has no certificate");
+  }
+  EXPECT_EQ(RunShell("keylease " + revoke + second_serial), 0);
+  ExpectRevokedHome("second", second_serial);
+  RunJson("job list --home third");
+  RunJson("tenant revoke north --cluster c --all");
+  ExpectRevokedHome("third", third_serial);
+  ExpectRevokedHome("third", legacy_serial);
+  RunJson(issue + "fourth");
+
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  std::filesystem::remove_all(GetPath("c/data"));
+  RunJson("cluster restore c --input backup");
+  ExpectRevokedHome("third", third_serial);
+  RunJson("job list --home fourth");
+  RunJson("job list --home south");
+}
+
+TEST_F(AuthorityCommandsTest, ACertificateIsValidAfterARevocationWithALaterClock) {
+  RunJson("tenant create north --cluster c --home north");
+  v1::UpdateTenantRequest request;
+  request.set_name("north");
+  request.add_revoke_serials(FormatRevocationBound(GetUnixMilliseconds() + 3'600'000));
+  test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
+  const std::string serial =
+      RunJson("tenant issue-certificate north --cluster c --home north")["serial"];
+  RunJson("job list --home north");
+  EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"],
+            nlohmann::json::array({serial}));
+  RunJson("tenant revoke north --cluster c --all");
+  ExpectRevokedHome("north", serial);
+}
+
+TEST_F(AuthorityCommandsTest, TheCertificatesOfALostAuthorityAreNotListed) {
+  RunJson("tenant create north --cluster c --home north");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  ASSERT_EQ(RunShell("mv c/data c/cluster-id . && rm -r c/*"), 0);
+  const deployment::ClusterDirectory& directory = cluster_.GetDirectory();
+  test::ThrowIfError(
+      deployment::ClusterDirectory::Configure(directory.GetPath(), directory.GetTopology())
+          .status());
+  ASSERT_EQ(RunShell("rm -rf c/data && mv data cluster-id c/"), 0);
+  test::ThrowIfError(
+      deployment::ClusterDirectory::Configure(directory.GetPath(), directory.GetTopology())
+          .status());
+  RunJson("cluster up c");
+  const std::string serial =
+      RunJson("tenant issue-certificate north --cluster c --home new")["serial"];
+  EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"],
+            nlohmann::json::array({serial}));
+}
+
+TEST_F(AuthorityCommandsTest, AReadOnlyAuthorityIssuesTenantCertificates) {
+  const uint64_t serial = ReadNodeSerial("worker-0");
+  RunJson("cluster revoke-node c worker-0");
+  const std::string prefix =
+      "unshare --map-root-user --mount sh -c 'mount --bind -o ro c/authority c/authority";
+  if (RunShell(prefix + "'") != 0) GTEST_SKIP() << "a mount namespace is not permitted";
+  EXPECT_EQ(RunShell(prefix + " && keylease tenant create north --cluster c --home north'"), 0);
+  EXPECT_TRUE(IsRevokedIn("north/tls", serial));
+}
+
+TEST_F(AuthorityCommandsTest, ARestoreRecoversTheNodeRevocationsOfItsBackup) {
+  BackUpDirectory();
+  CopyAsRemoteDirectory("remote");
+  const uint64_t first_serial = ReadNodeSerial("gateway-0");
+  RunJson("cluster revoke-node c gateway-0");
+  const uint64_t second_serial = ReadNodeSerial("gateway-0");
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("cluster backup c --output backup");
+  SimulateTotalLoss();
+  ExpectFailure("cluster restore remote --input backup", "FAILED_PRECONDITION", "nodes/NAME/*.pem");
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", first_serial));
+
+  RunJson("cluster renew-certificates c");
+  RunJson("cluster restore c --input backup");
+  EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", first_serial));
+  ASSERT_FALSE(IsRevokedIn("north/tls", ReadNodeSerial("gateway-0")));
+  RunJson("job list --home north");
+  RunJson("cluster revoke-node c gateway-0");
+  EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", second_serial));
+}
+
+TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {
+  CopyAsRemoteDirectory("old");
+  RunJson("cluster renew-certificates c");
+  const uint64_t used_serial = ReadNodeSerial("gateway-0");
+  RunJson("cluster revoke-node c gateway-0");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster renew-certificates old");
+  const uint64_t serial = ReadNodeSerial("gateway-0", "old");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(serial, used_serial), "used_serial");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRevokedIn("c/authority", serial)), "IsRevokedIn");
 }
 
 TEST_F(AuthorityCommandsTest, AStartedNodeDoesNotInheritThePassphrase) {

@@ -1,5 +1,7 @@
 #include "gateway/limits/tenant_limits.h"
 
+#include "net/serial_bound.h"
+
 namespace keylease::gateway {
 namespace {
 
@@ -33,7 +35,8 @@ void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
     rate_limiter_.SetQuota(tenant, settings.call_rate_quota());
     Tenant updated{settings.weight(),
                    settings.is_deleted(),
-                   {settings.revoked_serials().begin(), settings.revoked_serials().end()}};
+                   {settings.revoked_serials().begin(), settings.revoked_serials().end()},
+                   FindRevocationBound(settings.revoked_serials())};
     Tenant& known = settings_by_tenant_[tenant];
     const bool has_changed =
         updated.is_deleted != known.is_deleted || updated.revoked_serials != known.revoked_serials;
@@ -46,7 +49,8 @@ absl::Status TenantLimits::CheckCertificate(const Identity& caller) const {
   const auto tenant = settings_by_tenant_.find(caller.name);
   if (tenant == settings_by_tenant_.end()) return absl::OkStatus();
   if (tenant->second.is_deleted) return MakeDeletedTenantError(caller.name, caller.serial);
-  return tenant->second.revoked_serials.contains(caller.serial)
+  return tenant->second.revoked_serials.contains(caller.serial) ||
+                 GetIssueUnixMilliseconds(caller.serial) < tenant->second.revocation_bound_unix_ms
              ? MakeRevokedCertificateError(caller.name, caller.serial)
              : absl::OkStatus();
 }

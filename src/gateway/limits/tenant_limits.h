@@ -60,6 +60,7 @@ class TenantLimits {
     double weight = 0;
     bool is_deleted = false;
     absl::flat_hash_set<std::string> revoked_serials;
+    uint64_t revocation_bound_unix_ms = 0;
   };
 
   double GetWeight(const std::string& tenant) const;

@@ -360,6 +360,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [With an old copy of the cluster directory, a revoked node certificate became valid again](bug-old-directory-unrevokes-node.md)
 - [Concurrent tenant commands dropped a revocation that one of them had collected](bug-concurrent-revocation-merges.md)
 - [With an old copy of the cluster directory, a rotation locked out later tenants](bug-rotation-omits-later-certificates.md)
+- [After a total loss, a later tenant certificate could not be revoked](bug-restored-certificate-not-revocable.md)
+- [After a total loss, a renewal gave a gateway a revoked serial number](bug-renewal-issues-revoked-serial.md)
+- [`tenant list` showed the certificates of a lost authority as valid](bug-lost-authority-certificates-listed.md)
+- [A read-only authority directory blocked tenant certificates](bug-read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bug-old-directory-creates-existing-tenant.md)
 - [With a wrong clock, a backup after a restore erased a newer backup](bug-backup-order-from-clock.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)

@@ -49,6 +49,7 @@ value, which misses a copy that is more renewals behind than the range is long.
 **Cost.** A revocation has 16 entries, and 32 during a rotation. A serial number recurs after 16 renewals of one node, or when an
 old copy renews, although RFC 5280 asks for unique ones. While no node responds, an old copy can issue a certificate in a
 block that was revoked later. The hosts refuse it, and `cluster init` or another renewal replaces it.
+[After a total loss](bug-renewal-issues-revoked-serial.md), that needs a backup with the revocation.
 
 **Limits.** A certificate of an earlier release has a random number, so an old copy revokes it only while the node presents it.
 A node that the copy's topology lacks must first be added with `cluster configure`.

@@ -125,6 +125,7 @@ Task<void> Coordinator::ProbeGenerationLog() {
 }
 
 Task<void> Coordinator::AcceptLink(net::Connection connection) {
+  handover_policy_.RecordContact(connection.peer, runtime_.GetTime());
   if (term_ != nullptr) {
     term_->Attach(std::move(connection));
   } else {
@@ -135,6 +136,7 @@ Task<void> Coordinator::AcceptLink(net::Connection connection) {
 
 Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Message message) {
   if (message.header == net::kEchoHeader) {
+    handover_policy_.RecordContact(peer, runtime_.GetTime());
     v1::EchoResponse echo;
     echo.set_total_loop_lag_us(
         term_ != nullptr ? term_->GetTotalLoopLag() / std::chrono::microseconds(1) : 0);

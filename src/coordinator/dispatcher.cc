@@ -56,7 +56,26 @@ size_t Dispatcher::CountUnusableWorkers() const {
 }
 
 bool Dispatcher::LacksLargeWorker() const {
-  return scheduler_->HasSuspendedTasks() || runtime_.GetTime() < budget_refusal_expiry_time_;
+  return scheduler_->HasSuspendedTasks() || runtime_.GetTime() < budget_refusal_expiry_time_ ||
+         HasLargerUnusableWorker(/*is_attached=*/true);
+}
+
+bool Dispatcher::HasLargerUnusableWorker(bool is_attached) const {
+  std::set<BudgetPair> usable_budgets;
+  std::set<BudgetPair> unusable_budgets;
+  for (const auto& [name, budgets] : worker_budgets_) {
+    if (scheduler_->IsWorkerUsable(name)) {
+      usable_budgets.insert(budgets);
+    } else if (workers_.contains(name) == is_attached &&
+               !absl::c_linear_search(cell_.draining_workers(), name)) {
+      unusable_budgets.insert(budgets);
+    }
+  }
+  return std::ranges::any_of(unusable_budgets, [&](const BudgetPair& unusable) {
+    return std::ranges::none_of(usable_budgets, [&](const BudgetPair& usable) {
+      return usable.first >= unusable.first && usable.second >= unusable.second;
+    });
+  });
 }
 
 void Dispatcher::RequestAdvance() {
@@ -121,6 +140,10 @@ void Dispatcher::HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& messa
     message.mutable_hello()->set_name(name);
     scheduler_->AttachWorker(message.hello());
     UpdateMaxWorkspace(message.hello());
+    worker_budgets_[name] = {message.hello().key_budget_bytes(),
+                             message.hello().workspace_budget_bytes()};
+    // The refused job may fit this worker. If not, its next attempt is refused too.
+    budget_refusal_expiry_time_ = TimePoint::min();
     ApplyDraining(name);
     ReportWorkerCount(workers_.size());
     LogEvent(LogLevel::kInfo, "worker_attached", {{"worker", name}});
@@ -218,8 +241,18 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) ||
       HasErrorCode(status, ErrorCode::kUnavailable)) {
-    dispatcher_.budget_refusal_expiry_time_ =
-        dispatcher_.runtime_.GetTime() + kBudgetRefusalLifetime;
+    const TimePoint now = dispatcher_.runtime_.GetTime();
+    if (std::exchange(dispatcher_.budget_refusal_expiry_time_, now + kBudgetRefusalLifetime) <=
+        now) {
+      dispatcher_.budget_refusal_start_time_ = now;
+    }
+    // A standby that reaches the larger worker takes over within this time.
+    if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
+        now < dispatcher_.budget_refusal_start_time_ + kBudgetRefusalLifetime / 2 &&
+        dispatcher_.HasLargerUnusableWorker(/*is_attached=*/false)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the job fits no attached worker, and a larger one has detached");
+    }
   }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kAttachDuration) {

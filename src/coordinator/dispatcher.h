@@ -41,6 +41,7 @@ class Dispatcher {
   }
   void RequestLinkReports(LinkComparison& comparison) {
     comparison.RequestReports(Role::kWorker, links_);
+    if (LacksLargeWorker()) comparison.RequestExtraReport(links_);
   }
   void WatchLinkReports(std::function<void(const Identity&, const v1::LinkReport&)> handler) {
     handle_link_report_ = std::move(handler);
@@ -63,6 +64,11 @@ class Dispatcher {
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
   void HandleDetach(Links::Peer& link);
   void UpdateMaxWorkspace(const v1::WorkerHello& hello);
+  // The key budget and the workspace budget, in bytes.
+  using BudgetPair = std::pair<uint64_t, uint64_t>;
+  // Whether a worker that is not drained has budgets that no usable worker matches. Considers
+  // either the attached workers or the detached ones.
+  bool HasLargerUnusableWorker(bool is_attached) const;
   void ApplyDraining(const std::string& worker_name);
   void SetMinimumGeneration(const std::string& tenant, uint64_t generation);
   void DeliverCompletion(scheduler::JobCompletion completion);
@@ -77,6 +83,10 @@ class Dispatcher {
   uint64_t max_workspace_bytes_ = 0;
   // Until then, LacksLargeWorker holds because of a refused job.
   TimePoint budget_refusal_expiry_time_ = TimePoint::min();
+  // Of the present series of such refusals.
+  TimePoint budget_refusal_start_time_;
+  // Of each worker that has attached in this term, by name.
+  std::map<std::string, BudgetPair> worker_budgets_;
   std::function<void()> handle_workspace_growth_;
   std::function<void(const Identity&, const v1::LinkReport&)> handle_link_report_;
   // By tenant.

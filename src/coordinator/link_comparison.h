@@ -39,6 +39,16 @@ class LinkComparison {
       }
     }
   }
+  // Requests a report of one more peer, each in turn. Its echo requests show a standby that a cut
+  // link has been repaired.
+  template <typename Incoming, typename Outgoing>
+  void RequestExtraReport(PeerSet<Incoming, Outgoing>& peers) {
+    auto& candidates = peers.GetPeers();
+    if (standby_names_.empty() || candidates.empty()) return;
+    std::next(candidates.begin(), extra_report_count_++ % candidates.size())
+        ->stream.GetOutbox()
+        .set_requests_link_report(true);
+  }
   // `is_overloaded` describes this node's loop, which would explain its delay.
   void RecordReport(const Identity& peer, const v1::LinkReport& report, bool is_overloaded);
   // Sets `faster_standbys`, `slower_standbys` and `peak_sent_bytes_per_second`.
@@ -74,6 +84,7 @@ class LinkComparison {
   const std::string own_name_;
   std::vector<std::string> standby_names_;
   std::map<Role, RoleSamples> samples_;
+  size_t extra_report_count_ = 0;
   // In bytes per second, for the intervals that the samples cover. The oldest first.
   std::deque<uint64_t> sent_rates_;
   TaskGroup task_;

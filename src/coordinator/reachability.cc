@@ -90,6 +90,16 @@ void HandoverPolicy::RecordConnection(const Identity& peer, TimePoint now) {
   series.last_time = now;
 }
 
+void HandoverPolicy::RecordContact(const Identity& peer, TimePoint now) {
+  if (peer.role != Role::kGateway && peer.role != Role::kWorker) return;
+  const auto [key, is_new] = contacted_peers_.emplace(peer.role, peer.name);
+  if (!is_new || !giving_way_reachability_) return;
+  TimePoint& hold_down_end = contact_hold_down_ends_.try_emplace(*key, now).first->second;
+  if (now < hold_down_end) return;
+  hold_down_end = now + kOwnReachabilityLifetime;
+  giving_way_reachability_.reset();
+}
+
 void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability, TimePoint now) {
   own_reachability_ = reachability;
   if (slow_leader_reachability_ && !HasFewerPeers(reachability, *slow_leader_reachability_)) {
@@ -106,6 +116,14 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
     saturation_rate_ = link->sent_bytes_per_second;
   giving_way_reachability_ =
       slow_leader_reachability_ && !saturation_rate_ ? own_reachability_ : std::nullopt;
+  // The term has not ended the lack of a large worker, or has ended because of a slow link.
+  if (saturation_rate_ || (own_reachability_ && (own_reachability_->lacks_large_worker() ||
+                                                 !own_reachability_->faster_standbys().empty()))) {
+    for (const std::string& name : candidate_workers_) {
+      worker_hold_down_ends_[name] = now + kOwnReachabilityLifetime;
+    }
+  }
+  candidate_workers_.clear();
   const bool is_repeated = last_giving_way_time_ && now - *last_giving_way_time_ < 3 * kMaxHoldDown;
   hold_down_ =
       is_repeated ? std::clamp(2 * hold_down_, kInitialHoldDown, kMaxHoldDown) : Duration();
@@ -148,7 +166,28 @@ bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, cons
   const size_t usable_count = leader.worker_count() - leader.unusable_worker_count();
   // A leader that runs some jobs is not interrupted again after a failed attempt.
   if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
-  return worker_count > (leader.lacks_large_worker() ? 0 : usable_count);
+  if (worker_count > usable_count) return true;
+  // The leader would take the lead back by HasFasterStoreLink.
+  const bool has_slower_link =
+      links.link &&
+      links.link->network_delay >=
+          std::max<Duration>(kMinSlowLinkDelay,
+                             kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
+  return leader.lacks_large_worker() && !has_slower_link &&
+         !ListCandidateWorkers(start_time).empty();
+}
+
+std::vector<std::string> HandoverPolicy::ListCandidateWorkers(TimePoint start_time) const {
+  std::vector<std::string> names;
+  for (const auto& [peer, series] : connections_) {
+    const auto& [role, name] = peer;
+    if (role == Role::kWorker && series.last_time >= start_time &&
+        series.last_time - series.first_time >= kMinSeriesDuration &&
+        !worker_hold_down_ends_.contains(name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const {
@@ -221,6 +260,7 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (giving_way_reachability_ && now - *last_giving_way_time_ > kOwnReachabilityLifetime) {
     giving_way_reachability_.reset();
   }
+  std::erase_if(worker_hold_down_ends_, [now](const auto& entry) { return entry.second <= now; });
   if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
     slow_leader_reachability_.reset();
   }
@@ -238,6 +278,8 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
         (MayHaveMoreUsablePeers(leader.reachability(), links, *advantage_start_time_) &&
          !HasMorePeers(leader.reachability(), *advantage_start_time_, {}))) {
       slow_leader_reachability_ = leader.reachability();
+      contacted_peers_.clear();
+      candidate_workers_ = ListCandidateWorkers(*advantage_start_time_);
     }
     return HasAdvantage(leader.reachability(), links, *advantage_start_time_);
   }

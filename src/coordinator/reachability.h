@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,9 @@ class HandoverPolicy {
   };
 
   void RecordConnection(const Identity& peer, TimePoint now);
+  // Call it for every connection and echo request, also as a leader. A gateway or worker that was
+  // absent from a failed attempt to lead permits the next attempt.
+  void RecordContact(const Identity& peer, TimePoint now);
   void RecordOwnReachability(const v1::Reachability& reachability, TimePoint now);
   // If each coordinator lacks other nodes, the lead alternates, at growing intervals.
   // `link` is this node's at the end of its term.
@@ -82,6 +86,8 @@ class HandoverPolicy {
   // This node cannot tell whether the peers that connect to it are more usable than the leader's.
   bool MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,
                               TimePoint start_time) const;
+  // Those that have connected since `start_time` and are not in `worker_hold_down_ends_`.
+  std::vector<std::string> ListCandidateWorkers(TimePoint start_time) const;
   bool HasReachedFewerPeers(const v1::Reachability& leader) const;
   bool HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const;
   bool HasFasterStoreLink(const v1::Reachability& leader, const LinkMeasurement& link) const;
@@ -110,6 +116,14 @@ class HandoverPolicy {
   // `own_reachability_` when it last gave way, if it never reached those peers and its link was not
   // slow. A standby has no other way to learn that other nodes cannot reach it.
   std::optional<v1::Reachability> giving_way_reachability_;
+  // Those that have reached this node since `slow_leader_reachability_` was last set.
+  std::set<std::pair<Role, std::string>> contacted_peers_;
+  // Until when a peer permits no further attempt. It may be too slow to attach in any short term.
+  std::map<std::pair<Role, std::string>, TimePoint> contact_hold_down_ends_;
+  // The workers that were connecting to this node when it last requested the lead.
+  std::vector<std::string> candidate_workers_;
+  // Until when a worker is no reason to replace a leader that lacks a large one, by name.
+  std::map<std::string, TimePoint> worker_hold_down_ends_;
 };
 
 }  // namespace keylease::coordinator

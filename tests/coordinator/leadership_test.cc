@@ -76,8 +76,31 @@ TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayForALargeJob) {
   cell_.CutLink(leader_, kWorkers[0]);
   cell_.simulator.RunFor(seconds(200));
   ASSERT_EQ(cell_.WaitForLeader(), leader_);
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
+  const Duration start_time = cell_.simulator.GetElapsedTime();
+  EXPECT_EQ(cell_.Submit(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_LE(cell_.simulator.GetElapsedTime() - start_time, seconds(10));
   ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, ALeaderWhoseOnlyLargeWorkerLacksStoresGivesWay) {
+  cell_.workers_without_stores = {kWorkers[1]};
+  cell_.small_workers = {kWorkers[2]};
+  RestartWorkers();
+  cell_.CutLink(leader_, kWorkers[0]);
+  ExpectHandoverWithin(seconds(10));
+}
+
+TEST_F(LeadershipTest, AJobThatFitsNoWorkerDoesNotAlternateTheLead) {
+  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  RestartWorkers();
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.CutLink(standby_, kWorkers[1]);
+  for (int count = 0; count < 60; ++count) {
+    cell_.simulator.RunFor(seconds(5));
+    ASSERT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
+  }
+  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
 }
 
 TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
@@ -103,6 +126,58 @@ TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce) 
   }
   EXPECT_EQ(cell_.GetCell().epoch(), epoch + 2);
 }
+
+TEST_F(LeadershipTest, ARefusalBeforeALargeWorkerAttachesCausesNoHandover) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  cell_.CutLink(leader_, kWorkers[1]);
+  cell_.simulator.CrashNode(kWorkers[0], simulation::Simulator::Crash::kProcess);
+  cell_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
+  ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
+  cell_.StartNode(kWorkers[0]);
+  cell_.simulator.RunFor(seconds(20));
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+}
+
+class RepairedStandbyTest : public LeadershipTest,
+                            public testing::WithParamInterface<std::string> {};
+
+TEST_P(RepairedStandbyTest, ItTakesOverForALargeWorkerAgain) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  // More workers than a leader selects for link reports.
+  for (const std::string name : {"worker-3", "worker-4", "worker-5"}) {
+    cell_.small_workers.insert(name);
+    cell_.StartNode(name);
+  }
+  cell_.simulator.RunFor(seconds(5));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.CutLink(standby_, GetParam());
+  if (GetParam() != kGateway) {
+    for (const char* name : {"worker-2", "worker-3", "worker-4", "worker-5"}) {
+      cell_.CutLink(standby_, name);
+    }
+  }
+  for (int count = 0; count < 12; ++count) {
+    cell_.simulator.RunFor(seconds(5));
+    cell_.Submit(cell_.MakeHeader()).IgnoreError();
+  }
+  ASSERT_EQ(cell_.GetCell().epoch(), epoch + 2);
+  cell_.simulator.SetLink(standby_, GetParam(), {});
+  cell_.simulator.SetLink(GetParam(), standby_, {});
+  for (int count = 0; count < 10; ++count) {
+    cell_.simulator.RunFor(seconds(5));
+    cell_.Submit(cell_.MakeHeader()).IgnoreError();
+  }
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Peers, RepairedStandbyTest,
+                         testing::Values(kGateway, "worker-2", "worker-3", "worker-4", "worker-5"));
 
 TEST_F(LeadershipTest, ALeaderWithoutWorkersGivesWayToAStandbyWithASlowLinkToEtcd) {
   cell_.etcd.SetLatency(standby_, std::chrono::milliseconds(150));

@@ -177,3 +177,12 @@ def test_keyed_submission_saves_the_labels_of_an_existing_job(hospital, rotates_
         assert hospital.submit(TWICE, patients, idempotency_key="monday").job_id == job_id
         assert list_saved_labels(hospital) == [job_id]
     assert_rows(hospital.get_job(job_id).get_result(), 2 * patients["before"])
+
+
+def test_labels_of_an_unaccepted_batch_do_not_hide_those_of_the_job(hospital):
+    patients = make_patients(pd.Index(["ann", "bob"]))
+    hospital.encrypt(TWICE, patients, idempotency_key="monday")
+    hospital.generate_keys(allow_insecure_parameters=True)
+    hospital.run(TWICE, patients, idempotency_key="monday")
+    job_id = hospital.submit(TWICE, patients, idempotency_key="monday").job_id
+    assert_rows(hospital.get_job(job_id).get_result(), 2 * patients["before"])

@@ -80,7 +80,7 @@ absl::Status LabelService::SaveLabels(const Batch& batch) {
 
 absl::Status LabelService::SaveMissingLabels(const v1::JobHeader& header,
                                              const RowLabels& labels) const {
-  if (store_.HasFile(header.job_id())) return absl::OkStatus();
+  if (store_.Load(header.job_id(), header).ok()) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const std::string hmac, FindLabelHmac(header, labels));
   return store_.Save(header, hmac, labels);
 }

@@ -45,7 +45,7 @@ class LabelService {
   // Saves the labels of `batch`, if this process or this home directory has them, for FindLabels in
   // a later process. Also removes some expired labels. A per-batch result needs none.
   absl::Status SaveLabels(const Batch& batch);
-  // The same for an accepted job that has no label file. Fails as CheckLabels does.
+  // The same for an accepted job whose labels are not saved. Fails as CheckLabels does.
   absl::Status SaveMissingLabels(const v1::JobHeader& header, const RowLabels& labels) const;
 
   // After the submission or wait of a batch that cannot be submitted again has failed with `error`:

@@ -208,12 +208,6 @@ absl::StatusOr<SharedLabels> LabelStore::Load(const std::string& job_id,
   return labels;
 }
 
-bool LabelStore::HasFile(const std::string& job_id) const {
-  const absl::StatusOr<fs::path> path = GetPath(job_id);
-  std::error_code ignored;
-  return path.ok() && fs::exists(*path, ignored);
-}
-
 absl::Status LabelStore::Remove(const std::string& job_id) const {
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListPaths(job_id));
   for (const fs::path& path : paths) KL_RETURN_IF_ERROR(RemoveFile(path));

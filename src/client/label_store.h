@@ -39,7 +39,6 @@ class LabelStore {
                                const v1::GetTenantResponse& tenant) const;
 
   std::set<std::string> ListJobIds() const;
-  bool HasFile(const std::string& job_id) const;
 
  private:
   absl::StatusOr<std::filesystem::path> GetPath(const std::string& job_id) const;

@@ -186,14 +186,17 @@ void Submission::Start(const StepOptions& options, JobCallback on_finished) {
   request_.decrypts_result = true;
   absl::StatusOr<std::unique_ptr<Batch>> batch = BeginAttempt(options);
   // A series of jobs keeps its version, whose keys a rotation omits once it has been replaced.
-  if (HasErrorCode(batch.status(), ErrorCode::kMissingKey)) {
+  for (int count = 1;
+       count <= kMaxRetryCount && HasErrorCode(batch.status(), ErrorCode::kMissingKey); ++count) {
     const absl::Status status = client_.AddMissingKeys(request_.plan);
     if (HasErrorCode(status, ErrorCode::kMissingKey)) {
       return on_finished(AddContext(batch.status(),
                                     "this host cannot add the keys of the call's circuit version; "
                                     "if that has been replaced, repeat the call"));
     }
-    if (!status.ok()) return on_finished(status);
+    const bool has_rotated = HasErrorCode(status, ErrorCode::kGenerationConflict) ||
+                             HasErrorCode(status, ErrorCode::kStaleGeneration);
+    if (!status.ok() && (!has_rotated || count == kMaxRetryCount)) return on_finished(status);
     batch = BeginAttempt(options);
   }
   if (!batch.ok()) return on_finished(batch.status());

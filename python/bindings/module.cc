@@ -8,6 +8,8 @@ void TranslateStatusError(const std::exception_ptr& exception, void* /*payload*/
   try {
     std::rethrow_exception(exception);
   } catch (const StatusError& error) {
+    // SIGINT may have cancelled the call.
+    if (PyErr_CheckSignals() != 0) return;
     const nb::object raised =
         nb::module_::import_("keylease.errors")
             .attr("make_error")(

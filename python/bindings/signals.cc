@@ -2,9 +2,13 @@
 
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <cerrno>
+#include <condition_variable>
+#include <csignal>
 #include <optional>
 #include <stop_token>
+#include <thread>
 #include <utility>
 
 #include "base/file_io.h"
@@ -14,26 +18,94 @@
 namespace keylease::python {
 namespace {
 
+// Requests a stop after SIGINT, because Python raises KeyboardInterrupt only once a call has
+// returned or runs a callback. Only for the main thread. A nested one does nothing.
+class InterruptMonitor {
+ public:
+  explicit InterruptMonitor(const std::stop_source& stop_source) {
+    if (is_handler_installed) return;
+    sigaction(SIGINT, nullptr, &previous_action);
+    if (previous_action.sa_handler == SIG_DFL || previous_action.sa_handler == SIG_IGN) return;
+    is_interrupted = false;
+    thread_ = std::jthread(ForwardInterrupt, stop_source);
+    struct sigaction action = previous_action;
+    action.sa_sigaction = HandleSignal;
+    action.sa_flags |= SA_SIGINFO;
+    sigaction(SIGINT, &action, nullptr);
+  }
+  InterruptMonitor(const InterruptMonitor&) = delete;
+  InterruptMonitor& operator=(const InterruptMonitor&) = delete;
+  ~InterruptMonitor() {
+    if (!thread_.joinable()) return;
+    struct sigaction action{};
+    sigaction(SIGINT, nullptr, &action);
+    // A newer handler may call HandleSignal, so installing that again could cause a recursion.
+    if (action.sa_sigaction != HandleSignal) return;
+    sigaction(SIGINT, &previous_action, nullptr);
+    is_handler_installed = false;
+  }
+
+ private:
+  static void HandleSignal(int signal_number, siginfo_t* info, void* context) {
+    is_interrupted = true;
+    if ((previous_action.sa_flags & SA_SIGINFO) != 0) {
+      previous_action.sa_sigaction(signal_number, info, context);
+    } else {
+      previous_action.sa_handler(signal_number);
+    }
+  }
+
+  // A signal handler cannot request a stop itself.
+  static void ForwardInterrupt(const std::stop_token& token, const std::stop_source& stop_source) {
+    constexpr std::chrono::milliseconds kPollInterval{200};
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    while (!token.stop_requested()) {
+      if (is_interrupted) stop_source.request_stop();
+      stopped.wait_for(lock, token, kPollInterval, [] { return false; });
+    }
+  }
+
+  static inline bool is_handler_installed = false;
+  static inline struct sigaction previous_action{};
+  static inline std::atomic<bool> is_interrupted = false;
+  std::jthread thread_;
+};
+
 // A context manager, which must be left on the thread that entered it.
 class CallScope {
  public:
   using Seconds = std::chrono::duration<double>;
 
-  CallScope(std::optional<Seconds> timeout, const std::stop_source* stop_source)
+  CallScope(std::optional<Seconds> timeout, const std::stop_source* stop_source,
+            bool stops_on_interrupt)
       : context_(client::GetCallContext()) {
     using Clock = client::Deadline::clock;
     if (stop_source != nullptr) context_.stop_token = stop_source->get_token();
+    if (stops_on_interrupt && (stop_source != nullptr || !context_.stop_token.stop_possible())) {
+      interrupt_source_ = stop_source != nullptr ? *stop_source : std::stop_source();
+      context_.stop_token = interrupt_source_->get_token();
+    }
     if (!timeout) return;
     context_.deadline =
         std::min(context_.deadline, Clock::now() + std::chrono::ceil<Clock::duration>(*timeout));
   }
 
-  void Enter() { scope_.emplace(context_); }
-  void Exit(const nb::args& /*exception*/) { scope_.reset(); }
+  void Enter() {
+    if (interrupt_source_) monitor_.emplace(*interrupt_source_);
+    scope_.emplace(context_);
+  }
+  void Exit(const nb::args& /*exception*/) {
+    scope_.reset();
+    monitor_.reset();
+  }
 
  private:
   client::CallContext context_;
   std::optional<client::ScopedCallContext> scope_;
+  std::optional<std::stop_source> interrupt_source_;
+  std::optional<InterruptMonitor> monitor_;
 };
 
 }  // namespace
@@ -60,8 +132,8 @@ void BindSignals(nb::module_& module) {
       .def(nb::init<>())
       .def("request_stop", [](std::stop_source& self) { self.request_stop(); }, ReleaseGil());
   nb::class_<CallScope>(module, "CallScope")
-      .def(nb::init<std::optional<CallScope::Seconds>, const std::stop_source*>(), nb::arg().none(),
-           nb::arg().none())
+      .def(nb::init<std::optional<CallScope::Seconds>, const std::stop_source*, bool>(),
+           nb::arg().none(), nb::arg().none(), nb::arg())
       .def("__enter__", &CallScope::Enter)
       .def("__exit__", &CallScope::Exit);
   const nb::class_<Signal> signal_class(module, "Signal");

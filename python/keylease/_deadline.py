@@ -1,5 +1,7 @@
 """The `timeout` argument of a call, and its cancellation."""
 
+import signal
+import threading
 import time
 from contextlib import AbstractContextManager, nullcontext
 from datetime import timedelta
@@ -26,10 +28,14 @@ class Deadline:
         return None if self._time is None else max(0.0, self._time - time.monotonic())
 
     def enforce(self) -> AbstractContextManager[None]:
-        """Return a context in which this thread's calls fail once the deadline has passed."""
-        if self._time is None and self._stop_source is None:
+        """Return a context in which this thread's calls end at the deadline or on Ctrl-C."""
+        stops_on_interrupt = (
+            threading.current_thread() is threading.main_thread()
+            and signal.getsignal(signal.SIGINT) is signal.default_int_handler
+        )
+        if self._time is None and self._stop_source is None and not stops_on_interrupt:
             return nullcontext()
-        return _core.CallScope(self.get_remaining_seconds(), self._stop_source)
+        return _core.CallScope(self.get_remaining_seconds(), self._stop_source, stops_on_interrupt)
 
 
 def convert_timeout(seconds: float) -> timedelta:

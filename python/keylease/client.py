@@ -278,7 +278,8 @@ class Client:
         The first error follows the results of all earlier batches. Later jobs keep running.
         `idempotency_key` is a function of the batch, or a text to which "/INDEX" is appended.
         """
-        deadline = Deadline(timeout)
+        stop_source = _core.StopSource()
+        deadline = Deadline(timeout, stop_source)
 
         def get_plan(key: str | None) -> Plan:
             with deadline.enforce():
@@ -289,9 +290,11 @@ class Client:
             pipeline.load_plan(None)
         is_stopped = threading.Event()
 
-        def check_stopped(*_progress: object) -> None:
+        def check_stopped(phase: str, completed_count: int, total_count: int) -> None:
             if is_stopped.is_set():
                 raise CancelledError("the iteration has ended")
+            if self.progress is not None:
+                self.progress(phase, completed_count, total_count)
 
         def start_job(submission: _core.Submission) -> _core.PendingJob:
             with deadline.enforce():
@@ -327,10 +330,17 @@ class Client:
                     yield pipeline.pop_oldest().result()
             while pipeline:
                 yield pipeline.pop_oldest().result()
+        except KeyboardInterrupt:
+            stop_source.request_stop()
+            raise
         finally:
             is_stopped.set()
-            starters.shutdown(cancel_futures=True)
-            finishers.shutdown(cancel_futures=True)
+            try:
+                starters.shutdown(cancel_futures=True)
+                finishers.shutdown(cancel_futures=True)
+            except KeyboardInterrupt:
+                stop_source.request_stop()
+                raise
 
     def create_scorer(self, circuit: Circuit | str, *, timeout: float | None = None) -> Scorer:
         """Return a scorer, which combines concurrent calls of one record each into shared jobs.

@@ -83,7 +83,12 @@ class Cluster:
         )
 
     def start_on_hosts(
-        self, *, shard_count: int = 1, store_group_count: int = 1, worker_count: int = 1
+        self,
+        *,
+        shard_count: int = 1,
+        store_group_count: int = 1,
+        worker_count: int = 1,
+        gateway_count: int = 1,
     ) -> None:
         """Start each node in a network namespace that has the node's name."""
         nodes: list[dict[str, Any]] = [
@@ -93,7 +98,7 @@ class Cluster:
                 {"role": "store", "store_group": index // 3}
                 for index in range(3 * store_group_count)
             ),
-            {"role": "gateway"},
+            *({"role": "gateway"} for _ in range(gateway_count)),
             *({"role": "worker"} for _ in range(worker_count)),
         ]
         run_shell(
@@ -136,7 +141,7 @@ class Cluster:
         for source, destination in ((first_node, second_node), (second_node, first_node)):
             run_shell(f"ip -n {source} route add blackhole {self.addresses[destination]}/32")
 
-    def limit_bandwidth(self, node: str, megabits_per_second: int) -> None:
+    def limit_bandwidth(self, node: str, megabits_per_second: float) -> None:
         """Limit both directions of the link of a node of `start_on_hosts`."""
         queue = f"root tbf rate {megabits_per_second}mbit burst 16k latency 250ms"
         run_shell(f"tc qdisc add dev {node} {queue} && tc -n {node} qdisc add dev eth0 {queue}")

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -270,6 +271,46 @@ def test_run_many_of_a_replaced_version_survives_a_rotation(client):
     results = list(client.run_many("risk", generate_batches(), max_in_flight=1))
     assert [result.generation for result in results] == [1, 2]
     assert_within_bound(results[1], first_version, [[0.5]])
+
+
+def test_run_many_survives_a_rotation_while_it_adds_keys(client):
+    x = keylease.Input("x", length=16, minimum=0, maximum=1)
+    weights = np.random.default_rng(0).random((16, 16)) / 4
+    first_version = keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(weights @ x)})
+    client.register_circuit(first_version)
+    client.generate_keys("medium")
+    records = np.zeros((1, 16))
+
+    def activate_during_key_generation():
+        # Only the generation of the missing keys takes this much CPU time.
+        start_cpu_s, deadline = time.process_time(), time.monotonic() + 60
+        while time.process_time() < start_cpu_s + 0.1 and time.monotonic() < deadline:
+            time.sleep(0.01)
+        client.activate_keys()
+
+    def generate_batches(pool):
+        yield records
+        client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
+        client.generate_keys()
+        client.generate_keys(prepare=True)
+        activation = pool.submit(activate_during_key_generation)
+        yield records
+        activation.result()
+        yield records
+
+    with keylease.Client(client.home, thread_count=1) as submitter, ThreadPoolExecutor(1) as pool:
+        results = list(submitter.run_many("risk", generate_batches(pool), max_in_flight=1))
+    assert results[2].generation == 3
+    for result in results:
+        assert_within_bound(result, first_version, records)
+
+
+def test_run_many_reports_progress(client):
+    prepare_keys(client, SCORE)
+    phases = set()
+    with keylease.Client(client.home, progress=lambda phase, *_: phases.add(phase)) as submitter:
+        list(submitter.run_many(SCORE, [make_records(2000)]))
+    assert {"encrypting", "decrypting"} <= phases
 
 
 def test_input_path_may_contain_an_equals_sign(client, tmp_path):

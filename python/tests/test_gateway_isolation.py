@@ -110,6 +110,30 @@ def read_memory_bytes(pid: int, field_name: str) -> int:
     return int(re.search(rf"{field_name}:\s*(\d+) kB", status)[1]) << 10
 
 
+@run_in_namespaces
+def test_waiting_submissions_of_one_tenant_do_not_exclude_another() -> None:
+    _, gateway_pid = start_cluster()
+    hospital = keylease.Client(HOSPITAL, unavailable_timeout=120)
+    hospital.register_circuit(make_sigmoid_circuit("small", 1))
+    hospital.generate_keys()
+
+    def start_calls() -> None:
+        with contextlib.closing(RawConnection(CLINIC)) as connection, contextlib.suppress(OSError):
+            # More than may wait in the gateway's submission queue.
+            for _ in range(40_000):
+                connection.start_call("SubmitJob")
+
+    with expect_call_to_survive(HOSPITAL), ThreadPoolExecutor(4) as pool:
+        senders = [pool.submit(start_calls) for _ in range(4)]
+        while not all(sender.done() for sender in senders):
+            assert hospital.run("small", [[0.0]], timeout=120)["y"] == pytest.approx(0.5, abs=0.01)
+    for sender in senders:
+        sender.result()
+    peak_bytes = read_memory_bytes(gateway_pid, "VmHWM")
+    print(f"the gateway's peak memory is {peak_bytes >> 20} MiB")
+    assert peak_bytes < 4 << 30
+
+
 def make_sigmoid_circuit(name: str, length: int) -> keylease.Circuit:
     source = {
         "name": name,

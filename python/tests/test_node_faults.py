@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -129,6 +130,61 @@ def test_standby_replaces_a_leader_on_a_slow_link() -> None:
             f"{leaders[0]} is slow, {current_leaders} leads, and 128 jobs take {duration_s:.1f} s"
             f" instead of {normal_duration_s:.1f} s"
         )
+
+
+@pytest.mark.xfail(
+    raises=KnownIssueError, strict=False, reason="journal/bug-cut-off-coordinator-wins-elections.md"
+)
+@run_in_namespaces
+def test_leader_on_a_slow_link_runs_jobs_if_the_standby_lacks_workers() -> None:
+    cluster = Cluster()
+    cluster.start_on_hosts(worker_count=3, gateway_count=2)
+    client = set_up_tenant(cluster)
+
+    def run_jobs() -> None:
+        for result in client.run_many("offset", [[[0.5]]] * 128, timeout=180):
+            assert abs(result["y"] - 1.5).max() <= result.error_bound
+
+    run_jobs()
+    [leader] = wait_for_leaders(cluster, 1)
+    [standby] = {"coordinator-0", "coordinator-1"} - {leader}
+    for index in range(3):
+        cluster.cut_link(standby, f"worker-{index}")
+    cluster.limit_bandwidth(leader, megabits_per_second=0.5)
+    try:
+        for _ in range(2):
+            run_jobs()
+    except (keylease.UnavailableError, keylease.DeadlineExceededError) as error:
+        raise KnownIssueError(repr(error)) from error
+
+
+@run_in_namespaces
+def test_interrupt_ends_a_call_during_an_outage() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    client = keylease.Client(set_up_tenant(cluster).home, unavailable_timeout=40)
+    job = client.submit("offset", [[0.5]])
+    scorer = client.create_scorer("offset")
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    results = client.run_many("offset", [[[0.5]]] * 10, max_in_flight=1)
+    next(results)
+    run_command("cluster", "down", cluster.directory, "gateway-0")
+    for call in (
+        lambda: list(results),
+        lambda: client.run("offset", [[0.5]]),
+        lambda: scorer.score([0.5]),
+        job.get_result,
+        client.list_jobs,
+        client.generate_keys,
+    ):
+        start_time = time.monotonic()
+        threading.Timer(0.5, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
+        with pytest.raises(KeyboardInterrupt):
+            call()
+        assert time.monotonic() - start_time < 20
+    run_command("cluster", "up", cluster.directory)
+    for result in (client.run("offset", [[0.5]]), scorer.score([0.5]), job.get_result()):
+        assert abs(result["y"] - 1.5).max() <= result.error_bound
 
 
 def read_cpu_seconds(thread_directory: Path) -> float:

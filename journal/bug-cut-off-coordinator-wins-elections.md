@@ -15,8 +15,14 @@ for 3 minutes. It then replaces its own record or a silent leader only after 10 
 
 **Cost.** A crash of the leader within those 3 minutes interrupts the shard for 10 s instead of 1.5 s.
 
-**Limit.** In that run, the standby now began 4 terms in 80 s, and the batches still failed with `UNAVAILABLE`. They fill
+**Still open.** In that run, the standby now began 4 terms in 80 s, and the batches still failed with `UNAVAILABLE`. They fill
 such a link until a commit exceeds its timeout of 8 s, at which the slow leader resigns.
+`test_leader_on_a_slow_link_runs_jobs_if_the_standby_lacks_workers` is an expected failure.
+
+An attempt kept inputs and results off the coordinator in a term that began on a slow link or soon after a lost one. One of four
+batches still failed, the others took 35 to 50 s, and the lead changed about as often, so it was dropped. By calculation, the probes
+alone saturate the link: with three workers and two gateways they need about 1.2 Mbit/s. A fix must also reduce those, and the
+handovers depend on them.
 
 **Test.** `LeadershipTest.ALeaderWithoutWorkersGivesWayToAStandbyWithASlowLinkToEtcd`,
 `AStandbyWithoutWorkersStopsReplacingALeaderWithSlowCommits`, and

@@ -17,3 +17,7 @@ patient would leave a file per patient. The manual now states it.
 **Cost.** One more HMAC of the labels and one file, in the first such repetition.
 
 **Test.** `test_keyed_submission_saves_the_labels_of_an_existing_job` in `test_row_identity.py` fails without the fix.
+
+**A stale file.** An independent test of this fix found that the label file of an unaccepted batch with the same key counted as the
+job's. The submission now loads the file, and saves the labels unless it has the job's. That costs one read per repetition.
+`test_labels_of_an_unaccepted_batch_do_not_hide_those_of_the_job` fails without it.

@@ -11,8 +11,7 @@ cut off from the stores. No job ran for 90 s or more, although the standby reach
 tell it when a store group does not respond. In the tester's four cases, a job now succeeds within 4 s of its submission.
 
 **Cost.** The standby cannot tell whether the peers that connect to it are any better, so a handover can be needless. If
-it then reaches fewer peers than a leader that still runs some jobs, it tries again only after 10 minutes. So if both
-coordinators were cut off and only the standby's cut is repaired, jobs that need the large worker can be refused for that
-long. Trying sooner would repeatedly interrupt all other jobs.
+it then reaches fewer peers than a leader that still runs some jobs, it tries again after 10 minutes, or
+[once its cut is repaired](bug-large-worker-handover-gaps.md).
 
 **Test.** The four `LeadershipTest.ALeaderWithOnly...` tests, and `AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce`.

@@ -13,3 +13,7 @@ reasons in that entry, and the error says to repeat the call.
 **Cost.** The next batch waits for the keys, which count toward the key quota.
 
 **Test.** `test_run_many_of_a_replaced_version_survives_a_rotation` in `test_client.py` fails without the fix.
+
+**A second rotation.** An independent test of this fix activated another generation while the keys were being added, and got
+`GENERATION_CONFLICT`: the addition was tried only once. It is now tried up to four times.
+`test_run_many_survives_a_rotation_while_it_adds_keys` fails without that.

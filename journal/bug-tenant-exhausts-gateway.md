@@ -75,3 +75,10 @@ takes about 70 descriptors.
 **Cost.** Until such a gateway is restarted, its compilations have no memory limit.
 
 **Test.** `CompilerProcessTest.CompilesAfterAnInstallationHasRemovedItsLibraries`.
+
+## Calls in the submission queue
+
+No memory quota counts the calls that wait in [`SubmissionQueue`](bug-overload-lowers-throughput.md), but `ConnectionLimiter` does, and
+tenants start in turn. In `test_waiting_submissions_of_one_tenant_do_not_exclude_another`, one tenant starts up to 160,000 submissions.
+In one run on a very busy machine, the gateway peaked at 2.6 GiB. Another tenant kept its open call, and all its 57 jobs succeeded;
+the slowest took 13.5 s.

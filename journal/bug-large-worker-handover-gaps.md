@@ -1,0 +1,13 @@
+# Four gaps in the handover for a large worker
+
+All concern promises G7 and A3, and a leader that is cut off from a large worker. Each test fails without its fix.
+
+| Found by | How it showed, and the cause | Fix | Test |
+|---|---|---|---|
+| A review of [the handover](bug-leader-counts-unusable-peers.md) | After a failed attempt, large jobs were refused for up to 10 minutes, because the standby could not see that its own cut was repaired | A connection or echo request from a peer that was absent from the attempt permits another, once per peer in 10 minutes. A leader that lacks a large worker asks one more worker for a link report every 4 s, in turn | `RepairedStandbyTest` |
+| That test | A new leader refused a job just before the large worker attached, published the lack for 10 s, and lost the lead again | An attachment clears the refusal | `ARefusalBeforeALargeWorkerAttachesCausesNoHandover` |
+| An independent test of the servers | The first job after 135 s got the permanent `EXCEEDS_BUDGET`, because only that refusal started the handover | The first 5 s of refusals are `UNAVAILABLE` if a larger worker has detached in this term | `ALeaderWithOnlySmallWorkersGivesWayForALargeJob`, which had expected the refusal |
+| The same | The leader's other large worker lacked a store group, and half of the jobs were still running after 90 s. It was active, so no lack was published | The lack is also published while no usable worker matches the budgets of an impaired one | `ALeaderWhoseOnlyLargeWorkerLacksStoresGivesWay` |
+
+**Cost.** After a large worker has left, `EXCEEDS_BUDGET` takes 5 s for the rest of the term. An impaired large worker can cause a
+handover although no job needs it.

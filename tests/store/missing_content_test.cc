@@ -106,13 +106,19 @@ TEST_F(MissingContentTest, ARepairReplacesARefusedObjectWithoutACopyByOtherConte
   // The second new disk does not get the name.
   ReplaceDisk(0);
   ReplaceDisk(0);
-  ASSERT_EQ(PutObject("object", small_content_), "DISK_FULL");
+  // Only this store accepts the repetition.
+  ReplicaChannel channel(runtime_, group_.GetDescription(), 0);
+  v1::StoreRequest request;
+  v1::StoredObject& object = *request.mutable_write()->add_changes()->mutable_put();
+  object.set_name("object");
+  object.set_size(small_content_.GetSize());
+  object.set_digest(ComputeDigest(small_content_.GetView()));
+  ASSERT_EQ(simulator_.RunTask(channel.Call(request, small_content_)).status, absl::OkStatus());
   simulator_.RunFor(kSettlingTime);
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "object"))), "NOT_FOUND");
 
   for (const size_t slot : {1, 2}) FreeDisk(slot);
   simulator_.RunFor(kSettlingTime);
-  EXPECT_EQ(PutObject("object", small_content_), "OK");
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     EXPECT_FALSE(group_.GetStatus(slot).lacks_objects()) << "slot " << slot;
   }

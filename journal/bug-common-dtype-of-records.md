@@ -32,3 +32,6 @@ Two tests passed float64 records in place of a CSV file, and now remove the dtyp
 agree with pandas samples now expects the refusal.
 
 **Tests.** `test_samples_without_a_dropped_column_keep_their_container` and the next four fail without the fix.
+
+A third independent test found 11 of 300 wrong scores behind a selector, which widens nullable columns but not Polars'. Each container now
+has its own name in `dtype`. `test_float32_samples_of_polars_refuse_other_containers` fails without that.

@@ -73,20 +73,27 @@ def find_numeric_dtype(values: Any) -> np.dtype[Any] | None:
     return dtype if dtype.kind in NUMERIC_KINDS else None
 
 
-def has_numpy_dtype(column: Any) -> bool:
-    """Return whether a table's `column` is neither nullable, categorical nor another library's."""
+def get_container_name(column: Any) -> str:
+    """Return the kind of a table's `column`, or "" if a model reads it as a NumPy array."""
     dtype = getattr(column, "dtype", None)
-    if dtype is None:
-        return not is_instance_of(column, "pyarrow", "Array", "ChunkedArray")
-    return isinstance(dtype, np.dtype) or is_instance_of(dtype, "pandas", "SparseDtype")
+    if is_instance_of(column, "polars", "Series"):
+        return "Polars"
+    if is_instance_of(column, "pyarrow", "Array", "ChunkedArray"):
+        return "Arrow"
+    if is_instance_of(dtype, "pandas", "ArrowDtype"):
+        return "Arrow-backed columns"
+    if hasattr(dtype, "categories"):
+        return "categorical columns"
+    return "nullable columns" if hasattr(dtype, "numpy_dtype") else ""
 
 
-def describe_common_dtype(dtypes: Iterable[np.dtype[Any]], *, is_numpy: bool) -> str:
-    """Return the "dtype" of a group of columns. Outside NumPy, a step may widen float32."""
+def describe_common_dtype(dtypes: Iterable[np.dtype[Any]], container_names: Iterable[str]) -> str:
+    """Return the "dtype" of a group of columns. The container decides whether a step widens it."""
     dtype = np.result_type(*set(dtypes))
     if dtype not in (np.float16, np.float32):
         return "float64"
-    return dtype.name if is_numpy else "non-NumPy float32"
+    containers = " and ".join(sorted(set(container_names) - {""}))
+    return f"{dtype.name} in {containers}" if containers else dtype.name
 
 
 def convert_numbers(values: Any, description: str, depth: int = 0) -> Numbers:

@@ -21,7 +21,7 @@ from keylease._numbers import (
     convert_pandas_column,
     describe_common_dtype,
     find_numeric_dtype,
-    has_numpy_dtype,
+    get_container_name,
     is_instance_of,
     is_pandas_missing,
     is_plain_array,
@@ -189,13 +189,13 @@ def _check_precision(
                 f"float64; convert the model with samples of {dtype}, or pass float64"
             )
     for positions, expected in layout.dtype_groups:
-        is_numpy = (
-            type(records) not in SEQUENCE_TYPES and has_numpy_dtype(records)
+        container_names = (
+            ["a list" if type(records) in SEQUENCE_TYPES else get_container_name(records)]
             if table is None
-            else all(has_numpy_dtype(table.get_column(indexes[position])) for position in positions)
+            else [get_container_name(table.get_column(indexes[position])) for position in positions]
         )
         dtypes = [describe_column(position)[1] for position in positions]
-        if (actual := describe_common_dtype(dtypes, is_numpy=is_numpy)) != expected:
+        if (actual := describe_common_dtype(dtypes, container_names)) != expected:
             raise InvalidInputError(
                 f"the model converts {describe_column(positions[0])[0]} and the other columns of "
                 f"its step to their common dtype {actual}, on which it gives other answers than on "

@@ -12,8 +12,8 @@ from keylease._conversion.columns import Columns
 from keylease._conversion.containers import (
     convert_to_array,
     get_float_type,
+    list_container_names,
     list_dtypes,
-    list_non_numpy_columns,
     select_rows,
 )
 from keylease._conversion.features import ColumnFeature
@@ -70,7 +70,8 @@ def convert_sklearn(
         builder = CircuitBuilder(columns)
         dtypes = [np.float64] * column_count if records is None else list_dtypes(records)
         builder.input.dtypes = dtypes
-        builder.input.non_numpy_columns = list_non_numpy_columns(records)
+        if records is not None:
+            builder.input.container_names = list_container_names(records)
         cells = [ColumnFeature(index, get_float_type(dtype)) for index, dtype in enumerate(dtypes)]
         features = convert_model(builder, model, StepInput(cells, records), method)
         is_binary = method == "predict_proba" and len(features) == 2

@@ -55,7 +55,7 @@ def test_scaler_before_trees_accepts_only_the_precision_of_the_samples(
     records = CONTAINERS[container](samples)
     if dtype == "float32" and container in ("polars", "arrow", "category", "nullable", "rows"):
         # scikit-learn scales these in float64.
-        with pytest.raises(keylease.InvalidInputError, match="non-NumPy float32"):
+        with pytest.raises(keylease.InvalidInputError, match="common dtype float32 in"):
             circuit.evaluate(records)
     else:
         assert_agrees(circuit, records, model.predict(samples))
@@ -192,6 +192,17 @@ def test_column_that_a_selector_removes_decides_the_common_dtype():
     circuit = keylease.convert_sklearn(model.fit(samples, target), "model", samples=samples)
     with pytest.raises(keylease.InvalidInputError, match="common dtype"):
         circuit.evaluate(samples.astype({"age": np.int64}))
+
+
+@pytest.mark.parametrize("container", ["nullable", "arrow", "category"])
+def test_float32_samples_of_polars_refuse_other_containers(container):
+    frame = NUMBERS.astype(np.float32)
+    samples = pl.from_pandas(frame)
+    model = make_pipeline(VarianceThreshold(), StandardScaler(), XGBRegressor(**OPTIONS))
+    circuit = keylease.convert_sklearn(model.fit(samples, SEVERITY), "model", samples=samples)
+    assert_agrees(circuit, samples, model.predict(samples))
+    with pytest.raises(keylease.InvalidInputError, match="than on float32 in Polars"):
+        circuit.evaluate(CONTAINERS[container](frame))
 
 
 def test_encoder_of_float32_categories_refuses_their_doubles():

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from keylease._numbers import (
     Floats,
     find_numeric_dtype,
+    get_container_name,
     get_numpy_dtype,
-    has_numpy_dtype,
     is_instance_of,
     is_pandas_missing,
 )
@@ -56,19 +56,18 @@ def list_dtypes(records: Any) -> list[Any]:
     if is_instance_of(records, "pandas", "DataFrame"):
         return list(records.dtypes)
     if is_frame(records):
-        columns = records.get_columns() if hasattr(records, "get_columns") else records.columns
-        return list(map(_get_column_dtype, columns))
+        return list(map(_get_column_dtype, _list_columns(records)))
     return [records.dtype] * int(records.shape[1])
 
 
-def list_non_numpy_columns(records: Any) -> set[int]:
+def list_container_names(records: Any) -> list[str]:
     if is_instance_of(records, "pandas", "DataFrame"):
-        return {
-            index
-            for index, (_, column) in enumerate(records.items())
-            if not has_numpy_dtype(column)
-        }
-    return set(range(records.shape[1])) if is_frame(records) else set()
+        return [get_container_name(column) for _, column in records.items()]
+    return (
+        list(map(get_container_name, _list_columns(records)))
+        if is_frame(records)
+        else [""] * records.shape[1]
+    )
 
 
 def get_float_type(dtype: Any) -> type[np.floating[Any]]:
@@ -87,6 +86,10 @@ def cast_cells(cells: Sequence[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
         numbers = numbers.round().clip(max(lower, -(2**53)), min(upper, 2**53))
     with np.errstate(over="ignore"):
         return numbers.astype(dtype)
+
+
+def _list_columns(frame: Any) -> Any:
+    return frame.get_columns() if hasattr(frame, "get_columns") else frame.columns
 
 
 def _get_column_dtype(column: Any) -> np.dtype[Any]:

@@ -56,7 +56,7 @@ class ModelInput:
         rounded_columns: Those of float32 that the model would scale or match otherwise in float64.
         float32_columns: Those that reach a step which was fitted on float32.
         dtypes: Those of the columns in the samples.
-        non_numpy_columns: Those of the samples that have no dtype of NumPy's.
+        container_names: Likewise, by `get_container_name`.
     """
 
     def __init__(self, columns: Columns) -> None:
@@ -70,7 +70,7 @@ class ModelInput:
         self.rounded_columns: set[int] = set()
         self.float32_columns: set[int] = set()
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
-        self.non_numpy_columns: set[int] = set()
+        self.container_names = [""] * columns.count
         self._dtype_groups: set[frozenset[int]] = set()
         self._elements: dict[Element, int] = {}
         self._domain_limits: dict[int, float] = {}
@@ -199,7 +199,7 @@ class ModelInput:
                 "column_indexes": [positions[column] for column in group],
                 "dtype": describe_common_dtype(
                     [get_numpy_dtype(self.dtypes[column]) for column in group],
-                    is_numpy=self.non_numpy_columns.isdisjoint(group),
+                    [self.container_names[column] for column in group],
                 ),
             }
             for group in sorted(groups)

@@ -74,11 +74,10 @@ class PreprocessingParser {
       group.add_column_indexes(index);
     }
     KL_ASSIGN_OR_RETURN(const std::string dtype, fields.GetText("dtype"));
-    if (dtype != "float16" && dtype != "float32" && dtype != "float64" &&
-        dtype != "non-NumPy float32") {
-      return MakeCircuitError(
-          "\"dtype\" is {}, expected float16, float32, float64 or non-NumPy float32",
-          QuoteText(dtype));
+    const std::string type_name = dtype.substr(0, dtype.find(" in "));
+    if (type_name != "float16" && type_name != "float32" && type_name != "float64") {
+      return MakeCircuitError("\"dtype\" is {}, expected float16, float32 or float64",
+                              QuoteText(dtype));
     }
     group.set_dtype(dtype);
     return fields.CheckNoUnknownField();

@@ -78,7 +78,9 @@ refusals and a ratio of 0.68. Pausing the whole gateway does not reproduce the c
 **Rejected** without a prototype. A limit on each client's pending requests would not cover many clients, or those of 0.3.0.
 
 **Cost.** Up to 32,768 calls wait in a gateway before its memory quota counts them. A tenant starts at most 32 similar uploads per
-gateway and commit.
+gateway and commit. Without overload, no cost was measurable: in three alternating runs of
+`keylease bench run --scenario secure --tenants 4 --rate 3000 --warmup 8 --duration 12`, the servers took 165 core-ms per job (164 to 179)
+at 45e2e42 and 172 (169 to 174) at 4b39d77, with p50 of 104 and 109 ms.
 
 **Test.** `test_gateway_that_is_saturated_with_refusals_still_accepts_jobs`, `SubmissionQueueTest`, and
 `OverloadTest.MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader`.

@@ -29,3 +29,16 @@ Once the new disk had accepted the repetition, they also reported the name as da
 A write or a repair now replaces an entry whose content no store has. The commit checks again that the entry has no content.
 `MissingContentTest.ARefusedObjectWithoutACopyIsReplacedByOtherContent` and `.ARepairReplacesARefusedObjectWithoutACopyByOtherContent`
 test the two paths.
+
+## Open: a public key with one store down and another full
+
+**How it shows.** Two full stores refuse the public key of `keys create-ward`, and one of them then stops. The repeated command succeeds,
+because it can fetch the one copy; `keys extend` makes the same check. After the loss of that disk, the ward cannot encrypt until
+a host with the secret repeats the command. One lost disk thus undoes an acknowledged command, against A1 and G7. No result is lost or wrong,
+because the secret yields a new public key.
+
+**Why it is open.** `GetPublicKey` serves wards and uploaders alike, and the stopped store may hold the second copy. Failing the call would stop every ward
+although full stores must serve reads (G7), and so would writing the key again. A client that always uploads would get `DISK_FULL`
+for a key that has two copies. A fix needs a request field with which an uploader asks for a counted key. It was not attempted, for lack of time.
+
+**Test.** `test_acknowledged_public_key_survives_a_disk_loss` is expected to fail, and passes if no store stops.

@@ -1,4 +1,6 @@
 // Store disks of another cluster, from before a restore, or of a release that recorded no history.
+#include <gtest/gtest-spi.h>
+
 #include "base/format_version.h"
 #include "base/object_names.h"
 #include "keylease/v1/backup.pb.h"
@@ -24,6 +26,15 @@ using Disks = std::array<std::shared_ptr<SimulatedDisk>, kSpare + 1>;
 // Makes the disk one of a release that recorded no history.
 void RemoveHistory(SimulatedDisk& disk) {
   for (const char* suffix : {"/data/history", "/data/history-copy"}) disk.RemoveRandomFile(suffix);
+}
+
+// Drops the cursors of `first_slot` and all later slots, as a power loss may if no synchronized
+// write has followed them.
+void RemovePeerCursors(SimulatedDisk& disk, size_t first_slot, uint64_t incarnation) {
+  const auto index = ObjectIndex::Open(disk, "/data/index", incarnation).value();
+  IndexBatch batch(*index);
+  for (size_t slot = first_slot; slot < kReplicaCount; ++slot) batch.SetPeerCursor(slot, {});
+  ASSERT_EQ(batch.Commit(), absl::OkStatus());
 }
 
 std::vector<std::string> ListDirectory(SimulatedDisk& disk, const std::string& name) {
@@ -73,6 +84,14 @@ class DiskHistoryTest : public testing::Test {
     for (size_t index = 0; index <= kSpare; ++index) {
       group_.CrashStore(index);
       RemoveHistory(group_.GetDisk(index));
+    }
+  }
+  // Like DowngradeDisks, but the spare in slot 2 and its peers lose their cursors for each other.
+  void DowngradeDisksWithoutSpareCursors() {
+    DowngradeDisks();
+    RemovePeerCursors(group_.GetDisk(kSpare), /*first_slot=*/0, /*incarnation=*/kSpare + 1);
+    for (const size_t slot : {0, 1}) {
+      RemovePeerCursors(group_.GetDisk(slot), /*first_slot=*/2, /*incarnation=*/slot + 1);
     }
   }
 
@@ -279,6 +298,38 @@ TEST_F(DiskHistoryTest, AReplacedStoreErasesItsObjectsOnceItIsTheSpare) {
     EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
     EXPECT_EQ(Get("other"), "OK");
   }
+}
+
+// See journal/bug-upgrade-after-lost-cursors.md.
+TEST_F(DiskHistoryTest, KnownIssueAnUpgradeKeepsAPromotedSpareWithoutCursors) {
+  CreateOtherHistory("");
+  ReplaceStoreBySpare(2);
+  DowngradeDisksWithoutSpareCursors();
+  ASSERT_TRUE(group_.RunUntilServing());
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(Get("other"), "OK");
+  EXPECT_EQ(Get("result"), "DELETED");
+  const std::vector<size_t> set_aside_indexes = ListStoresWithSetAsideData();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(set_aside_indexes, IsEmpty()), "{ 3 }");
+}
+
+TEST_F(DiskHistoryTest, KnownIssueAnUpgradeKeepsTheOnlyCopyOnAPromotedSpareWithoutCursors) {
+  StartNewHistory("");
+  group_.GetDisk(1).SetFreeBytes(0);
+  ASSERT_EQ(Put("result"), "OK");
+  simulator_.RunFor(kSettlingTime);
+  ReplaceStoreBySpare(2);
+  DowngradeDisksWithoutSpareCursors();
+  group_.ReplaceDisk(0);
+  ASSERT_TRUE(group_.RunUntilServing());
+  simulator_.RunFor(kSettlingTime);
+  const std::string outcome = Get("result");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "NOT_FOUND");
+
+  const DataDirectory directory(group_.GetDisk(kSpare).Clone(), "/data/set-aside/000000");
+  const std::unique_ptr<LocalStore> store = LocalStore::Open(directory, 0, 1).value();
+  const std::optional<v1::ObjectEntry> entry = store->GetIndex().FindName("result").value().entry;
+  EXPECT_EQ(store->VerifyContent(entry.value_or(v1::ObjectEntry())), absl::OkStatus());
 }
 
 TEST_F(DiskHistoryTest, ASpareErasesADeletedTenantOnlyFromSetAsideDataOfItsCluster) {

@@ -95,4 +95,17 @@ Its measure is imprecise in both directions. The first rate alone ranged from 93
 an idle coordinator uses little CPU time, so one collapsed run had a ratio of 1.22.
 
 Two later runs with counters gave 0.76 and 0.80, and the gateway was not saturated. In the first 6 s at the higher rate, the coordinator
-finished only 100 to 200 jobs, but wrote 5,800 to 7,400 records. Whether those remain from the first rate has not been checked.
+finished only 100 to 200 jobs, but wrote 5,800 to 7,400 records.
+
+Six more runs on a busy machine varied the test's workload:
+
+| Variation | Result |
+|---|---|
+| None, two runs | Ratios of 1.14 and 0.97 |
+| 12 idle seconds between the rates, two runs | 0.81 both times. The idle coordinator wrote 2,700 and 3,200 records, in 0.1 to 0.2 s of CPU time; a measured period has 0.84 s |
+| 8,000 jobs a minute twice | 1.08 |
+| 8,000 four times, with the limiter polling every 0.3, 6, 0.3 and 6 ms | 2,551, 2,960, 1,608 and 2,280 jobs per CPU second. A fixed computation in the limiter took 334, 337, 421 and 436 µs |
+
+So work does remain from the first rate, but letting it finish did not raise the ratio. Without any change of load or polling interval,
+the measure fell to 0.63 and 0.77 of its earlier value, while the machine's cores became slower. That could account for 0.48 together
+with a real loss of about a fifth, but no run with counters has reproduced that ratio, so the cause is not established.

@@ -27,3 +27,9 @@ handovers depend on them.
 **Test.** `LeadershipTest.ALeaderWithoutWorkersGivesWayToAStandbyWithASlowLinkToEtcd`,
 `AStandbyWithoutWorkersStopsReplacingALeaderWithSlowCommits`, and
 `SlowLinkTest.AStandbyWithoutWorkersReturnsTheLeadOverASlowLinkToEtcd`, which had 62 terms in 300 s.
+
+## Regression: a deferred takeover with packet loss
+
+An independent test of this fix dropped 35% of the packets from etcd to a deferring standby, and killed the leader. The takeover took
+38 to 181 s instead of 4 s, because each failed poll restarted the 10 s. They now count from the record's last change, and only the
+last 1.5 s need uninterrupted polls. `LeadershipTest.FailedPollsDoNotRestartADeferredTakeover` fails without that.

@@ -27,13 +27,20 @@ class StallTimer {
     } else {
       stall_duration_ = {};
     }
+    if (record.ok() && std::exchange(last_content_, *record) != *record) change_time_ = now;
     last_record_ = record;
     last_read_time_ = now;
     return stall_duration_;
   }
 
+  // When the present record was first read. Failed reads do not change it.
+  TimePoint GetChangeTime() const { return change_time_; }
+
  private:
   absl::StatusOr<std::string> last_record_;
+  // Of the last successful read.
+  std::string last_content_;
+  TimePoint change_time_;
   TimePoint last_read_time_;
   Duration stall_duration_{};
 };
@@ -75,8 +82,9 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
     const bool is_deferred = runtime.GetTime() < deferral_end_time;
     const bool is_stalled =
-        stall_timer.RecordRead(polled_record, runtime.GetTime()) >=
-        (is_deferred ? config.deferred_takeover_timeout : config.takeover_timeout);
+        stall_timer.RecordRead(polled_record, runtime.GetTime()) >= config.takeover_timeout &&
+        (!is_deferred ||
+         runtime.GetTime() >= stall_timer.GetChangeTime() + config.deferred_takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
     const bool requests_handover = config.observe_leader && config.observe_leader(leader);

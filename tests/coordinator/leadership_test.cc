@@ -200,6 +200,24 @@ TEST_F(LeadershipTest, AStandbyWithoutWorkersStopsReplacingALeaderWithSlowCommit
       cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(12)));
 }
 
+TEST_F(LeadershipTest, FailedPollsDoNotRestartADeferredTakeover) {
+  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  for (int count = 0; count < 3; ++count) {
+    cell_.simulator.PauseNode(leader_);
+    cell_.simulator.RunFor(seconds(2));
+    cell_.simulator.ResumeNode(leader_);
+    cell_.simulator.RunFor(seconds(8));
+  }
+  cell_.simulator.CrashNode(leader_);
+  for (int count = 0; count < 3; ++count) {
+    cell_.etcd.SetReachable(standby_, false);
+    cell_.simulator.RunFor(seconds(1));
+    cell_.etcd.SetReachable(standby_, true);
+    cell_.simulator.RunFor(seconds(4));
+  }
+  EXPECT_TRUE(cell_.GetStatus(standby_).leader());
+}
+
 TEST_F(LeadershipTest, ALeaderWithoutStoresGivesWay) {
   cell_.cut_from_stores.insert(leader_);
   ExpectHandoverWithin(seconds(5));

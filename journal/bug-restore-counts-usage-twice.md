@@ -16,3 +16,18 @@ that first counts it, its compute time and its input size. The restore adds the 
 **Cost.** About 15 bytes per job record. A backup of an earlier release keeps its excess.
 
 **Test.** `RestoreTest.TheUsageCountsOnlyTheRestoredJobs`, which fails without the fix.
+
+## Open: jobs that finish and are deleted during the backup
+
+A later independent test found this regression of the fix. With 200 batches that were read and deleted during a backup, and submitted
+again after the restore, `job_count` was about 180. The backup has only a tombstone of such a job. It refuses the batch as `DELETED`,
+but has neither the job's usage nor its revision. These options were considered and not built:
+
+| Option | Why not |
+|---|---|
+| Undoing the fix | Charging twice for a batch is worse than omitting usage that followed the start of the backup |
+| Counting tombstones | They do not show whether the snapshot counts the job, and lack the other fields of the usage |
+| A snapshot at the second flush, minus the jobs that the backup lacks | It shortens the interval, but a job can still finish and be deleted before the last scan |
+
+An exact count needs a stored format in which a deletion keeps the job's usage.
+`RestoreTest.KnownIssueTheUsageCountsAJobThatWasDeletedDuringTheBackup` expects the failure.

@@ -20,11 +20,11 @@
 #include "deployment/backup_markers.h"
 #include "deployment/backup_order.h"
 #include "deployment/backup_replacement.h"
+#include "deployment/credential_changes.h"
 #include "deployment/generation_evidence.h"
 #include "deployment/group_histories.h"
 #include "deployment/restore_stores.h"
 #include "deployment/store_connection.h"
-#include "net/credential_monitor.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "store/client/object_kind.h"
@@ -384,8 +384,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   index.set_format_version(kBackupVersion);
   index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
   index.set_cluster_id(cluster.GetDirectory().GetClusterId());
-  index.set_node_revocation_list(
-      ReadFile(GetRevocationListPath(cluster.GetDirectory().GetOperatorTlsFiles())).value_or(""));
+  index.set_node_revocation_list(FetchLatestRevocationList(cluster.GetDirectory()));
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse first_cell, cluster.GetCell());
   // Without the identifiers, a restore makes every tenant replace its keys.
   if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {

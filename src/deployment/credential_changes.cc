@@ -167,6 +167,26 @@ absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
   return !reports.empty();
 }
 
+std::string FetchLatestRevocationList(const ClusterDirectory& directory) {
+  const auto parse_serials = [](const std::string& list) {
+    const auto serials = ParseRevocationList(list).value_or(std::vector<uint64_t>());
+    return std::set<uint64_t>(serials.begin(), serials.end());
+  };
+  const v1::TlsFiles files = directory.GetOperatorTlsFiles();
+  const std::string trusted = ReadFile(files.authority_certificate()).value_or("");
+  std::string latest_list = ReadFile(GetRevocationListPath(files)).value_or("");
+  for (const NodeReport& report :
+       FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator))) {
+    const std::string& list = report.status.credentials().revocation_list();
+    if (!IsRevocationListAuthentic(list, trusted)) continue;
+    const std::set<uint64_t> serials = parse_serials(list);
+    const std::set<uint64_t> latest_serials = parse_serials(latest_list);
+    if (serials != latest_serials && std::ranges::includes(serials, latest_serials))
+      latest_list = list;
+  }
+  return latest_list;
+}
+
 absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory) {
   const Authority authority = directory.GetAuthority();
   KL_ASSIGN_OR_RETURN(const std::set<uint64_t> revoked_serials, authority.ReadRevokedSerials());

@@ -25,6 +25,10 @@ namespace keylease::deployment {
 absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
                                         const std::vector<v1::NodeDescription>& nodes);
 
+// Returns the revocation list of `directory`, or a coordinator's authentic superset of it. Unlike
+// CollectRevocations, it neither writes to `directory` nor needs the authority's key.
+std::string FetchLatestRevocationList(const ClusterDirectory& directory);
+
 // Writes the revocation list to each directory of nodes/, and replaces revoked certificates there.
 absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
 

@@ -106,32 +106,64 @@ bool IsSimilarSerial(std::string_view serial, std::string_view known_serial) {
   return difference_count <= 2;
 }
 
-// Whether a restore may have lost the record of `serial`, which is not in `issued_serials`. It is
-// false for a mistyped number and for another tenant's, whose revocation must not appear to
+// Returns the serial numbers that `directory` has of tenants, nodes, operator and authorities.
+std::vector<std::string> ListDirectorySerials(const ClusterDirectory& directory) {
+  std::vector<std::string> serials;
+  std::error_code ignored;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(directory.GetTenantDirectory(""), ignored)) {
+    absl::c_copy(ListIssuedSerials(directory, entry.path().filename()),
+                 std::back_inserter(serials));
+  }
+  const v1::TlsFiles operator_files = directory.GetOperatorTlsFiles();
+  std::vector<std::string> paths = {operator_files.identity(),
+                                    operator_files.authority_certificate()};
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
+    paths.push_back(directory.GetNodeTlsFiles(node.name()).identity());
+    absl::c_copy(directory.GetAuthority().ListNodeSerials(node.name()),
+                 std::back_inserter(serials));
+  }
+  for (const std::string& path : paths) {
+    for (const CertificateInfo& certificate : ListCertificates(ReadFile(path).value_or(""))) {
+      serials.push_back(certificate.serial);
+    }
+  }
+  return serials;
+}
+
+// Whether a restore may have lost the record of `serial`, which `tenant` is not known to have. It
+// is false for a mistyped number and for another owner's, whose revocation must not appear to
 // succeed.
-bool IsPossiblyLostSerial(const ClusterDirectory& directory, const v1::TenantRecord& tenant,
-                          const std::set<std::string>& issued_serials, const std::string& serial) {
+absl::StatusOr<bool> IsPossiblyLostSerial(const ClusterClient& cluster,
+                                          const v1::TenantRecord& tenant,
+                                          const std::string& serial) {
   constexpr size_t kSerialDigitCount = 16;
-  if (serial.size() != kSerialDigitCount || fmt::format("{:x}", ParseSerial(serial)) != serial ||
-      GetIssueUnixMilliseconds(serial) >= tenant.restore_unix_ms()) {
+  // The first digit of every number of DeriveSerialBlock, and of no tenant's.
+  constexpr char kNodeSerialPrefix = '2';
+  // A certificate has the time of the revocation bound while that is in the future.
+  const uint64_t end_unix_ms = std::max<uint64_t>(
+      tenant.restore_unix_ms(), FindRevocationBound(tenant.revoked_serials()) + 1);
+  if (tenant.restore_unix_ms() == 0 || serial.size() != kSerialDigitCount ||
+      serial.starts_with(kNodeSerialPrefix) || fmt::format("{:x}", ParseSerial(serial)) != serial ||
+      GetIssueUnixMilliseconds(serial) >= end_unix_ms) {
     return false;
   }
   const auto is_similar = [&](const std::string& known_serial) {
     return IsSimilarSerial(serial, known_serial);
   };
-  std::error_code ignored;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(directory.GetTenantDirectory(""), ignored)) {
-    if (absl::c_any_of(ListIssuedSerials(directory, entry.path().filename()), is_similar)) {
-      return false;
-    }
-  }
-  return absl::c_none_of(issued_serials, is_similar);
+  if (absl::c_any_of(ListDirectorySerials(cluster.GetDirectory()), is_similar)) return false;
+  // The directory may be older than the tenants' records.
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  return absl::c_none_of(cell.tenants(), [&](const v1::TenantRecord& record) {
+    return absl::c_any_of(record.recent_serials(), is_similar);
+  });
 }
 
-// Returns the entry that revokes `issued_serials` and every other certificate issued so far.
-std::string MakeCurrentBound(const std::set<std::string>& issued_serials) {
-  uint64_t latest_unix_ms = GetUnixMilliseconds();
+// Returns the entry that revokes `issued_serials` and every other certificate issued so far, whose
+// time may be `previous_bound_unix_ms`.
+std::string MakeCurrentBound(const std::set<std::string>& issued_serials,
+                             uint64_t previous_bound_unix_ms) {
+  uint64_t latest_unix_ms = std::max(GetUnixMilliseconds(), previous_bound_unix_ms);
   for (const std::string& serial : issued_serials) {
     latest_unix_ms = std::max(latest_unix_ms, GetIssueUnixMilliseconds(serial));
   }
@@ -231,8 +263,11 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
   v1::UpdateTenantRequest request;
   request.set_name(tenant_id);
   for (const std::string& serial : serials) {
-    if (!issued_serials.contains(serial) &&
-        (!tenant.ok() || !IsPossiblyLostSerial(directory, *tenant, issued_serials, serial))) {
+    bool is_revocable = issued_serials.contains(serial);
+    if (!is_revocable && tenant.ok()) {
+      KL_ASSIGN_OR_RETURN(is_revocable, IsPossiblyLostSerial(cluster, *tenant, serial));
+    }
+    if (!is_revocable) {
       return MakeError(ErrorCode::kNotFound,
                        fmt::format("tenant {} has no certificate {}; its serial numbers are: {}",
                                    name, QuoteText(serial), fmt::join(issued_serials, ", ")));
@@ -240,7 +275,13 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
     request.add_revoke_serials(serial);
   }
   // The directory and the record may both be older than a certificate.
-  if (revokes_all) request.add_revoke_serials(MakeCurrentBound(issued_serials));
+  if (revokes_all) {
+    const uint64_t previous_bound_unix_ms =
+        tenant.ok()
+            ? FindRevocationBound(tenant->revoked_serials())
+            : FindRevocationBound(MakeCreationRequest(directory, tenant_id).revoked_serials());
+    request.add_revoke_serials(MakeCurrentBound(issued_serials, previous_bound_unix_ms));
+  }
   if (tenant.ok()) KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
   KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(tenant_id)));
   for (const std::string& serial : request.revoke_serials()) {

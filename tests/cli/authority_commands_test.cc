@@ -161,6 +161,43 @@ TEST_F(AuthorityCommandsTest, ACertificateIsValidAfterARevocationWithALaterClock
   ExpectRevokedHome("north", serial);
 }
 
+TEST_F(AuthorityCommandsTest, ARestoredTenantCannotRevokeAnotherOwnersSerial) {
+  RunJson("tenant create north --cluster c --home north");
+  BackUpDirectory();
+  const std::string other_serial =
+      RunJson("tenant create south --cluster c --home south")["serial"];
+  RunJson("cluster backup c --output backup");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  for (const std::string& serial :
+       {other_serial, fmt::format("{:x}", ReadNodeSerial("gateway-0")),
+        ReadCredentialStatus(cluster_.GetDirectory().GetOperatorTlsFiles()).serial()}) {
+    ExpectFailure("tenant revoke north --cluster c --serial " + serial, "NOT_FOUND",
+                  "has no certificate");
+  }
+}
+
+TEST_F(AuthorityCommandsTest, AnUnrecordedCertificateAtAFutureBoundCanBeRevoked) {
+  RunJson("tenant create north --cluster c --home north");
+  v1::UpdateTenantRequest request;
+  request.set_name("north");
+  request.add_revoke_serials(FormatRevocationBound(GetUnixMilliseconds() + 3'600'000));
+  test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  const std::string issue = "tenant issue-certificate north --cluster c --home ";
+  const std::string second_serial = RunJson(issue + "second")["serial"];
+  const std::string third_serial = RunJson(issue + "third")["serial"];
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  EXPECT_EQ(RunShell("keylease tenant revoke north --cluster c --serial " + second_serial), 0);
+  ExpectRevokedHome("second", second_serial);
+  RunJson("tenant revoke north --cluster c --all");
+  ExpectRevokedHome("third", third_serial);
+  RunJson(issue + "fourth");
+  RunJson("job list --home fourth");
+}
+
 TEST_F(AuthorityCommandsTest, TheCertificatesOfALostAuthorityAreNotListed) {
   RunJson("tenant create north --cluster c --home north");
   test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
@@ -209,6 +246,52 @@ TEST_F(AuthorityCommandsTest, ARestoreRecoversTheNodeRevocationsOfItsBackup) {
   RunJson("job list --home north");
   RunJson("cluster revoke-node c gateway-0");
   EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", second_serial));
+}
+
+TEST_F(AuthorityCommandsTest, ABackupFromAnOldDirectoryHasTheNodeRevocations) {
+  RunJson("cluster revoke-node c worker-0");
+  BackUpDirectory();
+  CopyAsRemoteDirectory("old");
+  // A backup must not need the authority's key.
+  std::filesystem::remove(GetPath("old/authority/identity.pem"));
+  const uint64_t serial = ReadNodeSerial("gateway-0");
+  RunJson("cluster revoke-node c gateway-0");
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("cluster backup old --output backup");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  ASSERT_TRUE(IsRevokedIn("c/nodes/store-0", serial));
+  RunJson("job list --home north");
+}
+
+TEST_F(AuthorityCommandsTest, KnownIssueABackupMergesDivergedRevocationLists) {
+  BackUpDirectory();
+  CopyAsRemoteDirectory("old");
+  const uint64_t serial = ReadNodeSerial("gateway-0");
+  RunJson("cluster revoke-node old worker-0");
+  RunJson("cluster revoke-node c gateway-0");
+  RunJson("cluster backup old --output backup");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", serial)), "IsRevokedIn");
+}
+
+TEST_F(AuthorityCommandsTest, KnownIssueACertificateAtALostFutureBoundCanBeRevoked) {
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  v1::UpdateTenantRequest request;
+  request.set_name("north");
+  request.add_revoke_serials(FormatRevocationBound(GetUnixMilliseconds() + 3'600'000));
+  test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
+  const std::string serial =
+      RunJson("tenant issue-certificate north --cluster c --home second")["serial"];
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  RunJson("tenant revoke north --cluster c --all");
+  const v1::TenantRecord tenant = cluster_.GetClient().GetCell().value().tenants(0);
+  const bool is_revoked = !CheckNotRevoked(tenant.name(), serial, tenant.revoked_serials()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
 }
 
 TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {

@@ -1,4 +1,5 @@
 // What holds during and after a restore, however it is interrupted.
+#include <gtest/gtest-spi.h>
 #include <sys/inotify.h>
 
 #include "deployment/tenant_removal.h"
@@ -236,6 +237,20 @@ TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
   LoseAllDisks();
   ThrowIfError(RestoreFrom(other_backup_));
   EXPECT_EQ(get_usage(), expected_usage);
+}
+
+TEST_F(RestoreTest, KnownIssueTheUsageCountsAJobThatWasDeletedDuringTheBackup) {
+  const auto first_index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  ThrowIfError(tenant_.GetJobs().Delete({RunJob(tenant_).GetJobId()}));
+  // The content of a backup during which the job has finished and was deleted.
+  v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  *index.mutable_usage_snapshots() = first_index.usage_snapshots();
+  const std::string bytes = index.SerializeAsString();
+  ThrowIfError(WriteFileAtomically(backup_ / "index", bytes + ComputeDigest(bytes)));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  const uint64_t job_count = cluster_.GetClient().GetCell().value().tenants(0).usage().job_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 1), "job_count");
 }
 
 TEST_F(RestoreTest, ABatchWhoseJobFinishedDuringTheBackupRunsAgain) {

@@ -215,7 +215,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A leader that was cut off from its only usable worker or gateway stayed](bug-leader-counts-unusable-peers.md)
 - [A standby that could not lead hid a cut between two shards' leaders](bug-standby-hides-cut-between-leaders.md)
 - [A coordinator without workers won election after election beside a slow one](bug-cut-off-coordinator-wins-elections.md) (**partly open**)
-- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md)
+- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md) (**partly open**)
 - [Four gaps in the handover for a large worker](bug-large-worker-handover-gaps.md)
 - [Jobs stayed on an impaired large worker beside idle smaller ones](bug-impaired-large-worker-keeps-jobs.md)
 - [A write stayed in a slow store group if the other had just been slow](bug-slow-write-not-redirected.md)
@@ -287,7 +287,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A very long timeout failed at once](bug-long-timeout-overflows.md)
 - [`run_many` raised a later batch's error before earlier results](bug-run-many-error-out-of-order.md)
 - [A keyed submission of an existing job saved no row labels](bug-existing-job-lacks-labels.md)
-- [Ctrl-C did not end a Python call that waited for the service](bug-interrupt-ignored-during-retries.md)
+- [Ctrl-C did not end a Python call that waited for the service](bug-interrupt-ignored-during-retries.md) (**partly open**)
 - [`Client.run_many` never called `progress`](bug-run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)

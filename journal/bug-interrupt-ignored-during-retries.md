@@ -16,3 +16,6 @@ callbacks there.
 only in a callback or after the call.
 
 **Test.** `test_interrupt_ends_a_call_during_an_outage` fails without the fix.
+
+**Open.** An independent test of the fix found that Ctrl-C in the body of a loop over `run_many` only closes the generator, as `break` does. That waits
+for the pending submissions, which retry during an outage. No fix has been tried. `test_closing_run_many_ends_its_retries` expects the failure.

@@ -17,3 +17,15 @@ not attached in its term.
 **Cost.** If an ignored worker becomes useful, such as after a drain, the takeover can wait for those 10 minutes.
 
 **Test.** `LeadershipTest.AJobThatFitsNoWorkerDoesNotAlternateTheLead` fails without the fix.
+
+## Two regressions of that fix
+
+**Found by** an independent test of the fix.
+
+**The third cut from the large worker caused no handover for 10 minutes.** A term that had served with that worker counted as a failed
+attempt once it was cut off too. A leader now forgets its candidates when it loses a worker while it lacks no large one.
+`LeadershipTest.EachRepeatedCutFromTheLargeWorkerCausesAHandover` fails without that.
+
+**Open: a standby at 500 kbit/s does not take over for the only large worker.** Permitting the attempt fixed that, also on the real programs,
+but brought back the first bug there: 7 terms in 100 s, and batches of 28 s for every tenant. The simulator did not show this, and why the
+hold-down failed is not known; the fix above may have cleared it when a worker detached. `SlowLinkTest.KnownIssueASlowStandbyTakesOverForALargeWorkerOnce` expects the failure.

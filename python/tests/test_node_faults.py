@@ -187,6 +187,36 @@ def test_interrupt_ends_a_call_during_an_outage() -> None:
         assert abs(result["y"] - 1.5).max() <= result.error_bound
 
 
+@pytest.mark.xfail(
+    raises=KnownIssueError, strict=False, reason="journal/bug-interrupt-ignored-during-retries.md"
+)
+@run_in_namespaces
+def test_closing_run_many_ends_its_retries() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    is_downloaded = threading.Event()
+
+    def record_progress(phase, *_counts):
+        if phase == "decrypting":
+            is_downloaded.set()
+
+    def generate_batches():
+        yield [[0.5]] * 3_000_000
+        assert is_downloaded.wait(120)
+        run_command("cluster", "down", cluster.directory, "gateway-0")
+        yield [[0.5]] * 3_000_000
+
+    home = set_up_tenant(cluster).home
+    client = keylease.Client(home, unavailable_timeout=10, progress=record_progress)
+    results = client.run_many("offset", generate_batches())
+    next(results)
+    time.sleep(1)  # The body of the caller's loop.
+    start_time = time.monotonic()
+    results.close()
+    if (duration_s := time.monotonic() - start_time) > 4:
+        raise KnownIssueError(f"close() took {duration_s:.0f} s")
+
+
 def read_cpu_seconds(thread_directory: Path) -> float:
     return int((thread_directory / "schedstat").read_text().split()[0]) / 1e9
 

@@ -101,6 +101,12 @@ void HandoverPolicy::RecordContact(const Identity& peer, TimePoint now) {
 }
 
 void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability, TimePoint now) {
+  // A later lack of a large worker then does not show that the candidates were too small.
+  if (own_reachability_ && !own_reachability_->lacks_large_worker() && has_current_reachability_ &&
+      reachability.worker_count() < own_reachability_->worker_count()) {
+    candidate_workers_.clear();
+  }
+  has_current_reachability_ = true;
   own_reachability_ = reachability;
   if (slow_leader_reachability_ && !HasFewerPeers(reachability, *slow_leader_reachability_)) {
     slow_leader_reachability_.reset();
@@ -124,6 +130,7 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
     }
   }
   candidate_workers_.clear();
+  has_current_reachability_ = false;
   const bool is_repeated = last_giving_way_time_ && now - *last_giving_way_time_ < 3 * kMaxHoldDown;
   hold_down_ =
       is_repeated ? std::clamp(2 * hold_down_, kInitialHoldDown, kMaxHoldDown) : Duration();

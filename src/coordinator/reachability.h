@@ -122,6 +122,8 @@ class HandoverPolicy {
   std::map<std::pair<Role, std::string>, TimePoint> contact_hold_down_ends_;
   // The workers that were connecting to this node when it last requested the lead.
   std::vector<std::string> candidate_workers_;
+  // Whether `own_reachability_` has been recorded since this node last gave way.
+  bool has_current_reachability_ = false;
   // Until when a worker is no reason to replace a leader that lacks a large one, by name.
   std::map<std::string, TimePoint> worker_hold_down_ends_;
 };

@@ -90,6 +90,20 @@ TEST_F(LeadershipTest, ALeaderWhoseOnlyLargeWorkerLacksStoresGivesWay) {
   ExpectHandoverWithin(seconds(10));
 }
 
+TEST_F(LeadershipTest, EachRepeatedCutFromTheLargeWorkerCausesAHandover) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  for (int cut_count = 1; cut_count <= 4; ++cut_count) {
+    const std::string leader = cell_.WaitForLeader();
+    cell_.CutLink(leader, kWorkers[0]);
+    cell_.simulator.RunFor(seconds(30));
+    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus()) << cut_count;
+    cell_.simulator.SetLink(leader, kWorkers[0], {});
+    cell_.simulator.SetLink(kWorkers[0], leader, {});
+    cell_.simulator.RunFor(seconds(20));
+  }
+}
+
 TEST_F(LeadershipTest, AJobThatFitsNoWorkerDoesNotAlternateTheLead) {
   cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
   RestartWorkers();

@@ -1,4 +1,6 @@
 // A leader on a slow link gives way, but not one that is only busy.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "net/node.h"
@@ -68,6 +70,22 @@ class SlowLinkTest : public testing::Test {
   const std::string leader_ = cell_.WaitForLeader();
   const std::string standby_ = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
 };
+
+TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  cell_.StopWorkers();
+  cell_.StartWorkers();
+  SetLinks(standby_, kSlowLink);
+  cell_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  for (int count = 0; count < 40; ++count) {
+    cell_.simulator.RunFor(seconds(5));
+    cell_.Submit(cell_.MakeHeader()).IgnoreError();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cell_.GetCell().epoch(), epoch), "epoch");
+  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+}
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {
   SetLinks(leader_, kSlowLink);

@@ -496,3 +496,12 @@ catch-up. The same slowdown would take the copy beyond 150 s. This is an inferen
 
 **The checker** is unchanged. Its verdict was right, but after an abort it reports calls that were in progress or never made as
 violations: 208 of the 220 here. This cannot happen in a complete run, whose audit waits for all calls and reads every job.
+
+## The full check at 0bf90f2
+
+It ran with `nice -n -10` beside other tests, at load averages of 55 to 135, and **failed**: 312,453 jobs, 558 faults and 494,726 correct decryptions in 35 minutes.
+
+| Seeds | Failure | Status |
+|---|---|---|
+| 1 and 3 | An emptied store did not serve within 150 s, after about 67,000 and 55,000 jobs. It reported no error. The runs aborted before their audits | **Open.** [Resuming a catch-up](bug-catch-up-restarts-after-timeout.md) did not suffice. Whether an idle machine passes is not known |
+| 4 and 5 | G11: after the restore, one call got `NOT_FOUND` where the check expects `PERMISSION_DENIED` | Its tenant was created while the backup ran, and is not in it, which G11 allows. The call was still refused. The check's expectation seems wrong, and is unchanged |

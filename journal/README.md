@@ -337,7 +337,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A stopping coordinator used a destroyed I/O loop](bug-stream-outlives-io-loop.md)
 - [The ciphertext parser accepted a folded selection beyond the first half](bug-folded-ciphertext-selection.md)
 - [The fault check aborted when a compiler process ended during the search for secrets](bug-secret-search-of-ended-process.md)
-- [After one lost and one old disk, a backup erased the only copy of results](bug-backup-after-lost-and-old-disk.md) (**partly open**)
+- [After one lost and one old disk, a backup erased the only copy of results](bug-backup-after-lost-and-old-disk.md)
 - [The backup of a full store group did not restore to disks of the same size](bug-restore-of-full-group.md)
 - [A repeated restore, and a metadata recovery, confirmed results that one store had](bug-restore-on-one-store.md)
 - [A refused write and one lost disk made every backup fail](bug-refused-write-blocks-backup.md)

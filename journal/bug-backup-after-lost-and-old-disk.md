@@ -81,10 +81,19 @@ The same test returned group 0 and the metadata to a snapshot. The old record's 
 marker, and the backup dropped it. Record copies were exempt from the comparison, because a restore changes them. They now count in a
 group that has lost the marker. `BackupAfterOldGroupTest.ARevertedTenantRecordKeepsTheBackup` fails without that.
 
-## Open: the first successor of an earlier release's backup
+## The first successor of an earlier release's backup
 
 That backup wrote nothing to the stores. Take two clusters with the same backup of a job. One deletes the job, the other loses it to old
 disks, and both then merge their tombstones and expire their audit events. They have the same objects, tombstones and history, so no
 comparison with the backup can accept the first and refuse the second. Refusing both was rejected: after every upgrade, it would stop each
 scheduled backup until an operator acts, for a case that needs two bad disks.
-`BackupAfterOldDiskTest.KnownIssueMergedTombstonesKeepABackupWithoutAMarker` expects the failure.
+
+**Fix.** The backup need not decide. If it would drop an object or an audit event of a backup without a marker, other than a deleted
+tenant's objects, it first preserves that backup in a subdirectory, and reports it from then on. It links the files into `.preserving`,
+synchronizes them, renames that directory, and only then replaces the index. A loss that is evident still causes a refusal.
+
+**Cost.** Most upgrades leave one such subdirectory, with data that tenants have deleted, until the operator removes it. Without hard
+links it is a full copy; no test covers that fallback. An earlier release refuses to write to a directory that has one.
+
+**Tests.** `BackupAfterOldDiskTest.MergedTombstonesPreserveABackupWithoutAMarker` and `.AnInterruptedPreservationIsRepeated` fail without
+the fix. `.ALostCircuitVersionKeepsABackupWithoutAMarker` fails if a circuit may leave such a backup as a refused write.

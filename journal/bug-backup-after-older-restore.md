@@ -14,3 +14,11 @@ that time.
 **Cost.** One small object per restore. The newer backup's directory can no longer be updated.
 
 **Tests.** `BackupReplacementTest.ARestoreOfAnOlderBackupKeepsTheNewerOne`, and the seeded `BackupHistoryTest`.
+
+## A restore by 2e55e21
+
+That release wrote no record. An independent test suspected this case, and the real programs showed it: 2e55e21 restored the weekly backup, the
+cluster was upgraded, and after a deletion and the submission window the nightly backup lost its only copy of a job.
+A backup of that release has no marker, so it is now
+[preserved](bug-backup-after-lost-and-old-disk.md#the-first-successor-of-an-earlier-releases-backup). The same run then restored the
+job from the subdirectory.

@@ -48,6 +48,15 @@ the backup directly.
 **Tests.** `BackupReplacementTest.ARefusedAuditBlockLeavesTheBackupIfItsEventsStay` and `.ARefusedObjectOfAKeyUploadLeavesTheBackup`,
 which fail without the fix. `.AJobRecordThatTheClusterLacksKeepsTheBackup` replaces an expected failure that required the opposite.
 
-**Open.** A refused SEAL fingerprint whose upload has expired looks like that of a retired secret. A refused public key of the current
-generation, and any object of a prepared one, also look like acknowledged ones. The next backup then needs an empty directory:
-`BackupReplacementTest.KnownIssueARefusedFingerprintOfAnExpiredUploadLeavesTheBackup`.
+## Records that look acknowledged
+
+A refused SEAL fingerprint whose upload has expired looks like that of a retired secret. A refused public key of the current
+generation, and any record of a prepared one, also look like acknowledged ones. The next backup needed an empty directory.
+
+**Fix.** In a group with the marker, the backup drops such a record, and
+[preserves the previous backup](bug-backup-after-lost-and-old-disk.md#the-first-successor-of-an-earlier-releases-backup).
+The manifest and the fingerprint of the current or retiring generation preceded a commit, so their loss still causes a refusal.
+
+**Cost.** One subdirectory for the operator to remove.
+
+**Test.** `BackupReplacementTest.ARefusedFingerprintOfAnExpiredUploadLeavesTheBackup`, which fails without the fix.

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/tenant_id.h"
 #include "deployment/backup.h"
+#include "deployment/backup_directory.h"
 #include "deployment/directory_lock.h"
 
 namespace keylease::cli {
@@ -37,7 +38,18 @@ CommandResult RunBackup(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
                       deployment::BackUpCluster(*cluster, options.backup_directory));
-  return DescribeBackup(index, "Saved");
+  CommandOutput output = DescribeBackup(index, "Saved");
+  std::vector<std::string> paths;
+  for (const auto& path : deployment::ListPreservedBackups(options.backup_directory)) {
+    paths.push_back(path.string());
+    output.text += fmt::format(
+        "An earlier backup is preserved in {}: the cluster lacks some of its objects, and cannot "
+        "prove that it has deleted them. Remove it if the cluster has lost no data since that "
+        "backup, or once nobody needs that data.\n",
+        path.string());
+  }
+  output.json["preserved_backups"] = paths;
+  return output;
 }
 
 CommandResult RunVerifyBackup(const BackupOptions& options) {

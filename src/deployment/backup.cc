@@ -437,14 +437,18 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   index.MergeFrom(writer.GetIndex());
   KL_RETURN_IF_ERROR(AddMarkersToIndex(*connection, index));
   KL_ASSIGN_OR_RETURN(const auto backup, BackupContents::Load(directory, index));
-  absl::Status status = AddContext(
-      CheckNothingIsLost(cluster.GetDirectory(), directory, backup, writer.GetUsedDigests()),
-      context);
+  const absl::StatusOr<BackupReplacement> replacement =
+      CheckNothingIsLost(cluster.GetDirectory(), directory, backup, writer.GetUsedDigests());
+  absl::Status status = AddContext(replacement.status(), context);
   if (status.ok()) status = CheckTenantsWereReported(backup, last_cell);
   if (status.ok()) status = CheckIsComplete(backup, cluster.GetDirectory());
   if (status.ok()) {
     status = WriteMarkers(*connection, {index.groups().begin(), index.groups().end()}, backup,
                           MarkerSelection::kOwn);
+  }
+  if (status.ok() && !replacement->preserved_digests.empty()) {
+    status = AddContext(directory.PreserveBackup(replacement->preserved_digests),
+                        "cannot preserve the previous backup");
   }
   if (!status.ok()) {
     // Otherwise each refused backup would enlarge the directory.

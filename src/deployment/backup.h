@@ -23,7 +23,8 @@ absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::Backup
 // Copies a running cluster to `output_directory`, and replaces the backup that is there. Objects
 // that it already has are not transferred again. Fails with FAILED_PRECONDITION if that would drop
 // an object that the cluster has not deleted, and with DATA_LOSS if the stores lack an object that
-// a record refers to. The previous backup is then unchanged.
+// a record refers to. The previous backup is then unchanged. If a loss can be neither proven nor
+// ruled out, it succeeds and preserves the previous backup (see ListPreservedBackups).
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 

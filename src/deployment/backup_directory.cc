@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "absl/strings/escaping.h"
 #include "base/digest.h"
@@ -20,6 +21,9 @@ namespace {
 constexpr char kIndexFile[] = "index";
 constexpr char kContentDirectory[] = "content";
 constexpr char kNewFile[] = ".new";
+constexpr char kPreservedPrefix[] = "preserved-";
+constexpr char kStagingDirectory[] = ".preserving";
+constexpr size_t kPreservedIdBytes = 8;
 
 absl::Status MakeDamageError(const std::filesystem::path& path, std::string_view problem) {
   return MakeError(ErrorCode::kDataLoss,
@@ -36,7 +40,17 @@ bool IsBackupEntry(const std::filesystem::directory_entry& entry) {
   const std::string name = entry.path().filename();
   // A file system's root has lost+found, and AtomicFile may leave a hidden file.
   return name == kIndexFile || name == kContentDirectory || name == "lost+found" ||
-         name.starts_with('.');
+         name.starts_with('.') || name.starts_with(kPreservedPrefix);
+}
+
+// Does nothing if `source` is missing or `target` exists.
+absl::Status LinkOrCopyFile(const std::filesystem::path& source,
+                            const std::filesystem::path& target) {
+  if (link(source.c_str(), target.c_str()) == 0 || errno == EEXIST) return absl::OkStatus();
+  const absl::StatusOr<std::string> bytes = ReadFile(source);
+  if (HasErrorCode(bytes.status(), ErrorCode::kNotFound)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(bytes.status());
+  return WriteFileAtomically(target, *bytes, kPrivateFileMode);
 }
 
 }  // namespace
@@ -62,6 +76,8 @@ absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::files
                                  "directory",
                                  QuoteText(path.string())));
   }
+  std::filesystem::remove_all(path / kStagingDirectory, error);
+  if (error) return MakeFileError("remove", path / kStagingDirectory, error.value());
   KL_RETURN_IF_ERROR(CreateDirectories(path / kContentDirectory, S_IRWXU));
   if (!std::filesystem::exists(path / kIndexFile, error) &&
       std::filesystem::is_empty(path / kContentDirectory, error)) {
@@ -124,6 +140,31 @@ absl::Status BackupDirectory::Commit(const v1::BackupIndex& index,
   return RemoveContentExcept(used_digests);
 }
 
+absl::Status BackupDirectory::PreserveBackup(
+    const absl::flat_hash_set<std::string>& digests) const {
+  KL_ASSIGN_OR_RETURN(const std::string index, ReadFile(path_ / kIndexFile));
+  const std::filesystem::path destination =
+      path_ / (kPreservedPrefix + EncodeHex(ComputeDigest(index).substr(0, kPreservedIdBytes)));
+  std::error_code error;
+  // It exists if a backup was interrupted between this call and Commit.
+  const std::filesystem::path target =
+      std::filesystem::exists(destination, error) ? destination : path_ / kStagingDirectory;
+  KL_RETURN_IF_ERROR(CreateDirectories(target / kContentDirectory, S_IRWXU));
+  std::set<std::filesystem::path> parents;
+  for (const std::string& digest : digests) {
+    const std::filesystem::path source = GetContentPath(digest);
+    const std::filesystem::path parent =
+        target / kContentDirectory / source.parent_path().filename();
+    if (parents.insert(parent).second) KL_RETURN_IF_ERROR(CreateDirectories(parent, S_IRWXU));
+    KL_RETURN_IF_ERROR(LinkOrCopyFile(source, parent / source.filename()));
+  }
+  for (const std::filesystem::path& parent : parents) KL_RETURN_IF_ERROR(SyncDirectory(parent));
+  KL_RETURN_IF_ERROR(WriteFileAtomically(target / kIndexFile, index, kPrivateFileMode));
+  std::filesystem::rename(target, destination, error);
+  if (error) return MakeFileError("rename", target, error.value());
+  return SyncDirectory(path_);
+}
+
 absl::StatusOr<absl::flat_hash_set<std::string>> BackupDirectory::ListContent() const {
   absl::flat_hash_set<std::string> digests;
   std::error_code error;
@@ -146,6 +187,20 @@ absl::Status BackupDirectory::RemoveContentExcept(
     }
   }
   return absl::OkStatus();
+}
+
+std::vector<std::filesystem::path> ListPreservedBackups(
+    const std::filesystem::path& backup_directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(backup_directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename().string().starts_with(kPreservedPrefix)) {
+      paths.push_back(entry->path());
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
 }
 
 }  // namespace keylease::deployment

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
@@ -16,6 +17,8 @@ namespace keylease::deployment {
 //   index              a BackupIndex, followed by its SHA-256
 //   content/AB/AB...   pages and large objects, each named by its SHA-256
 //   .new               an empty file that exists until the first index does
+//   preserved-ID/      an earlier backup with this layout, which only the operator removes
+//   .preserving/       such a backup until it is complete
 //
 // A new backup adds content and then replaces the index, so an interrupted one leaves the previous
 // backup intact. The directory is locked while this object exists. Thread-safe; all methods block.
@@ -41,6 +44,9 @@ class BackupDirectory {
   // Replaces the index, and removes the content whose digest is not in `used_digests`.
   absl::Status Commit(const v1::BackupIndex& index,
                       const absl::flat_hash_set<std::string>& used_digests) const;
+  // Makes the current index and the content in `digests` a backup of their own, in a subdirectory.
+  // It uses hard links where the file system has them, omits missing files, and may be repeated.
+  absl::Status PreserveBackup(const absl::flat_hash_set<std::string>& digests) const;
 
  private:
   BackupDirectory(std::filesystem::path path, FileDescriptor lock)
@@ -51,5 +57,9 @@ class BackupDirectory {
   std::filesystem::path path_;
   FileDescriptor lock_;
 };
+
+// Returns the subdirectories of `backup_directory` that PreserveBackup has completed, sorted.
+std::vector<std::filesystem::path> ListPreservedBackups(
+    const std::filesystem::path& backup_directory);
 
 }  // namespace keylease::deployment

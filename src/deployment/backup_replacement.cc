@@ -127,6 +127,22 @@ bool MayBeRefusedWrite(const BackupContents& previous, const std::string& name) 
   });
 }
 
+// Whether `name` may be of a refused key upload, although it looks like an acknowledged object: the
+// fingerprint of an expired upload like that of a retired secret, for example.
+bool MayBeRefusedKeyRecord(const BackupContents& previous, const std::string& name) {
+  const auto tenant = previous.GetTenants().find(GetTenantOfObject(name));
+  if (previous.GetIndex().marker_id().empty() || tenant == previous.GetTenants().end() ||
+      store::GetObjectKind(name) != store::ObjectKind::kManifest) {
+    return false;
+  }
+  const auto precedes_commit = [&](const v1::GenerationRecord& generation) {
+    return name == generation.manifest().name() ||
+           name == GetFingerprintPrefix(tenant->first) +
+                       EncodeHex(generation.identity().secret_key_id());
+  };
+  return !precedes_commit(tenant->second.current()) && !precedes_commit(tenant->second.retiring());
+}
+
 // Returns a hash of each event of the audit block `object`, together with its tenant.
 absl::StatusOr<std::vector<size_t>> HashAuditEvents(const BackupContents& backup,
                                                     const v1::StoredObject& object) {
@@ -172,8 +188,10 @@ absl::Status AppendLostAuditBlocks(const BackupContents& previous, const BackupC
   return absl::OkStatus();
 }
 
-absl::Status CheckObjectsAreKept(const BackupContents& previous, const BackupContents& next,
-                                 const std::set<uint32_t>& intact_groups) {
+// Returns whether `next` lacks an object of which neither the loss nor the deletion can be proven.
+absl::StatusOr<bool> CheckObjectsAreKept(const BackupContents& previous, const BackupContents& next,
+                                         const std::set<uint32_t>& intact_groups) {
+  bool has_unproven_removal = false;
   std::vector<std::string> lost;
   for (const auto& [tenant_id, tenant] : previous.GetTenants()) {
     if (!next.GetTenants().contains(tenant_id)) lost.push_back("the record of tenant " + tenant_id);
@@ -192,6 +210,8 @@ absl::Status CheckObjectsAreKept(const BackupContents& previous, const BackupCon
         (!intact_groups.contains(group) || !MayBeRefusedWrite(previous, object.name()))) {
       if (intact_groups.contains(group) && object.name().starts_with(kAuditRoot)) {
         audit_blocks.push_back(object);
+      } else if (intact_groups.contains(group) && MayBeRefusedKeyRecord(previous, object.name())) {
+        has_unproven_removal = true;
       } else {
         lost.push_back(object.name());
       }
@@ -199,9 +219,44 @@ absl::Status CheckObjectsAreKept(const BackupContents& previous, const BackupCon
     return absl::OkStatus();
   }));
   KL_RETURN_IF_ERROR(AppendLostAuditBlocks(previous, next, audit_blocks, lost));
-  if (lost.empty()) return absl::OkStatus();
+  if (lost.empty()) return has_unproven_removal;
   return MakeRefusal(fmt::format("the backup has {}, which the cluster neither has nor has deleted",
                                  SummarizeDescriptions(lost)));
+}
+
+// Whether `next` lacks data of `previous` other than a deleted tenant's objects.
+absl::StatusOr<bool> DropsData(const BackupContents& previous, const BackupContents& next) {
+  bool drops_object = false;
+  std::vector<v1::StoredObject> audit_blocks;
+  KL_RETURN_IF_ERROR(previous.VisitObjects([&](uint32_t group, const v1::StoredObject& object) {
+    if (object.name().starts_with(kRecordCopyRoot) ||
+        next.HasObject(object.name(), object.digest()) ||
+        IsDeletionProven(next, /*intact_groups=*/{}, group, object.name())) {
+      return absl::OkStatus();
+    }
+    if (object.name().starts_with(kAuditRoot)) {
+      audit_blocks.push_back(object);
+    } else {
+      drops_object = true;
+    }
+    return absl::OkStatus();
+  }));
+  if (drops_object) return true;
+  std::vector<std::string> lost;
+  KL_RETURN_IF_ERROR(AppendLostAuditBlocks(previous, next, audit_blocks, lost));
+  return !lost.empty();
+}
+
+absl::StatusOr<absl::flat_hash_set<std::string>> ListFileDigests(const BackupContents& backup) {
+  const auto& page_digests = backup.GetIndex().page_digests();
+  absl::flat_hash_set<std::string> digests(page_digests.begin(), page_digests.end());
+  KL_RETURN_IF_ERROR(backup.VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::StoredObject& object : page.objects()) {
+      if (object.size() != object.content().size()) digests.insert(object.digest());
+    }
+    return absl::OkStatus();
+  }));
+  return digests;
 }
 
 // Without its index or a page, nothing shows what a file of the backup is.
@@ -222,13 +277,23 @@ absl::Status CheckIntactFilesAreKept(const BackupDirectory& directory,
   return absl::OkStatus();
 }
 
-absl::Status CompareWithPrevious(const ClusterDirectory& cluster, const BackupDirectory& directory,
-                                 const BackupContents& next) {
+absl::StatusOr<BackupReplacement> CompareWithPrevious(const ClusterDirectory& cluster,
+                                                      const BackupDirectory& directory,
+                                                      const BackupContents& next) {
   KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex());
   KL_ASSIGN_OR_RETURN(const auto previous, BackupContents::Load(directory, std::move(index)));
   KL_ASSIGN_OR_RETURN(const bool is_ancestor, CheckIsAncestor(cluster, previous, next));
-  return CheckObjectsAreKept(previous, next,
-                             is_ancestor ? ListIntactGroups(previous, next) : std::set<uint32_t>());
+  const auto intact_groups = is_ancestor ? ListIntactGroups(previous, next) : std::set<uint32_t>();
+  KL_ASSIGN_OR_RETURN(bool must_preserve, CheckObjectsAreKept(previous, next, intact_groups));
+  // Without a marker, tombstones may have followed old disks or an earlier release's restore.
+  if (!must_preserve && previous.GetIndex().marker_id().empty()) {
+    KL_ASSIGN_OR_RETURN(must_preserve, DropsData(previous, next));
+  }
+  BackupReplacement replacement;
+  if (must_preserve) {
+    KL_ASSIGN_OR_RETURN(replacement.preserved_digests, ListFileDigests(previous));
+  }
+  return replacement;
 }
 
 }  // namespace
@@ -245,13 +310,14 @@ absl::Status CheckSameCluster(const v1::BackupIndex& previous, const v1::BackupI
   return absl::OkStatus();
 }
 
-absl::Status CheckNothingIsLost(const ClusterDirectory& cluster, const BackupDirectory& directory,
-                                const BackupContents& next,
-                                const absl::flat_hash_set<std::string>& used_digests) {
-  if (directory.IsNew()) return absl::OkStatus();
-  absl::Status status = CompareWithPrevious(cluster, directory, next);
-  if (!HasErrorCode(status, ErrorCode::kDataLoss)) return status;
-  return CheckIntactFilesAreKept(directory, used_digests, status);
+absl::StatusOr<BackupReplacement> CheckNothingIsLost(
+    const ClusterDirectory& cluster, const BackupDirectory& directory, const BackupContents& next,
+    const absl::flat_hash_set<std::string>& used_digests) {
+  if (directory.IsNew()) return BackupReplacement();
+  absl::StatusOr<BackupReplacement> replacement = CompareWithPrevious(cluster, directory, next);
+  if (!HasErrorCode(replacement.status(), ErrorCode::kDataLoss)) return replacement;
+  KL_RETURN_IF_ERROR(CheckIntactFilesAreKept(directory, used_digests, replacement.status()));
+  return BackupReplacement();
 }
 
 }  // namespace keylease::deployment

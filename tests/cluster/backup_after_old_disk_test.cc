@@ -1,6 +1,5 @@
 // A backup that follows the return of a store group to old disks.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "absl/time/clock.h"
 #include "base/object_names.h"
@@ -76,6 +75,17 @@ class BackupAfterOldDiskTest : public BackupFixture {
         0, prefix, fmt::format("{}{:016x}", prefix, absl::ToUnixMicros(absl::Now()))));
   }
 
+  // Saves a backup like that of an earlier release, and returns its index file.
+  std::string BackUpWithoutMarker() const {
+    v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+    index.clear_marker_id();
+    index.clear_earlier_markers();
+    std::string bytes = index.SerializeAsString();
+    bytes += ComputeDigest(bytes);
+    ThrowIfError(WriteFileAtomically(backup_ / "index", bytes));
+    return bytes;
+  }
+
   void ExpectRefusal() const {
     const std::set<fs::path> files = ListBackupFiles();
     EXPECT_THAT(BackUpTo(backup_).message(), HasSubstr("neither has nor has deleted"));
@@ -133,18 +143,64 @@ TEST_F(BackupAfterOldDiskTest, ANewerDiskThatReturnsAfterAMergeProvesNoDeletion)
   ExpectRefusal();
 }
 
-TEST_F(BackupAfterOldDiskTest, KnownIssueMergedTombstonesKeepABackupWithoutAMarker) {
+TEST_F(BackupAfterOldDiskTest, MergedTombstonesPreserveABackupWithoutAMarker) {
+  // Stores the plan of a batch whose result has a file of its own in a backup.
+  RunJob(tenant_, 1000);
   TakeSnapshots(store_names_);
-  RunJob(tenant_);
-  v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
-  index.clear_marker_id();
-  index.clear_earlier_markers();
-  const std::string bytes = index.SerializeAsString();
-  ThrowIfError(WriteFileAtomically(backup_ / "index", bytes + ComputeDigest(bytes)));
+  const TestBatch batch = RunJob(tenant_, 1000);
+  BackUpWithoutMarker();
   ReplaceDisks(store_names_);
   MergeTombstones();
-  const bool is_replaced = BackUpTo(backup_).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_replaced), "is_replaced");
+  // The second backup must keep what the first has preserved.
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+  EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+  const std::vector<fs::path> preserved = deployment::ListPreservedBackups(backup_);
+  ASSERT_EQ(preserved.size(), 1);
+  fs::rename(preserved[0], other_backup_);
+  fs::remove_all(backup_);
+  LoseAllDisks();
+  ASSERT_EQ(RestoreFrom(other_backup_), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+}
+
+TEST_F(BackupAfterOldDiskTest, AnInterruptedPreservationIsRepeated) {
+  const TestBatch batch = RunJob(tenant_, 1000);
+  const std::string index = BackUpWithoutMarker();
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  fs::copy(backup_, other_backup_, fs::copy_options::recursive);
+  ThrowIfError(BackUpTo(backup_));
+  const fs::path preserved = deployment::ListPreservedBackups(backup_).at(0);
+  // The states before and after the rename of the subdirectory.
+  for (const fs::path& leftover : {backup_ / ".preserving", preserved}) {
+    fs::remove_all(backup_);
+    fs::copy(other_backup_, backup_, fs::copy_options::recursive);
+    fs::copy(other_backup_, leftover, fs::copy_options::recursive);
+    ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+    EXPECT_THAT(deployment::ListPreservedBackups(backup_), testing::ElementsAre(preserved));
+    EXPECT_EQ(deployment::VerifyBackup(preserved).status(), absl::OkStatus());
+    EXPECT_EQ(ReadFile(preserved / "index").value(), index);
+    EXPECT_FALSE(fs::exists(backup_ / ".preserving"));
+  }
+}
+
+TEST_F(BackupAfterOldDiskTest, ABackupIsNotPreservedUnlessADeletionIsUnproven) {
+  BackUpWithoutMarker();
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  ThrowIfError(BackUpTo(backup_));
+  EXPECT_THAT(deployment::ListPreservedBackups(backup_), testing::IsEmpty());
+}
+
+TEST_F(BackupAfterOldDiskTest, ALostCircuitVersionKeepsABackupWithoutAMarker) {
+  ThrowIfError(BackUpTo(backup_));
+  TakeSnapshots(store_names_);
+  const std::string name = GetCircuitName("north", ComputeDigest("circuit"));
+  ThrowIfError(ConnectToStores()->Put(0, name, "circuit").status());
+  BackUpWithoutMarker();
+  ReplaceDisks(store_names_);
+  EXPECT_THAT(BackUpTo(backup_).message(), HasSubstr(name));
 }
 
 TEST_F(BackupAfterOldDiskTest, ALostCircuitVersionIsNoRefusedWrite) {

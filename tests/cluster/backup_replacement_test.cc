@@ -1,11 +1,10 @@
 // A backup drops an object only on proof of its deletion, and is complete if it verifies.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/object_names.h"
+#include "base/tenant_id.h"
 #include "deployment/backup_contents.h"
 #include "deployment/store_connection.h"
 #include "deployment/tenant_removal.h"
@@ -94,11 +93,15 @@ TEST_F(BackupReplacementTest, ARefusedObjectOfAKeyUploadLeavesTheBackup) {
   ExpectRefusal(name);
 }
 
-TEST_F(BackupReplacementTest, KnownIssueARefusedFingerprintOfAnExpiredUploadLeavesTheBackup) {
+// It looks like the fingerprint of a retired secret, so the previous backup is preserved.
+TEST_F(BackupReplacementTest, ARefusedFingerprintOfAnExpiredUploadLeavesTheBackup) {
   ThrowIfError(BackUpTo(backup_));
   AddRefusedObject(GetFingerprintPrefix("north") + std::string(32, '0'), "fingerprint");
-  const absl::Status status = BackUpTo(backup_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "neither has nor has deleted");
+  const std::string index = ReadFile(backup_ / "index").value();
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+  const fs::path preserved = deployment::ListPreservedBackups(backup_).at(0);
+  EXPECT_EQ(VerifyBackup(preserved).status(), absl::OkStatus());
+  EXPECT_EQ(ReadFile(preserved / "index").value(), index);
 }
 
 // It cannot be a refused write, because a backup waits for the archival of the jobs that it copied.
@@ -112,6 +115,17 @@ TEST_F(BackupReplacementTest, AJobRecordThatTheClusterLacksKeepsTheBackup) {
   ASSERT_EQ(VerifyBackup(backup_).status(), absl::OkStatus());
   ExpectRefusal("neither has nor has deleted");
   EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+}
+
+// The coordinators report the catalog together with the deleted tenants.
+TEST_F(BackupReplacementTest, ALostObjectOfTheCatalogKeepsTheBackup) {
+  v1::CreateTenantRequest creation;
+  creation.set_name(kCatalogTenantId);
+  ThrowIfError(cluster_.GetClient().CreateTenant(creation).status());
+  ThrowIfError(BackUpTo(backup_));
+  const std::string name = GetTenantPrefix(kCatalogTenantId) + "object";
+  AddRefusedObject(name, "content");
+  ExpectRefusal(name);
 }
 
 TEST_F(BackupReplacementTest, ALossOfTheStoresKeepsTheBackup) {

@@ -16,7 +16,12 @@ passphrase and a writable directory.
 
 **Test.** `AuthorityCommandsTest.ABackupFromAnOldDirectoryHasTheNodeRevocations`, which fails without the fix.
 
-## Open: diverged lists
+## Diverged lists
 
-If each list has an entry that the other lacks, the backup keeps only the directory's. Keeping both needs another field in the index.
-`AuthorityCommandsTest.KnownIssueABackupMergesDivergedRevocationLists` expects the failure.
+**Found by** reading. If each list had an entry that the other lacked, the backup kept only the directory's.
+
+**Fix.** The backup appends each authentic list of a coordinator or of `nodes/` that adds an entry. The restore verifies each
+signature by itself and merges them. The index's field is PEM text, so the format is unchanged, and an earlier restore reads the first.
+
+**Tests.** `AuthorityCommandsTest.ABackupMergesDivergedRevocationLists`, which fails without the fix, and
+`CommandTest.EachConcatenatedRevocationListNeedsItsOwnSignature`.

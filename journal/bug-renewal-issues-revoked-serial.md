@@ -15,19 +15,40 @@
 
 **Test.** `AuthorityCommandsTest.ARestoreRecoversTheNodeRevocationsOfItsBackup`, which fails without the fix.
 
+## An old copy issued the serial numbers of running nodes again
+
+**Found by** reading.
+
+**Cause.** A renewal took the first number of the block that the directory had no certificate for.
+
+**Fix.** The commands that collect revocation lists save an unknown number from a node's status as `issued/NODE/reported-serial`.
+The next certificate follows the highest known number. A false report can only exhaust that node's own block.
+
+**Test.** `AuthorityCommandsTest.AnOldDirectorySkipsTheSerialsOfRunningNodes`, which fails without the fix.
+
 ## Open: a revocation that follows both backups, and recurring serial numbers
 
 If no directory, backup or running node has a revocation, a renewal still uses its block. Repeating each lost `revoke-node` repairs
 that, and is needed anyway, because the cluster accepts the revoked certificate again. A serial number also recurs when an old copy
-renews, and after 16 renewals of a node.
+renews a stopped node's certificate, and after 16 renewals of a node.
 
-Both follow from the derivation. Two copies in the same state can issue the same numbers, so a revocation that covers all that
-the other may have issued also covers what it issues later. These were considered and not built:
+No fix keeps the rule that `revoke-node` covers what another copy has issued:
+
+- Let copy A revoke a node and copy B renew it, while no node responds. If B is first, its certificate must be revoked. If A is first,
+  it should be valid. Each copy has the same files and inputs in both orders, so only a clock can distinguish them, and no
+  guarantee may depend on clocks. `ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy` tests the first order.
+- etcd reads only a finite list of serial numbers, and A does not know how often B has renewed. All of B's numbers must therefore
+  come from a finite set, and recur.
+
+These were considered and not built:
 
 | Option | Why not |
 |---|---|
 | Random serial numbers again | `revoke-node` from an old copy would silently leave a stolen host's certificate valid. That is worse than a refused handshake with a repair |
 | Random ones only while no node responds | A renewal after the restore has the same problem, and an old copy could not revoke those |
-| A bound on the time, as for tenants | etcd reads only a list of serial numbers |
+| A bound on the time or an epoch, as for tenants | etcd reads only a list of serial numbers, and B cannot know A's epoch |
+| A block for each day | Up to 11,680 entries for one revocation. A certificate whose issuer's clock was ahead would stay valid |
+| Random low bits, and revocation by prefix | Impossible for coordinators and metadata nodes, which etcd checks. Earlier clients would accept a revoked gateway |
+| Merging a home's list when its certificate is renewed | Homes are on the hospitals' hosts. For a local one, the operator's commands would then refuse running nodes |
 
 `AuthorityCommandsTest.KnownIssueAnOldDirectoryIssuesUnusedNodeSerials` shows both.

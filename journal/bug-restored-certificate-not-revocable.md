@@ -18,8 +18,8 @@ still gives `NOT_FOUND`. A list of allowed certificates: a restore would lock ou
 
 **Cost.** One more entry and audit event for each `--all`. A serial number has 20 random bits per millisecond instead of 60 in all.
 
-**Limits.** Servers of an earlier release ignore the bound. It misses an unrecorded certificate whose issuer's clock was ahead of the
-revocation's time. For a tenant that was created again after a restore, only `--all` reaches unrecorded certificates.
+**Limits.** Servers of an earlier release ignore the bound. An unrecorded certificate whose issuer's clock was ahead needs an
+[epoch](bug-revoke-all-below-earlier-bound.md). For a tenant that was created again after a restore, only `--all` reaches unrecorded certificates.
 
 **Tests.** `AuthorityCommandsTest.ACertificateThatFollowsBothBackupsCanBeRevoked`, which fails without the fix, and
 `ACertificateIsValidAfterARevocationWithALaterClock`.

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/protected_file.h"
@@ -27,6 +28,7 @@ constexpr char kStageFile[] = "rotation-stage";
 constexpr char kTrustedFile[] = "certificate.pem";
 constexpr char kRetiredFile[] = "retired.pem";
 constexpr char kIssuedDirectory[] = "issued";
+constexpr char kReportedSerialFile[] = "reported-serial";
 constexpr char kRevocationLockFile[] = "revoked.lock";
 
 // Issued certificates depend on this derivation, so it must not change.
@@ -46,16 +48,34 @@ bool ContainsAny(const std::set<uint64_t>& serials, const std::vector<std::strin
       block, [&](const std::string& serial) { return serials.contains(ParseSerial(serial)); });
 }
 
-// Returns the first serial number of `block` that is not in `used_serials`, or else the successor
-// of `current_serial`.
+// Returns the successor of the last serial number of `block` that is in `used_serials` or is
+// `reported_serial`, because every copy of the directory uses them in order. In an exhausted block,
+// it returns the next after `current_serial` that is not `reported_serial`.
 std::string ChooseSerial(const std::vector<std::string>& block,
                          const std::vector<std::string>& used_serials,
-                         const std::string& current_serial) {
-  for (const std::string& serial : block) {
-    if (std::ranges::count(used_serials, serial) == 0) return serial;
+                         const std::string& current_serial, const std::string& reported_serial) {
+  size_t next_index = 0;
+  for (size_t index = 0; index < block.size(); ++index) {
+    if (block[index] == reported_serial || std::ranges::count(used_serials, block[index]) > 0) {
+      next_index = index + 1;
+    }
   }
-  const size_t current_index = std::ranges::find(block, current_serial) - block.begin();
-  return block[(current_index + 1) % block.size()];
+  if (next_index < block.size()) return block[next_index];
+  next_index = std::ranges::find(block, current_serial) - block.begin() + 1;
+  if (block[next_index % block.size()] == reported_serial) ++next_index;
+  return block[next_index % block.size()];
+}
+
+// Returns each revocation list in the PEM texts `concatenations` by itself.
+std::vector<std::string> SplitRevocationLists(const std::set<std::string>& concatenations) {
+  const std::string header = "-----BEGIN X509 CRL-----";
+  std::vector<std::string> lists;
+  for (const std::string& text : concatenations) {
+    for (const absl::string_view body : absl::StrSplit(text, header, absl::SkipEmpty())) {
+      lists.push_back(header + std::string(body));
+    }
+  }
+  return lists;
 }
 
 bool FileExists(const fs::path& path) {
@@ -121,9 +141,10 @@ absl::Status Authority::IssueNodeIdentity(CertificateRequest request, const v1::
     while (ContainsAny(revoked, DeriveSerialBlock(authority, request.name, block_index))) {
       ++block_index;
     }
-    request.serial =
-        ChooseSerial(DeriveSerialBlock(authority, request.name, block_index),
-                     ListNodeSerials(request.name), ReadCredentialStatus(files).serial());
+    request.serial = ChooseSerial(
+        DeriveSerialBlock(authority, request.name, block_index), ListNodeSerials(request.name),
+        ReadCredentialStatus(files).serial(),
+        ReadFile(directory_ / kIssuedDirectory / request.name / kReportedSerialFile).value_or(""));
   }
   KL_ASSIGN_OR_RETURN(const Credential credential, IssueCertificate(signer, request));
   KL_RETURN_IF_ERROR(WriteTrust(files));
@@ -194,6 +215,19 @@ absl::Status Authority::RecordNodeCertificate(const std::string& node_name,
   return absl::OkStatus();
 }
 
+absl::Status Authority::RecordReportedSerial(const std::string& node_name,
+                                             const v1::TlsFiles& files,
+                                             const std::string& serial) const {
+  if (ParseSerial(serial) == 0 || serial == ReadCredentialStatus(files).serial() ||
+      std::ranges::count(ListNodeSerials(node_name), serial) > 0) {
+    return absl::OkStatus();
+  }
+  const fs::path path = directory_ / kIssuedDirectory / node_name / kReportedSerialFile;
+  if (ReadFile(path).value_or("") == serial) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  return WriteFileAtomically(path, serial);
+}
+
 std::vector<std::string> Authority::ListNodeSerials(const std::string& node_name) const {
   std::vector<std::string> serials;
   for (const CertificateInfo& certificate :
@@ -237,7 +271,7 @@ absl::Status Authority::MergeRevocationLists(const std::set<std::string>& lists)
           .value_or(std::vector<uint64_t>());
   std::set<uint64_t> known_serials(own_serials.begin(), own_serials.end());
   std::vector<std::string> new_serials;
-  for (const std::string& list : lists) {
+  for (const std::string& list : SplitRevocationLists(lists)) {
     if (!IsRevocationListAuthentic(list, trusted)) continue;
     KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> serials, ParseRevocationList(list));
     for (const uint64_t serial : serials) {

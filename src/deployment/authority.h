@@ -35,6 +35,7 @@ enum class RotationStage {
 //   retired.pem           the earlier authorities
 //   revoked.pem           the revoked node certificates
 //   issued/NODE/          a node's replaced and removed certificates, without their keys
+//     reported-serial     the last serial number that it reported and this directory lacked
 //   revoked.lock          serializes the writers of revocation lists
 //
 // A node's serial numbers form a sequence of blocks, which is derived from the names of the node
@@ -69,6 +70,10 @@ class Authority {
 
   // Remembers the certificate in `files`, if there is one, for a later revocation.
   absl::Status RecordNodeCertificate(const std::string& node_name, const v1::TlsFiles& files) const;
+  // Keeps IssueNodeIdentity from using `serial` again, which another copy of the directory may have
+  // issued. It comes from the node's status, so no revocation relies on it.
+  absl::Status RecordReportedSerial(const std::string& node_name, const v1::TlsFiles& files,
+                                    const std::string& serial) const;
   // The serial numbers of the recorded certificates.
   std::vector<std::string> ListNodeSerials(const std::string& node_name) const;
   // Returns `known_serials` and every serial number that another copy of the directory, with the
@@ -79,7 +84,7 @@ class Authority {
   // Adds to the revocation list.
   absl::Status RevokeSerials(const std::vector<std::string>& serials) const;
   // Adds the entries of those `lists` that a trusted authority has signed. It ignores the others,
-  // so that a node cannot revoke a certificate.
+  // so that a node cannot revoke a certificate. An element may be a concatenation of lists.
   absl::Status MergeRevocationLists(const std::set<std::string>& lists) const;
 
   RotationStage GetRotationStage() const;

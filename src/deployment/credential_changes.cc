@@ -19,6 +19,7 @@
 #include "net/credential_monitor.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
+#include "net/serial_bound.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
 
@@ -131,8 +132,8 @@ std::vector<NodeReport> FetchCredentialReports(const ClusterDirectory& directory
   return reports;
 }
 
-absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
-                                  const std::vector<NodeReport>& reports) {
+std::set<std::string> ReadNodeRevocationLists(const ClusterDirectory& directory,
+                                              const std::vector<NodeReport>& reports) {
   std::set<std::string> lists;
   for (const NodeReport& report : reports) {
     lists.insert(report.status.credentials().revocation_list());
@@ -141,7 +142,21 @@ absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
     const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
     lists.insert(ReadFile(GetRevocationListPath(files)).value_or(""));
   }
-  return directory.GetAuthority().MergeRevocationLists(lists);
+  return lists;
+}
+
+absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
+                                  const std::vector<NodeReport>& reports) {
+  const Authority authority = directory.GetAuthority();
+  for (const NodeReport& report : reports) {
+    const std::string& name = report.description.name();
+    // The authority's directory may be read-only, and then issues no node certificate.
+    authority
+        .RecordReportedSerial(name, directory.GetNodeTlsFiles(name),
+                              report.status.credentials().serial())
+        .IgnoreError();
+  }
+  return authority.MergeRevocationLists(ReadNodeRevocationLists(directory, reports));
 }
 
 bool AppliesRevocations(const ClusterDirectory& directory, const NodeReport& report,
@@ -156,6 +171,22 @@ bool AppliesRevocations(const ClusterDirectory& directory, const NodeReport& rep
                            ComputeDigest(ReadFile(files.authority_certificate()).value_or(""));
   return !has_no_list && std::ranges::includes(serials, revoked_serials) &&
          !revoked_serials.contains(ParseSerial(credentials.serial()));
+}
+
+// An authority of an earlier release, whose own serial number has no time, has issued random ones.
+absl::Status CheckSerialsAreDerived(const ClusterDirectory& directory,
+                                    const std::string& node_name) {
+  KL_ASSIGN_OR_RETURN(const std::string trusted,
+                      ReadFile(directory.GetOperatorTlsFiles().authority_certificate()));
+  for (const CertificateInfo& authority : ListCertificates(trusted)) {
+    if (GetIssueUnixMilliseconds(authority.serial) != 0) continue;
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("{0} does not respond, and the cluster directory lacks its certificate; "
+                    "restore nodes/{0}/identity.pem, or run `keylease cluster rotate-authority`",
+                    node_name));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -175,14 +206,22 @@ std::string FetchLatestRevocationList(const ClusterDirectory& directory) {
   const v1::TlsFiles files = directory.GetOperatorTlsFiles();
   const std::string trusted = ReadFile(files.authority_certificate()).value_or("");
   std::string latest_list = ReadFile(GetRevocationListPath(files)).value_or("");
-  for (const NodeReport& report :
-       FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator))) {
-    const std::string& list = report.status.credentials().revocation_list();
-    if (!IsRevocationListAuthentic(list, trusted)) continue;
-    const std::set<uint64_t> serials = parse_serials(list);
-    const std::set<uint64_t> latest_serials = parse_serials(latest_list);
-    if (serials != latest_serials && std::ranges::includes(serials, latest_serials))
-      latest_list = list;
+  std::set<std::string> lists = ReadNodeRevocationLists(
+      directory, FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)));
+  std::erase_if(lists, [&](const auto& list) { return !IsRevocationListAuthentic(list, trusted); });
+  std::set<uint64_t> known_serials = parse_serials(latest_list);
+  for (const std::string& list : lists) {
+    std::set<uint64_t> serials = parse_serials(list);
+    if (!std::ranges::includes(serials, known_serials)) continue;
+    latest_list = list;
+    known_serials = std::move(serials);
+  }
+  // A restore ignores a list that a retired authority has signed.
+  if (!IsRevocationListAuthentic(latest_list, trusted)) known_serials.clear();
+  for (const std::string& list : lists) {
+    std::set<uint64_t> serials = parse_serials(list);
+    if (!std::ranges::includes(known_serials, serials)) latest_list += "\n" + list;
+    known_serials.merge(serials);
   }
   return latest_list;
 }
@@ -273,9 +312,10 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   KL_RETURN_IF_ERROR(
       authority.RecordNodeCertificate(node_name, directory.GetNodeTlsFiles(node_name)));
   RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
-  if (report.revoked_serials.empty()) return directory.FindNode(node_name).status();
-  KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
   const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
+  // The operator may have moved the files of a node of the topology to its host.
+  if (report.revoked_serials.empty()) KL_RETURN_IF_ERROR(node.status());
+  KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
   // An old copy of the directory cannot derive the random serial numbers of earlier releases.
   if (node.ok() && directory.IsInitialized()) {
     const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
@@ -286,6 +326,10 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   }
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
                       authority.ListPossibleNodeSerials(node_name, report.revoked_serials));
+  if (report.revoked_serials.empty()) {
+    KL_RETURN_IF_ERROR(CheckSerialsAreDerived(directory, node_name));
+    report.revoked_serials = serials;
+  }
   if (node.ok()) {
     KL_RETURN_IF_ERROR(
         directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, serials));

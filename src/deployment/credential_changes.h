@@ -25,7 +25,8 @@ namespace keylease::deployment {
 absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
                                         const std::vector<v1::NodeDescription>& nodes);
 
-// Returns the revocation list of `directory`, or a coordinator's authentic superset of it. Unlike
+// Returns PEM text with the revocations of `directory`, of nodes/ and of the coordinators, for
+// Authority::MergeRevocationLists. It has several lists if no single one has every entry. Unlike
 // CollectRevocations, it neither writes to `directory` nor needs the authority's key.
 std::string FetchLatestRevocationList(const ClusterDirectory& directory);
 

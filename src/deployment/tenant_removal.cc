@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/tenant_id.h"
+#include "net/credential_monitor.h"
 #include "net/serial_bound.h"
 
 namespace keylease::deployment {
@@ -140,9 +142,10 @@ absl::StatusOr<bool> IsPossiblyLostSerial(const ClusterClient& cluster,
   constexpr size_t kSerialDigitCount = 16;
   // The first digit of every number of DeriveSerialBlock, and of no tenant's.
   constexpr char kNodeSerialPrefix = '2';
-  // A certificate has the time of the revocation bound while that is in the future.
-  const uint64_t end_unix_ms = std::max<uint64_t>(
-      tenant.restore_unix_ms(), FindRevocationBound(tenant.revoked_serials()) + 1);
+  // The clock of a command that reached the cluster may have been ahead, up to this time.
+  const uint64_t end_unix_ms =
+      ReadCredentialStatus(cluster.GetDirectory().GetOperatorTlsFiles()).authority_expiry_unix_s() *
+      1000;
   if (tenant.restore_unix_ms() == 0 || serial.size() != kSerialDigitCount ||
       serial.starts_with(kNodeSerialPrefix) || fmt::format("{:x}", ParseSerial(serial)) != serial ||
       GetIssueUnixMilliseconds(serial) >= end_unix_ms) {
@@ -159,15 +162,26 @@ absl::StatusOr<bool> IsPossiblyLostSerial(const ClusterClient& cluster,
   });
 }
 
-// Returns the entry that revokes `issued_serials` and every other certificate issued so far, whose
-// time may be `previous_bound_unix_ms`.
-std::string MakeCurrentBound(const std::set<std::string>& issued_serials,
-                             uint64_t previous_bound_unix_ms) {
-  uint64_t latest_unix_ms = std::max(GetUnixMilliseconds(), previous_bound_unix_ms);
+// Adds the entries that revoke `issued_serials` and every other certificate issued so far, whose
+// time may be that of the bound in `revoked_serials`. `restore_id` has no value while a restore has
+// lost the tenant.
+void AddCurrentBound(const std::set<std::string>& issued_serials,
+                     const google::protobuf::RepeatedPtrField<std::string>& revoked_serials,
+                     std::optional<uint64_t> restore_id, v1::UpdateTenantRequest& request) {
+  uint64_t latest_unix_ms = std::max(GetUnixMilliseconds(), FindRevocationBound(revoked_serials));
   for (const std::string& serial : issued_serials) {
     latest_unix_ms = std::max(latest_unix_ms, GetIssueUnixMilliseconds(serial));
   }
-  return FormatRevocationBound(latest_unix_ms + 1);
+  request.add_revoke_serials(FormatRevocationBound(latest_unix_ms + 1));
+  // The bound suffices if no restore has followed the epoch's start. Keeping the epoch keeps later
+  // certificates valid if a restore loses this revocation.
+  if (restore_id && HasRestoreId(FindRevocationEpoch(revoked_serials), *restore_id)) return;
+  request.add_revoke_serials(FormatRevocationEpoch(latest_unix_ms + 1, restore_id.value_or(0)));
+}
+
+// A tenant that was created again after a restore has only the time of MakeCreationRequest.
+uint64_t GetRestoreId(const v1::TenantRecord& tenant) {
+  return tenant.restore_unix_ms() != 0 ? tenant.restore_unix_ms() : tenant.min_generation();
 }
 
 }  // namespace
@@ -275,12 +289,11 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
     request.add_revoke_serials(serial);
   }
   // The directory and the record may both be older than a certificate.
-  if (revokes_all) {
-    const uint64_t previous_bound_unix_ms =
-        tenant.ok()
-            ? FindRevocationBound(tenant->revoked_serials())
-            : FindRevocationBound(MakeCreationRequest(directory, tenant_id).revoked_serials());
-    request.add_revoke_serials(MakeCurrentBound(issued_serials, previous_bound_unix_ms));
+  if (revokes_all && tenant.ok()) {
+    AddCurrentBound(issued_serials, tenant->revoked_serials(), GetRestoreId(*tenant), request);
+  } else if (revokes_all) {
+    AddCurrentBound(issued_serials, MakeCreationRequest(directory, tenant_id).revoked_serials(),
+                    std::nullopt, request);
   }
   if (tenant.ok()) KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
   KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(tenant_id)));

@@ -1,5 +1,6 @@
 #include "deployment/tenants.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 #include <sys/stat.h>
@@ -170,32 +171,63 @@ absl::StatusOr<TenantRole> FindRenewedRole(const ClusterDirectory& directory,
                   GetNameOfTenant(tenant.name())));
 }
 
+// Returns a serial number that `tenant` accepts and has not had, and creates its marker. An epoch
+// leaves too few random bits to rule out a collision with a concurrent command.
+absl::StatusOr<std::string> ReserveSerial(const ClusterDirectory& cluster_directory,
+                                          const v1::TenantRecord& tenant) {
+  constexpr uint64_t kAttemptsPerMillisecond = 16;
+  const std::filesystem::path directory = cluster_directory.GetTenantDirectory(tenant.name());
+  KL_RETURN_IF_ERROR(CreateDirectories(directory));
+  const std::string epoch = FindRevocationEpoch(tenant.revoked_serials());
+  // The clock of an earlier revocation may have been ahead of this one.
+  const uint64_t start_unix_ms =
+      std::max(GetUnixMilliseconds(), FindRevocationBound(tenant.revoked_serials()));
+  std::set<std::string_view> used_serials(tenant.revoked_serials().begin(),
+                                          tenant.revoked_serials().end());
+  used_serials.insert(tenant.recent_serials().begin(), tenant.recent_serials().end());
+  for (uint64_t attempt_index = 0;; ++attempt_index) {
+    std::string serial = FormatTimedSerial(
+        start_unix_ms + (attempt_index / kAttemptsPerMillisecond), GenerateNonzeroNumber(), epoch);
+    if (used_serials.contains(serial)) continue;
+    const std::filesystem::path marker_path = directory / (serial + kUndeliveredExtension);
+    const FileDescriptor marker(
+        open(marker_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kSharedFileMode));
+    if (!marker.IsOpen()) {
+      if (errno == EEXIST) continue;
+      return MakeFileError("create", marker_path, errno);
+    }
+    // A command removes its marker only after writing its certificate.
+    std::error_code ignored;
+    if (!std::filesystem::exists(directory / (serial + ".pem"), ignored)) return serial;
+    std::filesystem::remove(marker_path, ignored);
+  }
+}
+
 // Adds a certificate to the cluster directory and to the audit log, before anyone can use it.
-absl::Status RecordIssuedCertificate(const ClusterClient& cluster, const std::string& tenant_id,
-                                     const Credential& credential, TenantRole role) {
+// Returns the tenant's new record. If that refuses the certificate, it stays undelivered.
+absl::StatusOr<v1::TenantRecord> RecordIssuedCertificate(const ClusterClient& cluster,
+                                                         const std::string& tenant_id,
+                                                         const Credential& credential,
+                                                         TenantRole role) {
   const std::filesystem::path directory = cluster.GetDirectory().GetTenantDirectory(tenant_id);
   v1::UpdateTenantRequest request;
   request.set_name(tenant_id);
   request.mutable_issued_certificate()->set_serial(credential.serial);
   request.mutable_issued_certificate()->set_role(std::string(GetTenantRoleName(role)));
-  const std::filesystem::path marker_path = directory / (credential.serial + kUndeliveredExtension);
-  KL_RETURN_IF_ERROR(CreateDirectories(directory));
-  KL_RETURN_IF_ERROR(WriteFileAtomically(marker_path, ""));
-  KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  // Makes the marker of ReserveSerial durable.
+  KL_RETURN_IF_ERROR(SyncDirectory(directory));
+  KL_ASSIGN_OR_RETURN(v1::TenantRecord tenant, cluster.UpdateTenant(request));
+  if (!CheckNotRevoked(tenant_id, credential.serial, tenant.revoked_serials()).ok()) return tenant;
   KL_RETURN_IF_ERROR(
       WriteFileAtomically(directory / (credential.serial + ".pem"), credential.certificate));
   std::error_code ignored;
-  std::filesystem::remove(marker_path, ignored);
-  return absl::OkStatus();
+  std::filesystem::remove(directory / (credential.serial + kUndeliveredExtension), ignored);
+  return tenant;
 }
 
-absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const v1::TenantRecord& tenant,
+absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, v1::TenantRecord tenant,
                                       CertificateRequest request,
                                       const std::filesystem::path& home) {
-  // The clock of an earlier revocation may have been ahead of this one.
-  request.serial = FormatTimedSerial(
-      std::max(GetUnixMilliseconds(), FindRevocationBound(tenant.revoked_serials())),
-      GenerateNonzeroNumber());
   const std::string& tenant_id = request.name;
   const ClusterDirectory& directory = cluster.GetDirectory();
   // The directory may be an old copy. One of the coordinators has just responded.
@@ -208,8 +240,22 @@ absl::StatusOr<std::string> WriteHome(const ClusterClient& cluster, const v1::Te
   if (!request.signing_request.empty()) identity_path.replace_filename(kIssuedCertificateFile);
   files.set_identity(identity_path.string() + ".new");
   const absl::Cleanup remove_staged_file = [&] { std::remove(files.identity().c_str()); };
-  KL_ASSIGN_OR_RETURN(const Credential credential, directory.IssueIdentity(request, files));
-  KL_RETURN_IF_ERROR(RecordIssuedCertificate(cluster, tenant_id, credential, request.tenant_role));
+  Credential credential;
+  // `tenant` may lack a revocation that was concurrent, reapplied, or missing from old metadata.
+  do {
+    KL_ASSIGN_OR_RETURN(request.serial, ReserveSerial(directory, tenant));
+    absl::Cleanup remove_marker = [&] {
+      std::remove(
+          (directory.GetTenantDirectory(tenant_id) / (request.serial + kUndeliveredExtension))
+              .c_str());
+    };
+    // A bound beyond the range of serial numbers would otherwise repeat this loop forever.
+    KL_RETURN_IF_ERROR(CheckNotRevoked(tenant_id, request.serial, tenant.revoked_serials()));
+    KL_ASSIGN_OR_RETURN(credential, directory.IssueIdentity(request, files));
+    std::move(remove_marker).Cancel();
+    KL_ASSIGN_OR_RETURN(
+        tenant, RecordIssuedCertificate(cluster, tenant_id, credential, request.tenant_role));
+  } while (!CheckNotRevoked(tenant_id, credential.serial, tenant.revoked_serials()).ok());
   KL_RETURN_IF_ERROR(
       WriteFileAtomically(identity_path, credential.GetIdentityPem(), kPrivateFileMode));
 
@@ -313,16 +359,17 @@ std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& direc
   for (const CertificateInfo& certificate : certificates) unknown_serials.erase(certificate.serial);
   for (const std::string& serial : tenant.revoked_serials()) unknown_serials.erase(serial);
   const uint64_t bound_unix_ms = FindRevocationBound(tenant.revoked_serials());
+  const std::string epoch = FindRevocationEpoch(tenant.revoked_serials());
   if (!unknown_serials.empty()) {
     const uint64_t start_unix_ms =
         std::max(bound_unix_ms, GetTrustStartUnixMilliseconds(directory));
     std::erase_if(unknown_serials, [&](const std::string& serial) {
-      return GetIssueUnixMilliseconds(serial) < start_unix_ms;
+      return IsRevokedByBound(serial, start_unix_ms, epoch);
     });
   }
   std::erase_if(certificates, [&](const CertificateInfo& certificate) {
     return std::cmp_less_equal(certificate.expiry_unix_s * 1000, GetUnixMilliseconds()) ||
-           GetIssueUnixMilliseconds(certificate.serial) < bound_unix_ms ||
+           IsRevokedByBound(certificate.serial, bound_unix_ms, epoch) ||
            std::ranges::count(tenant.revoked_serials(), certificate.serial) > 0;
   });
   for (const std::string& serial : unknown_serials) certificates.push_back({.serial = serial});

@@ -89,7 +89,8 @@ absl::Status CheckNotRevoked(
   // A gateway's own request for a tenant has no certificate.
   if (serial.empty()) return absl::OkStatus();
   return absl::c_linear_search(revoked_serials, serial) ||
-                 GetIssueUnixMilliseconds(serial) < FindRevocationBound(revoked_serials)
+                 IsRevokedByBound(serial, FindRevocationBound(revoked_serials),
+                                  FindRevocationEpoch(revoked_serials))
              ? MakeRevokedCertificateError(tenant, serial)
              : absl::OkStatus();
 }

@@ -57,6 +57,14 @@ class AuthorityCommandsTest : public CommandTest {
     ASSERT_EQ(RunShell("rm -r c/* && tar xf directory.tar -C c"), 0);
   }
 
+  // Has the effect of the bound of a `tenant revoke --all` whose clock is ahead.
+  void AddFutureBound(const std::string& tenant, uint64_t clock_offset_ms) const {
+    v1::UpdateTenantRequest request;
+    request.set_name(tenant);
+    request.add_revoke_serials(FormatRevocationBound(GetUnixMilliseconds() + clock_offset_ms));
+    test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
+  }
+
   // Expects the same result from a coordinator's check and from the gateway.
   void ExpectRevokedHome(const std::string& home, const std::string& serial) {
     const v1::TenantRecord tenant = cluster_.GetClient().GetCell().value().tenants(0);
@@ -264,34 +272,123 @@ TEST_F(AuthorityCommandsTest, ABackupFromAnOldDirectoryHasTheNodeRevocations) {
   RunJson("job list --home north");
 }
 
-TEST_F(AuthorityCommandsTest, KnownIssueABackupMergesDivergedRevocationLists) {
+TEST_F(AuthorityCommandsTest, ABackupMergesDivergedRevocationLists) {
   BackUpDirectory();
   CopyAsRemoteDirectory("old");
-  const uint64_t serial = ReadNodeSerial("gateway-0");
+  const uint64_t gateway_serial = ReadNodeSerial("gateway-0");
+  const uint64_t worker_serial = ReadNodeSerial("worker-0");
   RunJson("cluster revoke-node old worker-0");
   RunJson("cluster revoke-node c gateway-0");
+  std::filesystem::remove(GetPath("old/authority/identity.pem"));
   RunJson("cluster backup old --output backup");
   SimulateTotalLoss();
   RunJson("cluster restore c --input backup");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", serial)), "IsRevokedIn");
+  EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", gateway_serial));
+  EXPECT_TRUE(IsRevokedIn("c/nodes/store-0", worker_serial));
 }
 
-TEST_F(AuthorityCommandsTest, KnownIssueACertificateAtALostFutureBoundCanBeRevoked) {
+TEST_F(CommandTest, EachConcatenatedRevocationListNeedsItsOwnSignature) {
+  const deployment::Authority authority(GetPath("authority"));
+  test::ThrowIfError(authority.Create());
+  const auto issue_list = [](const std::string& signer, uint64_t serial) {
+    return IssueRevocationList(signer, std::vector{serial}).value();
+  };
+  const std::string signer = ReadText("authority/identity.pem");
+  const std::string other_signer = CreateAuthority().value().GetIdentityPem();
+  test::ThrowIfError(authority.MergeRevocationLists(
+      {issue_list(signer, 1) + issue_list(other_signer, 2) + issue_list(signer, 3)}));
+  EXPECT_EQ(authority.ReadRevokedSerials().value(), (std::set<uint64_t>{1, 3}));
+}
+
+TEST_F(AuthorityCommandsTest, ACertificateAtALostFutureBoundCanBeRevoked) {
   RunJson("tenant create north --cluster c --home north");
+  // The second backup has the epoch of the first revocation.
+  for (const uint64_t clock_offset_ms : {3'600'000, 7'200'000}) {
+    std::filesystem::remove_all(GetPath("backup"));
+    RunJson("cluster backup c --output backup");
+    BackUpDirectory();
+    AddFutureBound("north", clock_offset_ms);
+    const std::string issue = "tenant issue-certificate north --cluster c --home ";
+    const std::string second_serial = RunJson(issue + "second")["serial"];
+    const std::string third_serial = RunJson(issue + "third")["serial"];
+    SimulateTotalLoss();
+    RunJson("cluster restore c --input backup");
+    EXPECT_EQ(RunShell("keylease tenant revoke north --cluster c --serial " + second_serial), 0);
+    ExpectRevokedHome("second", second_serial);
+    RunJson("job list --home third");
+    RunJson("tenant revoke north --cluster c --all");
+    ExpectRevokedHome("third", third_serial);
+    const std::string serial = RunJson(issue + "fourth")["serial"];
+    RunJson("job list --home fourth");
+    EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"],
+              nlohmann::json::array({serial}));
+  }
+}
+
+TEST_F(AuthorityCommandsTest, ACertificateStaysValidIfARestoreLosesItsBound) {
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("tenant revoke north --cluster c --all");
   RunJson("cluster backup c --output backup");
   BackUpDirectory();
-  v1::UpdateTenantRequest request;
-  request.set_name("north");
-  request.add_revoke_serials(FormatRevocationBound(GetUnixMilliseconds() + 3'600'000));
-  test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
-  const std::string serial =
-      RunJson("tenant issue-certificate north --cluster c --home second")["serial"];
+  RunJson("tenant revoke north --cluster c --all");
+  RunJson("tenant issue-certificate north --cluster c --home north");
   SimulateTotalLoss();
   RunJson("cluster restore c --input backup");
+  RunJson("job list --home north");
+}
+
+TEST_F(AuthorityCommandsTest, ConcurrentCertificatesOfAnEpochHaveDistinctSerials) {
+  RunJson("tenant create north --cluster c --home north");
   RunJson("tenant revoke north --cluster c --all");
-  const v1::TenantRecord tenant = cluster_.GetClient().GetCell().value().tenants(0);
-  const bool is_revoked = !CheckNotRevoked(tenant.name(), serial, tenant.revoked_serials()).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
+  AddFutureBound("north", 3'600'000);
+  // One millisecond of an epoch has 16 serial numbers.
+  ASSERT_EQ(RunShell("seq 24 | xargs -P6 -I{} keylease tenant issue-certificate north --cluster c "
+                     "--home home-{} > /dev/null"),
+            0);
+  EXPECT_EQ(RunJson("tenant list --cluster c")["tenants"][0]["serials"].size(), 24);
+}
+
+TEST_F(AuthorityCommandsTest, ARepeatedCreationUsesTheEpochThatItReapplies) {
+  RunJson("tenant create north --cluster c --home north");
+  WriteText("c/tenants/north/" + FormatRevocationEpoch(GetUnixMilliseconds(), 0) + ".revoked", "");
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("job list --home north");
+}
+
+TEST_F(AuthorityCommandsTest, AnOldDirectorySkipsTheSerialsOfRunningNodes) {
+  CopyAsRemoteDirectory("old");
+  std::set<uint64_t> used_serials = {ReadNodeSerial("worker-0")};
+  for (int renewal_count = 0; renewal_count < 2; ++renewal_count) {
+    RunJson("cluster renew-certificates c");
+    used_serials.insert(ReadNodeSerial("worker-0"));
+  }
+  // A node reports its new certificate at once after a start.
+  RunJson("cluster down c worker-0");
+  RunJson("cluster start c worker-0");
+  RunJson("cluster renew-certificates old");
+  EXPECT_TRUE(used_serials.insert(ReadNodeSerial("worker-0", "old")).second);
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster renew-certificates old");
+  EXPECT_TRUE(used_serials.insert(ReadNodeSerial("worker-0", "old")).second);
+}
+
+TEST_F(AuthorityCommandsTest, ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
+  CopyAsRemoteDirectory("remote");
+  std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
+  RunJson("cluster down c worker-0");
+  EXPECT_FALSE(RunJson("cluster revoke-node remote worker-0")["revoked_serials"].empty());
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", ReadNodeSerial("worker-0")));
+  ExpectFailure("cluster revoke-node remote worker-9", "NOT_FOUND", "has no node");
+}
+
+// The copy has the same state as in the next test, where its certificate should be valid.
+TEST_F(AuthorityCommandsTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy) {
+  CopyAsRemoteDirectory("old");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster renew-certificates old");
+  RunJson("cluster renew-certificates c");
+  RunJson("cluster revoke-node c gateway-0");
+  EXPECT_TRUE(IsRevokedIn("c/authority", ReadNodeSerial("gateway-0", "old")));
 }
 
 TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {

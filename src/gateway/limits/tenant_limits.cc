@@ -36,7 +36,8 @@ void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
     Tenant updated{settings.weight(),
                    settings.is_deleted(),
                    {settings.revoked_serials().begin(), settings.revoked_serials().end()},
-                   FindRevocationBound(settings.revoked_serials())};
+                   FindRevocationBound(settings.revoked_serials()),
+                   FindRevocationEpoch(settings.revoked_serials())};
     Tenant& known = settings_by_tenant_[tenant];
     const bool has_changed =
         updated.is_deleted != known.is_deleted || updated.revoked_serials != known.revoked_serials;
@@ -50,7 +51,8 @@ absl::Status TenantLimits::CheckCertificate(const Identity& caller) const {
   if (tenant == settings_by_tenant_.end()) return absl::OkStatus();
   if (tenant->second.is_deleted) return MakeDeletedTenantError(caller.name, caller.serial);
   return tenant->second.revoked_serials.contains(caller.serial) ||
-                 GetIssueUnixMilliseconds(caller.serial) < tenant->second.revocation_bound_unix_ms
+                 IsRevokedByBound(caller.serial, tenant->second.revocation_bound_unix_ms,
+                                  tenant->second.revocation_epoch)
              ? MakeRevokedCertificateError(caller.name, caller.serial)
              : absl::OkStatus();
 }

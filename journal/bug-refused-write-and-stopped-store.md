@@ -24,7 +24,8 @@ has since lost its copy: `MissingContentTest.AnObjectExistsWhileItsOnlyCopyIsUnr
 **Open.** The proof ends with the process. A store that restarts while it is still full may have an older copy of its disk, and
 may have acknowledged a repetition of the write since. `.AnOldDiskDoesNotProveThatAWriteWasRefused` and
 `.KnownIssueARestartedFullStoreProvesThatAWriteWasRefused` leave the two survivors in the same state, and in the first the
-object is acknowledged. So they must wait for the third.
+object is acknowledged. So they must wait for the third. Asking the third before it stops does not help: a store that crashes just before a
+repetition arrives, and one that acknowledges it and returns to its previous disk, leave the same three disks. Only the writer knows the difference.
 
 **Cost.** One field in an index entry without content, one in a scan, and one more log entry per filled name. While a peer is
 down, a full store sends one request per such name, and again after 4 s if it has recorded more.

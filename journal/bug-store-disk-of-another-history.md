@@ -31,7 +31,7 @@ and match no disk. There, two foreign or old disks of a group outvote the third,
 disk that has no cluster identifier either, except in a group that is added after the upgrade, which gets one. The creation time only ever makes a node wait: if the clock went back
 across a restore, one disk from before it needs an operator. If all three disks of a group are empty at once, they start a
 new history, and an earlier disk that returns alone is set aside. So is a new disk of an earlier release that has
-[lost its cursors](bug-upgrade-after-lost-cursors.md).
+[lost its cursors](bug-upgrade-after-lost-cursors.md) and differs from its peers.
 
 **Cost.** A start takes one more round trip, or 0.5 s while a store of the group does not respond. Set-aside data uses
 space until an operator removes it, except that of [deleted tenants](bug-deleted-tenant-remains.md). There are two new files, and a new request

@@ -60,6 +60,9 @@ void MergeHistory(const v1::History& source, v1::History& destination) {
   std::set<uint64_t> ids(source.ids().begin(), source.ids().end());
   ids.insert(destination.ids().begin(), destination.ids().end());
   destination.mutable_ids()->Assign(ids.begin(), ids.end());
+  std::set<std::string> digests(source.index_digests().begin(), source.index_digests().end());
+  digests.insert(destination.index_digests().begin(), destination.index_digests().end());
+  destination.mutable_index_digests()->Assign(digests.begin(), digests.end());
   destination.set_cluster_id(std::max(source.cluster_id(), destination.cluster_id()));
   destination.set_creation_unix_ms(
       std::max(source.creation_unix_ms(), destination.creation_unix_ms()));

@@ -37,6 +37,14 @@ void RemovePeerCursors(SimulatedDisk& disk, size_t first_slot, uint64_t incarnat
   ASSERT_EQ(batch.Commit(), absl::OkStatus());
 }
 
+// Adds a deletion that has reached only this disk.
+void AddTombstone(SimulatedDisk& disk, const std::string& name, uint64_t incarnation) {
+  const auto index = ObjectIndex::Open(disk, "/data/index", incarnation).value();
+  IndexBatch batch(*index);
+  ASSERT_EQ(batch.DeleteRange(MakeRange(name)), absl::OkStatus());
+  ASSERT_EQ(batch.Commit(), absl::OkStatus());
+}
+
 std::vector<std::string> ListDirectory(SimulatedDisk& disk, const std::string& name) {
   return disk.ListDirectory("/data/" + name).value();
 }
@@ -300,20 +308,22 @@ TEST_F(DiskHistoryTest, AReplacedStoreErasesItsObjectsOnceItIsTheSpare) {
   }
 }
 
-// See journal/bug-upgrade-after-lost-cursors.md.
-TEST_F(DiskHistoryTest, KnownIssueAnUpgradeKeepsAPromotedSpareWithoutCursors) {
-  CreateOtherHistory("");
-  ReplaceStoreBySpare(2);
-  DowngradeDisksWithoutSpareCursors();
-  ASSERT_TRUE(group_.RunUntilServing());
-  simulator_.RunFor(kSettlingTime);
-  EXPECT_EQ(Get("other"), "OK");
-  EXPECT_EQ(Get("result"), "DELETED");
-  const std::vector<size_t> set_aside_indexes = ListStoresWithSetAsideData();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(set_aside_indexes, IsEmpty()), "{ 3 }");
+TEST_F(DiskHistoryTest, AnUpgradeKeepsAPromotedSpareWithoutCursors) {
+  for (const std::vector<size_t>& lost_indexes : {std::vector<size_t>{}, {0}, {2}, {0, 2}}) {
+    SCOPED_TRACE(testing::PrintToString(lost_indexes));
+    CreateOtherHistory("");
+    ReplaceStoreBySpare(2);
+    DowngradeDisksWithoutSpareCursors();
+    for (const size_t index : lost_indexes) group_.ReplaceDisk(index);
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(Get("other"), "OK");
+    EXPECT_EQ(Get("result"), "DELETED");
+    EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
+  }
 }
 
-TEST_F(DiskHistoryTest, KnownIssueAnUpgradeKeepsTheOnlyCopyOnAPromotedSpareWithoutCursors) {
+TEST_F(DiskHistoryTest, AnUpgradeKeepsTheOnlyCopyOnAPromotedSpareWithoutCursors) {
   StartNewHistory("");
   group_.GetDisk(1).SetFreeBytes(0);
   ASSERT_EQ(Put("result"), "OK");
@@ -323,13 +333,111 @@ TEST_F(DiskHistoryTest, KnownIssueAnUpgradeKeepsTheOnlyCopyOnAPromotedSpareWitho
   group_.ReplaceDisk(0);
   ASSERT_TRUE(group_.RunUntilServing());
   simulator_.RunFor(kSettlingTime);
-  const std::string outcome = Get("result");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "NOT_FOUND");
+  EXPECT_EQ(Get("result"), "OK");
+}
 
-  const DataDirectory directory(group_.GetDisk(kSpare).Clone(), "/data/set-aside/000000");
-  const std::unique_ptr<LocalStore> store = LocalStore::Open(directory, 0, 1).value();
-  const std::optional<v1::ObjectEntry> entry = store->GetIndex().FindName("result").value().entry;
-  EXPECT_EQ(store->VerifyContent(entry.value_or(v1::ObjectEntry())), absl::OkStatus());
+TEST_F(DiskHistoryTest, SetAsideDataSuppliesContentThatTheGroupLacks) {
+  StartNewHistory("");
+  group_.GetDisk(1).SetFreeBytes(0);
+  for (const char* name : {"deleted", "result"}) ASSERT_EQ(Put(name), "OK");
+  simulator_.RunFor(kSettlingTime);
+  ReplaceStoreBySpare(2);
+  DowngradeDisksWithoutSpareCursors();
+  AddTombstone(group_.GetDisk(1), "deleted", /*incarnation=*/2);
+  AddTombstone(group_.GetDisk(kSpare), "unused", /*incarnation=*/kSpare + 1);
+  group_.ReplaceDisk(0);
+  for (size_t index = 0; index <= kSpare; ++index) group_.StartStore(index);
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_NE(Get("result"), "NOT_FOUND");
+    simulator_.RunFor(std::chrono::milliseconds(100));
+  }
+  EXPECT_EQ(ListStoresWithSetAsideData(), std::vector{kSpare});
+  EXPECT_EQ(Get("deleted"), "DELETED");
+  group_.CrashStore(kSpare);
+  EXPECT_EQ(Get("result"), "OK");
+}
+
+// See journal/bug-upgrade-after-lost-cursors.md.
+TEST_F(DiskHistoryTest, KnownIssueAnUpgradeJoinsTwoDifferentDisksWithoutCursorsForEachOther) {
+  CreateOtherHistory("");
+  ReplaceStoreBySpare(2);
+  DowngradeDisksWithoutSpareCursors();
+  AddTombstone(group_.GetDisk(kSpare), "deleted", /*incarnation=*/kSpare + 1);
+  for (const size_t index : {0, 2}) group_.ReplaceDisk(index);
+  const bool is_serving = group_.RunUntilServing();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
+  EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
+
+  group_.ReplaceDisk(1);
+  ASSERT_TRUE(group_.RunUntilServing());
+  EXPECT_EQ(Get("other"), "OK");
+}
+
+TEST_F(DiskHistoryTest, AnUpgradeJoinsTwoDisksWithoutCursors) {
+  CreateOtherHistory("");
+  DowngradeDisks();
+  for (const size_t slot : {1, 2}) {
+    RemovePeerCursors(group_.GetDisk(slot), /*first_slot=*/0, /*incarnation=*/slot);
+  }
+  group_.ReplaceDisk(0);
+  ASSERT_TRUE(group_.RunUntilServing());
+  EXPECT_EQ(Get("other"), "OK");
+  EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
+}
+
+TEST_F(DiskHistoryTest, AnUpgradeSetsADiskWithoutCursorsAsideIfItHasOneMoreChange) {
+  for (const bool is_deletion : {false, true}) {
+    StartNewHistory("");
+    ASSERT_EQ(Put("result"), "OK");
+    ASSERT_EQ(
+        is_deletion ? GetOutcome(simulator_.RunTask(client_->Delete(0, "other"))) : Put("other"),
+        "OK");
+    const Disks disks = CopyDisks();
+    RemoveHistory(*disks[2]);
+    RemovePeerCursors(*disks[2], /*first_slot=*/0, /*incarnation=*/1);
+    StartNewHistory("");
+    ASSERT_EQ(Put("result"), "OK");
+    DowngradeDisks();
+    group_.ReplaceDisk(2, disks[2]);
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(ListStoresWithSetAsideData(), std::vector<size_t>{2});
+    EXPECT_EQ(Get("other"), "NOT_FOUND");
+  }
+}
+
+TEST_F(DiskHistoryTest, AnEqualIndexDoesNotAdmitAMembershipFromBeforeARestore) {
+  CreateOtherHistory("");
+  ReplaceStoreBySpare(2);
+  DowngradeDisksWithoutSpareCursors();
+  const std::shared_ptr<SimulatedDisk> disk = group_.GetDisk(kSpare).Clone();
+  CreateOtherHistory("");
+  DowngradeDisks();
+  group_.ReplaceDisk(kSpare, disk);
+  group_.StartSpareManager(kSpareTimeout);
+  ASSERT_TRUE(group_.RunUntilServing());
+  simulator_.RunFor(kSettlingTime);
+  EXPECT_EQ(group_.GetMembership().epoch(), 0);
+  EXPECT_EQ(ListStoresWithSetAsideData(), std::vector{kSpare});
+}
+
+TEST_F(DiskHistoryTest, EmptyStoresWaitForASpareThatMayHaveTheData) {
+  for (const bool has_replaced_store_returned : {false, true}) {
+    SCOPED_TRACE(has_replaced_store_returned);
+    CreateOtherHistory("north");
+    ReplaceStoreBySpare(2);
+    group_.ReplaceDisk(2);
+    if (has_replaced_store_returned) group_.StartStore(2);
+    simulator_.RunFor(kSettlingTime);
+    group_.CrashStore(kSpare);
+    for (const size_t slot : {0, 1}) group_.ReplaceDisk(slot);
+    for (const size_t slot : {0, 1, 2}) group_.StartStore(slot);
+    simulator_.RunFor(kSettlingTime);
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(Get("other"), "OK");
+    EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
+  }
 }
 
 TEST_F(DiskHistoryTest, ASpareErasesADeletedTenantOnlyFromSetAsideDataOfItsCluster) {

@@ -99,6 +99,22 @@ absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& direc
                                       index_files.empty() || !damaged_indexes.empty());
 }
 
+// Equal on replicas with the same names, digests and tombstones, even if one lacks content.
+absl::StatusOr<std::string> ComputeIndexDigest(const ObjectIndex& index) {
+  std::string digest;
+  for (v1::NameRange range = MakeRange("", GetPrefixEnd("")); range.begin() < range.end();) {
+    KL_ASSIGN_OR_RETURN(const IndexPage index_page, index.Scan(range, kMaxListLimit));
+    v1::StorePage page;
+    for (const auto& [name, entry] : index_page.objects) {
+      *page.add_objects() = DescribeObject(name, entry);
+    }
+    page.mutable_tombstones()->Add(index_page.tombstones.begin(), index_page.tombstones.end());
+    digest = ComputeDigest(digest.append(page.SerializeAsString()));
+    range.set_begin(index_page.end);
+  }
+  return digest;
+}
+
 absl::Status ApplyChange(const Change& change, IndexBatch& batch) {
   if (const auto* range = std::get_if<v1::NameRange>(&change)) return batch.DeleteRange(*range);
   if (const auto* cursor = std::get_if<PeerCursor>(&change)) {
@@ -167,6 +183,9 @@ absl::Status LocalStore::LoadHistory() {
   KL_ASSIGN_OR_RETURN(const auto membership, directory_.ReadMembership());
   state_at_open_.set_is_used(has_data || !peer_ids.empty() || (history && membership));
   if (history) {
+    if (has_data && peer_ids.empty() && history->creation_unix_ms() == 0) {
+      KL_ASSIGN_OR_RETURN(*state_at_open_.mutable_index_digest(), ComputeIndexDigest(*index_));
+    }
     const absl::MutexLock lock(&history_mutex_);
     history_ = history;
   } else if (state_at_open_.is_used()) {
@@ -175,7 +194,12 @@ absl::Status LocalStore::LoadHistory() {
                         index_->ListLoggedIncarnations(kMaxHistoryIncarnationCount));
     history.emplace().mutable_ids()->Add(own_ids.begin(), own_ids.end());
     history->mutable_ids()->Add(peer_ids.begin(), peer_ids.end());
+    // The history is recorded even if the scan fails, because a salvaged index has no incarnations.
+    const absl::StatusOr<std::string> index_digest = ComputeIndexDigest(*index_);
+    if (index_digest.ok()) history->add_index_digests(*index_digest);
     KL_RETURN_IF_ERROR(RecordHistory(*history));
+    KL_RETURN_IF_ERROR(index_digest.status());
+    if (peer_ids.empty()) state_at_open_.set_index_digest(*index_digest);
   } else {
     // That of a spare of an earlier release, which may be of any history.
     return directory_.RemoveMembership();

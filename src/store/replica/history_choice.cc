@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/history.h"
 #include "store/client/membership.h"
 
@@ -49,12 +51,10 @@ absl::StatusOr<HistoryChoice> ChooseInitialHistory(
                    fmt::format("waiting for {} to create the group's history", creator_name));
 }
 
-}  // namespace
-
-absl::StatusOr<HistoryChoice> ChooseHistory(const std::string& node_name,
-                                            const std::string& cluster_id,
-                                            const v1::StoreGroup& topology,
-                                            const DiskStates& states) {
+absl::StatusOr<HistoryChoice> ChooseHistoryByVotes(const std::string& node_name,
+                                                   const std::string& cluster_id,
+                                                   const v1::StoreGroup& topology,
+                                                   const DiskStates& states) {
   std::map<std::string, v1::History> votes;
   std::map<std::string, v1::History> used_histories;
   for (const auto& [name, state] : states) {
@@ -86,6 +86,63 @@ absl::StatusOr<HistoryChoice> ChooseHistory(const std::string& node_name,
   const v1::DiskState& survivor = states.at(used_histories.begin()->first);
   KL_RETURN_IF_ERROR(CheckHoldersResponded(survivor.membership(), states));
   return HistoryChoice{survivor.history()};
+}
+
+// Whether the store `node_name` would follow no membership that the disks of `history` have not led
+// to.
+bool IsMembershipKnown(const std::string& node_name, const v1::History& history,
+                       const DiskStates& states) {
+  const v1::StoreGroup& membership = states.at(node_name).membership();
+  return std::ranges::any_of(states, [&](const auto& entry) {
+    const v1::StoreGroup& other = entry.second.membership();
+    // A candidate may be the first to learn of its promotion.
+    return IsSameHistory(entry.second.history(), history) &&
+           (other.epoch() > membership.epoch() || IsCandidate(other, node_name) ||
+            other.SerializeAsString() == membership.SerializeAsString());
+  });
+}
+
+// Returns the history that the other disks choose, if one of its disks had the index of `node_name`
+// at the upgrade. The disk of `node_name` is then equivalent to an old copy of that one.
+std::optional<HistoryChoice> FindHistoryWithEqualIndex(const std::string& node_name,
+                                                       const std::string& cluster_id,
+                                                       const v1::StoreGroup& topology,
+                                                       DiskStates states) {
+  v1::DiskState& own_state = states.at(node_name);
+  const std::string& digest = own_state.index_digest();
+  own_state.clear_history();
+  own_state.clear_is_used();
+  auto choice = ChooseHistoryByVotes(node_name, cluster_id, topology, states);
+  if (!choice.ok() || std::ranges::count(choice->history.index_digests(), digest) == 0 ||
+      !IsMembershipKnown(node_name, choice->history, states)) {
+    return std::nullopt;
+  }
+  // Two disks without cursors must not exchange their histories.
+  if (!choice->has_majority && std::ranges::any_of(states, [&](const auto& entry) {
+        return entry.first < node_name && entry.second.index_digest() == digest;
+      })) {
+    return std::nullopt;
+  }
+  choice->has_equal_index = true;
+  return *std::move(choice);
+}
+
+}  // namespace
+
+absl::StatusOr<HistoryChoice> ChooseHistory(const std::string& node_name,
+                                            const std::string& cluster_id,
+                                            const v1::StoreGroup& topology,
+                                            const DiskStates& states) {
+  const v1::DiskState& own_state = states.at(node_name);
+  const auto shares_history = [&](const auto& entry) {
+    return entry.first != node_name && IsSameHistory(entry.second.history(), own_state.history());
+  };
+  if (!own_state.index_digest().empty() && std::ranges::none_of(states, shares_history)) {
+    if (auto choice = FindHistoryWithEqualIndex(node_name, cluster_id, topology, states)) {
+      return *std::move(choice);
+    }
+  }
+  return ChooseHistoryByVotes(node_name, cluster_id, topology, states);
 }
 
 }  // namespace keylease::store

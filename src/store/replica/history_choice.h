@@ -17,6 +17,8 @@ struct HistoryChoice {
   v1::History history;
   // Whether two stores have recorded it.
   bool has_majority = false;
+  // The store keeps its data, and replaces its history by this one, which has its `index_digest`.
+  bool has_equal_index = false;
 };
 
 // Returns the history that the store `node_name` must have, or why that is not known yet. `states`

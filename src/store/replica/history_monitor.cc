@@ -38,6 +38,17 @@ bool HasRefillingPeer(const std::string& node_name, const v1::History& history,
          });
 }
 
+// Empty disks cannot tell whether a spare holds a slot, and so the only copy of the group's data.
+absl::Status CheckSparesResponded(const v1::NodeConfig& config, const DiskStates& states) {
+  for (const v1::NodeDescription& node : GetPeers(config, Role::kStore)) {
+    if (node.store_group() == config.node().store_group() && !states.contains(node.name())) {
+      return MakeError(ErrorCode::kUnavailable, "waiting for the spare " + node.name() +
+                                                    ", which may have the group's data");
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 HistoryMonitor::HistoryMonitor(Runtime& runtime, AsyncStore& store, Options options)
@@ -54,6 +65,8 @@ v1::DiskState HistoryMonitor::DescribeDisk() const {
   v1::DiskState state;
   if (!history_.ids().empty()) *state.mutable_history() = GetUpdatedHistory();
   state.set_is_used(is_used_);
+  // The index changes only after the confirmation.
+  if (!status_.ok()) state.set_index_digest(store_.GetDiskStateAtOpen().index_digest());
   *state.mutable_membership() = options_.get_membership();
   return state;
 }
@@ -139,6 +152,12 @@ Task<absl::Status> HistoryMonitor::CheckHistory() {
     }
     co_return choice.has_majority ? absl::OkStatus() : MakeUnconfirmedError();
   }
+  if (choice.has_equal_index) {
+    // The disk's own identifiers are dropped, so that they admit no further disk.
+    choice.history.clear_is_refilling();
+    KL_CO_RETURN_IF_ERROR(co_await RecordHistory(std::move(choice.history)));
+    co_return choice.has_majority ? absl::OkStatus() : MakeUnconfirmedError();
+  }
   if (is_used_) {
     // This store has served, so it yields only to a later history.
     if (status_.ok() && options_.was_caught_up() &&
@@ -155,6 +174,7 @@ Task<absl::Status> HistoryMonitor::CheckHistory() {
     return entry.second.is_used() && IsSameHistory(entry.second.history(), choice.history);
   }));
   if (choice.history.ids().empty()) {
+    KL_CO_RETURN_IF_ERROR(CheckSparesResponded(options_.config, states));
     choice.history.set_cluster_id(cluster_id);
     choice.history.add_ids(runtime_.GenerateRandom());
     choice.history.set_creation_unix_ms(runtime_.GetUnixMilliseconds());

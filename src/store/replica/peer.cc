@@ -21,8 +21,13 @@ Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::stri
   *request.mutable_scan()->mutable_range() = MakeRange(name);
   request.mutable_scan()->set_limit(1);
   KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
-  if (response.page().objects().empty()) co_return std::nullopt;
-  co_return response.page().objects(0);
+  const auto& objects = response.page().objects();
+  if (response.may_recover_content() && (objects.empty() || objects[0].lacks_content())) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        fmt::format("slot {} has not searched its set-aside data yet", GetSlot()));
+  }
+  if (objects.empty()) co_return std::nullopt;
+  co_return objects[0];
 }
 
 Task<absl::StatusOr<bool>> Peer::IsUnacknowledged(std::string name) {

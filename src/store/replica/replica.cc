@@ -12,6 +12,7 @@
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
 #include "store/replica/set_aside_identification.h"
+#include "store/replica/set_aside_recovery.h"
 
 namespace keylease::store {
 namespace {
@@ -248,6 +249,8 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
     }
     co_return content;
   } else if (request.has_scan() || request.has_read_log()) {
+    // Read before the page, which may precede the recovery.
+    response.set_may_recover_content(may_recover_content_);
     const auto read_page = [request, position = store_.GetCatchUpPosition()](LocalStore& store) {
       return request.has_scan() ? ScanObjects(store, request.scan(), position)
                                 : store.GetIndex().ReadLog(request.read_log());
@@ -350,6 +353,12 @@ Task<absl::Status> Replica::RunUntilFailure() {
         needs_identification_ = true;
       }
     }
+    if (!disk_report_->has_set_aside_data || !history_monitor_.GetHistory().cluster_id().empty()) {
+      may_recover_content_ = false;
+    }
+    if (may_recover_content_ && IsCaughtUp() && !std::exchange(is_purging_, true)) {
+      purge_task_.Spawn(RecoverContent());
+    }
     if ((needs_identification_ || !unpurged_tenants_.empty()) &&
         history_monitor_.GetStatus().ok() && !std::exchange(is_purging_, true)) {
       purge_task_.Spawn(PurgeTenants());
@@ -371,6 +380,8 @@ Task<absl::Status> Replica::RunUntilFailure() {
 Task<void> Replica::PurgeTenants() {
   for (Backoff backoff(runtime_, kPurgeBackoff);
        needs_identification_ || !unpurged_tenants_.empty();) {
+    // RunUntilFailure starts this again after the recovery.
+    if (may_recover_content_ && IsCaughtUp()) break;
     const std::vector<std::string> tenants = unpurged_tenants_;
     absl::Status status = co_await RunIdentification();
     const auto purge = [tenants, is_spare = !replication_](LocalStore& store) {
@@ -384,6 +395,15 @@ Task<void> Replica::PurgeTenants() {
       unpurged_tenants_.clear();
     }
   }
+  is_purging_ = false;
+}
+
+Task<void> Replica::RecoverContent() {
+  // The next start repeats a failed attempt.
+  if (const absl::Status status = co_await RecoverSetAsideContent(store_); !status.ok()) {
+    LogEvent(LogLevel::kWarning, "set_aside_recovery_failed", {{"error", status}});
+  }
+  may_recover_content_ = false;
   is_purging_ = false;
 }
 

@@ -38,6 +38,8 @@ class Replica {
   void StartReplication();
   // Runs until `unpurged_tenants_` is empty and `needs_identification_` is false.
   Task<void> PurgeTenants();
+  // Calls RecoverSetAsideContent, and clears `may_recover_content_`.
+  Task<void> RecoverContent();
   // Calls IdentifySetAsideData if `needs_identification_`.
   Task<absl::Status> RunIdentification();
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
@@ -85,6 +87,9 @@ class Replica {
   // True at the start, while the group may still have the objects that it shares with set-aside
   // data, and after each deletion of a tenant, because a restore may have followed the start.
   bool needs_identification_ = true;
+  // An upgrade may have set aside the group's only copy of an object, if the disk had no cursors.
+  bool may_recover_content_ = true;
+  // Whether PurgeTenants or RecoverContent runs. Both open the set-aside indexes.
   bool is_purging_ = false;
   TaskGroup purge_task_;
 };

@@ -1,0 +1,13 @@
+// Repairs objects from a store's set-aside data.
+#pragma once
+
+#include "store/replica/async_store.h"
+
+namespace keylease::store {
+
+// Fills each entry without content from a set-aside object with its name and digest. It adds no
+// name and no tombstone, so the data may be of any history. A failure in one directory does not
+// stop the rest. It must not overlap a purge of set-aside data.
+Task<absl::Status> RecoverSetAsideContent(AsyncStore& store);
+
+}  // namespace keylease::store

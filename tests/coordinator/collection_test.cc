@@ -144,6 +144,8 @@ TEST_F(CollectionTest, AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead) {
   const v1::JobHeader future_job = RunJob(days(30));
   cell_.WaitUntilArchived();
   cell_.RestartCoordinators();
+  // An identifier from before the start of the term is always looked up.
+  cell_.ReadTenant();
   cell_.archive_read_count = 0;
   RunJob();
   EXPECT_EQ(cell_.archive_read_count, 0);

@@ -306,6 +306,31 @@ TEST_F(RecoveryTest, AnUnreportedRestoreKeepsTheLastArchivedJob) {
   }
 }
 
+// As when the hosts of the metadata and of group 0 return to a snapshot, but the home group does
+// not.
+TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable) {
+  cell_.simulator.RunFor(seconds(15));
+  const auto old_metadata = cell_.etcd.GetKeys();
+  auto old_group = cell_.store_state->groups[0];
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  cell_.simulator.RunFor(seconds(15));
+  for (const auto& [name, object] : cell_.store_state->groups[0].objects) {
+    if (name.starts_with(GetTenantPrefix(kTenant))) old_group.objects[name] = object;
+  }
+  cell_.store_state->groups[0] = old_group;
+  RestoreWithoutMarker(old_metadata);
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(RecoveryTest, ATermWithLateStoresDoesNotDenyAnArchivedJob) {
+  const auto old_metadata = cell_.etcd.GetKeys();
+  const v1::JobHeader header = cell_.MakeHeader();
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  RestoreWithLateStores(old_metadata);
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
 TEST_F(RecoveryTest, AnOldRecordWithAGreaterRevisionDoesNotUndoLaterChanges) {
   const v1::JobHeader old_header = cell_.MakeHeader();
   const auto old_metadata = cell_.etcd.GetKeys();

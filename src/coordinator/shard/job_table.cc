@@ -56,7 +56,9 @@ absl::Status MakeDeletedError(const std::string& job_id) {
       fmt::format("job {} was deleted; to run its batch again, encrypt it again", job_id));
 }
 
-JobTable::JobTable(const ShardContext& context, CellRecords& records) : context_(context) {
+JobTable::JobTable(const ShardContext& context, CellRecords& records)
+    : context_(context),
+      start_id_prefix_(FormatJobIdPrefix(context.runtime.GetUnixMilliseconds())) {
   for (auto& [name, job_id] : records.greatest_archived_ids) {
     tenants_[name].greatest_archived_id = std::move(job_id);
   }
@@ -101,7 +103,7 @@ Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
       if (recent->second->deleted()) co_return MakeDeletedError(job_id);
       co_return recent->second;
     }
-    if (!MayBeArchived(entry, job_id)) break;
+    if (job_id >= start_id_prefix_ && !MayBeArchived(entry, job_id)) break;
     const auto lookup = entry.lookups.emplace(job_id, Lookup());
     const absl::Cleanup end_lookup = [&] { entry.lookups.erase(lookup); };
     const absl::StatusOr<store::Object> object = co_await store::GetByNameInGroups(

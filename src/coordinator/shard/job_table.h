@@ -80,6 +80,9 @@ class JobTable {
   void RecordArchivedId(const std::string& tenant_name, const std::string& job_id);
 
   const ShardContext& context_;
+  // A smaller identifier precedes this table, and is always looked up in the archive. The takeover
+  // compares etcd only with store group 0, so another group may have jobs that etcd has lost.
+  const std::string start_id_prefix_;
   // By name, so that a listing's cost is independent of other tenants' jobs.
   std::map<std::string, Tenant> tenants_;
   size_t recent_job_count_ = 0;

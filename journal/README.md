@@ -382,7 +382,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 
 ### Suspicions that were examined
 
-- [A repeated write counted the one copy of its refused predecessor](bug-refused-write-counted-as-stored.md) (**partly open**)
+- [A repeated write counted the one copy of its refused predecessor](bug-refused-write-counted-as-stored.md)
 - [An upgrade after a power loss set a promoted spare's data aside](bug-upgrade-after-lost-cursors.md) (**partly open**)
 - [Empty stores began a new history before the spare with the data had started](bug-late-spare-is-set-aside.md)
 - [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md)

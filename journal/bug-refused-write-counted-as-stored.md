@@ -30,15 +30,21 @@ A write or a repair now replaces an entry whose content no store has. The commit
 `MissingContentTest.ARefusedObjectWithoutACopyIsReplacedByOtherContent` and `.ARepairReplacesARefusedObjectWithoutACopyByOtherContent`
 test the two paths.
 
-## Open: a public key with one store down and another full
+## A public key with one store down and another full
 
 **How it shows.** Two full stores refuse the public key of `keys create-ward`, and one of them then stops. The repeated command succeeds,
 because it can fetch the one copy; `keys extend` makes the same check. After the loss of that disk, the ward cannot encrypt until
 a host with the secret repeats the command. One lost disk thus undoes an acknowledged command, against A1 and G7. No result is lost or wrong,
 because the secret yields a new public key.
 
-**Why it is open.** `GetPublicKey` serves wards and uploaders alike, and the stopped store may hold the second copy. Failing the call would stop every ward
-although full stores must serve reads (G7), and so would writing the key again. A client that always uploads would get `DISK_FULL`
-for a key that has two copies. A fix needs a request field with which an uploader asks for a counted key. It was not attempted, for lack of time.
+**Cause.** `GetPublicKey` served wards and uploaders alike, and the stopped store may hold the second copy.
 
-**Test.** `test_acknowledged_public_key_survives_a_disk_loss` is expected to fail, and passes if no store stops.
+**Fix.** An uploader sets `requires_two_copies`, with which the gateway writes the key again unless it has counted two copies. That also
+covers a count that exceeds its 2 s on a slow cluster. A fingerprint's count already had no such exception, and each commit writes its manifest again.
+
+**Rejected.** Failing every such call would stop the wards, although full stores must serve reads (G7). A client that always uploads would
+get `DISK_FULL` for a key that has two copies.
+
+**Cost.** While no group can take the key, those commands fail even if the stopped store has the second copy. Earlier clients do not set the field.
+
+**Test.** `test_acknowledged_public_key_survives_a_disk_loss`, which fails without the fix.

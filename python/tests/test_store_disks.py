@@ -1,7 +1,10 @@
 """Clusters whose stores have full disks."""
 
 import json
+import os
 import shutil
+import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -192,3 +195,45 @@ def test_repeated_key_extension_stores_two_copies_of_a_public_key() -> None:
         cluster.start_on_loopback()
     cluster.start_on_loopback("--store-groups", 2)
     run_command("keys", "extend", *home)
+
+
+@run_in_namespaces
+def test_acknowledged_public_key_survives_a_disk_loss() -> None:
+    cluster = Cluster()
+    data_directories = start_on_small_disks(cluster)
+    cluster.create_tenant("hospital")
+    circuit = {
+        "name": "shift",
+        "inputs": [{"name": "x", "length": 1, "min": -1, "max": 1}],
+        "nodes": [{"name": "y", "op": "add", "inputs": ["x"], "constant": 2}],
+        "outputs": ["y"],
+        "max_error": 0.01,
+    }
+    home = ("--home", "hospital")
+    Path("shift.json").write_text(json.dumps(circuit))
+    run_command("circuit", "register", "shift.json", *home)
+    run_command("keys", "generate", "--parameters", "small", *home)
+    create_arguments = ("keys", "create-ward", "ward", "--share-certificate", *home)
+    fill_disks(data_directories[1:])
+    output = run_command(*create_arguments, check=False)
+    assert output.get("error", {}).get("code") == "DISK_FULL", output
+    # At their next start, the full stores record the names that store-0 has.
+    run_command("cluster", "down", cluster.directory)
+    cluster.start_on_loopback()
+    os.kill(cluster.list_nodes("store")[2]["pid"], signal.SIGKILL)
+    is_acknowledged = "error" not in run_command(*create_arguments, check=False)
+
+    run_command("cluster", "down", cluster.directory)
+    run_shell(f"umount {data_directories[0]}")
+    for directory in data_directories[1:]:
+        (directory / "filler").unlink()
+    cluster.start_on_loopback()
+    # A name without a copy gives DATA_LOSS until the stores have compared their entries.
+    while any(node["state"] != "serving" for node in cluster.list_nodes("store")):
+        time.sleep(0.1)
+    if not is_acknowledged:
+        run_command(*create_arguments)
+    status = run_command("keys", "status", "--home", "ward", check=False)
+    run_command("keys", "create-ward", "second-ward", "--share-certificate", *home)
+    assert run_command("keys", "status", "--home", "ward")["can_encrypt"]
+    assert status.get("can_encrypt"), status

@@ -182,11 +182,14 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
                       options.slices
                           ? KeySelection{RemoveCoveredSlices(*options.slices, existing_keys)}
                           : SelectKeys(parameters, existing_keys));
-  if (selection.needs_public_keys && !keyring_.HasSealFingerprint(manifest.identity()) &&
-      !public_keys_.CheckCanEncrypt(manifest).ok()) {
-    KL_RETURN_IF_ERROR(keyring_.LoadGeneration(manifest.identity()).status());
-    KL_RETURN_IF_ERROR(
-        public_keys_.UploadKeys(manifest.identity(), parameters, manifest, {.is_required = true}));
+  if (selection.needs_public_keys && !keyring_.HasSealFingerprint(manifest.identity())) {
+    absl::Status status = public_keys_.CheckCanEncrypt(manifest, /*requires_two_copies=*/true);
+    if (HasErrorCode(status, ErrorCode::kUnavailable)) return status;
+    if (!status.ok()) {
+      KL_RETURN_IF_ERROR(keyring_.LoadGeneration(manifest.identity()).status());
+      KL_RETURN_IF_ERROR(public_keys_.UploadKeys(manifest.identity(), parameters, manifest,
+                                                 {.is_required = true}));
+    }
   }
   const std::vector<v1::KeySlice>& slices = selection.slices;
   if (slices.empty()) {

@@ -49,7 +49,9 @@ absl::Status PublicKeyService::UploadKeys(const v1::GenerationIdentity& identity
                                  parameters.GetName()));
   }
   KL_RETURN_IF_ERROR(keyring_.SaveWardConfig(DeriveWardConfig(*signing_seed)));
-  const auto stored_key = FetchKey(identity, ListRings(parameters).front());
+  const auto stored_key =
+      FetchKey(identity, ListRings(parameters).front(), /*requires_two_copies=*/true);
+  if (HasErrorCode(stored_key.status(), ErrorCode::kUnavailable)) return stored_key.status();
   // If the identity has been abandoned, the upload below reports that.
   if (stored_key.value_or(std::nullopt)) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadGeneration(identity));
@@ -123,16 +125,19 @@ absl::StatusOr<std::shared_ptr<const SlotCipher>> PublicKeyService::OpenCipher(
   return ciphers_[ring.GetDigest()] = cipher;
 }
 
-absl::Status PublicKeyService::CheckCanEncrypt(const v1::Manifest& manifest) const {
+absl::Status PublicKeyService::CheckCanEncrypt(const v1::Manifest& manifest,
+                                               bool requires_two_copies) const {
   KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, GetFirstRing(manifest));
-  return FetchVerifiedKey(manifest.identity(), ring).status();
+  return FetchVerifiedKey(manifest.identity(), ring, requires_two_copies).status();
 }
 
 absl::StatusOr<std::optional<v1::PublicKey>> PublicKeyService::FetchKey(
-    const v1::GenerationIdentity& identity, const ckks::Parameters& ring) const {
+    const v1::GenerationIdentity& identity, const ckks::Parameters& ring,
+    bool requires_two_copies) const {
   v1::GetPublicKeyRequest request;
   *request.mutable_identity() = identity;
   request.set_ring_digest(ring.GetDigest());
+  request.set_requires_two_copies(requires_two_copies);
   const auto response = gateways_.Call(&Calls::GetPublicKey, std::move(request));
   if (HasErrorCode(response.status(), ErrorCode::kNotFound)) return std::nullopt;
   KL_RETURN_IF_ERROR(response.status());
@@ -140,7 +145,8 @@ absl::StatusOr<std::optional<v1::PublicKey>> PublicKeyService::FetchKey(
 }
 
 absl::StatusOr<v1::PublicKey> PublicKeyService::FetchVerifiedKey(
-    const v1::GenerationIdentity& identity, const ckks::Parameters& ring) const {
+    const v1::GenerationIdentity& identity, const ckks::Parameters& ring,
+    bool requires_two_copies) const {
   const absl::StatusOr<v1::WardConfig> config = keyring_.LoadWardConfig();
   if (HasErrorCode(config.status(), ErrorCode::kNotFound)) {
     return MakeError(
@@ -150,7 +156,8 @@ absl::StatusOr<v1::PublicKey> PublicKeyService::FetchVerifiedKey(
                     QuoteText(keyring_.GetHomeDirectory().string()), identity.generation()));
   }
   KL_RETURN_IF_ERROR(config.status());
-  KL_ASSIGN_OR_RETURN(std::optional<v1::PublicKey> key, FetchKey(identity, ring));
+  KL_ASSIGN_OR_RETURN(std::optional<v1::PublicKey> key,
+                      FetchKey(identity, ring, requires_two_copies));
   if (!key) {
     return MakeError(ErrorCode::kMissingKey,
                      fmt::format("{} has no public keys; run `keylease keys extend` on a host that "

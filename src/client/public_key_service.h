@@ -40,15 +40,19 @@ class PublicKeyService {
   // Fails with MISSING_KEY if the home pins no signing key or the generation has no public key, and
   // with KEY_MISMATCH if the pinned key has not signed it.
   absl::StatusOr<std::shared_ptr<const SlotCipher>> OpenCipher(const BoundPlan& plan) const;
-  // Fails as OpenCipher would for a plan of this generation.
-  absl::Status CheckCanEncrypt(const v1::Manifest& manifest) const;
+  // Fails as OpenCipher would for a plan of this generation. With `requires_two_copies`, success
+  // also means that the keys survive the loss of a disk.
+  absl::Status CheckCanEncrypt(const v1::Manifest& manifest,
+                               bool requires_two_copies = false) const;
 
  private:
   // The unverified key. Empty if the service has none.
   absl::StatusOr<std::optional<v1::PublicKey>> FetchKey(const v1::GenerationIdentity& identity,
-                                                        const ckks::Parameters& ring) const;
+                                                        const ckks::Parameters& ring,
+                                                        bool requires_two_copies = false) const;
   absl::StatusOr<v1::PublicKey> FetchVerifiedKey(const v1::GenerationIdentity& identity,
-                                                 const ckks::Parameters& ring) const;
+                                                 const ckks::Parameters& ring,
+                                                 bool requires_two_copies = false) const;
   // Empty if the tenant needs no public keys.
   absl::StatusOr<std::optional<SecretSeed>> SelectSigningSeed(
       const v1::Manifest& current, const PublicKeyOptions& options) const;

@@ -206,15 +206,20 @@ Task<absl::StatusOr<v1::KeyRestrictions>> CollectRestrictions(
   co_return restrictions;
 }
 
-// Writes `object` again if two stores lack its content.
+// Writes `object` again if two stores lack its content, or with `requires_two_copies` unless two
+// are known to have it.
 Task<absl::Status> CompleteRefusedWrite(Backend& backend, const v1::TenantRecord& tenant,
-                                        const v1::ObjectReference& object) {
+                                        const v1::ObjectReference& object,
+                                        bool requires_two_copies) {
   // With one store down and one full, the copies cannot be counted, and a read must still succeed.
   constexpr std::chrono::seconds kCountTimeout{2};
   store::ObjectStore& stores = backend.GetStores();
   const auto replicated = co_await WithTimeout(
       stores.GetRuntime(), kCountTimeout, stores.StatReplicated(object.group(), object.name()));
-  if (!HasErrorCode(replicated.status(), ErrorCode::kNotFound)) co_return absl::OkStatus();
+  const bool needs_write = requires_two_copies
+                               ? !replicated.ok()
+                               : HasErrorCode(replicated.status(), ErrorCode::kNotFound);
+  if (!needs_write) co_return absl::OkStatus();
   KL_CO_ASSIGN_OR_RETURN(Buffer content, co_await stores.Get(object));
   co_return (co_await PutTenantObject(backend, tenant, object.name(), std::move(content))).status();
 }
@@ -374,7 +379,10 @@ Task<absl::StatusOr<v1::GetPublicKeyResponse>> GetPublicKey(Call& call,
       GetPublicKeyName(call, request.identity(), request.ring_digest()));
   absl::Status status = object.status();
   // A client uploads no public key that it can fetch.
-  if (status.ok()) status = co_await CompleteRefusedWrite(call.backend, tenant, *object);
+  if (status.ok()) {
+    status =
+        co_await CompleteRefusedWrite(call.backend, tenant, *object, request.requires_two_copies());
+  }
   if (status.ok()) {
     status = co_await call.AttachObject(v1::GetPublicKeyResponse::kKeyFieldNumber, *object);
   }

@@ -13,3 +13,11 @@
 **Cost.** None.
 
 **Test.** `test_input_path_may_contain_an_equals_sign` in `test_client.py` fails without the fix.
+
+## Both readings name a file
+
+**Found by** following a lead of an independent test. With the input `x`, `--input x=1/a.csv` silently read `1/a.csv`, although `x=1/a.csv` existed too.
+
+**Fix.** That is refused, and the message says how to name either. If only the whole argument is a file, it is read.
+
+**Test.** `test_input_argument_that_names_two_files_is_refused` fails without the fix.

@@ -22,3 +22,14 @@ did `--,---` below a header of categories. `F` before an ideographic space was a
 Both were regressions. A learned category that ends in U+3000 was trimmed to another one; such a cell is now read with its spaces.
 Known categories filled the 64 remembered texts, so a frequent unknown one looked like a note; only unknown ones are now remembered.
 `CategoriesMayDifferOnlyInAUnicodeSpace` and one more case of the test above fail without the fixes.
+
+## A note that is a number
+
+**Found by** following a lead of an independent test. `2024,` below the header `sex,age` was scored, because every number counted as a value.
+
+**Fix.** A number that is no category is a value only if a row with values has a number in that column too, as with diagnosis codes. There, a note and a
+patient with an unknown code are the same row.
+
+**Cost.** As above, now also for a patient whose only cell is the column's only unknown number.
+
+**Tests.** `TextColumnTest.ANumericNoteIsNoUnknownCategory` fails without the fix. `RefusesANumericNoteInAColumnOfTexts` also covers what is still read.

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "client/cell_text.h"
@@ -45,6 +46,10 @@ std::optional<double> ParseGroupedInteger(std::string_view decimal) {
     return std::nullopt;
   }
   return ParseDecimal<double>(absl::StrJoin(groups, ""));
+}
+
+std::string ConvertToLowerCase(std::string_view text) {
+  return absl::AsciiStrToLower(std::string(TrimCell(text)));
 }
 
 bool IsExactText(const v1::Preprocessing::Column& column, std::string_view text) {
@@ -118,6 +123,9 @@ const CellConverter::CategoryIndex& CellConverter::GetCategoryIndex(size_t colum
         index.values_by_text.emplace(NormalizeText(category), category_index);
     if (!is_distinct) text->second = kAmbiguousCell;
     if (TrimCell(category) != category) index.trimmed_texts.emplace(TrimCell(category));
+    if (const std::string word = ConvertToLowerCase(category); word == "true" || word == "false") {
+      index.boolean_texts.insert(word);
+    }
     const std::string decimal = NormalizeDecimal(category);
     const std::optional<double> number = ParseDecimal<double>(decimal);
     if (!number || !std::isfinite(*number)) continue;
@@ -153,6 +161,8 @@ double CellConverter::MatchText(size_t column_index, std::string_view text, Cell
   const auto found = index.values_by_text.find(NormalizeText(text));
   if (found != index.values_by_text.end()) return found->second;
   if (IsMissingValue(text)) return GetMissingValue(column_index);
+  // Excel and R write TRUE, pandas writes True, and Polars writes true, whichever they have read.
+  if (index.boolean_texts.contains(ConvertToLowerCase(text))) return kAmbiguousCell;
   // Spreadsheets and data frames rewrite the category "038" as 38, "2" as 2.0 or 2,0, and "1000"
   // as 1,000.
   const std::string decimal = NormalizeDecimal(text);

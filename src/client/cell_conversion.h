@@ -43,6 +43,8 @@ class CellConverter {
   struct CategoryIndex {
     // Of the categories that have a Unicode space at an end.
     std::set<std::string, std::less<>> trimmed_texts;
+    // Of the categories that spell true or false, trimmed and in lower case.
+    std::set<std::string> boolean_texts;
     // By NormalizeText. kAmbiguousCell if several categories share the key.
     std::unordered_map<std::string, double> values_by_text;
     // By the value of categories such as "038" and "2.50", in double and in single precision: how

@@ -271,6 +271,24 @@ TEST(SummaryRowTest, RefusesANoteThatWouldBeAnUnknownCategory) {
   EXPECT_EQ(CountRecords("sex\nF\nNot stated\n", sex_schema), absl::StatusOr<size_t>(2));
 }
 
+TEST(SummaryRowTest, RefusesANumericNoteInAColumnOfTexts) {
+  const TableSchema schema{.column_count = 2,
+                           .column_names = {"sex", "age"},
+                           .text_columns = {{0, [](std::string_view cell) { return cell == "F"; }}},
+                           .imputes_missing_values = true};
+  for (const char* content : {"sex,age\nF,61\n2024,\n", "sex,age\n2023,\nF,61\n2024,\nF,48\n",
+                              ",sex,age\n0,F,61\n1,2024,\n", "age,sex\n61,F\n,2024\n"}) {
+    EXPECT_THAT(std::string(CountRecords(content, schema).status().message()),
+                HasSubstr("has no value"))
+        << content;
+  }
+  for (const char* content :
+       {"sex,age\n9,61\n8,\n", "sex,age\n8,\n9,61\n", "id,sex,age\nP1,F,61\nP2,9,\n",
+        "sex,id,age\n9,P1,\nF,P2,61\n", "name,sex,age\nDe Vries,8,\nSmith,9,61\n"}) {
+    EXPECT_EQ(CountRecords(content, schema), absl::StatusOr<size_t>(2)) << content;
+  }
+}
+
 TEST(SummaryRowTest, APatientWithoutValuesIsARecord) {
   for (const char* content :
        {"id,hba1c,ldl\nP1,,\nP2,4.5,1.2\nP3,,\n",

@@ -158,6 +158,23 @@ TEST_F(TextColumnTest, AnotherSpellingOfACategorysNumberIsInvalid) {
   ExpectSums("id;grade\nA;1.5\nB;7,5\nC;1,6\nD;10.00\n", {1, 4, 9, 9});
 }
 
+TEST_F(TextColumnTest, AnotherSpellingOfABooleanCategoryIsInvalid) {
+  RegisterCircuit(1, R"("columns": ["smoker"], "preprocessing": [{"column": "smoker",
+      "categories": ["True", "False", "FALSE", "Former"], "codes": [1, 2, 3, 4], "unknown": 9}])");
+  for (const char* cell : {"TRUE", "true", "false"}) {
+    ExpectRefusal(fmt::format("id;smoker\nA;{}\n", cell), "may be an unknown category");
+  }
+  ExpectSums("id;smoker\nA;True\nB;FALSE\nC;FORMER\nD;False\n", {1, 3, 9, 2});
+}
+
+TEST_F(TextColumnTest, ANumericNoteIsNoUnknownCategory) {
+  RegisterCircuit(2, R"("columns": ["sex", "age"], "preprocessing": [
+      {"column": "sex", "categories": ["F", "M"], "codes": [100, 200], "unknown": 300,
+       "missing": 400},
+      {"column": "age", "missing": 50}])");
+  ExpectRefusal("sex,age\nF,61\nM,48\n2024,\n", "row 4 has no value");
+}
+
 TEST_F(TextColumnTest, RowNamesOfRMayPrecedeIntegers) {
   RegisterCircuit(2, R"("columns": ["age", "bmi"])");
   ExpectSums("\"age\",\"bmi\"\n\"1\",61,27\n\"2\",50,22\n", {88, 72});

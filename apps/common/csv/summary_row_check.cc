@@ -146,7 +146,7 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
   const auto has_unknown_text = [&](size_t index) {
     const std::string& cell = row.cells[index];
     return layout_.text_columns.contains(index) && !layout_.IsCategory(index, cell) &&
-           !layout_.ParseCell(cell);
+           !(numeric_text_indexes_.contains(index) && layout_.ParseCell(cell));
   };
   const auto has_known_value = [&](size_t index) {
     return has_value(index) && !has_unknown_text(index);
@@ -155,6 +155,9 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
       (layout_.column_indexes.size() == 1 && has_value(layout_.column_indexes[0]))) {
     has_values_ = true;
     for (const auto& [index, is_category] : layout_.text_columns) {
+      if (!numeric_text_indexes_.contains(index) && layout_.ParseCell(row.cells[index])) {
+        numeric_text_indexes_.insert(index);
+      }
       std::unordered_set<std::string>& texts = record_texts_[index];
       if (texts.size() < kMaxRecordTextCount && has_unknown_text(index))
         texts.insert(row.cells[index].substr(0, kMaxTextSize));
@@ -173,6 +176,11 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
     const std::string& cell = row.cells[index];
     if (cell.empty()) continue;
     const bool is_number = has_value(index) && layout_.ParseCell(cell).has_value();
+    if (is_number && index != layout_.id_index && has_unknown_text(index)) {
+      has_only_labels = false;
+      forms[index] = cell.substr(0, kMaxTextSize);
+      continue;
+    }
     if (is_number && !MayBeRowIndex(layout_, index)) {
       // After a word, the number may belong to a heading, as in "Ward,7".
       if (index == layout_.id_index || forms.empty() ||
@@ -209,6 +217,7 @@ bool HeadingRowCheck::ResemblesRecords(const RowForms& forms) const {
   bool matches_every_form = true;
   for (const auto& [index, form] : forms) {
     if (!columns_.contains(index)) {
+      if (numeric_text_indexes_.contains(index) && layout_.ParseCell(form)) return true;
       matches_every_form &= record_texts_.contains(index) && record_texts_.at(index).contains(form);
       continue;
     }

@@ -62,7 +62,8 @@ class RowGroup {
 // For a circuit that would impute all values of a heading or a note, and score it. Refuses a row
 // without values if none of its cells, apart from a row index, resembles those of the rows with
 // values, or if it directly follows a header of several rows, where pandas names the index. An
-// unknown category is no value, unless the circuit has only that column.
+// unknown category is no value, unless the circuit has only that column, or it is a number and
+// the rows with values have one in that column too.
 class HeadingRowCheck {
  public:
   // `layout` must outlive the check.
@@ -98,6 +99,8 @@ class HeadingRowCheck {
   std::map<size_t, ColumnForms> columns_;
   // By cell index: the first texts of each column of categories, in the rows with values.
   std::map<size_t, std::unordered_set<std::string>> record_texts_;
+  // The cell indexes of the text columns in which a row with values has a number.
+  std::unordered_set<size_t> numeric_text_indexes_;
   // Of the rows without values that resembled no earlier record.
   std::map<RowForms, absl::Status> errors_by_forms_;
 };

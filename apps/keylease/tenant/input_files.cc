@@ -23,6 +23,27 @@ namespace {
 
 constexpr uint64_t kRowsPerReport = 10'000;
 
+// Returns `argument` as NAME=PATH, for a circuit whose only input is `name`.
+absl::StatusOr<std::string> AddInputName(const std::string& name, const std::string& argument) {
+  const auto is_file = [](const std::string& path) {
+    std::error_code ignored;
+    return path == "-" || (std::filesystem::exists(path, ignored) &&
+                           !std::filesystem::is_directory(path, ignored));
+  };
+  // A path may contain '=', but a misspelled name must not be reported as a missing file.
+  if (argument.find('=') != std::string::npos && !is_file(argument)) return argument;
+  const std::string prefix = name + "=";
+  if (argument.starts_with(prefix) && is_file(argument.substr(prefix.size()))) {
+    const std::string path = argument.substr(prefix.size());
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("--input {} may mean the file of that name or {}; pass {} for "
+                                 "the first, or {} and an absolute path for the second",
+                                 QuoteText(argument), QuoteText(path), QuoteText("./" + argument),
+                                 QuoteText(prefix)));
+  }
+  return prefix + argument;
+}
+
 // Returns the path for each input name.
 absl::StatusOr<std::map<std::string, std::string>> MatchArguments(
     const v1::Plan& plan, const std::vector<std::string>& arguments) {
@@ -35,11 +56,8 @@ absl::StatusOr<std::map<std::string, std::string>> MatchArguments(
   };
   std::map<std::string, std::string> paths;
   for (std::string argument : arguments) {
-    // A path may contain '=', but a misspelled name must not be reported as a missing file.
-    std::error_code ignored;
-    if (names.size() == 1 && !argument.starts_with(names[0] + "=") &&
-        (argument.find('=') == std::string::npos || std::filesystem::exists(argument, ignored))) {
-      argument.insert(0, names[0] + "=");
+    if (names.size() == 1) {
+      KL_ASSIGN_OR_RETURN(argument, AddInputName(names[0], argument));
     }
     const auto name = std::find_if(names.begin(), names.end(), [&](const std::string& candidate) {
       return argument.starts_with(candidate + "=");

@@ -1,6 +1,7 @@
 """An idempotency key returns its job although the circuit can run no new one."""
 
 import asyncio
+import json
 
 import numpy as np
 import pytest
@@ -87,3 +88,33 @@ def test_command_returns_the_job_of_its_key_after_circuit_deletion(client, tmp_p
     job_id = run_circuit()
     client.delete_circuit("power")
     assert run_circuit() == job_id
+
+
+def register_imputer(client, **fields):
+    element = {"column": 0, "missing": 0.5, **fields}
+    x = {"name": "x", "length": 1, "min": 0, "max": 1, "column_count": 1}
+    circuit = {
+        "name": "impute",
+        "inputs": [x | {"preprocessing": [element]}],
+        "nodes": [{"name": "y", "op": "add", "inputs": ["x"], "constant": 1}],
+        "outputs": ["y"],
+        "max_error": 0.01,
+    }
+    client.register_circuit(keylease.Circuit(json.dumps(circuit)))
+    client.generate_keys()
+
+
+def test_idempotency_key_ignores_the_sign_of_zero_and_the_bits_of_nan(client):
+    register_imputer(client)
+    job_ids = {
+        client.submit("impute", records, idempotency_key="night").job_id
+        for records in ([-0.0, -np.nan], [0.0, np.nan], [-0.0, np.nan], [0.0, None])
+    }
+    assert len(job_ids) == 1
+
+
+def test_idempotency_key_distinguishes_none_if_the_circuit_does(client):
+    register_imputer(client, null=0.25)
+    client.submit("impute", [np.nan], idempotency_key="night")
+    with pytest.raises(keylease.AlreadyExistsError):
+        client.submit("impute", [None], idempotency_key="night")

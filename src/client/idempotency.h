@@ -33,7 +33,7 @@ class IdempotentRequest {
     std::optional<v1::JobRecord> record;
   };
 
-  // Reads `sources`, which must hold all inputs of `plan`, once. `labels` may be null.
+  // Reads `sources`, which must hold all inputs of `plan`, once or twice. `labels` may be null.
   static absl::StatusOr<IdempotentRequest> Create(const std::filesystem::path& home_directory,
                                                   std::string_view key, const v1::Plan& plan,
                                                   const InputSources& sources,
@@ -51,6 +51,8 @@ class IdempotentRequest {
   struct SeededRequest {
     SecretSeed seed;
     std::string hmac;
+    // As earlier releases computed it, with the signs of zeros and the bits of each NaN.
+    std::string raw_hmac;
   };
 
   explicit IdempotentRequest(std::string_view key) : key_(key) {}

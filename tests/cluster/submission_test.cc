@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/digest.h"
+#include "client/home_seed.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {
@@ -101,6 +103,24 @@ class SubmissionTest : public testing::Test {
   const client::BoundPlan plan_ = client_.GetPlan("doubling").value();
   const std::vector<double> values_ = MakeValues(3);
 };
+
+TEST_F(SubmissionTest, AKeyMatchesAnEarlierReleasesHmacOfNegativeZeros) {
+  const std::vector<double> values(kColumnCount, -0.0);
+  const std::string record_digest =
+      ComputeDigest({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(double)});
+  const std::string message = "keylease idempotent request 1" +
+                              ComputeDigest(plan_.plan->circuit_digest() + record_digest) +
+                              "monday";
+  const auto batch = MakeSubmission(values, "monday").Encrypt().value();
+  const std::string job_id = batch->GetHeader().job_id();
+  batch->SetJobId(job_id,
+                  client::LoadHomeSeed(client_.GetHomeDirectory()).value().ComputeHmac(message));
+  ASSERT_EQ(jobs_.Submit(*batch).status(), absl::OkStatus());
+
+  EXPECT_EQ(MakeSubmission(values, "monday").Submit().value().header().job_id(), job_id);
+  const auto second_batch = MakeSubmission(values, "monday").Encrypt().value();
+  EXPECT_EQ(jobs_.Submit(*second_batch).value().header().job_id(), job_id);
+}
 
 TEST_F(SubmissionTest, AKeyHasOneJobAcrossGenerationsAndArchival) {
   std::vector<std::future<absl::StatusOr<v1::JobRecord>>> concurrent_submissions(8);

@@ -201,3 +201,28 @@ def test_error_names_why_a_backup_needs_its_own_passphrase(client, tmp_path, rem
         assert expected_message in process.stderr
     run_key_command(client.home, "second", *backup, option, "echo first")
     run_key_command(client.home, "second", *backup)
+
+
+def read_files(*directories):
+    paths = [path for directory in directories for path in directory.rglob("*")]
+    return {path: path.read_bytes() for path in paths if path.is_file()}
+
+
+def test_backup_of_another_tenant_is_refused(cluster, client, tmp_path):
+    other_client = cluster.create_tenant(f"other-{client.home.name}")
+    for generating_client in (client, other_client, other_client):
+        generating_client.generate_keys()
+    backup_directory = tmp_path / "backup"
+    keylease.Home(other_client.home).back_up_secrets(backup_directory)
+    home = keylease.Home(client.home)
+    files = read_files(client.home, other_client.home, backup_directory)
+    for call in (home.restore_secrets, home.back_up_secrets, home.verify_secrets):
+        for directory in (backup_directory, other_client.home):
+            with pytest.raises(keylease.KeyMismatchError, match=other_client.home.name):
+                call(directory)
+    assert read_files(client.home, other_client.home, backup_directory) == files
+    assert client.run(CIRCUIT, [1.0]).generation == 1
+    # A home without a certificate has no tenant yet, and neither has an earlier release's backup.
+    assert keylease.Home(tmp_path / "new").restore_secrets(backup_directory) == 2
+    (backup_directory / "tenant-name").unlink()
+    assert keylease.Home(other_client.home).restore_secrets(backup_directory) == 2

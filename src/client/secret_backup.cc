@@ -5,23 +5,66 @@
 #include <algorithm>
 #include <vector>
 
+#include "absl/strings/ascii.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/protected_file.h"
 #include "base/status.h"
+#include "base/tenant_id.h"
 #include "client/generation_history.h"
 #include "client/home_seed.h"
 #include "client/seal/fingerprint_file.h"
 #include "client/secret_directory.h"
 #include "client/secret_inventory.h"
 #include "client/ward_config.h"
+#include "keylease/v1/node.pb.h"
 
 namespace keylease::client {
 namespace {
 
 namespace fs = std::filesystem;
 using enum SecretFileKind;
+
+// In a backup, the name of its tenant.
+constexpr std::string_view kTenantNameFile = "tenant-name";
+
+// Empty unless `directory` is a home with a readable client.json.
+std::string ReadHomeTenant(const fs::path& directory) {
+  v1::ClientConfig config;
+  return ReadProtoJson(directory / "client.json", config).ok() ? config.tenant() : "";
+}
+
+// Empty if kTenantNameFile is damaged or missing, as in a backup of an earlier release.
+std::string ReadBackupTenant(const fs::path& backup) {
+  std::string name = ReadFile(backup / kTenantNameFile).value_or("");
+  absl::StripAsciiWhitespace(&name);
+  return ValidateTenantId(name).ok() ? name : "";
+}
+
+absl::Status CheckSameTenant(const fs::path& home, const fs::path& backup) {
+  const std::string expected = ReadHomeTenant(home);
+  std::string actual = ReadHomeTenant(backup);
+  std::string remedy = "use another directory";
+  if (actual.empty()) {
+    actual = ReadBackupTenant(backup);
+    remedy +=
+        fmt::format(", or remove its file {} if both names mean one hospital", kTenantNameFile);
+  }
+  if (expected.empty() || actual.empty() || expected == actual) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kKeyMismatch,
+      fmt::format("{} holds the secrets of tenant {}, but the home is of tenant {}; {}",
+                  QuoteText(backup.string()), QuoteText(actual), QuoteText(expected), remedy));
+}
+
+absl::Status WriteBackupTenant(const fs::path& home, const fs::path& backup) {
+  const std::string name = ReadHomeTenant(home);
+  if (name.empty() || name == ReadHomeTenant(backup) || name == ReadBackupTenant(backup)) {
+    return absl::OkStatus();
+  }
+  return WriteFileAtomically(backup / kTenantNameFile, name + "\n");
+}
 
 fs::path GetSecretName(std::string_view file_name) {
   return fs::path(kSecretDirectoryName) / file_name;
@@ -300,6 +343,7 @@ absl::StatusOr<BackupReport> CopySecrets(const fs::path& home, const fs::path& b
   std::error_code ignored;
   if (fs::equivalent(home, backup, ignored)) return VerifySecrets(home, backup, options);
   if (!fs::exists(source, ignored)) return CheckHasSecrets({source});
+  KL_RETURN_IF_ERROR(CheckSameTenant(home, backup));
   // The source may be read-only. Opposite copies take the two locks in the same order.
   const auto lock_source = [&] {
     return LockFile((source / kSecretDirectoryName).concat(".lock"));
@@ -317,6 +361,7 @@ absl::StatusOr<BackupReport> CopySecrets(const fs::path& home, const fs::path& b
   KL_RETURN_IF_ERROR(CheckHasSecrets(original));
   KL_ASSIGN_OR_RETURN(const size_t copied_file_count,
                       SecretCopier(original, copy, directory, is_restore).CopyFiles());
+  if (!is_restore) KL_RETURN_IF_ERROR(WriteBackupTenant(home, backup));
   KL_ASSIGN_OR_RETURN(copy, SecretInventory::Read(destination));
   KL_ASSIGN_OR_RETURN(BackupReport report, VerifyCopy(original, copy));
   if (!is_restore) KL_RETURN_IF_ERROR(CheckHasCurrentSecret(home, copy, options));
@@ -338,6 +383,7 @@ absl::StatusOr<BackupReport> RestoreSecrets(const fs::path& home, const fs::path
 
 absl::StatusOr<BackupReport> VerifySecrets(const fs::path& home, const fs::path& backup,
                                            const BackupOptions& options) {
+  KL_RETURN_IF_ERROR(CheckSameTenant(home, backup));
   KL_ASSIGN_OR_RETURN(const Inventories inventories, ReadInventories(home, backup, options));
   KL_ASSIGN_OR_RETURN(const BackupReport report, VerifyCopy(inventories.home, inventories.backup));
   KL_RETURN_IF_ERROR(CheckHasCurrentSecret(home, inventories.backup, options));

@@ -27,9 +27,10 @@ struct BackupReport {
 
 // These add to their destination the files that it lacks, replace its corrupt files and a retired
 // signing key, and verify the copy. They fail with KEY_MISMATCH, before they copy anything, if both
-// directories have different secrets of one name. If either is protected, all secrets of the
-// destination end up encrypted: under the home's passphrase, or else the backup's. If the two have
-// different seeds, the destination keeps both, and the backup's is its home.seed.
+// directories have different secrets of one name, or name different tenants. If either is
+// protected, all secrets of the destination end up encrypted: under the home's passphrase, or else
+// the backup's. If the two have different seeds, the destination keeps both, and the backup's is
+// its home.seed.
 //
 // BackUpSecrets also fails as VerifySecrets does, after it has copied all that it can.
 absl::StatusOr<BackupReport> BackUpSecrets(const std::filesystem::path& home,
